@@ -1,0 +1,71 @@
+//! One file or device, written directly.
+
+use std::io;
+
+use bytes::Bytes;
+
+use crate::Buffer;
+
+/// Work for a disk. Offsets, lengths and addresses are aligned to [`Disk::sector_bytes`].
+#[derive(Debug)]
+pub enum DiskOp {
+    /// Fills the buffer.
+    Read {
+        /// Where from.
+        offset: u64,
+        /// Comes back in the completion.
+        buffer: Buffer,
+    },
+    /// Writes the bytes, growing the file if need be. Until it is durable, power loss may keep any
+    /// subset of its sectors.
+    Write {
+        /// Where to.
+        offset: u64,
+        /// A view of a [`Buffer`], made with [`Bytes::from_owner`].
+        bytes: Bytes,
+        /// Whether it is durable when it completes. If not, it is after a later `Sync`.
+        sync: bool,
+    },
+    /// Makes durable every write that had completed when this was submitted.
+    Sync,
+}
+
+/// The end of one [`DiskOp`].
+#[derive(Debug)]
+pub struct Completion {
+    /// As submitted.
+    pub token: u64,
+    /// The buffer, for a read. A short transfer is an error.
+    pub result: io::Result<Option<Buffer>>,
+}
+
+/// One file or device. Operations in flight complete in any order.
+pub trait Disk {
+    /// The unit of direct I/O: 512 or 4096.
+    fn sector_bytes(&self) -> u64;
+
+    /// The present size.
+    fn size_bytes(&self) -> u64;
+
+    /// Starts an operation, at the latest when the event loop next turns.
+    fn submit(&mut self, token: u64, op: DiskOp);
+
+    /// A finished operation, if there is one.
+    fn poll(&mut self) -> Option<Completion>;
+
+    /// Blocks for a finished operation, or gives `None` if none is in flight. For start-up and
+    /// shutdown only.
+    fn wait(&mut self) -> Option<Completion>;
+}
+
+/// The size of a witness's mark.
+pub const WITNESS_WORDS: usize = 8;
+
+/// A mark kept off the disk, in memory that outlives the process but not the machine.
+pub trait Witness {
+    /// The last mark set, or `None` if it is gone.
+    fn get(&self) -> Option<[u64; WITNESS_WORDS]>;
+
+    /// Replaces the mark, wholly or not at all, without a system call.
+    fn set(&mut self, mark: [u64; WITNESS_WORDS]);
+}

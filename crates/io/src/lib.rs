@@ -1,0 +1,12 @@
+//! The seam to disks, sockets and time, and its Linux side.
+//!
+//! `store`, `node`, `client` and `nbd` reach the world only through [`Disk`], [`Net`] and
+//! [`Witness`], and are told the time, so the simulator runs the code that ships.
+
+mod buffer;
+mod disk;
+mod net;
+
+pub use buffer::{ALIGN_BYTES, Buffer};
+pub use disk::{Completion, Disk, DiskOp, WITNESS_WORDS, Witness};
+pub use net::{Conn, Net, NetEvent};

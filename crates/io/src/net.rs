@@ -1,0 +1,53 @@
+//! Byte streams that never block.
+
+use std::net::SocketAddr;
+
+use bytes::{Bytes, BytesMut};
+
+/// One connection. Never used twice; calls that name a closed one do nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Conn(pub u64);
+
+/// News of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NetEvent {
+    /// Someone connected to a listener of this process.
+    Accepted(Conn),
+    /// The inbox has grown.
+    Received(Conn),
+    /// Everything queued has left, after a time when the socket would take no more.
+    Drained(Conn),
+    /// It failed, was refused, or was closed by the other end. Follows any last `Received`.
+    Closed(Conn),
+}
+
+/// A process's connections. Encryption belongs below this seam.
+pub trait Net {
+    /// Starts to connect. Bytes may be queued at once, and a failure arrives as `Closed`.
+    fn connect(&mut self, address: SocketAddr) -> Conn;
+
+    /// Queues a copy of a few bytes. What is queued leaves together, on `flush`.
+    fn send_copy(&mut self, conn: Conn, bytes: &[u8]);
+
+    /// Queues bytes without copying them.
+    fn send(&mut self, conn: Conn, bytes: Bytes);
+
+    /// Hands what is queued to the sockets. The event loop also does so each time it turns.
+    fn flush(&mut self);
+
+    /// How many queued bytes the socket has not taken. The caller bounds this.
+    fn unsent_bytes(&self, conn: Conn) -> usize;
+
+    /// The bytes received and not yet consumed. The caller splits off what it uses.
+    fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut>;
+
+    /// Receiving pauses while the inbox is full, which is how a slow consumer pushes back. It is
+    /// full at a modest default size, or at `bytes` if that is more: say so to await a long message.
+    fn expect(&mut self, conn: Conn, bytes: usize);
+
+    /// Sends what the socket takes at once, then closes. No event follows.
+    fn close(&mut self, conn: Conn);
+
+    /// The next piece of news.
+    fn poll(&mut self) -> Option<NetEvent>;
+}

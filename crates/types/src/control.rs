@@ -1,0 +1,179 @@
+//! What managers, nodes and gateways tell each other. None of it is on the data path.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, ReplicaId, Term, TrustId, VolumeId};
+
+/// Where a node listens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeAddress {
+    /// The node.
+    pub node: NodeId,
+    /// Its data port, for peers and gateways alike.
+    pub address: SocketAddr,
+}
+
+/// All that a gateway needs to use a volume, with or without a manager.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The cluster, which nodes check when a gateway connects.
+    pub cluster: ClusterId,
+    /// The volume.
+    pub volume: VolumeId,
+    /// Its size. The last chunk may be partly outside it.
+    pub size_bytes: u64,
+    /// The size of each chunk.
+    pub chunk_bytes: u64,
+    /// For each chunk, the nodes that may hold a replica, the likeliest leader first.
+    pub chunks: Vec<Vec<NodeId>>,
+    /// Every node named above.
+    pub nodes: Vec<NodeAddress>,
+}
+
+/// What the manager wants of one node. Obeying the same orders twice changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orders {
+    /// The cluster. A disk belongs for ever to the first one whose orders it obeys.
+    pub cluster: ClusterId,
+    /// The disk that these orders are for. Any other ignores them.
+    pub disk: DiskId,
+    /// Never falls. A node ignores orders older than the last that it obeyed.
+    pub revision: u64,
+    /// The replicas that the node should hold.
+    pub assignments: Vec<Assignment>,
+    /// Replicas to destroy. They are named, so that no gap in the metadata can destroy data.
+    pub removals: Vec<(ChunkId, ReplicaId)>,
+    /// Every node that shares a group with this one.
+    pub peers: Vec<NodeAddress>,
+    /// The operator vouches that the disk was current when it drew this.
+    pub trusted: Option<TrustId>,
+}
+
+/// One replica that a node should hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The chunk.
+    pub chunk: ChunkId,
+    /// The chunk's size.
+    pub chunk_bytes: u64,
+    /// The member that this node is.
+    pub replica: ReplicaId,
+    /// The disk's trust when the replica was assigned. Under any other, a disk that lacks the
+    /// replica may have forgotten it, and so makes it as a suspect.
+    pub trust: TrustId,
+    /// How the group began. Every replica is told, also one that joins later.
+    pub founding: Founding,
+    /// The three voters that the group should have. Its leader gets there one step at a time.
+    pub target: Target,
+    /// The voter that should lead when it can.
+    pub preferred_leader: Option<ReplicaId>,
+}
+
+/// A group's state before its first entry.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Founding {
+    /// The first voters. Of two equally good candidates, the earlier one wins.
+    pub voters: Vec<ReplicaId>,
+    /// The volume's epoch when the chunk was made.
+    pub epoch: Epoch,
+}
+
+/// The voters that a group should have.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Target {
+    /// Rises with each new target of a chunk, from 0 for the founders. A group never goes back.
+    pub generation: u64,
+    /// Three replicas. A member that one target leaves out is in no later target.
+    pub voters: Vec<ReplicaId>,
+}
+
+/// What a node says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The node.
+    pub node: NodeId,
+    /// The cluster that its disk belongs to, once it has obeyed orders.
+    pub cluster: Option<ClusterId>,
+    /// Its disk. If this changes, every replica that the node had is lost.
+    pub disk: DiskId,
+    /// Its disk's present trust.
+    pub trust: TrustId,
+    /// The revision of the last orders that it obeyed since it started.
+    pub revision: u64,
+    /// The most that its store may grow to.
+    pub capacity_bytes: u64,
+    /// How much of that cannot be reused.
+    pub used_bytes: u64,
+    /// Whether it is turning writes away for lack of space.
+    pub full: bool,
+    /// Its replicas.
+    pub replicas: Vec<ReplicaReport>,
+    /// What it has done since it started.
+    pub counters: NodeCounters,
+}
+
+/// What a node says of one replica. It does not change while the group is healthy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    /// The chunk.
+    pub chunk: ChunkId,
+    /// The member.
+    pub replica: ReplicaId,
+    /// Its term. Of two that claim to lead, the one with the higher term does.
+    pub term: Term,
+    /// Whether it may not vote until it is shown to have forgotten nothing.
+    pub suspect: bool,
+    /// Present if it leads and serves.
+    pub leading: Option<LeaderReport>,
+}
+
+/// A group, as its leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderReport {
+    /// The entry that made these the members for good. Later members have a higher one.
+    pub members_index: Index,
+    /// The generation of the target that those members were a step towards. Once it is the
+    /// manager's own and `voters` are the target's, every other replica may be destroyed.
+    pub generation: u64,
+    /// The voters.
+    pub voters: Vec<ReplicaId>,
+    /// The members that are catching up to become voters.
+    pub learners: Vec<ReplicaId>,
+    /// The voters that are reachable, cleared and following the log, the leader included.
+    pub in_sync: Vec<ReplicaId>,
+    /// What streamed copies from this leader have left to send, roughly.
+    pub copy_bytes_left: u64,
+}
+
+/// What a node has done since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCounters {
+    /// Commands answered as leader.
+    pub writes: u64,
+    /// Their payload.
+    pub write_bytes: u64,
+    /// Reads answered.
+    pub reads: u64,
+    /// Their payload.
+    pub read_bytes: u64,
+    /// Elections won.
+    pub elections: u64,
+    /// Those whose merge met a hole.
+    pub elections_with_holes: u64,
+    /// Holes that a merge filled with a voter's entry.
+    pub holes_filled: u64,
+    /// Slots that a merge made no-ops.
+    pub holes_skipped: u64,
+    /// Entries read back from the log for another replica.
+    pub entries_resent: u64,
+    /// Passes of streamed copies finished as the source.
+    pub copies: u64,
+    /// Their payload.
+    pub copy_bytes: u64,
+    /// Damaged ranges and entries found.
+    pub damage_found: u64,
+    /// Damaged ranges rewritten from another replica.
+    pub damage_mended: u64,
+}

@@ -1,0 +1,115 @@
+//! One newtype for each thing that is counted or named.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! newtypes {
+    ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl From<$inner> for $name {
+            fn from(value: $inner) -> Self {
+                Self(value)
+            }
+        }
+
+        impl From<$name> for $inner {
+            fn from(value: $name) -> Self {
+                value.0
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{}({})", stringify!($name), self.0)
+            }
+        }
+    )*};
+}
+
+macro_rules! counters {
+    ($($name:ident),*) => {$(
+        impl $name {
+            /// The one after this.
+            #[must_use]
+            pub fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+    )*};
+}
+
+newtypes! {
+    /// A period in which a group has at most one leader.
+    Term(u64);
+    /// A slot in a group's log. The first is 1.
+    Index(u64);
+    /// A period in which a volume has one owner. The first is 1.
+    Epoch(u64);
+    /// Numbers one owner's commands to one chunk: 1, 2, 3 and on, without gaps.
+    Seq(u64);
+    /// A storage node: one process and one disk.
+    NodeId(u32);
+    /// A volume. Never used twice, whatever happens to the name.
+    VolumeId(u32);
+    /// Drawn at random when a cluster's metadata is made, so that two clusters never mix.
+    ClusterId(u64);
+    /// Drawn at random when a disk is formatted. An empty disk is a new identity.
+    DiskId(u64);
+    /// Names a stretch of a disk's life in which it provably forgot nothing. It is drawn again
+    /// whenever that cannot be shown, which voids whatever was vouched for under the old one.
+    TrustId(u64);
+    /// Drawn at random each time a process starts, so that answers meant for its past are recognised.
+    Incarnation(u64);
+}
+
+counters!(Term, Index, Epoch, Seq);
+
+/// One chunk of one volume, and the group that replicates it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ChunkId {
+    /// The volume that it is part of.
+    pub volume: VolumeId,
+    /// Its position in the volume, from 0.
+    pub index: u32,
+}
+
+impl fmt::Display for ChunkId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.volume, self.index)
+    }
+}
+
+/// A member of one group. A node that joins a group a second time is a new member, because it has
+/// forgotten what the first one promised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReplicaId {
+    /// Where it lives.
+    pub node: NodeId,
+    /// Rises with every replica that the chunk is given.
+    pub serial: u32,
+}
+
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.node, self.serial)
+    }
+}
+
+/// Names an entry for ever: a term's one leader fills each slot at most once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EntryId {
+    /// The slot.
+    pub index: Index,
+    /// The term whose leader made it.
+    pub term: Term,
+}

@@ -1,0 +1,32 @@
+//! Every size and every queue's bound, in one place.
+
+/// One kibibyte.
+pub const KIB: u64 = 1 << 10;
+/// One mebibyte.
+pub const MIB: u64 = 1 << 20;
+/// One gibibyte.
+pub const GIB: u64 = 1 << 30;
+
+// Geometry
+
+/// Every offset and length is a multiple of this.
+pub const SECTOR_BYTES: u64 = 512;
+/// The largest read or write.
+pub const MAX_REQUEST_BYTES: u64 = 32 * MIB;
+/// The smallest chunk. It exceeds the largest write, so a write crosses at most one border.
+pub const MIN_CHUNK_BYTES: u64 = 64 * MIB;
+/// The largest chunk.
+pub const MAX_CHUNK_BYTES: u64 = 64 * GIB;
+/// A chunk's size unless the volume says otherwise.
+pub const DEFAULT_CHUNK_BYTES: u64 = 10 * GIB;
+
+// Groups
+
+/// The voters of a group at rest. There is one more while a replica is being replaced.
+pub const REPLICAS: usize = 3;
+/// How far past a hole a log may run, in entries.
+pub const WINDOW_ENTRIES: u64 = 1024;
+/// How far past its oldest unanswered command an owner may number, in one chunk.
+pub const SESSION_COMMANDS: u64 = 1 << 16;
+/// The most predecessors that one command may name.
+pub const MAX_PREDECESSORS: usize = 16;
