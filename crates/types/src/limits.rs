@@ -30,3 +30,14 @@ pub const WINDOW_ENTRIES: u64 = 1024;
 pub const SESSION_COMMANDS: u64 = 1 << 16;
 /// The most predecessors that one command may name.
 pub const MAX_PREDECESSORS: usize = 16;
+
+// Frames
+
+/// The longest header of a frame.
+pub const MAX_HEADER_BYTES: u64 = 256 * KIB;
+/// The longest payload of a frame.
+pub const MAX_PAYLOAD_BYTES: u64 = MAX_REQUEST_BYTES;
+/// The longest first frame, which is all that a stranger can make a node hold.
+pub const MAX_HELLO_BYTES: u64 = 256;
+/// The most ranges in one answer about extents. They fit a header whatever their values.
+pub const MAX_EXTENTS: usize = 8192;

@@ -1,0 +1,162 @@
+//! The bytes of a frame: a fixed prefix, a postcard header, a payload.
+//!
+//! | Offset | Bytes | Little-endian field |
+//! |---|---|---|
+//! | 0 | 2 | `pv` |
+//! | 2 | 2 | version; these first four bytes mean the same in every version |
+//! | 4 | 4 | the header's length |
+//! | 8 | 4 | the payload's length |
+//! | 12 | 4 | the header's CRC32C |
+//! | 16 | 4 | the payload's CRC32C |
+//! | 20 | 4 | the CRC32C of the 20 bytes above, which binds the payload to its header |
+
+use std::ops::Deref;
+
+use bytes::{Buf, BytesMut};
+use parvol_types::limits::{MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use smallvec::{SmallVec, smallvec};
+use zerocopy::little_endian::{U16, U32};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::payload::{Payload, crc32c};
+
+/// The version of the frames and of every message in them.
+pub const VERSION: u16 = 1;
+/// The length of the part that every frame begins with.
+pub const PREFIX_BYTES: usize = size_of::<Prefix>();
+
+const MAGIC: [u8; 2] = *b"pv";
+
+/// One message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame<H> {
+    /// What it says.
+    pub header: H,
+    /// The data that goes with that, if any.
+    pub payload: Payload,
+}
+
+/// What the front of a stream holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Decoded<H> {
+    /// A whole frame, now taken off the stream.
+    Frame(Frame<H>),
+    /// The beginning of one. Nothing more can be said until the stream is this long.
+    Needs(usize),
+}
+
+/// Why a stream cannot be read any further. The only cure is to close it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    /// The bytes are not a frame.
+    #[error("the other end does not speak parvol's protocol")]
+    Foreign,
+    /// They are a frame of another version.
+    #[error("the other end speaks version {0} of the protocol, and this end version {VERSION}")]
+    Version(u16),
+    /// A checksum does not match.
+    #[error("a frame was damaged on its way")]
+    Damaged,
+    /// A length is beyond its limit.
+    #[error("a frame is longer than the protocol allows")]
+    TooLong,
+    /// The header is intact, but not of the type that belongs here.
+    #[error("a frame's header makes no sense")]
+    Malformed,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Prefix {
+    fields: Fields,
+    checksum: U32,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Fields {
+    magic: [u8; 2],
+    version: U16,
+    header_bytes: U32,
+    payload_bytes: U32,
+    header_checksum: U32,
+    payload_checksum: U32,
+}
+
+/// The bytes that go before `payload` to make a frame. A small header allocates nothing.
+///
+/// # Panics
+/// If the header or the payload is beyond its limit.
+pub fn encode_head<H: Serialize>(header: &H, payload: &Payload) -> impl Deref<Target = [u8]> + use<H> {
+    let room: SmallVec<[u8; 256]> = smallvec![0; PREFIX_BYTES];
+    let mut head = postcard::to_extend(header, room).expect("headers are plain data");
+    let (prefix, header) = head.split_at_mut(PREFIX_BYTES);
+    assert!(header.len() as u64 <= MAX_HEADER_BYTES, "a header of {} bytes", header.len());
+    assert!(payload.len() as u64 <= MAX_PAYLOAD_BYTES, "a payload of {} bytes", payload.len());
+    let fields = Fields {
+        magic: MAGIC,
+        version: VERSION.into(),
+        header_bytes: (header.len() as u32).into(),
+        payload_bytes: (payload.len() as u32).into(),
+        header_checksum: crc32c(header).into(),
+        payload_checksum: payload.checksum().into(),
+    };
+    prefix.copy_from_slice(Prefix { checksum: crc32c(fields.as_bytes()).into(), fields }.as_bytes());
+    head
+}
+
+/// Takes the first frame off `stream`, if all of it is there. The payload shares the stream's memory.
+pub fn decode<H: DeserializeOwned>(stream: &mut BytesMut) -> Result<Decoded<H>, FrameError> {
+    let Ok((prefix, rest)) = Prefix::ref_from_prefix(stream) else {
+        return Ok(Decoded::Needs(PREFIX_BYTES));
+    };
+    let fields = prefix.check()?;
+    let (header_bytes, payload_bytes) =
+        (fields.header_bytes.get() as usize, fields.payload_bytes.get() as usize);
+    if rest.len() < header_bytes + payload_bytes {
+        return Ok(Decoded::Needs(PREFIX_BYTES + header_bytes + payload_bytes));
+    }
+
+    let header = &rest[..header_bytes];
+    if crc32c(header) != fields.header_checksum.get() {
+        return Err(FrameError::Damaged);
+    }
+    let Ok((header, [])) = postcard::take_from_bytes(header) else {
+        return Err(FrameError::Malformed);
+    };
+
+    let payload_checksum = fields.payload_checksum.get();
+    stream.advance(PREFIX_BYTES + header_bytes);
+    // An empty slice of the stream would keep all of its memory alive.
+    let payload = if payload_bytes == 0 {
+        Payload::EMPTY
+    } else {
+        Payload::new(stream.split_to(payload_bytes).freeze())
+    };
+    if payload.checksum() != payload_checksum {
+        return Err(FrameError::Damaged);
+    }
+    Ok(Decoded::Frame(Frame { header, payload }))
+}
+
+impl Prefix {
+    /// A damaged length would make the reader wait for bytes that never come, so it is checked first.
+    fn check(&self) -> Result<&Fields, FrameError> {
+        let fields = &self.fields;
+        if fields.magic != MAGIC {
+            Err(FrameError::Foreign)
+        } else if fields.version != VERSION {
+            Err(FrameError::Version(fields.version.get()))
+        } else if crc32c(fields.as_bytes()) != self.checksum.get() {
+            Err(FrameError::Damaged)
+        } else if u64::from(fields.header_bytes.get()) > MAX_HEADER_BYTES
+            || u64::from(fields.payload_bytes.get()) > MAX_PAYLOAD_BYTES
+        {
+            Err(FrameError::TooLong)
+        } else {
+            Ok(fields)
+        }
+    }
+}

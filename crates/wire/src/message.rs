@@ -1,0 +1,113 @@
+//! What callers say first, and what gateways and nodes say after that. Ranges are relative to the chunk.
+
+use parvol_types::request::{Command, Outcome, Refusal};
+use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, Index, NodeId, Range, VolumeId};
+use serde::{Deserialize, Serialize};
+
+/// The first frame of every connection. It has no reply: a node that dislikes it hangs up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The cluster that the caller means to reach.
+    pub cluster: ClusterId,
+    /// Who is calling, which decides what the later frames are.
+    pub from: Caller,
+}
+
+/// Who opened a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Caller {
+    /// Another node.
+    Node {
+        /// Which one.
+        node: NodeId,
+        /// Which run of its process.
+        incarnation: Incarnation,
+    },
+    /// A gateway, or a tool such as `volume verify`.
+    Client {
+        /// The only volume that its requests may name.
+        volume: VolumeId,
+    },
+}
+
+/// From a client to a node. It may be repeated at any time, on any connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The client's own name for it, which the response repeats.
+    pub tag: u64,
+    /// The chunk that it is about.
+    pub chunk: ChunkId,
+    /// What is wanted.
+    pub ask: Ask,
+}
+
+/// What a client wants. The chunk's leader serves it, unless it says otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ask {
+    /// Shuts out older epochs. Answered by [`Outcome::Owned`].
+    Fence(Epoch),
+    /// A change, with its data as the payload. Only its latest copy is answered.
+    Command(Command),
+    /// The bytes of a range, as they were at one moment. Answered by [`Answer::Data`].
+    Read {
+        /// The owner's epoch.
+        epoch: Epoch,
+        /// At most the largest request.
+        range: Range,
+    },
+    /// Which parts of a range are written. Answered by [`Answer::Extents`].
+    Extents {
+        /// The owner's epoch.
+        epoch: Epoch,
+        /// Of any length.
+        range: Range,
+    },
+    /// A digest of a range, which any replica makes from its own blocks.
+    Digest {
+        /// At most the largest request.
+        range: Range,
+    },
+    /// Tells a slow request from a dead node: the event loop answers at once, whatever the chunk.
+    Ping,
+    /// The client cannot reach the leader, though this replica can, and asks it to request the
+    /// leadership. Answered by [`Refusal::Busy`].
+    Lead,
+}
+
+/// From a node to a client, on the connection that carried the request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Response {
+    /// The request's tag.
+    pub tag: u64,
+    /// What became of it.
+    pub answer: Result<Answer, Refusal>,
+}
+
+/// What a request was served with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// A fence or a command has taken effect.
+    Outcome(Outcome),
+    /// The payload is the range that was read.
+    Data,
+    /// The written parts of the beginning of a range.
+    Extents {
+        /// In order, without overlaps, and at most `MAX_EXTENTS`. All else reads as zeroes.
+        written: Vec<Range>,
+        /// The offset at which the account stops: past the range's start, perhaps short of its end.
+        through: u64,
+    },
+    /// One replica's account of a range.
+    Digest {
+        /// Equal for equal bytes.
+        digest: u64,
+        /// Every entry up to this one is in the blocks that were digested.
+        applied: Index,
+        /// No entry after this one has touched the range.
+        stamp: Index,
+        /// The first written offset at or after the range's end.
+        next_written: Option<u64>,
+    },
+    /// Answers a ping.
+    Pong,
+}

@@ -1,0 +1,49 @@
+//! Bytes that carry their checksum with them.
+
+use bytes::Bytes;
+
+/// A frame's payload and its CRC32C, so that sending it again, or to a second peer, costs nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Payload {
+    bytes: Bytes,
+    checksum: u32,
+}
+
+impl Payload {
+    /// No bytes.
+    pub const EMPTY: Self = Self { bytes: Bytes::new(), checksum: 0 };
+
+    /// Checksums `bytes`.
+    pub fn new(bytes: Bytes) -> Self {
+        Self { checksum: crc32c(&bytes), bytes }
+    }
+
+    /// The bytes.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The bytes, without their checksum.
+    pub fn into_bytes(self) -> Bytes {
+        self.bytes
+    }
+
+    /// The CRC32C of the bytes.
+    pub fn checksum(&self) -> u32 {
+        self.checksum
+    }
+
+    /// How many bytes there are.
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+}
+
+pub(crate) fn crc32c(bytes: &[u8]) -> u32 {
+    if bytes.is_empty() { 0 } else { crc_fast::crc32_iscsi(bytes) }
+}
