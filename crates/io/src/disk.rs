@@ -30,6 +30,22 @@ pub enum DiskOp {
     Sync,
 }
 
+impl DiskOp {
+    /// Crashes on what direct I/O would refuse, since that is a bug in the caller.
+    pub(crate) fn assert_aligned(&self, sector_bytes: u64) {
+        let (offset, memory): (_, &[u8]) = match self {
+            Self::Read { offset, buffer } => (*offset, buffer),
+            Self::Write { offset, bytes, .. } => (*offset, bytes),
+            Self::Sync => return,
+        };
+        let (address, len) = (memory.as_ptr().addr() as u64, memory.len() as u64);
+        assert!(
+            len > 0 && (offset | len | address).is_multiple_of(sector_bytes),
+            "unaligned disk operation: {len} bytes at offset {offset}, address {address:#x}"
+        );
+    }
+}
+
 /// The end of one [`DiskOp`].
 #[derive(Debug)]
 pub struct Completion {

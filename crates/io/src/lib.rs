@@ -6,6 +6,7 @@
 mod buffer;
 mod disk;
 mod net;
+pub mod virt;
 
 pub use buffer::{ALIGN_BYTES, Buffer};
 pub use disk::{Completion, Disk, DiskOp, WITNESS_WORDS, Witness};

@@ -18,7 +18,16 @@ pub enum NetEvent {
     /// Everything queued has left, after a time when the socket would take no more.
     Drained(Conn),
     /// It failed, was refused, or was closed by the other end. Follows any last `Received`.
+    /// Once this has been polled the connection is gone, with its inbox.
     Closed(Conn),
+}
+
+impl NetEvent {
+    /// The connection that it is about.
+    pub fn conn(self) -> Conn {
+        let (Self::Accepted(conn) | Self::Received(conn) | Self::Drained(conn) | Self::Closed(conn)) = self;
+        conn
+    }
 }
 
 /// A process's connections. Encryption belongs below this seam.
@@ -43,6 +52,7 @@ pub trait Net {
 
     /// Receiving pauses while the inbox is full, which is how a slow consumer pushes back. It is
     /// full at a modest default size, or at `bytes` if that is more: say so to await a long message.
+    /// It holds until the next call.
     fn expect(&mut self, conn: Conn, bytes: usize);
 
     /// Sends what the socket takes at once, then closes. No event follows.

@@ -20,6 +20,11 @@ pub const MAX_CHUNK_BYTES: u64 = 64 * GIB;
 /// A chunk's size unless the volume says otherwise.
 pub const DEFAULT_CHUNK_BYTES: u64 = 10 * GIB;
 
+// Sockets
+
+/// Receiving pauses when a connection's inbox holds this much, unless a longer message is expected.
+pub const INBOX_BYTES: usize = 256 << 10;
+
 // Groups
 
 /// The voters of a group at rest. There is one more while a replica is being replaced.

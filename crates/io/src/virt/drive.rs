@@ -1,0 +1,391 @@
+//! A virtual drive, and the faults that can be done to it.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_types::Time;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use super::medium::{Medium, overlap, overlay, tear};
+use super::{Clock, Image, Latency};
+use crate::{Buffer, Completion, Disk, DiskOp};
+
+/// How a drive behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct DriveConfig {
+    /// The unit of alignment and of tearing.
+    pub sector_bytes: u64,
+    /// Of each operation, drawn independently, so that they finish in any order.
+    pub latency: Latency,
+    /// A write that would grow the file past this gets ENOSPC.
+    pub room_bytes: u64,
+}
+
+impl Default for DriveConfig {
+    fn default() -> Self {
+        let latency = Latency::micros(30, 300).with_tail(0.02, Duration::from_millis(3));
+        Self { sector_bytes: 512, latency, room_bytes: u64::MAX }
+    }
+}
+
+/// Which operations get EIO.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// Every read.
+    Reads,
+    /// Every write. Any of its sectors may land.
+    Writes,
+    /// Every sync and synced write. What was not durable may be lost.
+    Syncs,
+    /// Reads that touch these bytes, until they are written again.
+    BadSectors(Range<u64>),
+}
+
+/// What a drive has done, so that a test can show that it reached its case.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DriveCounts {
+    /// Operations finished, well or badly.
+    pub completions: u64,
+    /// Operations that failed.
+    pub errors: u64,
+    /// Bytes read.
+    pub read_bytes: u64,
+    /// Bytes written.
+    pub written_bytes: u64,
+    /// Crashes and power losses that lost at least a sector.
+    pub losses: u64,
+}
+
+struct Flying {
+    token: u64,
+    op: DiskOp,
+    /// The writes that had landed on submission: all that a sync covers.
+    writes_before: u64,
+}
+
+struct State {
+    config: DriveConfig,
+    clock: Clock,
+    rng: ChaCha8Rng,
+    medium: Medium,
+    flying: BTreeMap<(Time, u64), Flying>,
+    submitted: u64,
+    done: VecDeque<Completion>,
+    /// Counts openings, to tell the present handle from a dead process's.
+    opening: u64,
+    powered: bool,
+    completions_until_power_loss: Option<u64>,
+    stalled: bool,
+    failures: Vec<Failure>,
+    counts: DriveCounts,
+}
+
+/// The hardware. Clones are the same drive.
+#[derive(Clone)]
+pub struct Drive(Rc<RefCell<State>>);
+
+impl Drive {
+    pub(super) fn new(config: DriveConfig, clock: Clock, rng: ChaCha8Rng) -> Self {
+        Self(Rc::new(RefCell::new(State {
+            config,
+            clock,
+            rng,
+            medium: Medium::default(),
+            flying: BTreeMap::new(),
+            submitted: 0,
+            done: VecDeque::new(),
+            opening: 0,
+            powered: true,
+            completions_until_power_loss: None,
+            stalled: false,
+            failures: Vec::new(),
+            counts: DriveCounts::default(),
+        })))
+    }
+
+    /// A new process's handle. The last process has crashed if it had not yet, and power is back.
+    pub fn open(&self) -> VirtDisk {
+        let mut state = self.0.borrow_mut();
+        state.interrupt();
+        state.done.clear();
+        state.opening += 1;
+        state.powered = true;
+        VirtDisk { drive: self.clone(), opening: state.opening }
+    }
+
+    /// Keeps any subset of the sectors that are not durable. Every operation then fails until the
+    /// next [`Self::open`].
+    pub fn lose_power(&self) {
+        self.0.borrow_mut().lose_power();
+    }
+
+    /// Loses power in place of finishing the operation after the next `completions`. This reaches
+    /// into code that blocks in [`Disk::wait`]. `None` calls it off.
+    pub fn lose_power_after(&self, completions: Option<u64>) {
+        self.0.borrow_mut().completions_until_power_loss = completions;
+    }
+
+    /// False from a power loss until the next [`Self::open`].
+    pub fn is_powered(&self) -> bool {
+        self.0.borrow().powered
+    }
+
+    /// What reads would see now, without the writes in flight.
+    pub fn snapshot(&self) -> Image {
+        self.0.borrow().medium.image()
+    }
+
+    /// Turns the drive off and replaces its contents. `Image::default()` wipes it.
+    pub fn restore(&self, image: &Image) {
+        self.lose_power();
+        self.0.borrow_mut().medium = Medium::holding(image.clone());
+    }
+
+    /// Silently replaces bytes.
+    pub fn damage(&self, offset: u64, bytes: &[u8]) {
+        self.0.borrow_mut().medium.damage(offset, bytes);
+    }
+
+    /// Silently flips one bit, 0 to 7, of one byte.
+    pub fn flip_bit(&self, offset: u64, bit: u32) {
+        let mut byte = [0];
+        self.0.borrow().medium.read(offset, &mut byte);
+        self.damage(offset, &[byte[0] ^ (1 << bit)]);
+    }
+
+    /// Makes operations fail until [`Self::heal`], including those in flight.
+    pub fn fail(&self, failure: Failure) {
+        self.0.borrow_mut().failures.push(failure);
+    }
+
+    /// While stalled nothing finishes, except in [`Disk::wait`], which could never return otherwise.
+    pub fn stall(&self, stalled: bool) {
+        self.0.borrow_mut().stalled = stalled;
+    }
+
+    /// Ends every failure and stall.
+    pub fn heal(&self) {
+        self.stall(false);
+        self.0.borrow_mut().failures.clear();
+    }
+
+    /// Changes the latency of later operations.
+    pub fn set_latency(&self, latency: Latency) {
+        self.0.borrow_mut().config.latency = latency;
+    }
+
+    /// Changes how far the file can grow.
+    pub fn set_room_bytes(&self, room_bytes: u64) {
+        self.0.borrow_mut().config.room_bytes = room_bytes;
+    }
+
+    /// The size of the file.
+    pub fn size_bytes(&self) -> u64 {
+        self.0.borrow().medium.size_bytes()
+    }
+
+    /// How many operations are in flight.
+    pub fn in_flight(&self) -> usize {
+        self.0.borrow().flying.len()
+    }
+
+    /// What it has done so far.
+    pub fn counts(&self) -> DriveCounts {
+        self.0.borrow().counts
+    }
+
+    pub(super) fn next_event(&self) -> Option<Time> {
+        let state = self.0.borrow();
+        let (due, _) = state.flying.keys().next().filter(|_| !state.stalled)?;
+        Some(state.clock.get().max(*due))
+    }
+
+    pub(super) fn run(&self) {
+        let now = self.0.borrow().clock.get();
+        while self.next_event() == Some(now) {
+            self.0.borrow_mut().finish_next();
+        }
+    }
+}
+
+impl State {
+    fn finish_next(&mut self) {
+        if self.flying.is_empty() {
+            return;
+        }
+        match &mut self.completions_until_power_loss {
+            Some(0) => return self.lose_power(),
+            Some(left) => *left -= 1,
+            None => {}
+        }
+        let (_, Flying { token, op, writes_before }) = self.flying.pop_first().expect("not empty");
+        let result = match op {
+            DiskOp::Read { offset, buffer } => self.read(offset, buffer).map(Some),
+            DiskOp::Write { offset, bytes, sync } => self.write(offset, bytes, sync).map(|()| None),
+            DiskOp::Sync => self.sync(writes_before).map(|()| None),
+        };
+        self.counts.completions += 1;
+        self.counts.errors += u64::from(result.is_err());
+        self.done.push_back(Completion { token, result });
+    }
+
+    fn read(&mut self, offset: u64, mut buffer: Buffer) -> io::Result<Buffer> {
+        let span = offset..offset + buffer.len() as u64;
+        if span.end > self.medium.size_bytes() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        if self.failures.iter().any(|failure| *failure == Failure::Reads || is_bad_within(failure, &span)) {
+            return Err(eio());
+        }
+        self.medium.read(offset, &mut buffer);
+        // A read that races a write sees any part of it.
+        for flying in self.flying.values() {
+            if let DiskOp::Write { offset: at, bytes, .. } = &flying.op
+                && !overlap(span.clone(), *at..at + bytes.len() as u64).is_empty()
+            {
+                for part in tear(bytes.len(), self.config.sector_bytes as usize, &mut self.rng) {
+                    overlay(offset, &mut buffer, at + part.start as u64, &bytes[part]);
+                }
+            }
+        }
+        self.counts.read_bytes += buffer.len() as u64;
+        Ok(buffer)
+    }
+
+    fn write(&mut self, offset: u64, bytes: Bytes, sync: bool) -> io::Result<()> {
+        let span = offset..offset + bytes.len() as u64;
+        if !self.has_room(span.end) {
+            return Err(io::Error::from_raw_os_error(ENOSPC));
+        }
+        if self.failures.contains(&Failure::Writes) || (sync && self.failures.contains(&Failure::Syncs)) {
+            self.write_some(offset, &bytes);
+            return Err(eio());
+        }
+        self.failures.retain(|failure| !is_bad_within(failure, &span));
+        self.counts.written_bytes += bytes.len() as u64;
+        self.medium.write(offset, bytes, sync);
+        Ok(())
+    }
+
+    fn sync(&mut self, writes: u64) -> io::Result<()> {
+        if self.failures.contains(&Failure::Syncs) {
+            self.medium.lose_cache(self.config.sector_bytes as usize, &mut self.rng);
+            return Err(eio());
+        }
+        self.medium.sync(writes);
+        Ok(())
+    }
+
+    fn has_room(&self, end: u64) -> bool {
+        end <= self.config.room_bytes.max(self.medium.size_bytes())
+    }
+
+    /// Lands any part of a write, not durably. True if some was lost.
+    fn write_some(&mut self, offset: u64, bytes: &Bytes) -> bool {
+        let mut landed = 0;
+        for part in tear(bytes.len(), self.config.sector_bytes as usize, &mut self.rng) {
+            landed += part.len();
+            self.medium.write(offset + part.start as u64, bytes.slice(part), false);
+        }
+        landed < bytes.len()
+    }
+
+    /// Ends what is in flight. What lands is visible yet not durable, even of a synced write: a
+    /// process that reads it after a crash must sync before it relies on it.
+    fn interrupt(&mut self) {
+        let mut lost = false;
+        for Flying { token, op, .. } in std::mem::take(&mut self.flying).into_values() {
+            if let DiskOp::Write { offset, bytes, .. } = op
+                && self.has_room(offset + bytes.len() as u64)
+            {
+                lost |= self.write_some(offset, &bytes);
+            }
+            self.done.push_back(Completion { token, result: Err(eio()) });
+        }
+        self.counts.losses += u64::from(lost);
+    }
+
+    fn lose_power(&mut self) {
+        self.interrupt();
+        let lost = self.medium.lose_cache(self.config.sector_bytes as usize, &mut self.rng);
+        self.counts.losses += u64::from(lost);
+        self.powered = false;
+        self.completions_until_power_loss = None;
+    }
+}
+
+const EIO: i32 = 5;
+const ENOSPC: i32 = 28;
+
+fn eio() -> io::Error {
+    io::Error::from_raw_os_error(EIO)
+}
+
+fn is_bad_within(failure: &Failure, span: &Range<u64>) -> bool {
+    matches!(failure, Failure::BadSectors(bad) if !overlap(bad.clone(), span.clone()).is_empty())
+}
+
+/// A process's handle on a [`Drive`]. Dropping it is a crash: any part of the writes in flight lands.
+pub struct VirtDisk {
+    drive: Drive,
+    opening: u64,
+}
+
+impl VirtDisk {
+    fn state(&self) -> RefMut<'_, State> {
+        let state = self.drive.0.borrow_mut();
+        assert_eq!(state.opening, self.opening, "a process used a drive that another has opened since");
+        state
+    }
+}
+
+impl Disk for VirtDisk {
+    fn sector_bytes(&self) -> u64 {
+        self.state().config.sector_bytes
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.state().medium.size_bytes()
+    }
+
+    fn submit(&mut self, token: u64, op: DiskOp) {
+        let state = &mut *self.state();
+        op.assert_aligned(state.config.sector_bytes);
+        if !state.powered {
+            return state.done.push_back(Completion { token, result: Err(eio()) });
+        }
+        let due = state.clock.get() + state.config.latency.draw(&mut state.rng);
+        // Operations due at one instant must not finish in the order given either.
+        let order = u64::from(state.rng.random::<u16>()) << 48 | state.submitted;
+        state.submitted += 1;
+        state.flying.insert((due, order), Flying { token, op, writes_before: state.medium.writes() });
+    }
+
+    fn poll(&mut self) -> Option<Completion> {
+        self.state().done.pop_front()
+    }
+
+    /// Takes no virtual time, since the clock is everyone's.
+    fn wait(&mut self) -> Option<Completion> {
+        let mut state = self.state();
+        if state.done.is_empty() {
+            state.finish_next();
+        }
+        state.done.pop_front()
+    }
+}
+
+impl Drop for VirtDisk {
+    fn drop(&mut self) {
+        let mut state = self.drive.0.borrow_mut();
+        if state.opening == self.opening {
+            state.interrupt();
+        }
+    }
+}

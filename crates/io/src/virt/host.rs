@@ -1,0 +1,203 @@
+//! A virtual machine's place on the network, and a process's handle on it.
+
+use std::cell::RefCell;
+use std::net::{IpAddr, SocketAddr};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use rand::seq::IndexedRandom;
+
+use super::network::{End, Network, Pid};
+use crate::{Conn, Net, NetEvent};
+
+/// One machine. A cut is silent: nothing is closed, and the bytes go on when it is mended.
+#[derive(Clone)]
+pub struct Host {
+    ip: IpAddr,
+    network: Rc<RefCell<Network>>,
+}
+
+impl Host {
+    pub(super) fn new(ip: IpAddr, network: Rc<RefCell<Network>>) -> Self {
+        Self { ip, network }
+    }
+
+    /// The address of one of its ports.
+    pub fn address(&self, port: u16) -> SocketAddr {
+        SocketAddr::new(self.ip, port)
+    }
+
+    /// Starts a process that only connects. Power is back if it was lost.
+    pub fn start(&self) -> VirtNet {
+        self.process(None)
+    }
+
+    /// Starts a process that also listens. One that had the port has crashed if it had not yet.
+    pub fn listen(&self, port: u16) -> VirtNet {
+        self.process(Some(port))
+    }
+
+    fn process(&self, port: Option<u16>) -> VirtNet {
+        let pid = self.network.borrow_mut().start(self.ip, port);
+        VirtNet { pid, network: self.network.clone(), lent: None }
+    }
+
+    /// Its processes and sockets vanish without a word. A peer learns of it only by sending
+    /// something once a process has been started here again.
+    pub fn lose_power(&self) {
+        self.network.borrow_mut().lose_power(self.ip);
+    }
+
+    /// Loses what this host sends to `other`, one way.
+    pub fn cut_to(&self, other: &Host) {
+        self.network.borrow_mut().cuts.insert((self.ip, other.ip));
+    }
+
+    /// Undoes [`Self::cut_to`].
+    pub fn mend_to(&self, other: &Host) {
+        let mut network = self.network.borrow_mut();
+        network.cuts.remove(&(self.ip, other.ip));
+        network.retransmit();
+    }
+
+    /// Loses everything between this host and all others, or stops doing so.
+    pub fn isolate(&self, isolated: bool) {
+        let mut network = self.network.borrow_mut();
+        if isolated {
+            network.isolated.insert(self.ip);
+        } else if network.isolated.remove(&self.ip) {
+            network.retransmit();
+        }
+    }
+
+    /// Refuses new connections, or stops doing so.
+    pub fn refuse(&self, refusing: bool) {
+        let hosts = &mut self.network.borrow_mut().refusing;
+        if refusing {
+            hosts.insert(self.ip);
+        } else {
+            hosts.remove(&self.ip);
+        }
+    }
+
+    /// Breaks every connection with `other`, losing what is on the wire.
+    pub fn reset_with(&self, other: &Host) {
+        let mut network = self.network.borrow_mut();
+        let between = |end: &End| [(self.ip, other.ip), (other.ip, self.ip)].contains(&(end.ip, end.peer_ip));
+        for conn in network.conns(between) {
+            network.reset(conn);
+        }
+    }
+
+    /// Breaks one of its connections, drawn at random. False if it has none.
+    pub fn reset_one(&self) -> bool {
+        self.with_one(Network::reset)
+    }
+
+    /// Holds up what it sends on one of its connections, drawn at random. False if it has none.
+    pub fn stall_one(&self, duration: Duration) -> bool {
+        self.with_one(|network, conn| {
+            network.ends.get_mut(&conn).expect("listed").stalled_until = network.clock.get() + duration;
+        })
+    }
+
+    fn with_one(&self, act: impl FnOnce(&mut Network, Conn)) -> bool {
+        let network = &mut *self.network.borrow_mut();
+        let conns = network.conns(|end| end.ip == self.ip && end.owner.is_some());
+        conns.choose(&mut network.rng).map(|&conn| act(network, conn)).is_some()
+    }
+}
+
+/// A process's connections. Dropping it is a crash: peers see them close.
+pub struct VirtNet {
+    pid: Pid,
+    /// The inbox last asked for, since a reference cannot reach into the shared network.
+    lent: Option<(Conn, BytesMut)>,
+    network: Rc<RefCell<Network>>,
+}
+
+impl VirtNet {
+    /// Acts on a connection of this process that is still open.
+    fn with<T>(&self, conn: Conn, act: impl FnOnce(&mut End) -> T) -> Option<T> {
+        let network = &mut *self.network.borrow_mut();
+        let end = network.ends.get_mut(&conn).filter(|end| end.owner == Some(self.pid))?;
+        network.touched.insert(conn);
+        Some(act(end))
+    }
+
+    fn give_back(&mut self) {
+        if let Some((conn, mut front)) = self.lent.take() {
+            self.with(conn, |end| {
+                front.unsplit(std::mem::take(&mut end.inbox));
+                (end.inbox, end.lent_bytes) = (front, 0);
+            });
+        }
+    }
+}
+
+impl Net for VirtNet {
+    fn connect(&mut self, address: SocketAddr) -> Conn {
+        self.network.borrow_mut().connect(self.pid, address)
+    }
+
+    fn send_copy(&mut self, conn: Conn, bytes: &[u8]) {
+        self.with(conn, |end| end.queued.extend_from_slice(bytes));
+    }
+
+    fn send(&mut self, conn: Conn, bytes: Bytes) {
+        self.send_copy(conn, &bytes);
+    }
+
+    fn flush(&mut self) {
+        let mut network = self.network.borrow_mut();
+        for conn in network.touched.clone() {
+            if network.ends.get(&conn).is_some_and(|end| end.owner == Some(self.pid)) {
+                network.transmit(conn);
+            }
+        }
+    }
+
+    fn unsent_bytes(&self, conn: Conn) -> usize {
+        self.with(conn, |end| end.queued.len()).unwrap_or(0)
+    }
+
+    fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut> {
+        self.give_back();
+        let inbox = self.with(conn, |end| {
+            end.lent_bytes = end.inbox.len();
+            std::mem::take(&mut end.inbox)
+        })?;
+        Some(&mut self.lent.insert((conn, inbox)).1)
+    }
+
+    fn expect(&mut self, conn: Conn, bytes: usize) {
+        self.with(conn, |end| end.expected_bytes = bytes);
+    }
+
+    fn close(&mut self, conn: Conn) {
+        if self.with(conn, |_| ()).is_some() {
+            self.network.borrow_mut().close(conn);
+        }
+    }
+
+    fn poll(&mut self) -> Option<NetEvent> {
+        self.give_back();
+        let mut network = self.network.borrow_mut();
+        loop {
+            let event = network.processes.get_mut(&self.pid)?.events.pop_front()?;
+            if network.ends.get(&event.conn()).is_some_and(|end| end.owner.is_some()) {
+                if let NetEvent::Closed(conn) = event {
+                    network.close(conn);
+                }
+                return Some(event);
+            }
+        }
+    }
+}
+
+impl Drop for VirtNet {
+    fn drop(&mut self) {
+        self.network.borrow_mut().kill(self.pid);
+    }
+}

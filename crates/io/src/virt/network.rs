@@ -1,0 +1,364 @@
+//! Byte streams between virtual hosts, which fail as TCP does.
+//!
+//! Bytes go from an end's `queued` (the process's memory) over its `wire` to the peer's `arrived`
+//! (the two sockets, which together hold a bounded amount) and into the peer's `inbox`.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use parvol_types::Time;
+use parvol_types::limits::INBOX_BYTES;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use super::{Clock, Latency};
+use crate::{Conn, NetEvent};
+
+/// How the network behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct NetConfig {
+    /// Of each fragment, one way. A straggler holds up the rest of its connection, like a lost packet.
+    pub latency: Latency,
+    /// What the sockets hold in one direction before the sender is pushed back.
+    pub socket_bytes: usize,
+    /// The chance that a fragment is cut short at a random byte.
+    pub split_chance: f64,
+}
+
+impl Default for NetConfig {
+    fn default() -> Self {
+        let latency = Latency::micros(20, 200).with_tail(0.01, Duration::from_millis(2));
+        Self { latency, socket_bytes: 256 << 10, split_chance: 0.3 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Pid(u64);
+
+pub(super) struct Process {
+    pub ip: IpAddr,
+    port: Option<u16>,
+    pub events: VecDeque<NetEvent>,
+}
+
+enum Packet {
+    Open(u16),
+    Data(Bytes),
+    Close,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Open,
+    /// The peer is gone, which the owner learns once it has received everything.
+    Ending,
+    /// The owner has `Closed` waiting.
+    Ended,
+}
+
+pub(super) struct End {
+    pub ip: IpAddr,
+    pub peer_ip: IpAddr,
+    /// `None` once closed, while the wire empties.
+    pub owner: Option<Pid>,
+    phase: Phase,
+    pub queued: BytesMut,
+    /// Whether the socket refused some of what is queued.
+    blocked: bool,
+    wire: VecDeque<(Time, Packet)>,
+    /// Sent and not yet in the peer's inbox.
+    window_bytes: usize,
+    pub stalled_until: Time,
+    arrived: BytesMut,
+    pub inbox: BytesMut,
+    /// How long the front of the inbox was when the owner borrowed it.
+    pub lent_bytes: usize,
+    pub expected_bytes: usize,
+}
+
+impl End {
+    fn new(ip: IpAddr, peer_ip: IpAddr, owner: Pid) -> Self {
+        Self {
+            ip,
+            peer_ip,
+            owner: Some(owner),
+            phase: Phase::Open,
+            queued: BytesMut::new(),
+            blocked: false,
+            wire: VecDeque::new(),
+            window_bytes: 0,
+            stalled_until: Time::default(),
+            arrived: BytesMut::new(),
+            inbox: BytesMut::new(),
+            lent_bytes: 0,
+            expected_bytes: 0,
+        }
+    }
+
+    fn receivable_bytes(&self) -> usize {
+        let room = self.expected_bytes.max(INBOX_BYTES).saturating_sub(self.lent_bytes + self.inbox.len());
+        room.min(self.arrived.len())
+    }
+}
+
+fn peer(conn: Conn) -> Conn {
+    Conn(conn.0 ^ 1)
+}
+
+pub(super) struct Network {
+    pub config: NetConfig,
+    pub clock: Clock,
+    pub rng: ChaCha8Rng,
+    next_id: u64,
+    pub processes: BTreeMap<Pid, Process>,
+    pub ends: BTreeMap<Conn, End>,
+    /// Ends that their owner has used since the event loop last turned.
+    pub touched: BTreeSet<Conn>,
+    /// When to look at which end. Looking needlessly does no harm.
+    agenda: BTreeSet<(Time, Conn)>,
+    /// From whom to whom packets are lost.
+    pub cuts: BTreeSet<(IpAddr, IpAddr)>,
+    pub isolated: BTreeSet<IpAddr>,
+    pub refusing: BTreeSet<IpAddr>,
+    powerless: BTreeSet<IpAddr>,
+}
+
+impl Network {
+    pub fn new(clock: Clock, rng: ChaCha8Rng) -> Self {
+        Self {
+            config: NetConfig::default(),
+            clock,
+            rng,
+            next_id: 0,
+            processes: BTreeMap::new(),
+            ends: BTreeMap::new(),
+            touched: BTreeSet::new(),
+            agenda: BTreeSet::new(),
+            cuts: BTreeSet::new(),
+            isolated: BTreeSet::new(),
+            refusing: BTreeSet::new(),
+            powerless: BTreeSet::new(),
+        }
+    }
+
+    pub fn start(&mut self, ip: IpAddr, port: Option<u16>) -> Pid {
+        if let Some(old) = port.and_then(|port| self.listener(ip, port)) {
+            self.kill(old);
+        }
+        if self.powerless.remove(&ip) {
+            self.retransmit();
+        }
+        self.next_id += 2;
+        self.processes.insert(Pid(self.next_id), Process { ip, port, events: VecDeque::new() });
+        Pid(self.next_id)
+    }
+
+    /// The kernel closes a dead process's sockets, and resets those with unread bytes.
+    pub fn kill(&mut self, pid: Pid) {
+        for conn in self.conns(|end| end.owner == Some(pid)) {
+            self.ends.get_mut(&conn).expect("listed").queued.clear();
+            self.close(conn);
+        }
+        self.processes.remove(&pid);
+    }
+
+    pub fn lose_power(&mut self, ip: IpAddr) {
+        self.ends.retain(|_, end| end.ip != ip);
+        self.processes.retain(|_, process| process.ip != ip);
+        self.powerless.insert(ip);
+    }
+
+    pub fn conns(&self, wanted: impl Fn(&End) -> bool) -> Vec<Conn> {
+        self.ends.iter().filter(|(_, end)| wanted(end)).map(|(&conn, _)| conn).collect()
+    }
+
+    fn listener(&self, ip: IpAddr, port: u16) -> Option<Pid> {
+        self.processes.iter().find(|(_, it)| it.ip == ip && it.port == Some(port)).map(|(&pid, _)| pid)
+    }
+
+    pub fn connect(&mut self, pid: Pid, address: SocketAddr) -> Conn {
+        self.next_id += 2;
+        let conn = Conn(self.next_id);
+        if let Some(process) = self.processes.get(&pid) {
+            self.ends.insert(conn, End::new(process.ip, address.ip(), pid));
+            self.launch(conn, Packet::Open(address.port()));
+        }
+        conn
+    }
+
+    pub fn close(&mut self, conn: Conn) {
+        self.transmit(conn);
+        let end = self.ends.get_mut(&conn).expect("closed by its owner");
+        end.owner = None;
+        end.queued.clear();
+        if end.phase != Phase::Open {
+            self.ends.remove(&conn);
+            return;
+        }
+        if !end.arrived.is_empty() {
+            // With unread bytes the kernel sends a reset, and drops what it had not sent yet.
+            let sent = self.rng.random_range(0..=end.wire.len());
+            end.wire.truncate(sent);
+        }
+        self.launch(conn, Packet::Close);
+    }
+
+    /// Breaks a connection at both ends, losing what is on the wire.
+    pub fn reset(&mut self, conn: Conn) {
+        self.end(conn);
+        self.end(peer(conn));
+    }
+
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+        self.isolated.clear();
+        self.refusing.clear();
+        self.ends.values_mut().for_each(|end| end.stalled_until = Time::default());
+        self.retransmit();
+    }
+
+    /// Lets the packets that were being lost try again.
+    pub fn retransmit(&mut self) {
+        for conn in self.conns(|end| !end.wire.is_empty()) {
+            self.agenda.insert((self.clock.get() + self.config.latency.draw(&mut self.rng), conn));
+        }
+    }
+
+    /// Flushes every process, and tells when something next happens.
+    pub fn turn(&mut self) -> Option<Time> {
+        let now = self.clock.get();
+        for conn in std::mem::take(&mut self.touched) {
+            self.transmit(conn);
+            let Some(end) = self.ends.get(&conn).filter(|end| !end.arrived.is_empty()) else { continue };
+            if end.receivable_bytes() > 0 {
+                self.agenda.insert((now, conn));
+            } else if end.lent_bytes > 0 {
+                // Room made in a borrowed inbox shows only at the owner's next call, so wake it.
+                self.agenda.insert((now + self.config.latency.most + Duration::from_micros(1), conn));
+            }
+        }
+        self.agenda.first().map(|&(time, _)| time)
+    }
+
+    pub fn run(&mut self) {
+        while self.agenda.first().is_some_and(|&(time, _)| time <= self.clock.get()) {
+            let (_, conn) = self.agenda.pop_first().expect("not empty");
+            self.deliver(conn);
+            self.receive(conn);
+            self.receive(peer(conn));
+        }
+    }
+
+    /// Moves what the socket takes from the queue to the wire.
+    pub fn transmit(&mut self, conn: Conn) {
+        while let Some(end) = self.ends.get_mut(&conn).filter(|end| end.phase == Phase::Open) {
+            let mut len = self.config.socket_bytes.saturating_sub(end.window_bytes).min(end.queued.len());
+            if len == 0 {
+                let was_blocked = std::mem::replace(&mut end.blocked, !end.queued.is_empty());
+                if was_blocked && !end.blocked {
+                    self.tell(conn, NetEvent::Drained(conn));
+                }
+                return;
+            }
+            if self.rng.random_bool(self.config.split_chance) {
+                // Half of the cuts are near the start, where a header is.
+                let longest = if self.rng.random() { len } else { len.min(64) };
+                len = self.rng.random_range(1..=longest);
+            }
+            end.window_bytes += len;
+            let fragment = end.queued.split_to(len).freeze();
+            self.launch(conn, Packet::Data(fragment));
+        }
+    }
+
+    fn launch(&mut self, conn: Conn, packet: Packet) {
+        let due = self.clock.get() + self.config.latency.draw(&mut self.rng);
+        let wire = &mut self.ends.get_mut(&conn).expect("sent from an end").wire;
+        if wire.is_empty() {
+            self.agenda.insert((due, conn));
+        }
+        wire.push_back((due, packet));
+    }
+
+    fn passes(&self, from: IpAddr, to: IpAddr) -> bool {
+        let isolated = from != to && (self.isolated.contains(&from) || self.isolated.contains(&to));
+        !isolated && !self.powerless.contains(&to) && !self.cuts.contains(&(from, to))
+    }
+
+    /// Hands the peer's socket the packets that are due.
+    fn deliver(&mut self, conn: Conn) {
+        while let Some(end) = self.ends.get(&conn)
+            && let Some((due, packet)) = end.wire.front()
+        {
+            let (ip, peer_ip, due) = (end.ip, end.peer_ip, end.stalled_until.max(*due));
+            if due > self.clock.get() {
+                self.agenda.insert((due, conn));
+                return;
+            }
+            // Neither a handshake nor a reset happens without the way back.
+            let needs_answer = matches!(packet, Packet::Open(_)) || !self.ends.contains_key(&peer(conn));
+            if !self.passes(ip, peer_ip) || (needs_answer && !self.passes(peer_ip, ip)) {
+                return;
+            }
+            match self.ends.get_mut(&conn).and_then(|end| end.wire.pop_front()).expect("seen").1 {
+                Packet::Open(port) => match self.listener(peer_ip, port) {
+                    Some(pid) if !self.refusing.contains(&peer_ip) => {
+                        self.ends.insert(peer(conn), End::new(peer_ip, ip, pid));
+                        self.tell(peer(conn), NetEvent::Accepted(peer(conn)));
+                    }
+                    _ => self.end(conn),
+                },
+                Packet::Data(bytes) => match self.ends.get_mut(&peer(conn)) {
+                    Some(peer) if peer.phase == Phase::Open => peer.arrived.extend_from_slice(&bytes),
+                    _ => self.end(conn),
+                },
+                Packet::Close => self.reset(conn),
+            }
+        }
+    }
+
+    /// Tells an end that its peer is gone.
+    fn end(&mut self, conn: Conn) {
+        let Some(end) = self.ends.get_mut(&conn) else { return };
+        if end.owner.is_none() {
+            self.ends.remove(&conn);
+        } else if end.phase == Phase::Open {
+            end.phase = Phase::Ending;
+            end.wire.clear();
+            self.agenda.insert((self.clock.get(), conn));
+        }
+    }
+
+    /// Moves what the inbox takes out of the socket, which lets the peer send more.
+    fn receive(&mut self, conn: Conn) {
+        let Some(end) = self.ends.get_mut(&conn).filter(|end| end.owner.is_some()) else { return };
+        let len = end.receivable_bytes();
+        end.inbox.unsplit(end.arrived.split_to(len));
+        let over = end.phase == Phase::Ending && end.arrived.is_empty();
+        if over {
+            end.phase = Phase::Ended;
+        }
+        if len > 0 {
+            self.tell(conn, NetEvent::Received(conn));
+            if let Some(sender) = self.ends.get_mut(&peer(conn)) {
+                sender.window_bytes -= len;
+                if sender.blocked {
+                    self.transmit(peer(conn));
+                }
+            }
+        }
+        if over {
+            self.tell(conn, NetEvent::Closed(conn));
+        }
+    }
+
+    fn tell(&mut self, conn: Conn, event: NetEvent) {
+        if let Some(process) = self.ends[&conn].owner.and_then(|pid| self.processes.get_mut(&pid))
+            && process.events.back() != Some(&event)
+        {
+            process.events.push_back(event);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! A witness in a virtual machine's memory.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use crate::{WITNESS_WORDS, Witness};
+
+/// Clones share one mark: keep one, and give one to each run of the process.
+#[derive(Clone, Debug, Default)]
+pub struct VirtWitness(Rc<Cell<Option<[u64; WITNESS_WORDS]>>>);
+
+impl VirtWitness {
+    /// Forgets the mark, as a reboot or power loss does.
+    pub fn clear(&self) {
+        self.0.set(None);
+    }
+}
+
+impl Witness for VirtWitness {
+    fn get(&self) -> Option<[u64; WITNESS_WORDS]> {
+        self.0.get()
+    }
+
+    fn set(&mut self, mark: [u64; WITNESS_WORDS]) {
+        self.0.set(Some(mark));
+    }
+}
