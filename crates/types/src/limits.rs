@@ -31,8 +31,22 @@ pub const INBOX_BYTES: usize = 256 << 10;
 pub const REPLICAS: usize = 3;
 /// How far past a hole a log may run, in entries.
 pub const WINDOW_ENTRIES: u64 = 1024;
+/// A replica checkpoints after applying this many entries.
+pub const CHECKPOINT_ENTRIES: u64 = 64;
+/// It also does after applying this much payload.
+pub const CHECKPOINT_BYTES: u64 = 2 * MIB;
+/// The most applied entries that a group keeps for a follower that lags.
+pub const RETAIN_ENTRIES: u64 = 16 * 1024;
+/// The most payload that it keeps for one.
+pub const RETAIN_BYTES: u64 = 256 * MIB;
+/// How many terms a lineage recalls once their entries are released.
+pub const LINEAGE_TERMS: usize = 8;
+/// The greatest distance from a set's first hole to its last member.
+pub const MAX_MARKS_SPAN: u64 = 1 << 16;
+/// No honest term or index comes near this, and sums of them cannot overflow.
+pub const MAX_COUNTER: u64 = 1 << 60;
 /// How far past its oldest unanswered command an owner may number, in one chunk.
-pub const SESSION_COMMANDS: u64 = 1 << 16;
+pub const SESSION_COMMANDS: u64 = MAX_MARKS_SPAN / 2;
 /// The most predecessors that one command may name.
 pub const MAX_PREDECESSORS: usize = 16;
 

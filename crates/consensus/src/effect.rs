@@ -1,0 +1,165 @@
+//! What a group asks of its host.
+
+use parvol_types::control::Founding;
+use parvol_types::request::Outcome;
+use parvol_types::{EntryId, Epoch, Index, NodeId, Range, ReplicaId, Seq, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::{Checkpoint, Entry, Ledger, Lineage, Message, Round};
+
+/// Something that the host must do, in the order given.
+///
+/// The disk must keep one rule. An `Append` may become durable at any time. `Store`, `Zero`,
+/// `Release` and `Save` are *ordered*: one survives a crash only if every disk effect before it does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Effect {
+    /// Send a message, with the payload of its [entry](Message::entry) if it has one.
+    Send {
+        /// The receiver.
+        to: ReplicaId,
+        /// The message.
+        message: Message,
+    },
+    /// Write the entry and the payload that came with it, then call
+    /// [`handle_appended`](crate::Group::handle_appended).
+    Append(Entry),
+    /// Make an entry's payload the contents of a range. Its `Append` may not have finished.
+    Store {
+        /// The entry.
+        entry: EntryId,
+        /// The range.
+        range: Range,
+        /// The slot that makes the change, for [`Effect::Copy`].
+        stamp: Index,
+    },
+    /// Make a range read as zeroes.
+    Zero {
+        /// The range.
+        range: Range,
+        /// The slot that makes the change, for [`Effect::Copy`].
+        stamp: Index,
+    },
+    /// Forget an entry.
+    Release(EntryId),
+    /// Replace the saved state.
+    Save {
+        /// The new state.
+        state: Box<State>,
+        /// If so, call [`handle_saved`](crate::Group::handle_saved) once it is durable.
+        urgent: bool,
+    },
+    /// Answer whoever waits for this.
+    Answer {
+        /// What was asked.
+        asked: Asked,
+        /// What came of it.
+        outcome: Outcome,
+    },
+    /// Reads that were given this round or an earlier one may be answered.
+    Confirmed(Round),
+    /// The log no longer has what a follower needs. Take a [checkpoint](crate::Group::checkpoint),
+    /// then send it all blocks whose stamp is after `since` (see
+    /// [`begin_copy`](crate::Group::begin_copy)), and call
+    /// [`handle_copy_ended`](crate::Group::handle_copy_ended) however that ends.
+    Copy {
+        /// The follower.
+        to: ReplicaId,
+        /// Its applied prefix.
+        since: Index,
+    },
+    /// This replica has won an election and merged the voters' logs.
+    Elected {
+        /// How many holes in its log the voters filled.
+        filled: u64,
+        /// How many slots it made no-ops.
+        skipped: u64,
+    },
+    /// This replica no longer leads. Nothing that waits will be answered or confirmed, and its
+    /// copies are over.
+    Deposed,
+}
+
+/// A request that is answered when its entry is applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Asked {
+    /// A fence.
+    Fence(Epoch),
+    /// A command.
+    Command(Epoch, Seq),
+}
+
+/// What a leader did with a command or a fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// It made this entry, which takes the payload. An [`Effect::Answer`] will follow.
+    Appended(EntryId),
+    /// It already has an entry for it. An [`Effect::Answer`] will follow.
+    Pending,
+    /// It had already taken effect.
+    Answered(Outcome),
+}
+
+/// All that a replica keeps on disk beside its entries and blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct State {
+    /// It votes only in later terms, and follows no leader of an earlier one.
+    pub term: Term,
+    /// Whether it may have forgotten something. The host sets this at start-up unless it can prove
+    /// that the disk is current.
+    pub suspect: bool,
+    /// The lineage that it has accepted.
+    pub lineage: Lineage,
+    /// It has released the entries through this slot.
+    pub base: Index,
+    /// Where applying starts again.
+    pub checkpoint: Checkpoint,
+}
+
+impl State {
+    /// The state of a new replica, whether it is a founder or joins later.
+    pub fn founding(founding: &Founding) -> Self {
+        Self {
+            term: Term(0),
+            suspect: false,
+            lineage: Lineage::founding(),
+            base: Index(0),
+            checkpoint: Checkpoint { index: Index(0), ledger: Ledger::founding(founding) },
+        }
+    }
+
+    /// Whether a group can be opened from it.
+    pub fn is_well_formed(&self, chunk_bytes: u64) -> bool {
+        self.lineage.is_well_formed()
+            && self.checkpoint.is_well_formed(chunk_bytes)
+            && self.lineage.term() <= self.term
+            && self.term.0 <= parvol_types::limits::MAX_COUNTER
+            && (self.lineage.base()..=self.checkpoint.index).contains(&self.base)
+    }
+}
+
+/// What a group is waiting for. The host chooses how long, starts again whenever this changes, and
+/// calls [`handle_timeout`](crate::Group::handle_timeout). An idle group waits for nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Timer {
+    /// For enough backing to stand for election.
+    Poll,
+    /// For votes, and the entries that come with them.
+    Merge,
+    /// For a word from the leader.
+    Doubt,
+    /// As leader, for followers.
+    Lead,
+}
+
+/// What the host knows of the way to other nodes. It affects speed, never safety.
+pub trait Links {
+    /// Whether the node and its disk seem to work.
+    fn is_up(&self, node: NodeId) -> bool;
+
+    /// Whether all that was sent to the node has left.
+    fn is_drained(&self, node: NodeId) -> bool;
+
+    /// Takes room for one entry in the node's backlog. After a refusal, the host polls the group
+    /// again when there is room.
+    fn reserve(&mut self, node: NodeId, payload_bytes: u64) -> bool;
+}

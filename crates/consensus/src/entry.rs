@@ -1,0 +1,73 @@
+//! What fills a slot.
+
+use parvol_types::limits::{MAX_COUNTER, MAX_REQUEST_BYTES};
+use parvol_types::request::Op;
+use parvol_types::{EntryId, Epoch, Range, Seq};
+use serde::{Deserialize, Serialize};
+
+use crate::{LookBehind, Members};
+
+/// An entry without its payload. It never changes: elections decide only whether it is kept.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its slot and term.
+    pub id: EntryId,
+    /// What it waits for.
+    pub look_behind: LookBehind,
+    /// What it does.
+    pub action: Action,
+}
+
+/// What an entry does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Action {
+    /// A command of the owner that the last fence let in.
+    Command(Seq, Op),
+    /// Shuts out every earlier epoch.
+    Fence(Epoch),
+    /// Changes the members.
+    Members(Box<Members>),
+}
+
+impl Entry {
+    /// The length of the payload that goes with it.
+    pub fn payload_bytes(&self) -> u64 {
+        match &self.action {
+            Action::Command(_, op) => op.payload_bytes(),
+            Action::Fence(_) | Action::Members(_) => 0,
+        }
+    }
+
+    pub(crate) fn is_well_formed(&self, chunk_bytes: u64) -> bool {
+        let action = match &self.action {
+            Action::Command(_, op) => is_well_formed(op, chunk_bytes),
+            Action::Fence(_) => true,
+            Action::Members(members) => members.is_well_formed() && members.index == self.id.index,
+        };
+        action
+            && (1..=MAX_COUNTER).contains(&self.id.index.0)
+            && (self.action.may_pass_holes() || self.look_behind == LookBehind::BARRIER)
+    }
+}
+
+impl Action {
+    /// Only these may be applied out of order, or twice. Everything else changes the ledger in ways
+    /// that a replay could not repeat, so it is applied exactly when the prefix reaches it.
+    pub(crate) fn may_pass_holes(&self) -> bool {
+        matches!(self, Self::Command(_, Op::Write(_) | Op::Zero(_)))
+    }
+
+    /// Later entries wait for this one if they overlap this range.
+    pub(crate) fn footprint(&self) -> Range {
+        match self {
+            Self::Fence(_) | Self::Command(_, Op::Resolve(..)) => Range::ALL,
+            Self::Command(_, op) => op.range().unwrap_or_default(),
+            Self::Members(_) => Range::default(),
+        }
+    }
+}
+
+pub(crate) fn is_well_formed(op: &Op, chunk_bytes: u64) -> bool {
+    op.payload_bytes() <= MAX_REQUEST_BYTES
+        && op.range().is_none_or(|range| range.is_sectors_within(chunk_bytes))
+}

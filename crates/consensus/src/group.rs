@@ -1,0 +1,284 @@
+//! One replica's part in a group: its state, and where each event goes.
+//!
+//! A write passes through `admission`, `replication`, `following` and `apply`. A failover passes
+//! through `election`, `merge`, then `following` and `replication` for the seal.
+
+mod admission;
+mod apply;
+mod checkpoint;
+mod clearing;
+mod copy;
+mod election;
+mod following;
+mod leadership;
+mod membership;
+mod merge;
+mod reads;
+mod replication;
+mod transfer;
+
+use parvol_types::control::Target;
+use parvol_types::{EntryId, Incarnation, Index, NodeId, ReplicaId, Term};
+
+use self::following::Follower;
+use self::leadership::Leader;
+use self::merge::Candidate;
+use crate::log::Log;
+use crate::{Body, Effect, Entry, Ledger, Links, Message, Settings, State, Timer};
+
+/// An entry that a replica found on its disk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Recovered {
+    /// The entry.
+    pub entry: Entry,
+    /// Whether its payload was once synced and is now bad.
+    pub damaged: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Role {
+    Follower(Follower),
+    Candidate(Box<Candidate>),
+    Leader(Box<Leader>),
+}
+
+/// One replica's part in a ParallelRaft group.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Group {
+    settings: Settings,
+    me: ReplicaId,
+    incarnation: Incarnation,
+    term: Term,
+    suspect: bool,
+    role: Role,
+    log: Log,
+    ledger: Ledger,
+    target: Option<Target>,
+    /// Urgent saves in flight. No vote, request for one, or ack leaves until they are done.
+    unsaved: u32,
+    /// The applied prefix in the last save, and the payload applied since.
+    saved_index: Index,
+    unsaved_bytes: u64,
+    effects: Vec<Effect>,
+}
+
+impl Group {
+    /// Starts a replica from what its disk holds. `state` must be [well formed](State::is_well_formed).
+    pub fn open(
+        settings: Settings,
+        me: ReplicaId,
+        incarnation: Incarnation,
+        state: State,
+        found: Vec<Recovered>,
+    ) -> Self {
+        assert!(state.is_well_formed(settings.chunk_bytes));
+        let found = found.into_iter().map(|found| (found.entry, found.damaged));
+        let mut group = Self {
+            settings,
+            me,
+            incarnation,
+            term: state.term,
+            suspect: state.suspect && !planted!(settings, SuspectVotes),
+            role: Role::Follower(Follower::default()),
+            log: Log::open(state.lineage, state.base, state.checkpoint.index, found),
+            ledger: state.checkpoint.ledger,
+            target: None,
+            unsaved: 0,
+            saved_index: state.checkpoint.index,
+            unsaved_bytes: 0,
+            effects: Vec::new(),
+        };
+        group.release();
+        group.log.sweep(&mut group.effects);
+        group
+    }
+
+    /// Takes a message from another replica. A malformed or stale one is dropped.
+    pub fn handle_message(&mut self, from: ReplicaId, message: Message) {
+        if from == self.me || !message.is_well_formed(self.settings.chunk_bytes) {
+            return;
+        }
+        let Message { term, body } = message;
+        match body {
+            Body::Poll(standing) => self.on_poll(from, standing),
+            Body::Backing { suspect } => self.on_backing(from, term, suspect),
+            Body::Canvass(canvass) if term > self.term => self.on_canvass(from, term, canvass),
+            Body::Offer(_) | Body::Append(..) | Body::Settle(_) | Body::Confirm(_) if term < self.term => {
+                self.send(from, Body::Stale);
+            }
+            _ if term < self.term => {}
+            body => {
+                if term > self.term {
+                    self.enter_term(term);
+                }
+                self.on_message_of_this_term(from, body);
+            }
+        }
+    }
+
+    fn on_message_of_this_term(&mut self, from: ReplicaId, body: Body) {
+        match body {
+            Body::Vote(vote) => self.on_vote(from, *vote),
+            Body::Supply(entry) => self.on_supply(entry),
+            Body::Offer(lineage) => self.on_offer(from, lineage),
+            Body::Append(entry, notice) => self.on_append(from, entry, &notice),
+            Body::Settle(notice) => self.on_settle(from, &notice),
+            Body::Ack(ack) => self.on_ack(from, &ack),
+            Body::Confirm(round) => self.on_confirm(from, round),
+            Body::Confirmed { round, suspect } => self.on_confirmed(from, round, suspect),
+            Body::Clear(incarnation) => self.on_clear(from, incarnation),
+            Body::Volunteer => self.transfer(from),
+            Body::TakeOver => self.on_take_over(from),
+            Body::Poll(_) | Body::Backing { .. } | Body::Canvass(_) | Body::Stale => {}
+        }
+    }
+
+    /// An [`Effect::Append`] is durable.
+    pub fn handle_appended(&mut self, id: EntryId) {
+        self.log.appended(id);
+        if let Role::Follower(follower) = &mut self.role {
+            follower.owes_ack = true;
+        }
+    }
+
+    /// The oldest urgent [`Effect::Save`] is durable. It releases nothing while a later one is in
+    /// flight, so a completion that outlives its term does no harm.
+    pub fn handle_saved(&mut self) {
+        self.unsaved -= 1;
+    }
+
+    /// An entry's payload could not be read back.
+    pub fn handle_damaged(&mut self, id: EntryId) {
+        if self.log.damage(id) && !self.log.applied.contains(id.index) {
+            self.retract_acks();
+        }
+    }
+
+    /// Acks only ever add to what a leader believes. A new incarnation makes it start afresh.
+    fn retract_acks(&mut self) {
+        self.log.review();
+        self.incarnation.0 = self.incarnation.0.wrapping_add(1);
+        match &mut self.role {
+            Role::Follower(follower) => follower.owes_ack = true,
+            // The next merge finds a sound copy, or proves that the entry can be dropped.
+            Role::Candidate(_) | Role::Leader(_) => self.step_down(),
+        }
+    }
+
+    /// Messages to or from a node may have been lost, or it has restarted.
+    pub fn handle_disconnect(&mut self, node: NodeId) {
+        match &mut self.role {
+            Role::Follower(follower) if follower.leader.is_some_and(|leader| leader.node == node) => {
+                self.wake()
+            }
+            Role::Leader(leader) => {
+                leader
+                    .followers
+                    .iter_mut()
+                    .filter(|peer| peer.id.node == node)
+                    .for_each(|peer| peer.start_over());
+            }
+            Role::Follower(_) | Role::Candidate(_) => {}
+        }
+    }
+
+    /// What the group is waiting for, as of the last poll.
+    pub fn timer(&self, links: &impl Links) -> Option<Timer> {
+        match &self.role {
+            Role::Follower(follower) => self.follower_timer(follower, links),
+            Role::Candidate(_) => Some(Timer::Merge),
+            Role::Leader(leader) => self.leader_is_waiting(leader, links).then_some(Timer::Lead),
+        }
+    }
+
+    /// The [timer](Self::timer) has run out.
+    pub fn handle_timeout(&mut self, links: &impl Links) {
+        match &self.role {
+            Role::Follower(follower) if follower.leader.is_some() && !follower.doubting => self.wake(),
+            Role::Follower(_) => self.start_poll(),
+            Role::Candidate(_) => {
+                self.step_down();
+                self.start_poll();
+            }
+            Role::Leader(_) => self.on_leader_timeout(links),
+        }
+    }
+
+    /// Draws the conclusions from all events so far, and moves the effects to `effects`.
+    pub fn poll(&mut self, links: &mut impl Links, effects: &mut Vec<Effect>) {
+        self.advance_follower(links);
+        self.advance_candidate();
+        self.advance_leader(links);
+        effects.append(&mut self.effects);
+        if self.log.base == self.log.accepted.known.last() {
+            self.effects.shrink_to_fit();
+        }
+    }
+
+    /// This replica.
+    pub fn id(&self) -> ReplicaId {
+        self.me
+    }
+
+    /// Its term.
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// Whether it waits to be cleared before it may vote.
+    pub fn is_suspect(&self) -> bool {
+        self.suspect
+    }
+
+    /// The replica that leads or is about to, as far as this one knows.
+    pub fn leader(&self) -> Option<ReplicaId> {
+        match &self.role {
+            Role::Follower(follower) => follower.leader,
+            Role::Candidate(_) | Role::Leader(_) => Some(self.me),
+        }
+    }
+
+    /// Whether it leads, with the earlier terms sealed and applied.
+    pub fn is_serving(&self) -> bool {
+        matches!(self.role, Role::Leader(_)) && self.serving_leader().is_ok()
+    }
+
+    /// The slots that it has applied.
+    pub fn applied(&self) -> &crate::Marks<Index> {
+        &self.log.applied
+    }
+
+    /// The state that those slots have made.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Learning of a term is no promise, so it need not be saved before it is acted on.
+    fn enter_term(&mut self, term: Term) {
+        self.term = term;
+        self.log.offered = None;
+        self.step_down();
+    }
+
+    fn step_down(&mut self) {
+        if let Role::Leader(_) = std::mem::replace(&mut self.role, Role::Follower(Follower::default())) {
+            self.effects.push(Effect::Deposed);
+        }
+    }
+
+    fn send(&mut self, to: ReplicaId, body: Body) {
+        self.effects.push(send(self.term, to, body));
+    }
+
+    fn append(&mut self, entry: Entry) {
+        let id = entry.id;
+        self.log.append(entry, &mut self.effects);
+        if planted!(self.settings, AckBeforeSync) {
+            self.handle_appended(id);
+        }
+    }
+}
+
+fn send(term: Term, to: ReplicaId, body: Body) -> Effect {
+    Effect::Send { to, message: Message { term, body } }
+}

@@ -1,0 +1,112 @@
+//! The leader turns commands and fences into entries: each once, and after its predecessors.
+
+use parvol_types::limits::{MAX_PREDECESSORS, SESSION_COMMANDS};
+use parvol_types::request::{Command, Decision, Op, Outcome, Refusal};
+use parvol_types::{EntryId, Epoch};
+
+use super::leadership::Leader;
+use super::{Group, Role};
+use crate::entry::is_well_formed;
+use crate::{Action, Admission, Entry, LookBehind, Marks};
+
+impl Group {
+    /// Takes a command. After [`Refusal::Busy`] it is worth trying again after any poll.
+    pub fn submit(&mut self, command: &Command) -> Result<Admission, Refusal> {
+        let Command { epoch, seq, ref after, op } = *command;
+        let ordered = after.len() <= MAX_PREDECESSORS && after.iter().all(|&earlier| earlier < seq);
+        if seq.0 == 0 || !ordered || !is_well_formed(&op, self.settings.chunk_bytes) {
+            return Err(Refusal::Invalid);
+        }
+        let leader = self.serving_leader()?;
+        if planted!(self.settings, AbortWithoutEntry)
+            && let Op::Abort(border) = op
+        {
+            let known = self.ledger.decision.filter(|&(last, _)| last == border);
+            return Ok(Admission::Answered(Outcome::Decided(known.map_or(Decision::Abort, |known| known.1))));
+        }
+        let repeat = planted!(self.settings, ApplyDuplicate) && epoch == leader.epoch;
+        if !repeat && let Some(fate) = self.ledger.recall(command) {
+            return fate.map(Admission::Answered);
+        }
+        // An older epoch is refused only once the fence is applied: until then the fence may vanish.
+        if epoch != leader.epoch {
+            return Err(Refusal::Busy);
+        }
+        if !repeat && leader.admitted.contains(seq) {
+            return Ok(Admission::Pending);
+        }
+        if !after.iter().all(|&earlier| leader.admitted.contains(earlier)) || self.must_wait(leader, command)
+        {
+            return Err(Refusal::Busy);
+        }
+        self.propose(Action::Command(seq, op)).map(Admission::Appended)
+    }
+
+    /// Takes a new owner's fence.
+    pub fn fence(&mut self, epoch: Epoch) -> Result<Admission, Refusal> {
+        let leader = self.serving_leader()?;
+        if epoch < self.ledger.epoch {
+            Err(Refusal::Fenced { by: self.ledger.epoch, certain: true })
+        } else if epoch == self.ledger.epoch {
+            Ok(Admission::Answered(self.ledger.owned()))
+        } else if epoch < leader.epoch {
+            Err(Refusal::Busy)
+        } else if epoch == leader.epoch {
+            Ok(Admission::Pending)
+        } else {
+            self.propose(Action::Fence(epoch)).map(Admission::Appended)
+        }
+    }
+
+    fn must_wait(&self, leader: &Leader, command: &Command) -> bool {
+        // Half of what a set can span, so that a replica that applies in another order has room too.
+        !leader.admitted.reaches(command.seq, SESSION_COMMANDS)
+            || match command.op {
+                Op::Prepare(..) => {
+                    self.ledger.intent.is_some() || !self.log.applied.contains(leader.last_prepare)
+                }
+                op => op.range().is_some_and(|range| self.ledger.is_blocked(range)),
+            }
+    }
+
+    /// Gives an action the next slot, if the window has one.
+    pub(super) fn propose(&mut self, action: Action) -> Result<EntryId, Refusal> {
+        let Role::Leader(leader) = &mut self.role else { unreachable!("only a leader proposes") };
+        let id = EntryId { index: leader.last.next(), term: self.term };
+        let leaving = leader.transfer.is_some() || !leader.members.has_voter(self.me);
+        if leaving || !self.log.applied.reaches(id.index, self.settings.window) {
+            return Err(Refusal::Busy);
+        }
+
+        let unapplied = (leader.last.0 - self.log.applied.prefix().0) as usize;
+        leader.footprints.drain(..leader.footprints.len() - unapplied);
+        let look_behind = if action.may_pass_holes() {
+            LookBehind::scan(action.footprint(), leader.footprints.iter().rev().copied())
+        } else {
+            LookBehind::BARRIER
+        };
+        leader.footprints.push_back(action.footprint());
+        leader.last = id.index;
+
+        match &action {
+            Action::Command(seq, op) => {
+                leader.admitted.insert(*seq);
+                if let Op::Prepare(..) = op {
+                    leader.last_prepare = id.index;
+                }
+            }
+            Action::Fence(epoch) => (leader.epoch, leader.admitted) = (*epoch, Marks::default()),
+            Action::Members(members) => leader.set_members(self.me, (**members).clone()),
+        }
+        self.append(Entry { id, look_behind, action });
+        Ok(id)
+    }
+
+    pub(super) fn serving_leader(&self) -> Result<&Leader, Refusal> {
+        match &self.role {
+            Role::Leader(leader) if leader.serving => Ok(leader),
+            Role::Leader(_) | Role::Candidate(_) => Err(Refusal::Busy),
+            Role::Follower(follower) => Err(Refusal::NotLeader { leader: follower.leader.map(|id| id.node) }),
+        }
+    }
+}

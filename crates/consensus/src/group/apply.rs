@@ -1,0 +1,47 @@
+//! Committed entries are applied as soon as their look-behind allows.
+
+use parvol_types::Index;
+
+use super::{Group, Role};
+use crate::{Entry, Marks, Stage};
+
+impl Group {
+    /// An entry waits only for earlier slots, so one pass in slot order applies all that can be.
+    pub(super) fn apply(&mut self) {
+        let (committed, leading) = match &self.role {
+            Role::Leader(leader) => (&leader.committed, true),
+            // A notice speaks of its own term's lineage. And a copy must not be overwritten.
+            Role::Follower(follower) if self.stage() == Stage::Joined && follower.copy.is_none() => {
+                (&follower.committed, false)
+            }
+            Role::Follower(_) | Role::Candidate(_) => return,
+        };
+        let log = &mut self.log;
+        let (mut index, last) = (log.applied.prefix(), log.accepted.known.last());
+        while let Some(next) = committed.next_not_in(&log.applied, index).filter(|&next| next <= last) {
+            index = next;
+            if let Some(entry) = log.at(index) {
+                // A follower is sent a sound copy. A leader holds a damaged entry only if it is
+                // already applied elsewhere, from where its blocks are then mended.
+                let ready = is_unblocked(entry, &log.applied) || planted!(self.settings, IgnoreLookBehind);
+                if !ready || !leading && log.is_damaged(entry.id) {
+                    continue;
+                }
+                self.effects.extend(self.ledger.apply(entry));
+                if leading {
+                    self.effects.extend(self.ledger.answer(&entry.action));
+                }
+                self.unsaved_bytes += entry.payload_bytes();
+            } else if !log.accepted.lineage.skips(index) || log.applied.prefix().next() != index {
+                continue;
+            }
+            log.applied.insert(index);
+        }
+    }
+}
+
+fn is_unblocked(entry: &Entry, applied: &Marks<Index>) -> bool {
+    let index = entry.id.index;
+    entry.look_behind.horizon(index) <= applied.prefix()
+        && entry.look_behind.overlaps(index).all(|earlier| applied.contains(earlier))
+}

@@ -1,0 +1,83 @@
+//! Saving state, and letting go of entries that nobody needs.
+
+use parvol_types::Index;
+
+use super::{Group, Role};
+use crate::{Checkpoint, Effect, State};
+
+impl Group {
+    /// The state at the applied prefix. Blocks that are read after this call go with it.
+    pub fn checkpoint(&self) -> Checkpoint {
+        Checkpoint { index: self.log.applied.prefix(), ledger: self.ledger.clone() }
+    }
+
+    /// The payload of the entries that it holds.
+    pub fn retained_bytes(&self) -> u64 {
+        self.log.payload_bytes()
+    }
+
+    /// Releases every applied entry, for a host that is short of space or memory. A follower that
+    /// needed one gets a copy instead.
+    pub fn compact(&mut self) {
+        if self.log.base < self.log.applied.prefix() {
+            self.checkpoint_and_release(self.log.applied.prefix());
+        }
+    }
+
+    pub(super) fn checkpoint_if_due(&mut self) {
+        let entries = self.log.applied.prefix().0 - self.saved_index.0;
+        if entries >= self.settings.checkpoint_entries || self.unsaved_bytes >= self.settings.checkpoint_bytes
+        {
+            self.checkpoint_now();
+        }
+    }
+
+    pub(super) fn checkpoint_now(&mut self) {
+        if self.can_checkpoint() {
+            self.checkpoint_and_release(self.releasable());
+        }
+    }
+
+    pub(super) fn can_checkpoint(&self) -> bool {
+        self.saved_index < self.log.applied.prefix() || self.log.base < self.releasable()
+    }
+
+    /// Entries are kept until every member has them, within bounds: a laggard must not pin the log.
+    fn releasable(&self) -> Index {
+        let unneeded = match &self.role {
+            Role::Leader(leader) => {
+                let everywhere = leader.followers.iter().map(|peer| peer.stored.prefix()).min();
+                let bound = self.log.base_within(self.settings.retain_entries, self.settings.retain_bytes);
+                everywhere.unwrap_or_default().max(bound)
+            }
+            Role::Follower(follower) => follower.leader_base,
+            Role::Candidate(_) => Index(0),
+        };
+        unneeded.min(self.log.applied.prefix())
+    }
+
+    pub(super) fn checkpoint_and_release(&mut self, through: Index) {
+        self.log.base = self.log.base.max(through);
+        self.log.accepted.lineage.trim(self.log.base, self.settings.retain_entries);
+        self.save(false);
+        self.release();
+    }
+
+    /// Call this only after saving a checkpoint that covers the base and the present intent.
+    pub(super) fn release(&mut self) {
+        self.log.release(self.ledger.intent.map(|intent| intent.entry), &mut self.effects);
+    }
+
+    pub(super) fn save(&mut self, urgent: bool) {
+        let state = State {
+            term: self.term,
+            suspect: self.suspect,
+            lineage: self.log.accepted.lineage.clone(),
+            base: self.log.base,
+            checkpoint: self.checkpoint(),
+        };
+        (self.saved_index, self.unsaved_bytes) = (state.checkpoint.index, 0);
+        self.unsaved += u32::from(urgent);
+        self.effects.push(Effect::Save { state: Box::new(state), urgent });
+    }
+}

@@ -1,0 +1,71 @@
+//! A replica whose disk may be old is a suspect: its votes, acks and confirmations count for nothing
+//! until it has made up for whatever it may have forgotten.
+
+use parvol_types::{Incarnation, Index, ReplicaId};
+
+use super::leadership::{Leader, Progress};
+use super::{Group, Role, send};
+use crate::{Body, Round, Stage};
+
+/// What a suspect must see happen, fixed when the leader first hears of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Clearing {
+    /// It may have voted in a later term. If so, the candidate will not confirm this round.
+    pub round: Round,
+    /// It may have acknowledged any entry through this slot, so it must hold them all again.
+    through: Index,
+    pub told: bool,
+}
+
+impl Leader {
+    fn may_clear(&self, suspect: &Progress, clearing: Clearing) -> bool {
+        let holds = |peer: &Progress, through| peer.stage == Stage::Joined && peer.stored.prefix() >= through;
+        let unrivalled = if self.members.has_voter(suspect.id) {
+            // Every voter must be asked. A candidate that is not among them stands on earlier
+            // members, and none that holds the present ones will vote for it.
+            let mut others = self.voters().filter(|peer| peer.id != suspect.id);
+            others.all(|peer| peer.confirmed >= clearing.round && holds(peer, self.members.index))
+        } else {
+            self.serving && self.rounds.confirmed >= clearing.round
+        };
+        unrivalled && holds(suspect, clearing.through)
+    }
+}
+
+impl Group {
+    /// The operator vouches for this replica's disk.
+    pub fn trust(&mut self) {
+        if std::mem::take(&mut self.suspect) {
+            self.save(true);
+            if let Role::Follower(follower) = &mut self.role {
+                follower.owes_ack = true;
+            }
+        }
+    }
+
+    pub(super) fn on_clear(&mut self, from: ReplicaId, incarnation: Incarnation) {
+        let Some(follower) = self.hear_leader(from) else { return };
+        follower.owes_ack = true;
+        if incarnation == self.incarnation {
+            self.trust();
+        }
+    }
+
+    pub(super) fn advance_clearing(&mut self) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        for at in 0..leader.followers.len() {
+            let peer = &leader.followers[at];
+            leader.followers[at].clearing = match (peer.incarnation.filter(|_| peer.suspect), peer.clearing) {
+                (None, _) => None,
+                (Some(_), None) => {
+                    Some(Clearing { round: leader.rounds.next(), through: leader.last, told: false })
+                }
+                (Some(incarnation), Some(clearing)) if !clearing.told && leader.may_clear(peer, clearing) => {
+                    self.effects.push(send(self.term, peer.id, Body::Clear(incarnation)));
+                    Some(Clearing { told: true, ..clearing })
+                }
+                (Some(_), waiting) => waiting,
+            };
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The hand-over to a streamed copy, for a follower that the log cannot catch up.
+//!
+//! The host moves the blocks. They show only entries that are applied on the leader, and so final.
+//! A half-received copy therefore leaves the follower's old checkpoint valid, and it stays a voter.
+
+use parvol_types::{Index, ReplicaId, Term};
+
+use super::{Group, Role};
+use crate::{Checkpoint, Marks};
+
+impl Group {
+    /// Agrees to take the blocks that changed after `since` from a leader whose checkpoint is at
+    /// `through`. It replaces any copy under way, and nothing is applied until it ends.
+    pub fn begin_copy(&mut self, from: ReplicaId, term: Term, since: Index, through: Index) -> bool {
+        let applied = self.log.applied.prefix();
+        if term != self.term || !(since..through).contains(&applied) {
+            return false;
+        }
+        let Some(follower) = self.hear_leader(from) else { return false };
+        follower.copy = Some(through);
+        // The blocks may be older than an entry that was applied past a hole. Apply it again.
+        self.log.applied = Marks::through(applied);
+        if self.log.damaged_in(&self.log.accepted.lineage).next().is_some() {
+            self.retract_acks();
+        }
+        true
+    }
+
+    /// Whether the blocks of the last copy that it agreed to may still be installed.
+    pub fn is_receiving_copy(&self) -> bool {
+        matches!(&self.role, Role::Follower(follower) if follower.copy.is_some())
+    }
+
+    /// Gives up on a copy.
+    pub fn abandon_copy(&mut self) {
+        if let Role::Follower(follower) = &mut self.role {
+            follower.copy = None;
+        }
+    }
+
+    /// All blocks are installed, as ordered disk effects. If the checkpoint has an intent, its
+    /// payload comes with this call. Returns whether the checkpoint was taken.
+    pub fn finish_copy(&mut self, checkpoint: Checkpoint) -> bool {
+        let Role::Follower(follower) = &mut self.role else { return false };
+        if follower.copy.take() != Some(checkpoint.index)
+            || !checkpoint.is_well_formed(self.settings.chunk_bytes)
+        {
+            return false;
+        }
+        follower.owes_ack = true;
+        self.ledger = checkpoint.ledger;
+        (self.log.applied, self.log.base) = (Marks::through(checkpoint.index), checkpoint.index);
+        self.log.review();
+        if let Some(intent) = self.ledger.intent {
+            self.append(intent.to_entry());
+        }
+        self.save(true);
+        self.release();
+        true
+    }
+
+    /// An [`Effect::Copy`](crate::Effect::Copy) of this term is over, well or badly.
+    pub fn handle_copy_ended(&mut self, to: ReplicaId) {
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(peer) = leader.follower(to)
+        {
+            peer.copying = false;
+            peer.start_over();
+        }
+    }
+}

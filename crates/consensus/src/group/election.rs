@@ -1,0 +1,182 @@
+//! The pre-vote, and the voter's side of an election.
+
+use parvol_types::{Index, ReplicaId, Term};
+
+use super::{Group, Role, send};
+use crate::{Action, Body, Canvass, Links, Members, Standing, Vote};
+
+/// A pre-vote under way.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Poll {
+    /// Who backs this replica, itself included, and whether each is suspect.
+    backers: Vec<(ReplicaId, bool)>,
+    highest_term: Term,
+    /// Only a first poll insists on its rank, so a rival is not held up by one that cannot win.
+    first: bool,
+}
+
+/// Whether these voters suffice: a majority that cannot have forgotten anything, or all of them.
+pub(super) fn is_enough(members: &Members, voters: impl Iterator<Item = (ReplicaId, bool)>) -> bool {
+    let (mut all, mut cleared) = (0, 0);
+    for (_, suspect) in voters.filter(|&(id, _)| members.has_voter(id)) {
+        all += 1;
+        cleared += usize::from(!suspect);
+    }
+    cleared >= members.quorum() || all == members.voters.len()
+}
+
+impl Group {
+    /// Somebody needs a leader. A follower checks on the one that it knows, or else stands itself.
+    pub fn wake(&mut self) {
+        let Role::Follower(follower) = &mut self.role else { return };
+        match follower.leader {
+            Some(leader) if !follower.doubting => {
+                follower.doubting = true;
+                self.send(leader, Body::Poll(self.standing().0));
+            }
+            None if follower.poll.is_none() => self.start_poll(),
+            _ => {}
+        }
+    }
+
+    /// This replica's standing, and the members by which it would count votes.
+    ///
+    /// A voter that holds its own removal, not known to be committed, stands as if its log ended
+    /// just before. So every candidate is one of its own voters, which `clearing` relies on.
+    pub(super) fn standing(&self) -> (Standing, &Members) {
+        let lineage = self.log.accepted.lineage.term();
+        let mut members = &self.ledger.members;
+        for next in self.pending_members() {
+            if members.has_voter(self.me) && !next.has_voter(self.me) {
+                return (Standing { lineage, prefix: Index(next.index.0 - 1) }, members);
+            }
+            members = next;
+        }
+        (Standing { lineage, prefix: self.log.accepted.known.prefix() }, members)
+    }
+
+    /// The changes of members that are not applied and have no hole before them.
+    pub(super) fn pending_members(&self) -> impl Iterator<Item = &Members> {
+        let prefix = self.log.accepted.known.prefix();
+        let unapplied =
+            self.log.after(self.log.applied.prefix()).take_while(move |entry| entry.id.index <= prefix);
+        unapplied.filter_map(|entry| match &entry.action {
+            Action::Members(members) => Some(&**members),
+            _ => None,
+        })
+    }
+
+    pub(super) fn could_be_elected(&self, links: &impl Links) -> bool {
+        let members = self.standing().1;
+        let up = members.voters.iter().filter(|&&id| id == self.me || links.is_up(id.node));
+        members.has_voter(self.me) && up.count() >= members.quorum()
+    }
+
+    /// Gives up on any leader, and asks who would elect this replica.
+    pub(super) fn start_poll(&mut self) {
+        let (standing, members) = self.standing();
+        let voters = if members.has_voter(self.me) { members.voters.clone() } else { Vec::new() };
+        let Role::Follower(follower) = &mut self.role else { return };
+        let poll = Poll {
+            backers: vec![(self.me, self.suspect)],
+            highest_term: self.term,
+            first: follower.poll.is_none(),
+        };
+        (follower.leader, follower.doubting, follower.copy) = (None, false, None);
+        follower.poll = (!voters.is_empty()).then(|| Box::new(poll));
+        for to in voters.into_iter().filter(|&id| id != self.me) {
+            self.effects.push(send(self.term, to, Body::Poll(standing)));
+        }
+    }
+
+    pub(super) fn on_poll(&mut self, from: ReplicaId, theirs: Standing) {
+        let insists = match &mut self.role {
+            Role::Leader(leader) => {
+                if let Some(peer) = leader.follower(from) {
+                    peer.asked = false;
+                }
+                return;
+            }
+            Role::Candidate(_) => return,
+            Role::Follower(follower) => {
+                // Whoever polls does not lead.
+                follower.leader.take_if(|leader| *leader == from);
+                if follower.leader.is_some() {
+                    return;
+                }
+                follower.poll.as_ref().map(|poll| poll.first)
+            }
+        };
+        let (mine, members) = self.standing();
+        let outranks = members.voters.iter().find(|&&id| id == self.me || id == from) == Some(&self.me);
+        if self.would_elect(theirs) && !(theirs == mine && outranks && insists == Some(true)) {
+            self.send(from, Body::Backing { suspect: self.suspect });
+        } else if insists.is_none() {
+            self.start_poll();
+        } else if members.has_voter(from) {
+            // It may have ignored the first asking, when it still had a leader.
+            self.send(from, Body::Poll(mine));
+        }
+    }
+
+    pub(super) fn on_backing(&mut self, from: ReplicaId, term: Term, suspect: bool) {
+        let members = self.standing().1.clone();
+        let Role::Follower(follower) = &mut self.role else { return };
+        let Some(poll) = follower.poll.as_mut().filter(|_| members.has_voter(from)) else { return };
+        poll.backers.retain(|&(id, _)| id != from);
+        poll.backers.push((from, suspect));
+        poll.backers.sort_unstable();
+        poll.highest_term = poll.highest_term.max(term);
+        if is_enough(&members, poll.backers.iter().copied()) {
+            let term = poll.highest_term.next();
+            self.campaign(term);
+        }
+    }
+
+    fn would_elect(&self, theirs: Standing) -> bool {
+        let mine = self.standing().0;
+        theirs >= mine
+            || planted!(self.settings, NoSeal) && theirs.prefix >= mine.prefix
+            || planted!(self.settings, SkipCheckpointed) && theirs.lineage >= mine.lineage
+    }
+
+    /// A vote is given only on entering a term, so there is at most one for each, and none to save.
+    pub(super) fn on_canvass(&mut self, from: ReplicaId, term: Term, canvass: Box<Canvass>) {
+        self.enter_term(term);
+        if !self.would_elect(canvass.standing) {
+            return self.start_poll();
+        }
+        self.save(true);
+        if let Role::Follower(follower) = &mut self.role {
+            (follower.leader, follower.doubting, follower.owes_vote) =
+                (Some(from), true, Some((from, canvass)));
+        }
+    }
+
+    /// Sends the vote that is owed, and with it every entry that the candidate could want.
+    pub(super) fn cast_vote(&mut self) {
+        let Role::Follower(follower) = &mut self.role else { return };
+        let Some((to, canvass)) = follower.owes_vote.take() else { return };
+        let vote = self.vote(canvass.incarnation);
+        let same_lineage = vote.lineage == canvass.standing.lineage;
+        self.send(to, Body::Vote(Box::new(vote)));
+
+        let lacking = self.log.after(canvass.known.prefix()).map(|entry| entry.id);
+        let lacking = lacking.filter(|id| same_lineage && !canvass.known.contains(id.index));
+        for entry in lacking.chain(canvass.damaged).filter_map(|id| self.log.sound(id)) {
+            self.effects.push(send(self.term, to, Body::Supply(entry.clone())));
+        }
+    }
+
+    pub(super) fn vote(&self, incarnation: parvol_types::Incarnation) -> Vote {
+        let view = &self.log.accepted;
+        Vote {
+            incarnation,
+            suspect: self.suspect,
+            lineage: view.lineage.term(),
+            applied: self.log.applied.prefix(),
+            known: view.known.clone(),
+            damaged: self.log.damaged_in(&view.lineage).collect(),
+        }
+    }
+}

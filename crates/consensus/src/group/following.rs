@@ -1,0 +1,149 @@
+//! A follower joins the leader's lineage, then stores and acknowledges entries as they come.
+
+use parvol_types::{Index, ReplicaId};
+
+use super::election::Poll;
+use super::{Group, Role};
+use crate::{Ack, Body, Canvass, Entry, Lineage, Links, Marks, Notice, Stage, Timer};
+
+/// What a follower knows within one term.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Follower {
+    /// The leader, or the candidate that it voted for.
+    pub leader: Option<ReplicaId>,
+    /// Whether it gives up on that one at the next timeout.
+    pub doubting: bool,
+    pub poll: Option<Box<Poll>>,
+    /// The request that it grants once its term is saved.
+    pub owes_vote: Option<(ReplicaId, Box<Canvass>)>,
+    pub owes_ack: bool,
+    pub owes_checkpoint: bool,
+    pub committed: Marks<Index>,
+    pub leader_base: Index,
+    /// The checkpoint of the copy that it is receiving.
+    pub copy: Option<Index>,
+}
+
+impl Group {
+    pub(super) fn on_offer(&mut self, from: ReplicaId, lineage: Lineage) {
+        let Some(follower) = self.hear_leader(from) else { return };
+        follower.owes_ack = true;
+        if self.stage() == Stage::Unaware {
+            self.log.offer(lineage);
+        }
+    }
+
+    pub(super) fn on_append(&mut self, from: ReplicaId, entry: Entry, notice: &Notice) {
+        let stage = self.stage();
+        let view = self.log.offered.as_deref().unwrap_or(&self.log.accepted);
+        let index = entry.id.index;
+        let wanted = stage != Stage::Unaware
+            && view.lineage.keeps(entry.id)
+            && view.known.reaches(index, self.settings.window)
+            && !view.stored.contains(index);
+        let Some(follower) = self.hear_leader(from) else { return };
+        follower.take_notice(notice);
+        if wanted {
+            self.append(entry);
+        } else {
+            follower.owes_ack = true;
+        }
+    }
+
+    pub(super) fn on_settle(&mut self, from: ReplicaId, notice: &Notice) {
+        let Some(follower) = self.hear_leader(from) else { return };
+        follower.take_notice(notice);
+        (follower.owes_ack, follower.owes_checkpoint) = (true, true);
+    }
+
+    /// Notes that `from` leads this term. A rival candidate of the same term has lost.
+    pub(super) fn hear_leader(&mut self, from: ReplicaId) -> Option<&mut Follower> {
+        if let Role::Candidate(_) = self.role {
+            self.step_down();
+        }
+        let Role::Follower(follower) = &mut self.role else { return None };
+        (follower.leader, follower.doubting, follower.poll) = (Some(from), false, None);
+        Some(follower)
+    }
+
+    pub(super) fn stage(&self) -> Stage {
+        if self.log.accepted.lineage.term() == self.term {
+            Stage::Joined
+        } else if self.log.offered.is_some() {
+            Stage::Joining
+        } else {
+            Stage::Unaware
+        }
+    }
+
+    pub(super) fn advance_follower(&mut self, links: &impl Links) {
+        let Role::Follower(follower) = &mut self.role else { return };
+        let settle = std::mem::take(&mut follower.owes_checkpoint);
+        if follower.leader.is_some_and(|leader| !links.is_up(leader.node)) {
+            self.start_poll();
+        }
+        self.join();
+        self.apply();
+        if settle {
+            self.checkpoint_now();
+        } else {
+            self.checkpoint_if_due();
+        }
+        if self.unsaved == 0 {
+            self.cast_vote();
+            self.acknowledge();
+        }
+    }
+
+    /// Accepts the offered lineage once every entry that it seals is here. They need not be synced
+    /// yet, since the save is ordered after them.
+    fn join(&mut self) {
+        let Some(offered) = &self.log.offered else { return };
+        let sealed = offered.lineage.sealed();
+        if offered.known.prefix() < sealed
+            || self.log.damaged_in(&offered.lineage).any(|id| id.index <= sealed)
+        {
+            return;
+        }
+        self.accept(offered.lineage.clone());
+        if let Role::Follower(follower) = &mut self.role {
+            follower.owes_ack = true;
+        }
+    }
+
+    pub(super) fn accept(&mut self, lineage: Lineage) {
+        self.log.accept(lineage);
+        self.save(true);
+        self.release();
+        self.log.sweep(&mut self.effects);
+    }
+
+    fn acknowledge(&mut self) {
+        let stage = self.stage();
+        let Role::Follower(follower) = &mut self.role else { return };
+        let Some(leader) = follower.leader.filter(|_| std::mem::take(&mut follower.owes_ack)) else { return };
+        let stored = match (stage, &self.log.offered) {
+            (Stage::Unaware, _) => Marks::default(),
+            (_, Some(offered)) => offered.stored.clone(),
+            (_, None) => self.log.accepted.stored.clone(),
+        };
+        let (applied, base) = (self.log.applied.prefix(), self.log.base);
+        let ack = Ack { incarnation: self.incarnation, stage, suspect: self.suspect, stored, applied, base };
+        self.send(leader, Body::Ack(ack));
+    }
+
+    pub(super) fn follower_timer(&self, follower: &Follower, links: &impl Links) -> Option<Timer> {
+        if follower.leader.is_none() {
+            return self.could_be_elected(links).then_some(Timer::Poll);
+        }
+        let needs_help = self.suspect || self.log.damaged_in(&self.log.accepted.lineage).next().is_some();
+        (follower.doubting || needs_help).then_some(Timer::Doubt)
+    }
+}
+
+impl Follower {
+    fn take_notice(&mut self, notice: &Notice) {
+        self.committed.extend(&notice.committed);
+        self.leader_base = self.leader_base.max(notice.base);
+    }
+}

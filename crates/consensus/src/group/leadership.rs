@@ -1,0 +1,212 @@
+//! What a leader knows, and what it does at each poll and timeout.
+
+use std::collections::VecDeque;
+
+use parvol_types::control::LeaderReport;
+use parvol_types::{Epoch, Incarnation, Index, Range, ReplicaId, Seq};
+
+use super::clearing::Clearing;
+use super::reads::Rounds;
+use super::transfer::Transfer;
+use super::{Group, Role};
+use crate::{Links, Marks, Members, Round, Stage};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Leader {
+    /// The latest in the log, committed or not.
+    pub members: Members,
+    pub followers: Vec<Progress>,
+    /// Whether the earlier terms are sealed and applied.
+    pub serving: bool,
+    pub last: Index,
+    /// `last` at the previous timeout.
+    pub last_at_timeout: Index,
+    pub committed: Marks<Index>,
+    /// Those of the entries up to `last`, back at least to the applied prefix.
+    pub footprints: VecDeque<Range>,
+    /// The owner as of `last`, and its commands that are applied or in the log.
+    pub epoch: Epoch,
+    pub admitted: Marks<Seq>,
+    pub last_prepare: Index,
+    pub rounds: Rounds,
+    pub transfer: Option<Transfer>,
+}
+
+/// What a leader knows of one follower.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Progress {
+    pub id: ReplicaId,
+    /// Whose acks the next fields sum up.
+    pub incarnation: Option<Incarnation>,
+    pub stage: Stage,
+    pub suspect: bool,
+    pub stored: Marks<Index>,
+    pub applied: Index,
+    pub base: Index,
+    /// Whether it has answered since messages were last known to be lost.
+    pub heard: bool,
+    /// Whether it has been asked to.
+    pub asked: bool,
+    /// Entries through this slot have been sent.
+    pub sent: Index,
+    /// The first slot that was sent and not stored at the last timeout, and for how many it has been.
+    pub stuck: Option<(Index, u8)>,
+    pub copying: bool,
+    /// The last round that it confirmed, and the last that it confirmed while not suspect.
+    pub confirmed: Round,
+    pub vouched: Round,
+    pub clearing: Option<Clearing>,
+}
+
+impl Progress {
+    /// Whether its acks count.
+    pub fn counts(&self) -> bool {
+        self.stage == Stage::Joined && !self.suspect
+    }
+
+    /// Whether it counts and follows the log.
+    pub fn is_in_sync(&self, links: &impl Links, base: Index) -> bool {
+        self.counts() && self.heard && self.stored.prefix() >= base && links.is_up(self.id.node)
+    }
+
+    /// Asks where it stands, and then sends again whatever it lacks.
+    pub fn start_over(&mut self) {
+        (self.heard, self.asked, self.sent, self.stuck) = (false, false, Index(0), None);
+    }
+}
+
+impl Leader {
+    pub fn new(me: ReplicaId, members: Members, last: Index, committed: Marks<Index>) -> Self {
+        let mut leader = Self {
+            members: members.clone(),
+            followers: Vec::new(),
+            serving: false,
+            last,
+            last_at_timeout: last,
+            committed,
+            footprints: VecDeque::new(),
+            epoch: Epoch(0),
+            admitted: Marks::default(),
+            last_prepare: Index(0),
+            rounds: Rounds::default(),
+            transfer: None,
+        };
+        leader.set_members(me, members);
+        leader
+    }
+
+    pub fn set_members(&mut self, me: ReplicaId, members: Members) {
+        self.followers.retain(|peer| members.all().any(|id| id == peer.id));
+        for id in members.all().filter(|&id| id != me) {
+            if self.follower(id).is_none() {
+                self.followers.reserve_exact(1);
+                self.followers.push(Progress { id, ..Progress::default() });
+            }
+        }
+        self.members = members;
+    }
+
+    pub fn follower(&mut self, id: ReplicaId) -> Option<&mut Progress> {
+        self.followers.iter_mut().find(|peer| peer.id == id)
+    }
+
+    /// The followers that are voters.
+    pub fn voters(&self) -> impl Iterator<Item = &Progress> {
+        self.followers.iter().filter(|peer| self.members.has_voter(peer.id))
+    }
+}
+
+impl Group {
+    pub(super) fn advance_leader(&mut self, links: &mut impl Links) {
+        if !matches!(self.role, Role::Leader(_)) {
+            return;
+        }
+        self.commit();
+        self.apply();
+        self.start_serving();
+        self.advance_membership(links);
+        self.advance_transfer();
+        self.replicate(links);
+        self.advance_clearing();
+        self.advance_rounds(links);
+        self.checkpoint_if_due();
+    }
+
+    fn start_serving(&mut self) {
+        let sealed = self.is_sealed();
+        if let Role::Leader(leader) = &mut self.role
+            && !leader.serving
+            && sealed
+            && self.log.applied.prefix() == leader.last
+        {
+            leader.serving = true;
+            (leader.epoch, leader.admitted) = (self.ledger.epoch, self.ledger.done.clone());
+        }
+    }
+
+    pub(super) fn leader_is_waiting(&self, leader: &Leader, links: &impl Links) -> bool {
+        leader.transfer.is_some()
+            || self.can_checkpoint()
+            || leader.followers.iter().any(|peer| {
+                links.is_up(peer.id.node)
+                    && (!self.is_settled(leader, peer) || leader.awaits_confirmation(peer))
+            })
+    }
+
+    /// Whether a follower has nothing left to learn.
+    fn is_settled(&self, leader: &Leader, peer: &Progress) -> bool {
+        peer.copying
+            || peer.heard
+                && peer.counts()
+                && peer.stored.prefix() >= leader.last
+                && peer.applied >= self.log.applied.prefix()
+                && peer.base >= self.log.base
+    }
+
+    pub(super) fn on_leader_timeout(&mut self, links: &impl Links) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        // While entries flow they carry the news, and checkpoints come by count.
+        let idle = std::mem::replace(&mut leader.last_at_timeout, leader.last) == leader.last;
+        if idle {
+            if self.log.applied.prefix() == leader.last {
+                leader.footprints = VecDeque::new();
+            }
+            self.checkpoint_now();
+        }
+        let Role::Leader(leader) = &self.role else { return };
+        let unsettled: Vec<bool> =
+            leader.followers.iter().map(|peer| !self.is_settled(leader, peer)).collect();
+        let Role::Leader(leader) = &mut self.role else { return };
+        for (peer, unsettled) in leader.followers.iter_mut().zip(unsettled) {
+            if unsettled && (idle || !peer.heard || !peer.counts()) {
+                peer.asked = false;
+            }
+            if links.is_drained(peer.id.node) {
+                peer.resend_if_stuck(self.settings.patience);
+            }
+            if let Some(clearing) = &mut peer.clearing {
+                clearing.told = false;
+            }
+        }
+        leader.rounds.repeat = true;
+        leader.transfer = leader.transfer.and_then(|transfer| transfer.aged(self.settings.patience));
+    }
+
+    /// The group as its leader sees it, if this replica serves.
+    pub fn report(&self, links: &impl Links) -> Option<LeaderReport> {
+        let leader = self.serving_leader().ok()?;
+        let members = &self.ledger.members;
+        let in_sync = |id: &ReplicaId| {
+            *id == self.me
+                || leader.followers.iter().any(|peer| peer.id == *id && peer.is_in_sync(links, self.log.base))
+        };
+        Some(LeaderReport {
+            members_index: members.index,
+            generation: members.generation,
+            voters: members.voters.clone(),
+            learners: members.learners.clone(),
+            in_sync: members.voters.iter().copied().filter(in_sync).collect(),
+            copy_bytes_left: 0,
+        })
+    }
+}

@@ -1,0 +1,88 @@
+//! The leader moves the group to its target, one voter at a time: learn, promote, remove.
+
+use parvol_types::ReplicaId;
+use parvol_types::control::Target;
+use parvol_types::limits::REPLICAS;
+
+use super::leadership::Leader;
+use super::{Group, Role};
+use crate::{Action, Links, Members};
+
+enum Step {
+    Change(Members),
+    HandOver(ReplicaId),
+}
+
+impl Group {
+    /// Says which voters the group should have. It is not saved, and matters only on the leader.
+    pub fn set_target(&mut self, target: Target) {
+        let as_members =
+            Members { voters: target.voters.clone(), learners: Vec::new(), ..self.ledger.members.clone() };
+        if target.voters.len() == REPLICAS && as_members.is_well_formed() {
+            self.target = Some(target);
+        }
+    }
+
+    /// Every replica that this one may need to reach.
+    pub fn peers(&self) -> impl Iterator<Item = ReplicaId> {
+        let members = self.pending_members().chain([&self.ledger.members]).flat_map(Members::all);
+        members.chain(self.leader()).filter(|&id| id != self.me)
+    }
+
+    pub(super) fn advance_membership(&mut self, links: &impl Links) {
+        let Role::Leader(leader) = &self.role else { return };
+        // The barrier: the last change is applied only once a majority of the new voters holds the
+        // whole log up to it. The seal is the same barrier against other terms' changes.
+        let passed =
+            self.log.applied.contains(leader.members.index) || planted!(self.settings, ChangeBeforeBarrier);
+        if !leader.serving || !passed || leader.transfer.is_some() {
+            return;
+        }
+        match self.next_step(leader, links) {
+            Some(Step::Change(members)) => {
+                let members = Members { index: leader.last.next(), ..members };
+                // With the window full, the next poll tries again.
+                let _ = self.propose(Action::Members(Box::new(members)));
+            }
+            Some(Step::HandOver(to)) => self.transfer(to),
+            None => {}
+        }
+    }
+
+    fn next_step(&self, leader: &Leader, links: &impl Links) -> Option<Step> {
+        let members = &leader.members;
+        let is_ready = |id: ReplicaId| {
+            let peer = leader.followers.iter().find(|peer| peer.id == id);
+            peer.is_some_and(|peer| {
+                peer.is_in_sync(links, self.log.base)
+                    && peer.stored.reaches(leader.last, self.settings.window / 4)
+            })
+        };
+        let hand_over = || members.voters.iter().copied().find(|&id| is_ready(id)).map(Step::HandOver);
+        if !members.has_voter(self.me) {
+            return hand_over();
+        }
+        let target = self.target.as_ref().filter(|target| target.generation >= members.generation)?;
+        if target.generation > members.generation {
+            let learners = target.voters.iter().copied().filter(|&id| !members.has_voter(id)).collect();
+            return Some(Step::Change(Members {
+                generation: target.generation,
+                learners,
+                ..members.clone()
+            }));
+        }
+        if members.voters.len() == REPLICAS {
+            let promoted = members.learners.iter().copied().find(|&id| is_ready(id))?;
+            let mut next = members.clone();
+            next.learners.retain(|&id| id != promoted);
+            next.voters.push(promoted);
+            return Some(Step::Change(next));
+        }
+        let unwanted =
+            members.voters.iter().copied().filter(|id| *id != self.me && !target.voters.contains(id));
+        let Some(removed) = unwanted.min_by_key(|&id| is_ready(id)) else { return hand_over() };
+        let mut next = members.clone();
+        next.voters.retain(|&id| id != removed);
+        next.voters.iter().any(|&id| is_ready(id)).then_some(Step::Change(next))
+    }
+}

@@ -1,0 +1,176 @@
+//! The candidate's side of an election: it merges the voters' logs and decides how the open term ends.
+
+use std::collections::BTreeMap;
+
+use parvol_types::limits::MAX_MARKS_SPAN;
+use parvol_types::{EntryId, Index, ReplicaId, Term};
+
+use super::election::is_enough;
+use super::leadership::Leader;
+use super::{Group, Role, send};
+use crate::{Body, Canvass, Effect, Entry, Marks, Members, Vote};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Candidate {
+    /// Fixed at the start, whatever the voters go on to supply.
+    members: Members,
+    canvassed: bool,
+    votes: BTreeMap<ReplicaId, Vote>,
+    filled: u64,
+}
+
+/// How the open term ends.
+struct Verdict {
+    /// Some voter has applied everything through this slot.
+    applied: Index,
+    end: Index,
+    skipped: Vec<Index>,
+}
+
+enum Fate {
+    Keep,
+    Skip,
+    Unknown,
+}
+
+impl Group {
+    pub(super) fn campaign(&mut self, term: Term) {
+        let members = self.standing().1.clone();
+        if members.has_voter(self.me) {
+            self.enter_term(term);
+            self.save(true);
+            self.role = Role::Candidate(Box::new(Candidate {
+                members,
+                canvassed: false,
+                votes: BTreeMap::new(),
+                filled: 0,
+            }));
+        }
+    }
+
+    pub(super) fn on_vote(&mut self, from: ReplicaId, vote: Vote) {
+        let known = &self.log.accepted.known;
+        let plausible = vote.applied <= known.prefix()
+            || planted!(self.settings, SkipCheckpointed)
+            || planted!(self.settings, NoSeal);
+        if let Role::Candidate(candidate) = &mut self.role
+            && vote.incarnation == self.incarnation
+            && candidate.members.has_voter(from)
+            && plausible
+        {
+            candidate.votes.insert(from, vote);
+        }
+    }
+
+    /// Any entry of the accepted lineage is welcome, whoever sends it and however late.
+    pub(super) fn on_supply(&mut self, entry: Entry) {
+        let (view, id) = (&self.log.accepted, entry.id);
+        if let Role::Candidate(candidate) = &mut self.role
+            && view.lineage.keeps(id)
+            && view.known.reaches(id.index, MAX_MARKS_SPAN)
+            && !self.log.applied.contains(id.index)
+            && self.log.sound(id).is_none()
+        {
+            candidate.filled += 1;
+            self.append(entry);
+        }
+    }
+
+    pub(super) fn advance_candidate(&mut self) {
+        let Role::Candidate(candidate) = &self.role else { return };
+        if !candidate.canvassed {
+            return self.canvass();
+        }
+        let Some(verdict) = self.merge(candidate) else { return };
+        let skipped = verdict.skipped.len() as u64;
+        self.effects.push(Effect::Elected { filled: candidate.filled, skipped });
+
+        // A suspect wins only by hearing from every voter, so it now has whatever it forgot.
+        self.suspect = false;
+        self.accept(self.log.accepted.lineage.succeeded(self.term, verdict.end, &verdict.skipped));
+        let members = self.pending_members().last().unwrap_or(&self.ledger.members).clone();
+        self.role = Role::Leader(Box::new(Leader::new(
+            self.me,
+            members,
+            verdict.end,
+            Marks::through(verdict.applied),
+        )));
+    }
+
+    fn canvass(&mut self) {
+        if self.unsaved > 0 {
+            return;
+        }
+        let Vote { incarnation, known, damaged, .. } = self.vote(self.incarnation);
+        let canvass = Box::new(Canvass { incarnation, standing: self.standing().0, known, damaged });
+        let Role::Candidate(candidate) = &mut self.role else { return };
+        candidate.canvassed = true;
+        for &to in candidate.members.voters.iter().filter(|&&id| id != self.me) {
+            self.effects.push(send(self.term, to, Body::Canvass(canvass.clone())));
+        }
+    }
+
+    /// Decides every slot of the open term, or nothing while a vote or an entry is still needed.
+    fn merge(&self, candidate: &Candidate) -> Option<Verdict> {
+        let voters = candidate.votes.iter().map(|(&id, vote)| (id, vote.suspect));
+        if !is_enough(&candidate.members, voters.chain([(self.me, self.suspect)])) {
+            return None;
+        }
+        let own = self.vote(self.incarnation);
+        let votes: Vec<&Vote> = candidate.votes.values().chain([&own]).collect();
+        let applied =
+            votes.iter().map(|vote| vote.applied).filter(|&index| index <= own.known.prefix()).max()?;
+        let sealed = self.log.accepted.lineage.sealed().max(applied);
+        // An earlier merge kept these. They cannot be dropped, so they wait for a sound copy.
+        if own.damaged.iter().any(|id| applied < id.index && id.index <= sealed) {
+            return None;
+        }
+        let last =
+            votes.iter().filter(|vote| vote.lineage == own.lineage).map(|vote| vote.known.last()).max()?;
+        if !own.known.reaches(last, MAX_MARKS_SPAN) {
+            return None;
+        }
+
+        let mut verdict = Verdict { applied, end: sealed, skipped: Vec::new() };
+        for index in (sealed.0 + 1..=last.0).map(Index) {
+            let id = EntryId { index, term: own.lineage };
+            match self.fate(id, &votes, &candidate.members, &verdict.skipped) {
+                Fate::Keep => verdict.end = index,
+                Fate::Skip => verdict.skipped.push(index),
+                Fate::Unknown => return None,
+            }
+        }
+        Some(verdict)
+    }
+
+    fn fate(&self, id: EntryId, votes: &[&Vote], members: &Members, skipped: &[Index]) -> Fate {
+        // An entry that waits for a no-op was never applied or answered, even if a majority has it.
+        // Keeping it would let the retry of its predecessor land on top of it.
+        if let Some(entry) = self.log.at(id.index)
+            && (skipped.first().is_some_and(|&first| entry.look_behind.waits_for(id.index, first))
+                || entry
+                    .look_behind
+                    .overlaps(id.index)
+                    .any(|earlier| skipped.binary_search(&earlier).is_ok()))
+            && !planted!(self.settings, RetryOverSuccessor)
+        {
+            return Fate::Skip;
+        }
+        if self.log.sound(id).is_some() || self.log.applied.contains(id.index) {
+            return Fate::Keep;
+        }
+        let has = |vote: &Vote| {
+            vote.lineage == id.term
+                && vote.known.contains(id.index)
+                && !(planted!(self.settings, SkipCheckpointed) && id.index <= vote.applied)
+        };
+        if !votes.iter().any(|vote| has(vote)) {
+            return Fate::Skip;
+        }
+        // A sound copy is on its way, or there are only damaged ones. Damage is not absence, and
+        // neither is the word of a suspect.
+        let sound_elsewhere = votes.iter().any(|vote| has(vote) && !vote.damaged.contains(&id));
+        let never_had = votes.iter().filter(|vote| !has(vote) && !vote.suspect).count();
+        if !sound_elsewhere && never_had >= members.quorum() { Fate::Skip } else { Fate::Unknown }
+    }
+}

@@ -1,0 +1,99 @@
+//! Reads without a lease: after a read arrives, a majority confirms that the term has not ended.
+
+use parvol_types::request::Refusal;
+use parvol_types::{Epoch, Range, ReplicaId};
+
+use super::leadership::{Leader, Progress};
+use super::{Group, Role, send};
+use crate::{Body, Effect, Links, Round};
+
+/// A leader's requests for confirmation. All reads between two polls share one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Rounds {
+    wanted: Round,
+    sent: Round,
+    pub confirmed: Round,
+    pub repeat: bool,
+}
+
+impl Rounds {
+    /// A round that starts after this call.
+    pub fn next(&mut self) -> Round {
+        self.wanted = Round(self.sent.0 + 1);
+        self.wanted
+    }
+}
+
+impl Leader {
+    pub(super) fn awaits_confirmation(&self, peer: &Progress) -> bool {
+        let for_clearing = self.followers.iter().filter_map(|other| other.clearing);
+        self.members.has_voter(peer.id)
+            && (self.rounds.confirmed < self.rounds.sent && peer.vouched < self.rounds.sent
+                || for_clearing.map(|clearing| clearing.round).any(|round| peer.confirmed < round))
+    }
+}
+
+impl Group {
+    /// Takes a read. The host reads the blocks as they are once the effects so far are carried out,
+    /// and answers when the round is [confirmed](Effect::Confirmed).
+    ///
+    /// Those blocks hold every answered write, since a leader answers only what it has applied.
+    pub fn read(&mut self, epoch: Epoch, range: Range) -> Result<Round, Refusal> {
+        if !range.is_sectors_within(self.settings.chunk_bytes) {
+            return Err(Refusal::Invalid);
+        }
+        self.serving_leader()?;
+        if epoch < self.ledger.epoch {
+            return Err(Refusal::Fenced { by: self.ledger.epoch, certain: true });
+        }
+        match &mut self.role {
+            Role::Leader(leader) if epoch == self.ledger.epoch && !self.ledger.is_blocked(range) => {
+                Ok(leader.rounds.next())
+            }
+            _ => Err(Refusal::Busy),
+        }
+    }
+
+    pub(super) fn on_confirm(&mut self, from: ReplicaId, round: Round) {
+        if self.hear_leader(from).is_some() {
+            self.send(from, Body::Confirmed { round, suspect: self.suspect });
+        }
+    }
+
+    pub(super) fn on_confirmed(&mut self, from: ReplicaId, round: Round, suspect: bool) {
+        if let Role::Leader(leader) = &mut self.role
+            && round <= leader.rounds.sent
+            && let Some(peer) = leader.follower(from)
+        {
+            peer.confirmed = peer.confirmed.max(round);
+            if !suspect {
+                peer.vouched = peer.vouched.max(round);
+            }
+        }
+    }
+
+    pub(super) fn advance_rounds(&mut self, links: &impl Links) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let round = leader.rounds.wanted;
+        if std::mem::replace(&mut leader.rounds.sent, round) < round || leader.rounds.repeat {
+            leader.rounds.repeat = false;
+            let asked = leader
+                .followers
+                .iter()
+                .filter(|peer| links.is_up(peer.id.node) && leader.awaits_confirmation(peer));
+            self.effects.extend(asked.map(|peer| send(self.term, peer.id, Body::Confirm(round))));
+        }
+        if leader.rounds.confirmed == round {
+            return;
+        }
+        let needed = leader.members.quorum() - usize::from(leader.members.has_voter(self.me));
+        let is_confirmed =
+            |round: &Round| leader.voters().filter(|peer| peer.vouched >= *round).count() >= needed;
+        let confirmed = leader.voters().map(|peer| peer.vouched).filter(is_confirmed).max();
+        let confirmed = if planted!(self.settings, ReadUnconfirmed) { Some(round) } else { confirmed };
+        if let Some(round) = confirmed.filter(|&round| round > leader.rounds.confirmed) {
+            leader.rounds.confirmed = round;
+            self.effects.push(Effect::Confirmed(round));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The leader sends entries, counts acks, and commits each entry by itself.
+
+use parvol_types::{Index, ReplicaId};
+use smallvec::SmallVec;
+
+use super::leadership::Progress;
+use super::{Group, Role, send};
+use crate::{Ack, Body, Effect, Links, Marks, Notice, Ordering, Stage};
+
+impl Group {
+    /// Sends each follower what it lacks. New entries and catch-up from the log are one thing.
+    pub(super) fn replicate(&mut self, links: &mut impl Links) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let (log, term) = (&self.log, self.term);
+        let notice = || Notice { committed: leader.committed.clone(), base: log.base };
+        let mut unreadable = None;
+        for peer in &mut leader.followers {
+            if !links.is_up(peer.id.node) {
+                peer.start_over();
+                continue;
+            }
+            if !std::mem::replace(&mut peer.asked, true) {
+                let body = match peer.stage {
+                    Stage::Joined => Body::Settle(notice()),
+                    Stage::Joining | Stage::Unaware => Body::Offer(log.accepted.lineage.clone()),
+                };
+                self.effects.push(send(term, peer.id, body));
+            }
+            if !peer.heard || peer.stage == Stage::Unaware || peer.copying {
+                continue;
+            }
+            if peer.stored.prefix() < log.base {
+                peer.copying = true;
+                self.effects.push(Effect::Copy { to: peer.id, since: peer.applied });
+                continue;
+            }
+            while let Some(index) = log.accepted.known.next_not_in(&peer.stored, peer.sent)
+                && peer.stored.reaches(index, self.settings.window)
+            {
+                if let Some(id) = log.accepted.lineage.entry_at(index) {
+                    let Some(entry) = log.sound(id) else {
+                        unreadable = Some(index);
+                        break;
+                    };
+                    if !links.reserve(peer.id.node, entry.payload_bytes()) {
+                        break;
+                    }
+                    self.effects.push(send(term, peer.id, Body::Append(entry.clone(), notice())));
+                }
+                peer.sent = index;
+            }
+        }
+        // The entry is applied, or this replica would have stepped down. Its blocks can be mended
+        // from any replica, so a copy succeeds where the log cannot.
+        if let Some(index) = unreadable.filter(|&index| index <= self.log.applied.prefix()) {
+            self.checkpoint_and_release(index);
+            self.replicate(links);
+        }
+    }
+
+    pub(super) fn on_ack(&mut self, from: ReplicaId, ack: &Ack) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let last = leader.last;
+        let Some(peer) = leader.follower(from).filter(|_| ack.stored.last() <= last) else { return };
+        if peer.incarnation != Some(ack.incarnation) {
+            *peer = Progress {
+                id: from,
+                incarnation: Some(ack.incarnation),
+                suspect: true,
+                asked: ack.stage != Stage::Unaware,
+                copying: peer.copying,
+                ..Progress::default()
+            };
+        }
+        peer.heard = true;
+        peer.stage = peer.stage.max(ack.stage);
+        peer.suspect &= ack.suspect;
+        peer.stored.extend(&ack.stored);
+        peer.applied = peer.applied.max(ack.applied);
+        peer.base = peer.base.max(ack.base);
+    }
+
+    /// Whether a majority has accepted this leader's lineage.
+    pub(super) fn is_sealed(&self) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let counted =
+            || leader.voters().filter(|peer| peer.counts()).count() + usize::from(self.counts_itself());
+        leader.serving || counted() >= leader.members.quorum() || planted!(self.settings, NoSeal)
+    }
+
+    fn counts_itself(&self) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.members.has_voter(self.me)) && self.unsaved == 0
+    }
+
+    pub(super) fn commit(&mut self) {
+        let (sealed, counts_itself) = (self.is_sealed(), self.counts_itself());
+        let Role::Leader(leader) = &mut self.role else { return };
+        if !leader.serving {
+            if sealed {
+                leader.committed = Marks::through(leader.last);
+            }
+            return;
+        }
+        let (members, committed) = (&leader.members, &mut leader.committed);
+        let counted = leader.followers.iter().filter(|peer| peer.counts() && members.has_voter(peer.id));
+        let own = counts_itself.then_some(&self.log.accepted.stored);
+        let mut copies: SmallVec<[&Marks<Index>; 4]> = counted.map(|peer| &peer.stored).chain(own).collect();
+
+        // A change of members commits only when a majority of the new ones holds all before it.
+        if self.settings.ordering == Ordering::Strict || !committed.contains(members.index) {
+            copies.sort_unstable_by_key(|stored| std::cmp::Reverse(stored.prefix()));
+            if let Some(stored) = copies.get(members.quorum() - 1) {
+                committed.extend(&Marks::through(stored.prefix()));
+            }
+        } else {
+            committed.extend_by_quorum(&copies, members.quorum());
+        }
+    }
+}
+
+impl Progress {
+    /// Starts over if the same entry has gone unacknowledged for more than `patience` timeouts.
+    pub(super) fn resend_if_stuck(&mut self, patience: u8) {
+        let hole = self.stored.prefix().next();
+        let waited = self.stuck.filter(|&(stuck, _)| stuck == hole).map_or(0, |(_, waited)| waited + 1);
+        self.stuck = (hole <= self.sent && !self.copying).then_some((hole, waited));
+        if self.stuck.is_some() && waited >= patience {
+            (self.asked, self.sent, self.stuck) = (false, Index(0), None);
+        }
+    }
+}

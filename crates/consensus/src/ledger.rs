@@ -1,0 +1,185 @@
+//! The replicated state apart from the blocks: the owner, its commands, border writes and members.
+
+use parvol_types::control::Founding;
+use parvol_types::limits::{MAX_COUNTER, MAX_MARKS_SPAN};
+use parvol_types::request::{BorderId, Command, Decision, Op, Outcome, Refusal};
+use parvol_types::{EntryId, Epoch, Index, Range, Seq};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::is_well_formed;
+use crate::{Action, Asked, Effect, Entry, LookBehind, Marks, Members};
+
+/// The ledger once every entry through `index` is applied.
+///
+/// It and the blocks that go with it may also show later entries. Those are final, and applying the
+/// log from `index` on, as every leader does before it serves, gives the same result regardless.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The applied prefix.
+    pub index: Index,
+    /// The state.
+    pub ledger: Ledger,
+}
+
+impl Checkpoint {
+    pub(crate) fn is_well_formed(&self, chunk_bytes: u64) -> bool {
+        let fits = |intent: Intent| {
+            intent.entry.index <= self.index && is_well_formed(&Op::Write(intent.range), chunk_bytes)
+        };
+        self.index.0 <= MAX_COUNTER
+            && self.ledger.members.is_well_formed()
+            && self.ledger.members.index <= self.index
+            && self.ledger.intent.is_none_or(fits)
+    }
+}
+
+/// The lower half of a border write, prepared and not yet resolved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Intent {
+    /// The border write.
+    pub border: BorderId,
+    /// Where its payload would go.
+    pub range: Range,
+    /// The entry that holds the payload. It is kept, and sent with a copy, until it is resolved.
+    pub entry: EntryId,
+}
+
+impl Intent {
+    pub(crate) fn to_entry(self) -> Entry {
+        let action = Action::Command(self.border.seq, Op::Prepare(self.border, self.range));
+        Entry { id: self.entry, look_behind: LookBehind::BARRIER, action }
+    }
+}
+
+/// The replicated state apart from the blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The owner.
+    pub epoch: Epoch,
+    /// Its commands that have taken effect.
+    pub done: Marks<Seq>,
+    /// The same for the last earlier owner that did anything, so that it can be told the truth.
+    pub previous: Option<(Epoch, Marks<Seq>)>,
+    /// The write across the upper border that awaits its decision.
+    pub intent: Option<Intent>,
+    /// The last write across the lower border that was decided here. The next cannot be prepared
+    /// until this one is resolved, so by then nobody needs it.
+    pub decision: Option<(BorderId, Decision)>,
+    /// The members.
+    pub members: Members,
+}
+
+impl Ledger {
+    pub(crate) fn founding(founding: &Founding) -> Self {
+        Self {
+            epoch: founding.epoch,
+            done: Marks::default(),
+            previous: None,
+            intent: None,
+            decision: None,
+            members: Members {
+                index: Index(0),
+                generation: 0,
+                voters: founding.voters.clone(),
+                learners: vec![],
+            },
+        }
+    }
+
+    /// Applies an entry, and gives what it does to the blocks.
+    pub(crate) fn apply(&mut self, entry: &Entry) -> Option<Effect> {
+        match &entry.action {
+            Action::Command(seq, op) => {
+                if self.done.reaches(*seq, MAX_MARKS_SPAN) {
+                    self.done.insert(*seq);
+                }
+                return self.apply_op(entry.id, *op);
+            }
+            Action::Fence(epoch) => {
+                let done = std::mem::take(&mut self.done);
+                if done != Marks::default() {
+                    self.previous = Some((self.epoch, done));
+                }
+                self.epoch = *epoch;
+            }
+            Action::Members(members) => self.members = (**members).clone(),
+        }
+        None
+    }
+
+    fn apply_op(&mut self, id: EntryId, op: Op) -> Option<Effect> {
+        let store = |entry, range| Effect::Store { entry, range, stamp: id.index };
+        match op {
+            Op::Write(range) => Some(store(id, range)),
+            Op::Zero(range) => Some(Effect::Zero { range, stamp: id.index }),
+            Op::Prepare(border, range) => {
+                self.intent = Some(Intent { border, range, entry: id });
+                None
+            }
+            Op::Decide(border, range) => self.decide(border, Decision::Commit).then(|| store(id, range)),
+            Op::Abort(border) => {
+                self.decide(border, Decision::Abort);
+                None
+            }
+            Op::Resolve(border, decision) => {
+                let intent = self.intent.take_if(|intent| intent.border == border)?;
+                (decision == Decision::Commit).then(|| store(intent.entry, intent.range))
+            }
+        }
+    }
+
+    /// The first decision wins. Returns whether this one did.
+    fn decide(&mut self, border: BorderId, decision: Decision) -> bool {
+        let first = self.decision.is_none_or(|(last, _)| last < border);
+        if first {
+            self.decision = Some((border, decision));
+        }
+        first
+    }
+
+    /// What to tell whoever asked for an entry that has just been applied.
+    pub(crate) fn answer(&self, action: &Action) -> Option<Effect> {
+        let (asked, outcome) = match action {
+            Action::Command(seq, op) => (Asked::Command(self.epoch, *seq), self.outcome(op)?),
+            Action::Fence(epoch) => (Asked::Fence(*epoch), self.owned()),
+            Action::Members(_) => return None,
+        };
+        Some(Effect::Answer { asked, outcome })
+    }
+
+    pub(crate) fn owned(&self) -> Outcome {
+        Outcome::Owned { intent: self.intent.map(|intent| intent.border) }
+    }
+
+    /// The answer to a command whose fate is already final.
+    pub(crate) fn recall(&self, command: &Command) -> Option<Result<Outcome, Refusal>> {
+        let fenced = |certain| Refusal::Fenced { by: self.epoch, certain };
+        if command.epoch >= self.epoch {
+            let done = command.epoch == self.epoch && self.done.contains(command.seq);
+            return done.then(|| self.outcome(&command.op).ok_or(Refusal::Invalid));
+        }
+        Some(match &self.previous {
+            Some((epoch, _)) if command.epoch < *epoch => Err(fenced(false)),
+            Some((epoch, done)) if command.epoch == *epoch && done.contains(command.seq) => {
+                self.outcome(&command.op).ok_or(fenced(false))
+            }
+            _ => Err(fenced(true)),
+        })
+    }
+
+    /// The outcome of an applied command, unless a later border write has replaced its decision.
+    fn outcome(&self, op: &Op) -> Option<Outcome> {
+        match op {
+            Op::Decide(border, _) | Op::Abort(border) => self
+                .decision
+                .filter(|(last, _)| last == border)
+                .map(|(_, decision)| Outcome::Decided(decision)),
+            _ => Some(Outcome::Done),
+        }
+    }
+
+    /// Whether the range waits for a border write to be resolved.
+    pub(crate) fn is_blocked(&self, range: Range) -> bool {
+        self.intent.is_some_and(|intent| intent.range.overlaps(range))
+    }
+}

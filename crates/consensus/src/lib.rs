@@ -1,0 +1,35 @@
+//! One ParallelRaft group. Events in, effects out: no socket, file, clock, thread or payload byte.
+//!
+//! A host makes a [`Group`] for each replica that it holds, feeds it what happens (`handle_*`,
+//! [`Group::submit`], [`Group::read`]), and then carries out, in order, the [`Effect`]s that
+//! [`Group::poll`] gives. Several events may share one poll, which is all the batching there is.
+//!
+//! `docs/protocol.md` explains the protocol and why it is safe.
+
+#[macro_use]
+mod planted;
+
+mod effect;
+mod entry;
+mod group;
+mod ledger;
+mod lineage;
+mod log;
+mod look_behind;
+mod marks;
+mod members;
+mod message;
+mod settings;
+
+pub use effect::{Admission, Asked, Effect, Links, State, Timer};
+pub use entry::{Action, Entry};
+pub use group::{Group, Recovered};
+pub use ledger::{Checkpoint, Intent, Ledger};
+pub use lineage::Lineage;
+pub use look_behind::LookBehind;
+pub use marks::Marks;
+pub use members::Members;
+pub use message::{Ack, Body, Canvass, Message, Notice, Round, Stage, Standing, Vote};
+#[cfg(feature = "planted-faults")]
+pub use planted::Fault;
+pub use settings::{Ordering, Settings};

@@ -1,0 +1,89 @@
+//! Which entry belongs in each slot.
+
+use parvol_types::limits::{LINEAGE_TERMS, MAX_COUNTER};
+use parvol_types::{EntryId, Index, Term};
+use serde::{Deserialize, Serialize};
+
+/// One leader's account of the log: where each recent term began, and which slots are no-ops.
+///
+/// Since an entry is named by its slot and term, this settles the contents of every slot from
+/// [`base`](Self::base) on, and any other entry is an orphan. A majority that accepts a lineage has
+/// sealed every term before its last.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Each term, with the slot before its first. Never empty; both columns rise.
+    terms: Vec<(Term, Index)>,
+    /// Rising, and all in sealed terms.
+    skipped: Vec<Index>,
+}
+
+impl Lineage {
+    pub(crate) fn founding() -> Self {
+        Self { terms: vec![(Term(0), Index(0))], skipped: Vec::new() }
+    }
+
+    /// The term of the leader whose account this is.
+    pub fn term(&self) -> Term {
+        self.open_term().0
+    }
+
+    /// The last slot of the terms that it seals.
+    pub fn sealed(&self) -> Index {
+        self.open_term().1
+    }
+
+    /// It says nothing of this slot and those before it.
+    pub fn base(&self) -> Index {
+        self.terms[0].1
+    }
+
+    /// Whether the slot is a no-op.
+    pub fn skips(&self, index: Index) -> bool {
+        self.skipped.binary_search(&index).is_ok()
+    }
+
+    /// The entry that belongs in the slot.
+    pub fn entry_at(&self, index: Index) -> Option<EntryId> {
+        let &(term, _) = self.terms.iter().rev().find(|&&(_, before)| before < index)?;
+        (!self.skips(index)).then_some(EntryId { index, term })
+    }
+
+    /// Whether the entry belongs in its slot.
+    pub fn keeps(&self, id: EntryId) -> bool {
+        self.entry_at(id.index) == Some(id)
+    }
+
+    /// The account of `term`'s leader, who ends the open term at `end` and makes no-ops of `skipped`.
+    pub(crate) fn succeeded(&self, term: Term, end: Index, skipped: &[Index]) -> Self {
+        assert!(term > self.term() && end >= self.sealed());
+        let mut next = self.clone();
+        next.terms.retain(|&(_, before)| before < end);
+        next.terms.push((term, end));
+        next.skipped.extend(skipped.iter().filter(|&&index| index < end));
+        next
+    }
+
+    /// Forgets old terms. They outlive their entries, which were released through `base`, by
+    /// `margin` slots, so that a follower that has applied less can still check what it holds.
+    pub(crate) fn trim(&mut self, base: Index, margin: u64) {
+        while let Some(&(_, end)) = self.terms.get(1)
+            && end <= base
+            && (end.0 + margin < base.0 || self.terms.len() > LINEAGE_TERMS)
+        {
+            self.terms.remove(0);
+            self.skipped.retain(|&index| index > end);
+        }
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        !self.terms.is_empty()
+            && self.terms.is_sorted_by(|a, b| a.0 < b.0 && a.1 < b.1)
+            && self.sealed().0 <= MAX_COUNTER
+            && self.skipped.is_sorted_by(|a, b| a < b)
+            && self.skipped.iter().all(|&index| self.base() < index && index < self.sealed())
+    }
+
+    fn open_term(&self) -> (Term, Index) {
+        self.terms[self.terms.len() - 1]
+    }
+}

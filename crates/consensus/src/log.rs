@@ -1,0 +1,236 @@
+//! The entries that a replica holds, and which slots they fill.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parvol_types::limits::MAX_MARKS_SPAN;
+use parvol_types::{EntryId, Index};
+
+use crate::{Effect, Entry, Lineage, Marks};
+
+/// How an entry stands on this replica's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Health {
+    Writing,
+    Stored,
+    Damaged,
+}
+
+/// The log as one lineage sees it. Applied slots and no-ops count as filled.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct View {
+    pub lineage: Lineage,
+    /// Slots whose entry is here, in whatever health.
+    pub known: Marks<Index>,
+    /// Slots whose entry is synced and sound.
+    pub stored: Marks<Index>,
+}
+
+impl View {
+    fn mark(&mut self, id: EntryId, health: Health) {
+        if !self.lineage.keeps(id) {
+            return;
+        }
+        Self::fill(&mut self.known, &self.lineage, id.index);
+        if health == Health::Stored {
+            Self::fill(&mut self.stored, &self.lineage, id.index);
+        }
+    }
+
+    /// No-ops are marked only as the prefix reaches them: they may lie far ahead of a laggard.
+    fn fill(marks: &mut Marks<Index>, lineage: &Lineage, index: Index) {
+        if marks.reaches(index, MAX_MARKS_SPAN) {
+            marks.insert(index);
+        }
+        while lineage.skips(marks.prefix().next()) {
+            marks.insert(marks.prefix().next());
+        }
+    }
+}
+
+/// The entries that a replica holds.
+///
+/// Nothing is ever truncated to make room. While a replica joins a new leader it holds the entries
+/// of both lineages, and it drops the orphans only after it has accepted the new one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Log {
+    entries: BTreeMap<EntryId, (Entry, Health)>,
+    damaged: BTreeSet<EntryId>,
+    payload_bytes: u64,
+    /// Entries through this slot are released, but for an intent's.
+    pub base: Index,
+    pub applied: Marks<Index>,
+    /// The lineage that the replica answers for in elections.
+    pub accepted: View,
+    /// The present leader's lineage, until it is accepted.
+    pub offered: Option<Box<View>>,
+}
+
+impl Log {
+    pub fn open(
+        lineage: Lineage,
+        base: Index,
+        applied: Index,
+        found: impl Iterator<Item = (Entry, bool)>,
+    ) -> Self {
+        let mut log = Self {
+            entries: BTreeMap::new(),
+            damaged: BTreeSet::new(),
+            payload_bytes: 0,
+            base,
+            applied: Marks::through(applied),
+            accepted: View { lineage, known: Marks::default(), stored: Marks::default() },
+            offered: None,
+        };
+        for (entry, damaged) in found {
+            log.put(entry, if damaged { Health::Damaged } else { Health::Stored });
+        }
+        log.review();
+        log
+    }
+
+    /// The entry in a slot of the accepted lineage, sound or not.
+    pub fn at(&self, index: Index) -> Option<&Entry> {
+        self.entries.get(&self.accepted.lineage.entry_at(index)?).map(|(entry, _)| entry)
+    }
+
+    /// The entry, if it is here and can be sent.
+    pub fn sound(&self, id: EntryId) -> Option<&Entry> {
+        self.entries.get(&id).filter(|(_, health)| *health != Health::Damaged).map(|(entry, _)| entry)
+    }
+
+    /// The entries of the accepted lineage after a slot, in order.
+    pub fn after(&self, index: Index) -> impl Iterator<Item = &Entry> {
+        let from = EntryId { index: index.next(), ..EntryId::default() };
+        self.entries
+            .range(from..)
+            .map(|(_, (entry, _))| entry)
+            .filter(|entry| self.accepted.lineage.keeps(entry.id))
+    }
+
+    /// The damaged entries of a lineage that have yet to be applied.
+    pub fn damaged_in<'a>(&'a self, lineage: &'a Lineage) -> impl Iterator<Item = EntryId> + 'a {
+        self.damaged.iter().copied().filter(|id| lineage.keeps(*id) && !self.applied.contains(id.index))
+    }
+
+    pub fn is_damaged(&self, id: EntryId) -> bool {
+        self.damaged.contains(&id)
+    }
+
+    /// Starts to write an entry, unless a sound copy is here.
+    pub fn append(&mut self, entry: Entry, effects: &mut Vec<Effect>) {
+        if self.sound(entry.id).is_none() {
+            self.mark(entry.id, Health::Writing);
+            self.put(entry.clone(), Health::Writing);
+            effects.push(Effect::Append(entry));
+        }
+    }
+
+    /// Notes a finished write. It may be of an entry that was dropped meanwhile.
+    pub fn appended(&mut self, id: EntryId) {
+        if let Some((_, health @ Health::Writing)) = self.entries.get_mut(&id) {
+            *health = Health::Stored;
+            self.mark(id, Health::Stored);
+        }
+    }
+
+    /// Notes that an entry's payload is bad. Returns whether that is news, which the views
+    /// show after a [review](Self::review).
+    pub fn damage(&mut self, id: EntryId) -> bool {
+        let Some((_, health @ Health::Stored)) = self.entries.get_mut(&id) else { return false };
+        *health = Health::Damaged;
+        self.damaged.insert(id);
+        true
+    }
+
+    pub fn offer(&mut self, lineage: Lineage) {
+        self.offered = Some(Box::new(self.view(lineage)));
+    }
+
+    /// The caller saves the new state, and only then [sweeps](Self::sweep).
+    pub fn accept(&mut self, lineage: Lineage) {
+        self.base = self.base.max(lineage.base());
+        self.accepted = self.view(lineage);
+        self.offered = None;
+    }
+
+    /// Works out both views again, after a change that did more than add to them.
+    pub fn review(&mut self) {
+        self.accepted = self.view(self.accepted.lineage.clone());
+        if let Some(offered) = self.offered.take() {
+            self.offer(offered.lineage);
+        }
+    }
+
+    /// The least base that leaves at most this many applied entries and this much payload.
+    pub fn base_within(&self, entries: u64, payload_bytes: u64) -> Index {
+        let mut excess = self.payload_bytes.saturating_sub(payload_bytes);
+        let mut base = self.base;
+        for (id, (entry, _)) in &self.entries {
+            if excess == 0 {
+                break;
+            }
+            excess = excess.saturating_sub(entry.payload_bytes());
+            base = base.max(id.index);
+        }
+        base.max(Index(self.applied.prefix().0.saturating_sub(entries)))
+    }
+
+    /// Releases the entries through the base, but for `intent`.
+    pub fn release(&mut self, intent: Option<EntryId>, effects: &mut Vec<Effect>) {
+        let passed = self.entries.keys().copied().take_while(|id| id.index <= self.base);
+        self.remove(passed.filter(|&id| Some(id) != intent).collect(), effects);
+    }
+
+    /// Releases the entries after the base that the accepted view has no place for.
+    pub fn sweep(&mut self, effects: &mut Vec<Effect>) {
+        let View { lineage, known, .. } = &self.accepted;
+        let orphan = |id: &EntryId| id.index > self.base && !(lineage.keeps(*id) && known.contains(id.index));
+        self.remove(self.entries.keys().copied().filter(orphan).collect(), effects);
+    }
+
+    pub fn payload_bytes(&self) -> u64 {
+        self.payload_bytes
+    }
+
+    fn remove(&mut self, ids: Vec<EntryId>, effects: &mut Vec<Effect>) {
+        for id in ids {
+            self.payload_bytes -= self.entries.remove(&id).map_or(0, |(entry, _)| entry.payload_bytes());
+            self.damaged.remove(&id);
+            effects.push(Effect::Release(id));
+        }
+        if self.entries.is_empty() {
+            // An emptied tree keeps its root, which would be most of an idle group's memory.
+            self.entries = BTreeMap::new();
+        }
+    }
+
+    fn put(&mut self, entry: Entry, health: Health) {
+        let id = entry.id;
+        self.payload_bytes += entry.payload_bytes();
+        self.payload_bytes -=
+            self.entries.insert(id, (entry, health)).map_or(0, |(old, _)| old.payload_bytes());
+        if health == Health::Damaged {
+            self.damaged.insert(id);
+        } else {
+            self.damaged.remove(&id);
+        }
+    }
+
+    fn mark(&mut self, id: EntryId, health: Health) {
+        self.accepted.mark(id, health);
+        if let Some(offered) = &mut self.offered {
+            offered.mark(id, health);
+        }
+    }
+
+    fn view(&self, lineage: Lineage) -> View {
+        let mut filled = self.applied.clone();
+        View::fill(&mut filled, &lineage, Index(0));
+        let mut view = View { lineage, known: filled.clone(), stored: filled };
+        let from = EntryId { index: self.applied.prefix().next(), ..EntryId::default() };
+        for (&id, &(_, health)) in self.entries.range(from..) {
+            view.mark(id, health);
+        }
+        view
+    }
+}

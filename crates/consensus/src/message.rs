@@ -1,0 +1,162 @@
+//! What replicas say to each other. Any message may be lost, repeated or overtaken.
+
+use parvol_types::limits::MAX_COUNTER;
+use parvol_types::{EntryId, Incarnation, Index, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, Lineage, Marks};
+
+/// One message. The host carries the sender, the receiver and any payload.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Message {
+    /// The sender's term.
+    pub term: Term,
+    /// The rest.
+    pub body: Body,
+}
+
+/// What a message says.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Body {
+    /// The pre-vote: would you elect me? It changes nobody's term. A leader answers with `Offer`.
+    Poll(Standing),
+    /// I would.
+    Backing {
+        /// Whether the sender counts only if every voter agrees.
+        suspect: bool,
+    },
+    /// Elect me, and send what I lack.
+    Canvass(Box<Canvass>),
+    /// I do, and this is what I have.
+    Vote(Box<Vote>),
+    /// From a voter: an entry that the candidate lacks.
+    Supply(Entry),
+    /// From the leader: accept this lineage once you hold what it seals.
+    Offer(Lineage),
+    /// From the leader: store this entry.
+    Append(Entry, Notice),
+    /// From the leader: this is where things stand. Checkpoint, and answer.
+    Settle(Notice),
+    /// From a follower: this is where I stand.
+    Ack(Ack),
+    /// From the leader: is this still the term?
+    Confirm(Round),
+    /// It is.
+    Confirmed {
+        /// As asked.
+        round: Round,
+        /// Whether the sender may have forgotten a later term.
+        suspect: bool,
+    },
+    /// From the leader: you have made up for whatever you forgot.
+    Clear(Incarnation),
+    /// From a follower: let me lead.
+    Volunteer,
+    /// From the leader: stand for election now.
+    TakeOver,
+    /// Your term is over.
+    Stale,
+}
+
+/// How good a candidate a replica is. No one votes for a worse one than itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Standing {
+    /// The term of the lineage that it has accepted.
+    pub lineage: Term,
+    /// How far its log runs without a hole.
+    pub prefix: Index,
+}
+
+/// A request for a vote.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Canvass {
+    /// Echoed in the vote, because a rolled-back candidate may stand twice in one term.
+    pub incarnation: Incarnation,
+    /// The candidate's standing.
+    pub standing: Standing,
+    /// The slots that it has.
+    pub known: Marks<Index>,
+    /// Those of its entries that need a sound copy.
+    pub damaged: Vec<EntryId>,
+}
+
+/// A vote, and the voter's part in the merge.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    /// The candidate's.
+    pub incarnation: Incarnation,
+    /// Whether the voter counts only if every voter votes.
+    pub suspect: bool,
+    /// The term of its lineage. If that is not the candidate's, it never had any entry in question.
+    pub lineage: Term,
+    /// Slots through this one are applied there, and may be checkpointed.
+    pub applied: Index,
+    /// The slots that it has. It never had the rest.
+    pub known: Marks<Index>,
+    /// Those of them that are damaged.
+    pub damaged: Vec<EntryId>,
+}
+
+/// The leader's news, which rides on every entry.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Notice {
+    /// The committed slots of the lineage of the message's term.
+    pub committed: Marks<Index>,
+    /// Entries through this slot need not be kept once they are applied.
+    pub base: Index,
+}
+
+/// All that a follower holds, so that any later ack makes up for a lost one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ack {
+    /// Within one incarnation and term, the other fields only move forward.
+    pub incarnation: Incarnation,
+    /// How far it has come with the leader's lineage.
+    pub stage: Stage,
+    /// Whether it waits to be cleared.
+    pub suspect: bool,
+    /// The slots of that lineage that it has synced and sound, or applied.
+    pub stored: Marks<Index>,
+    /// Its applied prefix.
+    pub applied: Index,
+    /// It has released the entries through this slot.
+    pub base: Index,
+}
+
+/// How far a follower has come with the leader's lineage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Stage {
+    /// It has not seen it.
+    #[default]
+    Unaware,
+    /// It is collecting the entries that the lineage seals.
+    Joining,
+    /// It has durably accepted it. Only now do its acks count.
+    Joined,
+}
+
+/// Numbers a leader's requests for confirmation within its term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Round(pub u64);
+
+impl Message {
+    /// The entry whose payload goes with this message.
+    pub fn entry(&self) -> Option<&Entry> {
+        match &self.body {
+            Body::Append(entry, _) | Body::Supply(entry) => Some(entry),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is_well_formed(&self, chunk_bytes: u64) -> bool {
+        self.term.0 <= MAX_COUNTER
+            && self
+                .entry()
+                .is_none_or(|entry| entry.id.term <= self.term && entry.is_well_formed(chunk_bytes))
+            && match &self.body {
+                Body::Offer(lineage) => lineage.is_well_formed() && lineage.term() == self.term,
+                Body::Canvass(canvass) => canvass.standing.lineage < self.term,
+                _ => true,
+            }
+    }
+}

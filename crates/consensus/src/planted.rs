@@ -1,0 +1,45 @@
+//! Known mistakes that a test can switch on, to show that the checks can fail.
+
+#[cfg(all(feature = "planted-faults", not(debug_assertions)))]
+compile_error!("planted faults must never be part of a release build");
+
+/// One mistake.
+#[cfg(feature = "planted-faults")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fault {
+    /// A leader serves without sealing the last term, and elections ignore seals.
+    NoSeal,
+    /// Committed entries are applied as they come.
+    IgnoreLookBehind,
+    /// An entry counts as stored when its write is started.
+    AckBeforeSync,
+    /// A merge takes a voter's checkpointed slots for ones that it never had.
+    SkipCheckpointed,
+    /// A repeated command gets a second entry.
+    ApplyDuplicate,
+    /// A merge keeps an entry whose predecessor it drops.
+    RetryOverSuccessor,
+    /// A replica that may have been rolled back votes at once.
+    SuspectVotes,
+    /// An abort is answered from what the leader knows, with no entry.
+    AbortWithoutEntry,
+    /// A read is answered without asking a majority.
+    ReadUnconfirmed,
+    /// A membership change does not wait for the last one.
+    ChangeBeforeBarrier,
+}
+
+#[cfg(feature = "planted-faults")]
+macro_rules! planted {
+    ($settings:expr, $fault:ident) => {
+        $settings.planted == Some($crate::Fault::$fault)
+    };
+}
+
+#[cfg(not(feature = "planted-faults"))]
+macro_rules! planted {
+    ($settings:expr, $fault:ident) => {{
+        let _ = &$settings;
+        false
+    }};
+}
