@@ -2,12 +2,15 @@
 //!
 //! `store`, `node`, `client` and `nbd` reach the world only through [`Disk`], [`Net`] and
 //! [`Witness`], and are told the time, so the simulator runs the code that ships.
+//! [`Reactor`] supplies them on Linux, and [`virt`] in memory.
 
 mod buffer;
 mod disk;
+mod linux;
 mod net;
 pub mod virt;
 
 pub use buffer::{ALIGN_BYTES, Buffer};
 pub use disk::{Completion, Disk, DiskOp, WITNESS_WORDS, Witness};
+pub use linux::{DirectDisk, MappedWitness, OpenError, Polling, Reactor, Sockets, Waker, now};
 pub use net::{Conn, Net, NetEvent};

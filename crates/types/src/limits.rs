@@ -20,10 +20,18 @@ pub const MAX_CHUNK_BYTES: u64 = 64 * GIB;
 /// A chunk's size unless the volume says otherwise.
 pub const DEFAULT_CHUNK_BYTES: u64 = 10 * GIB;
 
-// Sockets
+// Sockets and disks
 
 /// Receiving pauses when a connection's inbox holds this much, unless a longer message is expected.
 pub const INBOX_BYTES: usize = 256 << 10;
+/// The most that one connection sends or receives before the others have their turn.
+pub const SOCKET_TURN_BYTES: usize = 256 << 10;
+/// The size of the blocks of memory that a process's connections receive into.
+pub const RECEIVE_BLOCK_BYTES: usize = 512 << 10;
+/// How many used blocks a process keeps to use again.
+pub const RECEIVE_BLOCKS: usize = 8;
+/// How many of a disk's operations the kernel has at once. The rest wait their turn.
+pub const DISK_DEPTH: usize = 256;
 
 // Groups
 

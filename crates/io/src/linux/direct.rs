@@ -1,0 +1,110 @@
+//! A file or block device, opened for direct I/O.
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::io::{Seek, SeekFrom};
+use std::os::unix::fs::FileTypeExt;
+use std::path::Path;
+use std::rc::Rc;
+
+use rustix::fs::{AtFlags, OFlags, StatxFlags};
+
+use super::OpenError;
+use super::lock::{is_in_memory, open_exclusive};
+use super::ring::Ring;
+use crate::{ALIGN_BYTES, Completion, Disk, DiskOp};
+
+/// A real disk, from [`Reactor::open_disk`](super::Reactor::open_disk). Dropping it waits for what
+/// the kernel has in flight.
+pub struct DirectDisk {
+    pub(super) ring: Rc<RefCell<Ring>>,
+    sector_bytes: u64,
+    in_memory: bool,
+    is_device: bool,
+}
+
+impl DirectDisk {
+    pub(super) fn open(path: &Path) -> Result<Self, OpenError> {
+        let directory = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
+        let is_device = path.metadata().is_ok_and(|it| it.file_type().is_block_device());
+        let in_memory = !is_device && is_in_memory(if path.exists() { path } else { directory });
+        let flags = match (is_device, in_memory) {
+            // On a device, this refuses one that is mounted.
+            (true, _) => OFlags::DIRECT | OFlags::EXCL,
+            (_, false) => OFlags::DIRECT | OFlags::CREATE,
+            (_, true) => OFlags::CREATE,
+        };
+        let mut file = open_exclusive(path, flags | OFlags::NOCTTY)?;
+        let sector_bytes = if in_memory {
+            tracing::warn!("{} is on tmpfs: NOTHING WRITTEN THERE IS DURABLE", path.display());
+            512
+        } else {
+            direct_alignment(&file).ok_or_else(|| OpenError::NoDirectIo(path.to_owned()))?
+        };
+        // A predecessor may have died before its syncs, and what we read must not vanish later.
+        file.sync_all().map_err(OpenError::at(path))?;
+        if !is_device {
+            sync_ancestors(path).map_err(OpenError::at(directory))?;
+        }
+        let size_bytes = file.seek(SeekFrom::End(0)).map_err(OpenError::at(path))?;
+        let ring = Ring::new(file, size_bytes, in_memory).map_err(OpenError::NoIoUring)?;
+        Ok(Self { ring: Rc::new(RefCell::new(ring)), sector_bytes, in_memory, is_device })
+    }
+
+    /// False on tmpfs, which is only for measuring the software.
+    pub fn is_durable(&self) -> bool {
+        !self.in_memory
+    }
+
+    /// Whether it is a block device, which cannot grow.
+    pub fn is_device(&self) -> bool {
+        self.is_device
+    }
+}
+
+/// `None` where the kernel would quietly use the page cache instead.
+fn direct_alignment(file: &File) -> Option<u64> {
+    match rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN) {
+        Ok(stat) if stat.stx_mask & StatxFlags::DIOALIGN.bits() != 0 => {
+            match stat.stx_dio_offset_align.max(stat.stx_dio_mem_align) as usize {
+                1..=512 => Some(512),
+                513..=ALIGN_BYTES => Some(ALIGN_BYTES as u64),
+                _ => None,
+            }
+        }
+        _ => Some(ALIGN_BYTES as u64),
+    }
+}
+
+/// Makes the file's name durable, and the names of the directories that may be as new as it is.
+fn sync_ancestors(path: &Path) -> std::io::Result<()> {
+    let path = path.canonicalize()?;
+    let mut directories = path.ancestors().skip(1).map(|directory| File::open(directory)?.sync_all());
+    directories.next().transpose()?;
+    // One that we may not read, or that cannot be synced, is not one that we have just made.
+    directories.for_each(drop);
+    Ok(())
+}
+
+impl Disk for DirectDisk {
+    fn sector_bytes(&self) -> u64 {
+        self.sector_bytes
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.ring.borrow().size_bytes()
+    }
+
+    fn submit(&mut self, token: u64, op: DiskOp) {
+        op.assert_aligned(self.sector_bytes);
+        self.ring.borrow_mut().queue(token, op);
+    }
+
+    fn poll(&mut self) -> Option<Completion> {
+        self.ring.borrow_mut().poll()
+    }
+
+    fn wait(&mut self) -> Option<Completion> {
+        self.ring.borrow_mut().wait()
+    }
+}

@@ -1,0 +1,21 @@
+//! The seam's Linux side: sockets under epoll, disks under io_uring, one thread waiting for both.
+
+mod direct;
+mod error;
+mod inbox;
+mod listener;
+mod lock;
+mod outbox;
+mod polling;
+mod reactor;
+mod ring;
+mod sockets;
+mod tcp;
+mod witness;
+
+pub use direct::DirectDisk;
+pub use error::OpenError;
+pub use polling::Polling;
+pub use reactor::{Reactor, Waker, now};
+pub use sockets::Sockets;
+pub use witness::MappedWitness;

@@ -1,0 +1,325 @@
+//! A process's connections: edge-triggered epoll, and system calls that never block.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use parvol_types::limits::{INBOX_BYTES, SOCKET_TURN_BYTES};
+use rustix::event::epoll::{self, Event, EventData, EventFlags};
+use rustix::io::Errno;
+use slab::Slab;
+
+use super::inbox::{Blocks, Received};
+use super::listener::Listener;
+use super::outbox::Outbox;
+use super::tcp;
+use crate::{Conn, Net, NetEvent};
+
+/// A `Conn` is a serial number above the slot in the table. Serial 0 names what is not a connection.
+const SLOT_BITS: u32 = 20;
+const OUTSIDER: u64 = 0;
+const LISTENERS: u64 = 1;
+
+const READABLE: EventFlags = EventFlags::IN.union(EventFlags::RDHUP).union(EventFlags::ET);
+const HUNG_UP: EventFlags = EventFlags::RDHUP.union(EventFlags::HUP).union(EventFlags::ERR);
+
+#[derive(Default)]
+struct Connection {
+    id: u64,
+    /// `None` once `Closed` is on its way to the owner.
+    socket: Option<OwnedFd>,
+    inbox: BytesMut,
+    expected_bytes: usize,
+    outbox: Outbox,
+    /// The socket may hold bytes, and epoll will not say so again.
+    readable: bool,
+    /// It is in `Sockets::active`.
+    active: bool,
+    /// The peer has finished or failed, so read on until the socket says which.
+    hung_up: bool,
+    /// A send failed. What has arrived is still delivered.
+    broken: bool,
+    /// Waiting for room in the socket.
+    blocked: bool,
+}
+
+#[derive(Default)]
+struct Table(Slab<Connection>);
+
+impl Table {
+    fn slot(conn: Conn) -> usize {
+        (conn.0 % (1 << SLOT_BITS)) as usize
+    }
+
+    fn get(&self, conn: Conn) -> Option<&Connection> {
+        self.0.get(Self::slot(conn)).filter(|it| it.id == conn.0)
+    }
+
+    fn get_mut(&mut self, conn: Conn) -> Option<&mut Connection> {
+        self.0.get_mut(Self::slot(conn)).filter(|it| it.id == conn.0)
+    }
+
+    fn remove(&mut self, conn: Conn) -> Option<Connection> {
+        self.get(conn)?;
+        Some(self.0.remove(Self::slot(conn)))
+    }
+}
+
+/// The real [`Net`], from [`Reactor::net`](super::Reactor::net).
+pub struct Sockets {
+    epoll: OwnedFd,
+    ready: Vec<Event>,
+    listeners: Vec<Listener>,
+    table: Table,
+    serial: u64,
+    blocks: Blocks,
+    /// Connections that are readable or whose inbox holds memory.
+    active: Vec<Conn>,
+    /// Connections with something to flush, in the order that they were first sent to.
+    unflushed: VecDeque<Conn>,
+    events: VecDeque<NetEvent>,
+}
+
+impl Sockets {
+    pub(super) fn new() -> io::Result<Self> {
+        Ok(Self {
+            epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
+            ready: Vec::with_capacity(256),
+            listeners: Vec::new(),
+            table: Table::default(),
+            serial: 0,
+            blocks: Blocks::default(),
+            active: Vec::new(),
+            unflushed: VecDeque::new(),
+            events: VecDeque::new(),
+        })
+    }
+
+    /// Accepts TCP connections, and tells the address, which matters if its port was 0.
+    pub fn listen_tcp(&mut self, address: SocketAddr) -> io::Result<SocketAddr> {
+        let (listener, bound) = Listener::tcp(address)?;
+        self.listen(listener).map(|()| bound)
+    }
+
+    /// Accepts connections on a Unix socket. It replaces a dead process's socket and never a live
+    /// one's, and is removed when listening stops.
+    pub fn listen_unix(&mut self, path: &Path) -> io::Result<()> {
+        self.listen(Listener::unix(path)?)
+    }
+
+    /// Closes every listener. Connections live on.
+    pub fn stop_listening(&mut self) {
+        self.listeners.clear();
+    }
+
+    /// Who is at the other end of a TCP connection.
+    pub fn peer_address(&self, conn: Conn) -> Option<SocketAddr> {
+        rustix::net::getpeername(self.table.get(conn)?.socket.as_ref()?).ok()??.try_into().ok()
+    }
+
+    fn listen(&mut self, listener: Listener) -> io::Result<()> {
+        epoll::add(&self.epoll, &listener.socket, EventData::new_u64(LISTENERS), READABLE)?;
+        self.listeners.push(listener);
+        Ok(())
+    }
+
+    /// Ends [`Self::wait`] each time that something else becomes readable.
+    pub(super) fn wake_on(&self, source: impl AsFd) -> io::Result<()> {
+        Ok(epoll::add(&self.epoll, source, EventData::new_u64(OUTSIDER), READABLE)?)
+    }
+
+    /// Waits for the kernel's news, for ever if `timeout` is `None`, and notes it for [`Self::turn`].
+    pub(super) fn wait(&mut self, timeout: Option<Duration>) {
+        let timeout = timeout.and_then(|timeout| timeout.try_into().ok());
+        match epoll::wait(&self.epoll, rustix::buffer::spare_capacity(&mut self.ready), timeout.as_ref()) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(errno) => panic!("epoll refused a well-formed call: {errno}"),
+        }
+        for Event { flags, data, .. } in self.ready.drain(..) {
+            let conn = Conn(data.u64());
+            if conn.0 == LISTENERS {
+                self.listeners.iter_mut().for_each(|listener| listener.ready = true);
+            }
+            let Some(it) = self.table.get_mut(conn) else { continue };
+            it.hung_up |= flags.intersects(HUNG_UP);
+            if it.hung_up || flags.contains(EventFlags::IN) {
+                it.mark_readable(&mut self.active);
+            }
+            if flags.contains(EventFlags::OUT) {
+                self.unflushed.push_back(conn);
+            }
+        }
+    }
+
+    /// Accepts, sends and receives once on every socket that is ready. True if there is news to poll.
+    pub(super) fn turn(&mut self) -> bool {
+        while let Some(socket) = self.listeners.iter_mut().find_map(Listener::accept) {
+            if let Ok(conn) = self.adopt(Some(socket)) {
+                self.events.push_back(NetEvent::Accepted(conn));
+            }
+        }
+        self.flush();
+        // Before any is read into, so that the block that they pin can be used from its start.
+        self.active.retain(|&conn| self.table.get_mut(conn).is_some_and(Connection::stays_active));
+        for &conn in &self.active {
+            let it = self.table.get_mut(conn).expect("retained");
+            self.events.extend(it.receive(&mut self.blocks));
+        }
+        !self.events.is_empty()
+    }
+
+    /// Whether [`Self::turn`] has work that epoll will not announce.
+    pub(super) fn has_work(&self) -> bool {
+        let can_receive = |&conn| self.table.get(conn).is_some_and(|it| it.readable && it.room() > 0);
+        !self.events.is_empty() || self.active.iter().any(can_receive)
+    }
+
+    fn adopt(&mut self, socket: Option<OwnedFd>) -> io::Result<Conn> {
+        let entry = self.table.0.vacant_entry();
+        self.serial += 1;
+        let id = self.serial << SLOT_BITS | entry.key() as u64;
+        assert_eq!(Table::slot(Conn(id)), entry.key(), "more connections than a process has descriptors");
+        if let Some(socket) = &socket {
+            epoll::add(&self.epoll, socket, EventData::new_u64(id), READABLE)?;
+        }
+        entry.insert(Connection { id, socket, ..Connection::default() });
+        Ok(Conn(id))
+    }
+
+    fn outbox(&mut self, conn: Conn, adding_bytes: usize) -> Option<&mut Outbox> {
+        let it = self.table.get_mut(conn).filter(|it| adding_bytes > 0 && !it.broken)?;
+        if it.outbox.len() == 0 {
+            self.unflushed.push_back(conn);
+        }
+        Some(&mut it.outbox)
+    }
+}
+
+impl Connection {
+    fn room(&self) -> usize {
+        self.expected_bytes.max(INBOX_BYTES).saturating_sub(self.inbox.len())
+    }
+
+    fn mark_readable(&mut self, active: &mut Vec<Conn>) {
+        self.readable = self.socket.is_some();
+        if !std::mem::replace(&mut self.active, true) {
+            active.push(Conn(self.id));
+        }
+    }
+
+    fn stays_active(&mut self) -> bool {
+        if self.inbox.is_empty() {
+            self.inbox = BytesMut::new();
+            self.active = self.readable;
+        }
+        self.active
+    }
+
+    fn receive(&mut self, blocks: &mut Blocks) -> Option<NetEvent> {
+        let room = self.room();
+        let socket = self.socket.as_ref().filter(|_| self.readable && room > 0)?;
+        match blocks.receive(socket, &mut self.inbox, room) {
+            Ok(Received { bytes: 1.., more }) => {
+                self.readable = more || self.hung_up;
+                Some(NetEvent::Received(Conn(self.id)))
+            }
+            Err(Errno::AGAIN) if !self.broken => {
+                self.readable = false;
+                None
+            }
+            _ => {
+                (self.socket, self.readable) = (None, false);
+                Some(NetEvent::Closed(Conn(self.id)))
+            }
+        }
+    }
+
+    /// True if that emptied a backlog.
+    fn send(&mut self, epoll: &OwnedFd) -> Result<bool, Errno> {
+        let Some(socket) = &self.socket else { return Ok(false) };
+        match self.outbox.send(socket, SOCKET_TURN_BYTES) {
+            Ok(()) | Err(Errno::AGAIN) => {}
+            Err(errno) => return Err(errno),
+        }
+        let was_blocked = std::mem::replace(&mut self.blocked, self.outbox.len() > 0);
+        // Room is asked about only when it is awaited, since a Unix socket reports it on every read
+        // by the peer. Asking again also brings the next turn of a socket that is not full.
+        if was_blocked || self.blocked {
+            let interest = if self.blocked { READABLE | EventFlags::OUT } else { READABLE };
+            epoll::modify(epoll, socket, EventData::new_u64(self.id), interest)?;
+        }
+        Ok(was_blocked && !self.blocked)
+    }
+}
+
+impl Net for Sockets {
+    fn connect(&mut self, address: SocketAddr) -> Conn {
+        tcp::connect(address).and_then(|socket| self.adopt(Some(socket))).unwrap_or_else(|error| {
+            tracing::debug!("cannot connect to {address}: {error}");
+            let conn = self.adopt(None).expect("only a socket can be refused");
+            self.events.push_back(NetEvent::Closed(conn));
+            conn
+        })
+    }
+
+    fn send_copy(&mut self, conn: Conn, bytes: &[u8]) {
+        if let Some(outbox) = self.outbox(conn, bytes.len()) {
+            outbox.push_copy(bytes);
+        }
+    }
+
+    fn send(&mut self, conn: Conn, bytes: Bytes) {
+        if let Some(outbox) = self.outbox(conn, bytes.len()) {
+            outbox.push(bytes);
+        }
+    }
+
+    fn flush(&mut self) {
+        while let Some(conn) = self.unflushed.pop_front() {
+            let Some(it) = self.table.get_mut(conn) else { continue };
+            match it.send(&self.epoll) {
+                Ok(drained) => self.events.extend(drained.then_some(NetEvent::Drained(conn))),
+                Err(_) => {
+                    (it.outbox, it.blocked, it.broken, it.hung_up) = (Outbox::default(), false, true, true);
+                    it.mark_readable(&mut self.active);
+                }
+            }
+        }
+    }
+
+    fn unsent_bytes(&self, conn: Conn) -> usize {
+        self.table.get(conn).map_or(0, |it| it.outbox.len())
+    }
+
+    fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut> {
+        self.table.get_mut(conn).map(|it| &mut it.inbox)
+    }
+
+    fn expect(&mut self, conn: Conn, bytes: usize) {
+        if let Some(it) = self.table.get_mut(conn) {
+            it.expected_bytes = bytes;
+        }
+    }
+
+    fn close(&mut self, conn: Conn) {
+        if let Some(Connection { socket: Some(socket), mut outbox, .. }) = self.table.remove(conn) {
+            let _ = outbox.send(&socket, usize::MAX);
+        }
+    }
+
+    fn poll(&mut self) -> Option<NetEvent> {
+        loop {
+            let event = self.events.pop_front()?;
+            if self.table.get(event.conn()).is_some() {
+                if let NetEvent::Closed(conn) = event {
+                    self.table.remove(conn);
+                }
+                return Some(event);
+            }
+        }
+    }
+}

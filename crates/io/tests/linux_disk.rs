@@ -1,0 +1,179 @@
+//! The reactor on real files, and the witness.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_io::{
+    Buffer, Completion, DirectDisk, Disk, DiskOp, MappedWitness, OpenError, Polling, Reactor, WITNESS_WORDS,
+    Witness, now,
+};
+use tempfile::TempDir;
+
+const BLOCK: usize = 4096;
+
+fn on_disk() -> TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+fn in_memory() -> TempDir {
+    tempfile::tempdir_in("/dev/shm").unwrap()
+}
+
+fn filled(len: usize, fill: u8) -> Bytes {
+    let mut buffer = Buffer::zeroed(len);
+    buffer.fill(fill);
+    Bytes::from_owner(buffer)
+}
+
+fn next(reactor: &mut Reactor, disk: &mut DirectDisk) -> Completion {
+    let deadline = now() + Duration::from_secs(60);
+    reactor.wait(Some(deadline));
+    assert!(now() < deadline, "the completion did not end the wait");
+    disk.poll().unwrap()
+}
+
+fn read(disk: &mut DirectDisk, offset: usize, len: usize) -> std::io::Result<Buffer> {
+    disk.submit(0, DiskOp::Read { offset: offset as u64, buffer: Buffer::zeroed(len) });
+    disk.wait().unwrap().result.map(Option::unwrap)
+}
+
+fn more_writes_than_the_ring_holds_come_back(path: &Path) -> DirectDisk {
+    const COUNT: usize = 600;
+    let mut reactor = Reactor::new().unwrap();
+    reactor.set_polling(Polling::Never);
+    let mut disk = reactor.open_disk(path).unwrap();
+    assert_eq!(disk.size_bytes(), 0);
+    for block in 0..COUNT {
+        let (offset, bytes) = ((block * BLOCK) as u64, filled(BLOCK, block as u8));
+        disk.submit(block as u64, DiskOp::Write { offset, bytes, sync: block % 50 == 0 });
+    }
+    let mut done: Vec<_> = (0..COUNT).map(|_| next(&mut reactor, &mut disk)).collect();
+    done.sort_by_key(|it| it.token);
+    assert!(done.iter().zip(0..).all(|(it, token)| it.token == token && it.result.is_ok()));
+    disk.submit(0, DiskOp::Sync);
+    next(&mut reactor, &mut disk).result.unwrap();
+    assert!(disk.wait().is_none());
+    assert_eq!(disk.size_bytes(), (COUNT * BLOCK) as u64);
+
+    drop(disk);
+    let mut disk = reactor.open_disk(path).unwrap();
+    assert_eq!(disk.size_bytes(), (COUNT * BLOCK) as u64);
+    let all = read(&mut disk, 0, COUNT * BLOCK).unwrap();
+    assert!(all.chunks(BLOCK).enumerate().all(|(block, bytes)| bytes == [block as u8; BLOCK]));
+    let short = read(&mut disk, (COUNT - 1) * BLOCK, 2 * BLOCK).unwrap_err();
+    assert_eq!(short.kind(), std::io::ErrorKind::UnexpectedEof);
+    disk
+}
+
+#[test]
+fn a_file_keeps_what_is_written() {
+    more_writes_than_the_ring_holds_come_back(&on_disk().path().join("log"));
+}
+
+#[test]
+fn tmpfs_works_and_admits_that_it_is_not_durable() {
+    assert!(!more_writes_than_the_ring_holds_come_back(&in_memory().path().join("log")).is_durable());
+}
+
+#[test]
+fn a_disk_has_one_owner() {
+    let (directory, mut reactor) = (on_disk(), Reactor::new().unwrap());
+    let _owner = reactor.open_disk(&directory.path().join("log")).unwrap();
+    assert!(matches!(reactor.open_disk(&directory.path().join("log")), Err(OpenError::InUse(_))));
+}
+
+#[test]
+fn a_witness_from_another_boot_is_gone() {
+    let directory = in_memory();
+    let open = || MappedWitness::open_in(directory.path(), "mark").unwrap();
+    assert_eq!(open().get(), None);
+    open().set([7; WITNESS_WORDS]);
+    assert_eq!(open().get(), Some([7; WITNESS_WORDS]));
+
+    let mut bytes = std::fs::read(directory.path().join("mark")).unwrap();
+    bytes[20] ^= 1;
+    std::fs::write(directory.path().join("mark"), bytes).unwrap();
+    assert_eq!(open().get(), None);
+}
+
+#[test]
+fn a_witness_refuses_a_directory_that_others_can_write() {
+    let opened = MappedWitness::open_in(Path::new("/dev/shm"), "mark");
+    assert!(matches!(opened, Err(OpenError::UnfitForWitness(_))));
+}
+
+/// Runs one of the ignored tests below in a process of its own, and kills it once it is under way.
+/// `then` runs before the process has been reaped, as a hasty restart would.
+fn kill_during(victim: &str, directory: &Path, then: impl FnOnce()) {
+    let mut child = Command::new(std::env::current_exe().unwrap())
+        .args(["--ignored", "--exact", "--nocapture", victim])
+        .env("VICTIM_DIRECTORY", directory)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().ends_with("under way")));
+    child.kill().unwrap();
+    then();
+    child.wait().unwrap();
+}
+
+#[test]
+fn a_mark_is_whole_after_sigkill() {
+    let directory = in_memory();
+    for _ in 0..30 {
+        kill_during("victim_setting_marks", directory.path(), || {
+            let mark = MappedWitness::open_in(directory.path(), "mark").unwrap().get().unwrap();
+            assert_eq!(mark, [mark[0]; WITNESS_WORDS]);
+        });
+    }
+}
+
+#[test]
+#[ignore = "run and killed by another test"]
+fn victim_setting_marks() {
+    let Some(directory) = std::env::var_os("VICTIM_DIRECTORY") else { return };
+    let mut witness = MappedWitness::open_in(directory.as_ref(), "mark").unwrap();
+    for count in 0..1 << 30 {
+        witness.set([count; WITNESS_WORDS]);
+        if count == 1 {
+            println!("under way");
+        }
+    }
+}
+
+const RACED_BYTES: usize = 1 << 20;
+
+#[test]
+fn no_write_of_a_killed_process_lands_after_its_successor_has_the_disk() {
+    let directory = on_disk();
+    let path = directory.path().join("log");
+    for _ in 0..3 {
+        kill_during("victim_writing", directory.path(), || {
+            let mut disk = Reactor::new().unwrap().open_disk(&path).unwrap();
+            disk.submit(0, DiskOp::Write { offset: 0, bytes: filled(BLOCK, 2), sync: false });
+            disk.wait().unwrap().result.unwrap();
+        });
+        let mut disk = Reactor::new().unwrap().open_disk(&path).unwrap();
+        assert_eq!(*read(&mut disk, 0, BLOCK).unwrap(), [2; BLOCK]);
+    }
+}
+
+#[test]
+#[ignore = "run and killed by another test"]
+fn victim_writing() {
+    let Some(directory) = std::env::var_os("VICTIM_DIRECTORY") else { return };
+    let mut disk = Reactor::new().unwrap().open_disk(&Path::new(&directory).join("log")).unwrap();
+    let bytes = filled(RACED_BYTES, 1);
+    let write = || DiskOp::Write { offset: 0, bytes: bytes.clone(), sync: false };
+    (0..64).for_each(|_| disk.submit(0, write()));
+    disk.wait();
+    println!("under way");
+    for _ in 0..10_000 {
+        disk.submit(0, write());
+        disk.wait();
+    }
+}
