@@ -209,10 +209,16 @@ impl Group {
         self.advance_follower(links);
         self.advance_candidate();
         self.advance_leader(links);
-        effects.append(&mut self.effects);
+        self.take_effects(effects);
         if self.log.base == self.log.accepted.known.last() {
             self.effects.shrink_to_fit();
         }
+    }
+
+    /// Moves the effects so far to `effects` and concludes nothing. It lets a host write an entry
+    /// while the payload is at hand, and poll once for many.
+    pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
+        effects.append(&mut self.effects);
     }
 
     /// This replica.

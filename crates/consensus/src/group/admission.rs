@@ -42,6 +42,13 @@ impl Group {
         self.propose(Action::Command(seq, op)).map(Admission::Appended)
     }
 
+    /// Whether [`submit`](Self::submit) might make an entry for this command, and so need room.
+    pub fn might_append(&self, command: &Command) -> bool {
+        let is_new =
+            |leader: &Leader| command.epoch == leader.epoch && !leader.admitted.contains(command.seq);
+        self.serving_leader().is_ok_and(is_new)
+    }
+
     /// Takes a new owner's fence.
     pub fn fence(&mut self, epoch: Epoch) -> Result<Admission, Refusal> {
         let leader = self.serving_leader()?;

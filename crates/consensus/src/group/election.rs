@@ -68,8 +68,12 @@ impl Group {
 
     pub(super) fn could_be_elected(&self, links: &impl Links) -> bool {
         let members = self.standing().1;
+        members.has_voter(self.me) && self.reaches_quorum(members, links)
+    }
+
+    pub(super) fn reaches_quorum(&self, members: &Members, links: &impl Links) -> bool {
         let up = members.voters.iter().filter(|&&id| id == self.me || links.is_up(id.node));
-        members.has_voter(self.me) && up.count() >= members.quorum()
+        up.count() >= members.quorum()
     }
 
     /// Gives up on any leader, and asks who would elect this replica.

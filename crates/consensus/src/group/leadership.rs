@@ -118,8 +118,10 @@ impl Leader {
 
 impl Group {
     pub(super) fn advance_leader(&mut self, links: &mut impl Links) {
-        if !matches!(self.role, Role::Leader(_)) {
-            return;
+        let Role::Leader(leader) = &self.role else { return };
+        // Whoever waits here should look elsewhere.
+        if !self.reaches_quorum(&leader.members, links) {
+            return self.step_down();
         }
         self.commit();
         self.apply();
