@@ -68,3 +68,24 @@ pub const MAX_PAYLOAD_BYTES: u64 = MAX_REQUEST_BYTES;
 pub const MAX_HELLO_BYTES: u64 = 256;
 /// The most ranges in one answer about extents. They fit a header whatever their values.
 pub const MAX_EXTENTS: usize = 8192;
+
+// Gateways
+
+/// The most requests in progress. As many again may go on after they have timed out.
+pub const GATEWAY_REQUESTS: usize = 4096;
+/// The most data that those requests hold, but for the last one.
+pub const GATEWAY_DATA_BYTES: u64 = 256 * MIB;
+/// The longest transfer on a gateway's connection for log appends.
+pub const SMALL_LANE_BYTES: u64 = 8 * KIB;
+/// The longest transfer on its connection for pages.
+pub const PAGE_LANE_BYTES: u64 = 128 * KIB;
+/// The most NBD connections to one attachment.
+pub const NBD_CONNECTIONS: usize = 64;
+/// The most requests in progress for one of them, so that it leaves room for the others.
+pub const NBD_REQUESTS: usize = 1024;
+/// The most reply data that one of them may be owed or have left unread, but for the last reply.
+pub const NBD_REPLY_BYTES: u64 = 64 * MIB;
+/// The longest option in an NBD handshake.
+pub const NBD_OPTION_BYTES: u64 = 16 * KIB;
+/// How many chunks a verification compares at once.
+pub const VERIFY_CHUNKS: usize = 4;

@@ -1,6 +1,7 @@
 //! Bytes that carry their checksum with them.
 
 use bytes::Bytes;
+use parvol_types::limits::MIB;
 
 /// A frame's payload and its CRC32C, so that sending it again, or to a second peer, costs nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,6 +27,14 @@ impl Payload {
     /// The bytes, without their checksum.
     pub fn into_bytes(self) -> Bytes {
         self.bytes
+    }
+
+    /// Copies the bytes out of the receive buffer that they are a slice of. A few bytes that are
+    /// kept for long would otherwise keep all of that buffer alive. Many bytes are most of theirs.
+    pub fn detach(&mut self) {
+        if (1..MIB).contains(&(self.len() as u64)) {
+            self.bytes = Bytes::copy_from_slice(&self.bytes);
+        }
     }
 
     /// The CRC32C of the bytes.

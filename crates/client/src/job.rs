@@ -1,0 +1,265 @@
+//! One request in progress: a piece for each chunk that it touches.
+//!
+//! The pieces of a read or a zeroing go their own ways, so that a stalled chunk holds up no other.
+//! The two pieces of a border write go together (C4): `Prepare` in the lower chunk, `Decide` in the
+//! upper one, `Resolve` in the lower one.
+
+use std::mem::take;
+
+use parvol_types::request::{BorderId, Decision, Op, Outcome, Refusal};
+use parvol_types::{Range, Time};
+use parvol_wire::{Answer, Ask, Payload};
+use smallvec::SmallVec;
+
+use crate::overlap::{Access, Predecessors};
+use crate::router::{Answered, CallId};
+use crate::session::{Burden, Sessions};
+use crate::{Failure, Reply, Request, RequestId, layout};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Read,
+    Extents,
+    Write,
+    BorderWrite,
+    Zero,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Waiting,
+    /// Half of a border write that is clear, and waits for the other half.
+    Clear,
+    /// Both halves of a border write name the call of its present step.
+    Issued(CallId),
+    Ended,
+}
+
+#[derive(Debug)]
+struct Piece {
+    range: Range,
+    stage: Stage,
+    /// What is yet to be written, or has been read.
+    data: Payload,
+}
+
+#[derive(Debug)]
+pub(crate) struct Job {
+    pub submitted: Time,
+    /// The memory that it holds until it ends.
+    pub data_bytes: u64,
+    id: RequestId,
+    kind: Kind,
+    first_chunk: usize,
+    /// The offset of that chunk in the volume.
+    base: u64,
+    pieces: SmallVec<[Piece; 1]>,
+    unended: usize,
+    /// Whether its caller has timed out, and it goes on only because commands cannot be taken back.
+    overdue: bool,
+    /// Whether it has changed, or may have changed, any byte.
+    touched: bool,
+    result: Result<Reply, Failure>,
+}
+
+impl Job {
+    /// Claims the ranges of a request that is known to be valid.
+    pub fn new(
+        id: RequestId,
+        request: Request,
+        chunk_bytes: u64,
+        now: Time,
+        sessions: &mut Sessions,
+    ) -> Self {
+        let range = request.range();
+        let first_chunk = range.offset / chunk_bytes;
+        let crosses = range.end() > (first_chunk + 1) * chunk_bytes;
+        let (kind, access, data) = match request {
+            Request::Read(_) => (Kind::Read, Access::Read, None),
+            Request::Extents(_) => (Kind::Extents, Access::Read, None),
+            Request::Zero(_) => (Kind::Zero, Access::Change, None),
+            Request::Write { data, .. } if crosses => (Kind::BorderWrite, Access::Exclusive, Some(data)),
+            Request::Write { data, .. } => (Kind::Write, Access::Change, Some(data)),
+        };
+        let mut data = data.unwrap_or_default();
+        let data_bytes = data.len() as u64;
+        let most_pieces = if kind == Kind::Extents { 1 } else { usize::MAX };
+        let mut pieces = SmallVec::new();
+        for (chunk, range) in layout::split(range, chunk_bytes).take(most_pieces) {
+            sessions.claim(chunk, id, range, access);
+            let data = Payload::new(data.split_to(data.len().min(range.len as usize)));
+            pieces.push(Piece { range, stage: Stage::Waiting, data });
+        }
+        Self {
+            submitted: now,
+            data_bytes,
+            id,
+            kind,
+            first_chunk: first_chunk as usize,
+            base: first_chunk * chunk_bytes,
+            unended: pieces.len(),
+            pieces,
+            overdue: false,
+            touched: false,
+            result: Ok(Reply::Done),
+        }
+    }
+
+    /// Nothing earlier stands in the way of the piece in `chunk`.
+    pub fn start(&mut self, chunk: usize, after: Predecessors, sessions: &mut Sessions) {
+        if self.burden().is_some_and(|burden| !sessions.admit(chunk, self.id, burden)) {
+            return;
+        }
+        let (id, epoch) = (Some(self.id), sessions.epoch());
+        let piece = &mut self.pieces[chunk - self.first_chunk];
+        let range = piece.range;
+        piece.stage = Stage::Issued(match self.kind {
+            Kind::Read => sessions.router.call(id, chunk, Ask::Read { epoch, range }, Payload::EMPTY),
+            Kind::Extents => sessions.router.call(id, chunk, Ask::Extents { epoch, range }, Payload::EMPTY),
+            Kind::Write => sessions.command(chunk, id, Op::Write(range), after, take(&mut piece.data)),
+            Kind::Zero => sessions.command(chunk, id, Op::Zero(range), after, Payload::EMPTY),
+            Kind::BorderWrite => {
+                piece.stage = Stage::Clear;
+                if self.pieces.iter().all(|piece| piece.stage == Stage::Clear) {
+                    let border = BorderId { epoch, seq: sessions.next_seq(self.first_chunk) };
+                    self.border_step(0, Op::Prepare(border, self.pieces[0].range), sessions);
+                }
+                return;
+            }
+        });
+    }
+
+    /// One of its calls has its final answer.
+    pub fn answered(
+        &mut self,
+        Answered { chunk, ask, result, payload, .. }: Answered,
+        sessions: &mut Sessions,
+    ) {
+        if let (Kind::BorderWrite, Ask::Command(command)) = (self.kind, &ask) {
+            return self.border_answered(command.op, result, sessions);
+        }
+        let at = chunk - self.first_chunk;
+        match result {
+            Ok(Answer::Data) => self.pieces[at].data = payload,
+            Ok(Answer::Extents { mut written, through }) => {
+                written.iter_mut().for_each(|range| range.offset += self.base);
+                self.result = Ok(Reply::Extents { written, through: self.base + through });
+            }
+            Ok(_) => self.touched = true,
+            Err(refusal) => self.refused(refusal, self.burden().is_some()),
+        }
+        self.end_piece(at, sessions);
+    }
+
+    fn border_answered(&mut self, op: Op, result: Result<Answer, Refusal>, sessions: &mut Sessions) {
+        match (op, result) {
+            (Op::Prepare(border, _), Ok(_)) => {
+                return self.border_step(1, Op::Decide(border, self.pieces[1].range), sessions);
+            }
+            (Op::Decide(border, _), Ok(Answer::Outcome(Outcome::Decided(decision)))) => {
+                match decision {
+                    Decision::Commit => self.touched = true,
+                    // Only a later owner aborts.
+                    Decision::Abort => self.result = Err(Failure::Fenced { certain: true }),
+                }
+                return self.border_step(0, Op::Resolve(border, decision), sessions);
+            }
+            // The decision stands: the new owner resolves the intent before it reads.
+            (_, Ok(_)) | (Op::Resolve(..), Err(Refusal::Fenced { .. })) => {}
+            // Whatever became of a `Prepare`, it is aborted unless a `Decide` took effect.
+            (_, Err(refusal)) => self.refused(refusal, matches!(op, Op::Decide(..))),
+        }
+        (0..2).for_each(|at| self.end_piece(at, sessions));
+    }
+
+    fn border_step(&mut self, at: usize, op: Op, sessions: &mut Sessions) {
+        let data = take(&mut self.pieces[at].data);
+        let call = sessions.command(self.first_chunk + at, Some(self.id), op, Predecessors::new(), data);
+        self.pieces.iter_mut().for_each(|piece| piece.stage = Stage::Issued(call));
+    }
+
+    fn refused(&mut self, refusal: Refusal, changes: bool) {
+        self.result = Err(match refusal {
+            Refusal::Fenced { certain, .. } => {
+                self.touched |= changes && !certain;
+                Failure::Fenced { certain: true }
+            }
+            _ => Failure::Refused,
+        });
+    }
+
+    /// Fails the pieces that have not been issued. The others go on to their true answers.
+    pub fn fail_unissued(&mut self, failure: Failure, sessions: &mut Sessions) {
+        for at in 0..self.pieces.len() {
+            if matches!(self.pieces[at].stage, Stage::Waiting | Stage::Clear) {
+                self.result = Err(failure);
+                self.end_piece(at, sessions);
+            }
+        }
+    }
+
+    /// Withdraws all that can be withdrawn, and says what to tell the caller.
+    pub fn time_out(&mut self, sessions: &mut Sessions) -> Failure {
+        self.fail_unissued(Failure::TimedOut { certain: true }, sessions);
+        for at in 0..self.pieces.len() {
+            let Stage::Issued(call) = self.pieces[at].stage else { continue };
+            if let Some(burden) = self.burden() {
+                sessions.begin_overdue(self.first_chunk + at, self.id, burden);
+            } else {
+                sessions.router.cancel(call);
+                self.end_piece(at, sessions);
+            }
+        }
+        self.overdue = true;
+        Failure::TimedOut { certain: self.has_ended() && !self.touched }
+    }
+
+    /// Gives its data memory of its own. See [`Payload::detach`].
+    pub fn detach(&mut self, sessions: &mut Sessions) {
+        for piece in &mut self.pieces {
+            piece.data.detach();
+            if let Stage::Issued(call) = piece.stage {
+                sessions.router.detach(call);
+            }
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.unended == 0
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.overdue
+    }
+
+    /// What to tell the caller of a job that has ended.
+    pub fn into_result(mut self) -> Result<Reply, Failure> {
+        match (self.result, self.kind, &mut self.pieces[..]) {
+            (Err(Failure::Fenced { .. }), ..) => Err(Failure::Fenced { certain: !self.touched }),
+            (Ok(_), Kind::Read, [only]) => Ok(Reply::Data(take(&mut only.data).into_bytes())),
+            (Ok(_), Kind::Read, [lower, upper]) => {
+                Ok(Reply::Data([&lower.data.bytes()[..], upper.data.bytes()].concat().into()))
+            }
+            (result, ..) => result,
+        }
+    }
+
+    fn end_piece(&mut self, at: usize, sessions: &mut Sessions) {
+        self.pieces[at].stage = Stage::Ended;
+        self.unended -= 1;
+        sessions.release(self.first_chunk + at, self.id);
+        if self.overdue
+            && let Some(burden) = self.burden()
+        {
+            sessions.end_overdue(self.first_chunk + at, burden);
+        }
+    }
+
+    fn burden(&self) -> Option<Burden> {
+        match self.kind {
+            Kind::Read | Kind::Extents => None,
+            Kind::Write | Kind::BorderWrite => Some(Burden::Data),
+            Kind::Zero => Some(Burden::Zeroes),
+        }
+    }
+}

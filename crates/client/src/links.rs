@@ -1,0 +1,221 @@
+//! Connections to nodes, and the judgement of whether a node is there.
+//!
+//! A node that owes an answer and says nothing is pinged. Its event loop answers pings at once, so
+//! a slow request never looks like a dead node. A node that owes nothing is sent nothing.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use parvol_io::{Conn, Net};
+use parvol_types::control::Layout;
+use parvol_types::limits::{PAGE_LANE_BYTES, SMALL_LANE_BYTES};
+use parvol_types::{ChunkId, NodeId, Time, VolumeId};
+use parvol_wire::{self as wire, Ask, Caller, Frame, Hello, Payload, Request, Response};
+use tracing::{debug, warn};
+
+/// The tag of requests whose answers say only that the node is there.
+pub(crate) const IGNORED_TAG: u64 = 0;
+/// How often [`Links::watch`] must run while any answer is owed.
+pub(crate) const WATCH_EVERY: Duration = Duration::from_millis(25);
+
+const PING_AFTER: Duration = Duration::from_millis(25);
+/// An unanswered ping this old makes the node unreachable. Its connections are kept, so that
+/// nothing has to be sent again if it was only short of a processor.
+const SILENT_AFTER: Duration = Duration::from_millis(200);
+/// After a partition, new connections work long before TCP's back-off would retry the old ones.
+const HANG_UP_AFTER: Duration = Duration::from_secs(2);
+const SHORTEST_REDIAL: Duration = Duration::from_millis(5);
+const LONGEST_REDIAL: Duration = Duration::from_millis(200);
+
+/// A connection to a node. Each size of transfer has its own, so that none queues behind a larger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// Fences, pings and the search for leaders.
+    Control,
+    /// Log appends. It has a spare connection, for when the first waits for a lost packet.
+    Small,
+    Pages,
+    Bulk,
+}
+
+impl Lane {
+    pub fn for_bytes(bytes: u64) -> Self {
+        if bytes <= SMALL_LANE_BYTES {
+            Self::Small
+        } else if bytes <= PAGE_LANE_BYTES {
+            Self::Pages
+        } else {
+            Self::Bulk
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Link {
+    address: SocketAddr,
+    /// Whether the connections lead to an earlier address.
+    moved: bool,
+    lanes: [Option<Conn>; 4],
+    spare: Option<Conn>,
+    /// Since when the node has owed an answer and said nothing.
+    quiet_since: Option<Time>,
+    pinged: Option<Time>,
+    /// Present from the loss of its connections until it is heard again.
+    outage: Option<Outage>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Outage {
+    since: Time,
+    redial_at: Time,
+}
+
+#[derive(Debug)]
+pub(crate) struct Links {
+    hello: Hello,
+    volume: VolumeId,
+    links: BTreeMap<NodeId, Link>,
+    nodes: BTreeMap<Conn, NodeId>,
+}
+
+impl Links {
+    pub fn new(layout: &Layout) -> Self {
+        let hello = Hello { cluster: layout.cluster, from: Caller::Client { volume: layout.volume } };
+        let mut links = Self { hello, volume: layout.volume, links: BTreeMap::new(), nodes: BTreeMap::new() };
+        links.set_layout(layout);
+        links
+    }
+
+    /// Nodes that the layout no longer names are kept: a group may be ahead of it or behind.
+    pub fn set_layout(&mut self, layout: &Layout) {
+        for node in &layout.nodes {
+            let link = self.links.entry(node.node).or_insert(Link {
+                address: node.address,
+                moved: false,
+                lanes: [None; 4],
+                spare: None,
+                quiet_since: None,
+                pinged: None,
+                outage: None,
+            });
+            link.moved |= link.address != node.address;
+            link.address = node.address;
+        }
+    }
+
+    /// The node at the other end, if the connection is ours and open.
+    pub fn node_of(&self, conn: Conn) -> Option<NodeId> {
+        self.nodes.get(&conn).copied()
+    }
+
+    /// Whether there is no reason to think that the node does not hear us.
+    pub fn is_reachable(&self, now: Time, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| {
+            link.outage.is_none() && link.pinged.is_none_or(|pinged| now - pinged < SILENT_AFTER)
+        })
+    }
+
+    /// Whether it is time to find out if an unreachable node is back, by sending it something small.
+    pub fn may_redial(&self, now: Time, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| {
+            link.quiet_since.is_none() && link.outage.is_some_and(|outage| now >= outage.redial_at)
+        })
+    }
+
+    /// Queues a request for a node that is reachable or may be redialled.
+    pub fn send(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        (node, lane): (NodeId, Lane),
+        request: &Request,
+        payload: &Payload,
+    ) -> Conn {
+        let link = self.links.get_mut(&node).expect("a reachable node has an address");
+        link.quiet_since.get_or_insert(now);
+        let conn = *link.lanes[lane as usize].get_or_insert_with(|| {
+            let conn = net.connect(link.address);
+            wire::send(net, conn, &self.hello);
+            self.nodes.insert(conn, node);
+            conn
+        });
+        wire::send_with(net, conn, request, payload);
+        conn
+    }
+
+    /// Sends a node's small requests over its spare connection from now on, if they use `slow`.
+    pub fn avoid(&mut self, node: NodeId, slow: Conn) {
+        if let Some(link) = self.links.get_mut(&node)
+            && link.lanes[Lane::Small as usize] == Some(slow)
+        {
+            std::mem::swap(&mut link.lanes[Lane::Small as usize], &mut link.spare);
+        }
+    }
+
+    /// The node still owes an answer, whatever else it has said.
+    pub fn await_answer(&mut self, now: Time, node: NodeId) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.quiet_since.get_or_insert(now);
+        }
+    }
+
+    /// The next response on a connection that has news. A node that talks nonsense is hung up on.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        conn: Conn,
+    ) -> Option<(NodeId, Frame<Response>)> {
+        let node = self.node_of(conn)?;
+        match wire::receive(net, conn) {
+            Ok(frame) => {
+                let link = self.links.get_mut(&node).expect("a connection has a link");
+                (link.quiet_since, link.pinged) = (None, None);
+                if frame.is_some() {
+                    link.outage = None;
+                }
+                Some((node, frame?))
+            }
+            Err(error) => {
+                warn!(%node, "hanging up: {error}");
+                self.hang_up(now, net, node);
+                None
+            }
+        }
+    }
+
+    /// Closes all of a node's connections. What they carried is lost.
+    pub fn hang_up(&mut self, now: Time, net: &mut impl Net, node: NodeId) {
+        let link = self.links.get_mut(&node).expect("only a known node is hung up on");
+        for conn in link.lanes.iter_mut().chain([&mut link.spare]).filter_map(Option::take) {
+            self.nodes.remove(&conn);
+            net.close(conn);
+        }
+        if link.outage.is_none() {
+            debug!(%node, address = %link.address, "lost the connections to a node");
+        }
+        let since = link.outage.map_or(now, |outage| outage.since);
+        let redial_at = now + ((now - since) / 4).clamp(SHORTEST_REDIAL, LONGEST_REDIAL);
+        (link.quiet_since, link.pinged, link.moved) = (None, None, false);
+        link.outage = Some(Outage { since, redial_at });
+    }
+
+    /// Pings the nodes that are quiet, and hangs up on those that stay so.
+    pub fn watch(&mut self, now: Time, net: &mut impl Net) {
+        let troubled = self.links.iter().filter(|(_, link)| {
+            link.moved || link.quiet_since.is_some_and(|since| now - since >= PING_AFTER)
+        });
+        for node in troubled.map(|(node, _)| *node).collect::<Vec<_>>() {
+            let link = self.links.get_mut(&node).expect("it was just listed");
+            if link.moved || link.pinged.is_some_and(|pinged| now - pinged >= HANG_UP_AFTER) {
+                self.hang_up(now, net, node);
+            } else if link.pinged.is_none() {
+                link.pinged = Some(now);
+                let chunk = ChunkId { volume: self.volume, index: 0 };
+                let ping = Request { tag: IGNORED_TAG, chunk, ask: Ask::Ping };
+                self.send(now, net, (node, Lane::Control), &ping, &Payload::EMPTY);
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! What a front end asks of a volume, and what it is told. Ranges are relative to the volume.
+
+use bytes::Bytes;
+use parvol_types::Range;
+
+/// Names a request. Later requests have greater names, and that is the order in which overlapping
+/// ones take effect (C3).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// One or more whole sectors, and what to do with them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Reads them as every earlier request left them. At most `MAX_REQUEST_BYTES`.
+    Read(Range),
+    /// Writes all of them or none (C4). At most `MAX_REQUEST_BYTES`.
+    Write {
+        /// Where the data goes.
+        offset: u64,
+        /// The data.
+        data: Bytes,
+    },
+    /// Makes them read as zeroes and frees their space, atomically within each chunk. Of any length.
+    Zero(Range),
+    /// Asks which of them are written. Of any length, but the reply may stop short.
+    Extents(Range),
+}
+
+impl Request {
+    /// The sectors.
+    pub fn range(&self) -> Range {
+        match self {
+            Self::Read(range) | Self::Zero(range) | Self::Extents(range) => *range,
+            Self::Write { offset, data } => Range::new(*offset, data.len() as u64),
+        }
+    }
+}
+
+/// The end of a request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Completion {
+    /// Which request.
+    pub id: RequestId,
+    /// How it ended.
+    pub result: Result<Reply, Failure>,
+}
+
+/// What a request was served with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// The change is durable on a majority (C1).
+    Done,
+    /// The bytes that were read.
+    Data(Bytes),
+    /// The written parts of the beginning of the range.
+    Extents {
+        /// In order, without overlaps. All else reads as zeroes.
+        written: Vec<Range>,
+        /// The offset at which the account stops: past the range's start, perhaps short of its end.
+        through: u64,
+    },
+}
+
+/// Why a request was not served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// It is empty, unaligned or too long, and was not attempted.
+    #[error("a request must be whole sectors of 512 bytes, and a read or write at most 32 MiB")]
+    Malformed,
+    /// It reaches beyond the volume, and was not attempted.
+    #[error("the request reaches beyond the end of the volume")]
+    BeyondEnd,
+    /// The volume has a later owner (C6).
+    #[error("another gateway has taken over the volume")]
+    Fenced {
+        /// Whether it certainly changed nothing.
+        certain: bool,
+    },
+    /// The I/O timeout passed (C7).
+    #[error("the request timed out, most likely because a chunk has no majority")]
+    TimedOut {
+        /// Whether it certainly changed nothing. If not, it is still being repeated, and
+        /// overlapping requests wait for its outcome (C5).
+        certain: bool,
+    },
+    /// A node holds that a request broke the protocol. It may have taken effect in other chunks.
+    #[error("a node refused a request as invalid; check that all programs are of one version")]
+    Refused,
+}

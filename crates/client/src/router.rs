@@ -1,0 +1,254 @@
+//! Repeats each call until its chunk's leader has given a final answer.
+//!
+//! Calls go only to a node that is believed to lead. When that belief is lost, the calls stay here
+//! and the chunk's `Route` finds the leader with small probes; then they are sent again, oldest
+//! first. So however long a failover takes, a payload is sent once to each leader.
+//!
+//! The usual call is one send and one answer. All else happens in `sweep`, which looks at every
+//! call afresh whenever something is due, so there are no timers to cancel.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use parvol_io::{Net, NetEvent};
+use parvol_types::control::Layout;
+use parvol_types::limits::SECTOR_BYTES;
+use parvol_types::request::Refusal;
+use parvol_types::{ChunkId, Epoch, NodeId, Range, Time, VolumeId};
+use parvol_wire::{Answer, Ask, Frame, Payload, Request, Response};
+use tracing::warn;
+
+use self::call::Call;
+use self::route::Route;
+use crate::RequestId;
+use crate::links::{IGNORED_TAG, Lane, Links, WATCH_EVERY};
+
+mod call;
+mod route;
+
+/// Marks the tag of a probe. The other bits are its chunk.
+const PROBE_TAG: u64 = 1 << 63;
+
+/// Names a call, and is the tag of every copy of it: an answer to any of them will do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CallId(u64);
+
+/// A call's final answer, which is known to be of the right kind and shape.
+#[derive(Debug)]
+pub(crate) struct Answered {
+    pub request: Option<RequestId>,
+    pub chunk: usize,
+    pub ask: Ask,
+    /// A refusal is `Fenced` or `Invalid`.
+    pub result: Result<Answer, Refusal>,
+    pub payload: Payload,
+}
+
+#[derive(Debug)]
+pub(crate) struct Router {
+    volume: VolumeId,
+    epoch: Epoch,
+    links: Links,
+    routes: Vec<Route>,
+    calls: BTreeMap<CallId, Call>,
+    next_call: CallId,
+    /// This call and all later ones have not yet been through `advance`.
+    first_new: CallId,
+    sweep_at: Option<Time>,
+    answers: VecDeque<Answered>,
+}
+
+impl Router {
+    pub fn new(layout: &Layout, epoch: Epoch) -> Self {
+        let first = CallId(IGNORED_TAG + 1);
+        Self {
+            volume: layout.volume,
+            epoch,
+            links: Links::new(layout),
+            routes: layout.chunks.iter().map(|replicas| Route::new(replicas)).collect(),
+            calls: BTreeMap::new(),
+            next_call: first,
+            first_new: first,
+            sweep_at: None,
+            answers: VecDeque::new(),
+        }
+    }
+
+    pub fn set_layout(&mut self, layout: &Layout) {
+        self.links.set_layout(layout);
+        for (chunk, replicas) in layout.chunks.iter().enumerate() {
+            match self.routes.get_mut(chunk) {
+                Some(route) => route.set_replicas(replicas),
+                None => self.routes.push(Route::new(replicas)),
+            }
+        }
+        self.sweep_by(Time::default());
+    }
+
+    /// Takes on a call. It leaves with the next `advance`.
+    pub fn call(&mut self, request: Option<RequestId>, chunk: usize, ask: Ask, payload: Payload) -> CallId {
+        let id = self.next_call;
+        self.next_call.0 += 1;
+        let message = Request { tag: id.0, chunk: self.chunk_id(chunk), ask };
+        self.calls.insert(id, Call::new(request, message, payload));
+        id
+    }
+
+    /// Forgets a call that changes nothing.
+    pub fn cancel(&mut self, id: CallId) {
+        self.calls.remove(&id);
+    }
+
+    /// See [`Payload::detach`].
+    pub fn detach(&mut self, id: CallId) {
+        if let Some(call) = self.calls.get_mut(&id) {
+            call.payload.detach();
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Answered> {
+        self.answers.pop_front()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        if self.first_new < self.next_call {
+            Some(Time::default())
+        } else {
+            self.sweep_at.filter(|_| !self.calls.is_empty())
+        }
+    }
+
+    pub fn stalled_chunks(&self, now: Time, patience: Duration) -> Vec<u32> {
+        let stalled = self.calls.range(..self.first_new).filter(|(_, call)| now - call.made >= patience);
+        stalled.map(|(_, call)| call.chunk() as u32).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    pub fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
+        match event {
+            NetEvent::Received(conn) => {
+                while let Some((node, frame)) = self.links.receive(now, net, conn) {
+                    self.response(now, net, node, frame);
+                }
+            }
+            NetEvent::Closed(conn) => {
+                if let Some(node) = self.links.node_of(conn) {
+                    self.links.hang_up(now, net, node);
+                    self.sweep_by(now);
+                }
+            }
+            NetEvent::Accepted(_) | NetEvent::Drained(_) => {}
+        }
+    }
+
+    pub fn advance(&mut self, now: Time, net: &mut impl Net) {
+        // Older calls go first, since the new ones may name them.
+        if self.sweep_at.is_some_and(|due| due <= now) {
+            self.sweep(now, net);
+        }
+        let mut due = None;
+        for (_, call) in self.calls.range_mut(self.first_new..) {
+            call.made = now;
+            let route = &self.routes[call.chunk()];
+            let again = match route.leader(now, &self.links) {
+                Some(leader) => call.send(now, net, &mut self.links, leader, route).min(now + WATCH_EVERY),
+                None => now,
+            };
+            due = Some(due.map_or(again, |due: Time| due.min(again)));
+        }
+        self.first_new = self.next_call;
+        match due {
+            Some(due) if due <= now => self.sweep(now, net),
+            Some(due) => self.sweep_by(due),
+            None => {}
+        }
+    }
+
+    fn response(&mut self, now: Time, net: &mut impl Net, node: NodeId, frame: Frame<Response>) {
+        let Frame { header: Response { tag, answer }, payload } = frame;
+        if tag & PROBE_TAG != 0 {
+            return self.probe_answered(now, net, node, (tag & !PROBE_TAG) as usize, &answer);
+        }
+        let Some(call) = self.calls.get_mut(&CallId(tag)) else { return };
+        let route = &mut self.routes[call.chunk()];
+        match answer {
+            // A refusal of an earlier copy, by a node that is no longer asked, says nothing new.
+            Err(Refusal::NotLeader { .. } | Refusal::Busy) if call.node() != Some(node) => {}
+            Err(Refusal::NotLeader { leader }) => {
+                call.recall();
+                route.disowned(node, leader);
+                self.sweep_by(now);
+            }
+            Err(Refusal::Busy) => {
+                call.recall();
+                let resume_at = route.busy(now, now - call.made, call.payload.len());
+                self.sweep_by(resume_at);
+            }
+            Ok(answer) if !call.accepts(&answer, &payload) => {
+                warn!(%node, "hanging up: a node's answer does not fit the request");
+                self.links.hang_up(now, net, node);
+            }
+            result => {
+                route.answered(now, call.small_latency(now));
+                let call = self.calls.remove(&CallId(tag)).expect("it was just found");
+                let (request, chunk) = (call.request, call.chunk());
+                self.answers.push_back(Answered { request, chunk, ask: call.message.ask, result, payload });
+            }
+        }
+    }
+
+    fn probe_answered(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        node: NodeId,
+        chunk: usize,
+        answer: &Result<Answer, Refusal>,
+    ) {
+        let Some(route) = self.routes.get_mut(chunk) else { return };
+        match *answer {
+            Err(Refusal::Busy) => {}
+            Err(Refusal::NotLeader { leader }) => {
+                if route.hinted(now, node, leader, &self.links) {
+                    let lead = Request { tag: IGNORED_TAG, chunk: self.chunk_id(chunk), ask: Ask::Lead };
+                    self.links.send(now, net, (node, Lane::Control), &lead, &Payload::EMPTY);
+                }
+            }
+            // Even a node that says that we are fenced is the one to tell each call's fate.
+            _ => {
+                route.found(node);
+                self.sweep_by(now);
+            }
+        }
+    }
+
+    fn sweep(&mut self, now: Time, net: &mut impl Net) {
+        self.links.watch(now, net);
+        let mut next = now + WATCH_EVERY;
+        let mut oldest = BTreeMap::new();
+        for (_, call) in self.calls.range_mut(..self.first_new) {
+            let fencing = matches!(call.message.ask, Ask::Fence(_));
+            oldest.entry(call.chunk()).or_insert((call.made, fencing));
+            let due = call.tend(now, net, &mut self.links, &self.routes[call.chunk()]);
+            next = due.map_or(next, |due| next.min(due));
+        }
+        self.sweep_at = (!oldest.is_empty()).then_some(next);
+
+        for (chunk, (made, fencing)) in oldest {
+            // Only a leader that a majority confirms answers this, so a deposed one is never chosen.
+            let read = Ask::Extents { epoch: self.epoch, range: Range::new(0, SECTOR_BYTES) };
+            let ask = if fencing { Ask::Fence(self.epoch) } else { read };
+            let probe = Request { tag: PROBE_TAG | chunk as u64, chunk: self.chunk_id(chunk), ask };
+            if let Some(due) = self.routes[chunk].search(now, net, &mut self.links, now - made, &probe) {
+                self.sweep_by(due);
+            }
+        }
+    }
+
+    fn sweep_by(&mut self, due: Time) {
+        self.sweep_at = Some(self.sweep_at.map_or(due, |planned| planned.min(due)));
+    }
+
+    fn chunk_id(&self, chunk: usize) -> ChunkId {
+        ChunkId { volume: self.volume, index: chunk as u32 }
+    }
+}

@@ -1,0 +1,154 @@
+//! One request to one chunk, and when to send it again.
+
+use std::time::Duration;
+
+use parvol_io::{Conn, Net};
+use parvol_types::limits::{MAX_EXTENTS, SECTOR_BYTES};
+use parvol_types::request::{Op, Outcome};
+use parvol_types::{NodeId, Range, Time};
+use parvol_wire::{Answer, Ask, Payload, Request};
+
+use super::route::Route;
+use crate::RequestId;
+use crate::links::{Lane, Links};
+
+/// How many copies of a small call are sent in quick succession, on alternate connections. A lost
+/// packet would otherwise cost it TCP's timeout of 200 ms.
+const QUICK_COPIES: u32 = 3;
+
+/// A node that is alive and keeps its connection owes an answer, however slow it is. But it answers
+/// only the last copy to arrive, and that can be an old one from a connection that we have closed.
+/// These waits cover that rare loss, and double with each copy.
+const PATIENCE: Duration = Duration::from_secs(1);
+const BULK_PATIENCE: Duration = Duration::from_secs(8);
+const MOST_DOUBLINGS: u32 = 3;
+
+/// A connection that has not taken a call in this long is given up, although its node answers pings.
+const STUCK_AFTER: Duration = Duration::from_secs(60);
+
+/// The copies of a call that its present node has been sent.
+#[derive(Clone, Copy, Debug)]
+struct Sent {
+    node: NodeId,
+    conn: Conn,
+    first: Time,
+    last: Time,
+    copies: u32,
+    again_at: Time,
+}
+
+#[derive(Debug)]
+pub(super) struct Call {
+    pub request: Option<RequestId>,
+    pub message: Request,
+    pub payload: Payload,
+    pub made: Time,
+    lane: Lane,
+    sent: Option<Sent>,
+}
+
+impl Call {
+    pub fn new(request: Option<RequestId>, message: Request, payload: Payload) -> Self {
+        let lane = match message.ask {
+            Ask::Command(_) => Lane::for_bytes(payload.len() as u64),
+            Ask::Read { range, .. } => Lane::for_bytes(range.len),
+            Ask::Extents { .. } => Lane::Pages,
+            _ => Lane::Control,
+        };
+        Self { request, message, payload, made: Time::default(), lane, sent: None }
+    }
+
+    pub fn chunk(&self) -> usize {
+        self.message.chunk.index as usize
+    }
+
+    /// The node that owes the answer.
+    pub fn node(&self) -> Option<NodeId> {
+        self.sent.map(|sent| sent.node)
+    }
+
+    /// That node will not answer.
+    pub fn recall(&mut self) {
+        self.sent = None;
+    }
+
+    /// How long a small call has been with its node.
+    pub fn small_latency(&self, now: Time) -> Option<Duration> {
+        self.sent.filter(|_| self.lane == Lane::Small).map(|sent| now - sent.first)
+    }
+
+    /// Sends a copy, and says when to think about another.
+    pub fn send(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        links: &mut Links,
+        node: NodeId,
+        route: &Route,
+    ) -> Time {
+        let conn = links.send(now, net, (node, self.lane), &self.message, &self.payload);
+        let (first, earlier) = self.sent.map_or((now, 0), |sent| (sent.first, sent.copies));
+        let wait = match self.lane {
+            Lane::Small if earlier < QUICK_COPIES => route.small_patience() * (1 << earlier),
+            Lane::Small => PATIENCE * (1 << (earlier - QUICK_COPIES).min(MOST_DOUBLINGS)),
+            Lane::Control | Lane::Pages => PATIENCE * (1 << earlier.min(MOST_DOUBLINGS)),
+            Lane::Bulk => BULK_PATIENCE * (1 << earlier.min(MOST_DOUBLINGS)),
+        };
+        self.sent = Some(Sent { node, conn, first, last: now, copies: earlier + 1, again_at: now + wait });
+        now + wait
+    }
+
+    /// Sends the call if it should be, and says when to look again, if that is a matter of time.
+    pub fn tend(&mut self, now: Time, net: &mut impl Net, links: &mut Links, route: &Route) -> Option<Time> {
+        let leader = route.leader(now, links);
+        self.sent.take_if(|sent| {
+            links.node_of(sent.conn).is_none() || leader.is_some_and(|leader| leader != sent.node)
+        });
+        let Some(sent) = self.sent else {
+            let leader = leader?;
+            return Some(
+                route.resting_until(now).unwrap_or_else(|| self.send(now, net, links, leader, route)),
+            );
+        };
+        links.await_answer(now, sent.node);
+        let leader = leader?;
+        if now < sent.again_at {
+            return Some(sent.again_at);
+        }
+        if net.unsent_bytes(sent.conn) > 0 {
+            // The node is taking in less than we send, and a copy would make that worse.
+            if now - sent.last >= STUCK_AFTER {
+                links.hang_up(now, net, sent.node);
+            }
+            return None;
+        }
+        links.avoid(sent.node, sent.conn);
+        Some(self.send(now, net, links, leader, route))
+    }
+
+    /// Whether this is an answer that the call can have.
+    pub fn accepts(&self, answer: &Answer, payload: &Payload) -> bool {
+        match (&self.message.ask, answer) {
+            (Ask::Fence(_), Answer::Outcome(Outcome::Owned { .. })) => true,
+            (Ask::Command(command), Answer::Outcome(outcome)) => match command.op {
+                Op::Decide(..) | Op::Abort(_) => matches!(outcome, Outcome::Decided(_)),
+                _ => *outcome == Outcome::Done,
+            },
+            (Ask::Read { range, .. }, Answer::Data) => payload.len() as u64 == range.len,
+            (Ask::Extents { range, .. }, Answer::Extents { written, through }) => {
+                extents_fit(*range, written, *through)
+            }
+            _ => false,
+        }
+    }
+}
+
+fn extents_fit(asked: Range, written: &[Range], through: u64) -> bool {
+    let starts = written.iter().map(|range| range.offset);
+    let earlier_ends = [asked.offset].into_iter().chain(written.iter().map(|range| range.end()));
+    (asked.offset + 1..=asked.end()).contains(&through)
+        && through.is_multiple_of(SECTOR_BYTES)
+        && written.len() <= MAX_EXTENTS
+        && written.iter().all(|range| range.is_sectors_within(through))
+        && starts.zip(earlier_ends).all(|(start, earlier_end)| start >= earlier_end)
+}

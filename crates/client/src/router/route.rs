@@ -1,0 +1,159 @@
+//! Who leads a chunk, and how to find out.
+//!
+//! A search asks all the replicas at once, in rounds. Asking a follower also makes it check on its
+//! leader, which is how a gateway wakes a sleeping group. The rounds come at a fixed fraction of the
+//! time already waited: a failover is noticed within an eighth of what it took, and a long stall
+//! costs a few small messages a second.
+
+use std::time::Duration;
+
+use parvol_io::Net;
+use parvol_types::{NodeId, Time};
+use parvol_wire::{Payload, Request};
+
+use crate::links::{Lane, Links};
+
+const SHORTEST_ROUND: Duration = Duration::from_millis(2);
+const LONGEST_ROUND: Duration = Duration::from_millis(400);
+/// A leader that answers pings and nothing else for this long may have lost its majority or its disk.
+const DOUBT_AFTER: Duration = Duration::from_millis(200);
+/// How long the followers must stand by a leader that we cannot reach before one is asked to lead.
+const LEAD_AFTER: Duration = Duration::from_millis(300);
+
+const SHORTEST_REST: Duration = Duration::from_millis(1);
+const LONGEST_REST: Duration = Duration::from_millis(400);
+/// Holds the repeats of refused payloads to 100 MB/s.
+const REST_NANOS_PER_BYTE: u64 = 10;
+
+const SHORTEST_SMALL_PATIENCE: Duration = Duration::from_millis(2);
+const FIRST_SMALL_LATENCY: Duration = Duration::from_millis(2);
+
+#[derive(Debug)]
+pub(super) struct Route {
+    replicas: Vec<NodeId>,
+    leader: Option<NodeId>,
+    /// The last node said to lead, which the layout may not know as a replica yet.
+    hint: Option<NodeId>,
+    last_answer: Time,
+    next_round: Time,
+    /// Since when replicas have named a leader that we cannot reach.
+    cut_off_since: Option<Time>,
+    /// Calls that were refused as busy wait until then, and go together so that they keep their order.
+    resume_at: Time,
+    /// A moving average of what small calls take.
+    small_latency: Duration,
+}
+
+impl Route {
+    pub fn new(replicas: &[NodeId]) -> Self {
+        Self {
+            replicas: replicas.to_vec(),
+            leader: replicas.first().copied(),
+            hint: None,
+            last_answer: Time::default(),
+            next_round: Time::default(),
+            cut_off_since: None,
+            resume_at: Time::default(),
+            small_latency: FIRST_SMALL_LATENCY,
+        }
+    }
+
+    pub fn set_replicas(&mut self, replicas: &[NodeId]) {
+        if self.replicas != replicas {
+            self.replicas = replicas.to_vec();
+            self.next_round = Time::default();
+        }
+    }
+
+    /// Where calls go, unless they must wait for a search.
+    pub fn leader(&self, now: Time, links: &Links) -> Option<NodeId> {
+        self.leader.filter(|leader| links.is_reachable(now, *leader))
+    }
+
+    /// A call has its final answer.
+    pub fn answered(&mut self, now: Time, small_latency: Option<Duration>) {
+        self.last_answer = now;
+        self.cut_off_since = None;
+        if let Some(latency) = small_latency {
+            // One stall must not blunt the reaction to the next.
+            self.small_latency = (self.small_latency * 15 + latency.min(self.small_patience() * 2)) / 16;
+        }
+    }
+
+    /// How long a small call waits before it is taken for lost.
+    pub fn small_patience(&self) -> Duration {
+        (self.small_latency * 4).max(SHORTEST_SMALL_PATIENCE)
+    }
+
+    /// A node has said that it does not lead.
+    pub fn disowned(&mut self, node: NodeId, hint: Option<NodeId>) {
+        self.leader.take_if(|leader| *leader == node);
+        self.hint = hint.or(self.hint);
+    }
+
+    /// A node has answered a probe as the leader.
+    pub fn found(&mut self, node: NodeId) {
+        if self.leader.replace(node) != Some(node) {
+            self.resume_at = Time::default();
+        }
+        self.cut_off_since = None;
+    }
+
+    /// A node has answered a probe as a follower. Returns whether to ask it to take the lead.
+    pub fn hinted(&mut self, now: Time, node: NodeId, hint: Option<NodeId>, links: &Links) -> bool {
+        self.hint = hint.or(self.hint);
+        match hint {
+            Some(leader) if leader != node && !links.is_reachable(now, leader) => {
+                self.cut_off_since.get_or_insert(now);
+                self.cut_off_since.take_if(|since| now - *since >= LEAD_AFTER).is_some()
+            }
+            Some(_) => {
+                self.cut_off_since = None;
+                false
+            }
+            None => false,
+        }
+    }
+
+    /// The leader has turned away a call of this age and size. Returns when to try again.
+    pub fn busy(&mut self, now: Time, age: Duration, payload_bytes: usize) -> Time {
+        if self.resume_at <= now {
+            self.resume_at = now + (age / 4).clamp(SHORTEST_REST, LONGEST_REST);
+        }
+        self.resume_at = self.resume_at + Duration::from_nanos(payload_bytes as u64 * REST_NANOS_PER_BYTE);
+        self.resume_at
+    }
+
+    pub fn resting_until(&self, now: Time) -> Option<Time> {
+        (now < self.resume_at).then_some(self.resume_at)
+    }
+
+    /// Probes the replicas if the leader is unknown or in doubt, and says when the next round is.
+    /// `waited` is the age of the chunk's oldest call.
+    pub fn search(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        links: &mut Links,
+        waited: Duration,
+        probe: &Request,
+    ) -> Option<Time> {
+        let leader = self.leader(now, links);
+        let waited = waited.min(now - self.last_answer);
+        if leader.is_some() && waited < DOUBT_AFTER {
+            return None;
+        }
+        // A round planned during a long stall must not delay the search after the next failure.
+        let interval = (waited / 8).clamp(SHORTEST_ROUND, LONGEST_ROUND);
+        if now >= self.next_round || self.next_round - now > interval {
+            self.next_round = now + interval;
+            let stranger = self.hint.filter(|hint| !self.replicas.contains(hint));
+            for node in self.replicas.iter().copied().chain(stranger).filter(|node| Some(*node) != leader) {
+                if links.is_reachable(now, node) || links.may_redial(now, node) {
+                    links.send(now, net, (node, Lane::Control), probe, &Payload::EMPTY);
+                }
+            }
+        }
+        Some(self.next_round)
+    }
+}

@@ -1,0 +1,185 @@
+//! This owner's dealings with each chunk: which claims may go, and the numbering of commands.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use parvol_types::limits::SESSION_COMMANDS;
+use parvol_types::request::{Command, Op};
+use parvol_types::{Epoch, Range, Seq};
+use parvol_wire::{Ask, Payload};
+
+use crate::RequestId;
+use crate::overlap::{Access, Overlaps, Predecessors};
+use crate::router::{CallId, Router};
+
+/// Numbers kept back for the later steps of border writes, which must not wait once they have begun.
+/// A chunk has two borders, and each has at most one write in progress.
+const BORDER_STEPS: u64 = 4;
+
+/// What a request would add to the commands that a stalled chunk makes the gateway remember.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Burden {
+    Data,
+    /// Kept apart from `Data`, because a full disk stalls writes and is cured by trimming (C11).
+    Zeroes,
+}
+
+#[derive(Debug)]
+struct Session {
+    overlaps: Overlaps,
+    /// Whether requests may use the chunk: it is fenced, and so is the rest of the volume.
+    open: bool,
+    /// The oldest unanswered command, or the next if all are answered.
+    oldest: Seq,
+    /// Whether each command from `oldest` on has been answered.
+    answered: VecDeque<bool>,
+    /// For each `Burden`, how many commands go on although their callers timed out.
+    overdue: [usize; 2],
+    /// Claims that are clear, but whose commands the chunk has no room for.
+    held: BTreeSet<RequestId>,
+}
+
+/// One session for each chunk, and the router that carries what they say.
+#[derive(Debug)]
+pub(crate) struct Sessions {
+    pub router: Router,
+    epoch: Epoch,
+    sessions: Vec<Session>,
+    /// The chunks in which some claim may have become clear.
+    stirred: VecDeque<usize>,
+}
+
+impl Sessions {
+    pub fn new(router: Router, epoch: Epoch) -> Self {
+        Self { router, epoch, sessions: Vec::new(), stirred: VecDeque::new() }
+    }
+
+    /// Starts the session with one more chunk by fencing it.
+    pub fn add_chunk(&mut self) {
+        self.router.call(None, self.sessions.len(), Ask::Fence(self.epoch), Payload::EMPTY);
+        self.sessions.push(Session {
+            overlaps: Overlaps::default(),
+            open: false,
+            oldest: Seq(1),
+            answered: VecDeque::new(),
+            overdue: [0; 2],
+            held: BTreeSet::new(),
+        });
+    }
+
+    pub fn open(&mut self, chunk: usize) {
+        self.stir(chunk).open = true;
+    }
+
+    pub fn claim(&mut self, chunk: usize, id: RequestId, range: Range, access: Access) {
+        self.stir(chunk).overlaps.add(id, range, access);
+    }
+
+    pub fn release(&mut self, chunk: usize, id: RequestId) {
+        let session = self.stir(chunk);
+        session.held.remove(&id);
+        session.overlaps.remove(id);
+    }
+
+    /// A claim that nothing earlier stands in the way of.
+    pub fn next_clear(&mut self) -> Option<(usize, RequestId, Predecessors)> {
+        while let Some(&chunk) = self.stirred.front() {
+            let session = &mut self.sessions[chunk];
+            if session.open
+                && let Some((id, after)) = session.overlaps.next_clear()
+            {
+                return Some((chunk, id, after));
+            }
+            self.stirred.pop_front();
+        }
+        None
+    }
+
+    /// Whether a clear claim may become a command. If not, `next_clear` returns it again later.
+    ///
+    /// A command can never be taken back, while a request that waits can time out and free its
+    /// memory. So a chunk that has let one time out gets no more of the kind until it answers.
+    pub fn admit(&mut self, chunk: usize, id: RequestId, burden: Burden) -> bool {
+        let session = &mut self.sessions[chunk];
+        let room = session.overdue[burden as usize] == 0 && !session.is_window_full();
+        if !room {
+            session.held.insert(id);
+        }
+        room
+    }
+
+    /// The number that the chunk's next command gets.
+    pub fn next_seq(&self, chunk: usize) -> Seq {
+        let session = &self.sessions[chunk];
+        Seq(session.oldest.0 + session.answered.len() as u64)
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Issues a command. `id` is the request that it serves, unless it is part of the takeover.
+    pub fn command(
+        &mut self,
+        chunk: usize,
+        id: Option<RequestId>,
+        op: Op,
+        after: Predecessors,
+        payload: Payload,
+    ) -> CallId {
+        let seq = self.next_seq(chunk);
+        let session = &mut self.sessions[chunk];
+        session.answered.push_back(false);
+        assert!(session.answered.len() as u64 <= SESSION_COMMANDS);
+        if let (Some(id), Op::Write(_) | Op::Zero(_)) = (id, op) {
+            session.overlaps.numbered(id, seq);
+        }
+        self.router.call(id, chunk, Ask::Command(Command { epoch: self.epoch, seq, after, op }), payload)
+    }
+
+    pub fn answered(&mut self, chunk: usize, seq: Seq) {
+        let session = self.stir(chunk);
+        let was_full = session.is_window_full();
+        session.answered[(seq.0 - session.oldest.0) as usize] = true;
+        while session.answered.front() == Some(&true) {
+            session.answered.pop_front();
+            session.oldest = session.oldest.next();
+        }
+        if was_full && !session.is_window_full() {
+            session.offer_held();
+        }
+    }
+
+    /// The request has timed out, and its command goes on (C5).
+    pub fn begin_overdue(&mut self, chunk: usize, id: RequestId, burden: Burden) {
+        let session = &mut self.sessions[chunk];
+        session.overlaps.make_exclusive(id);
+        session.overdue[burden as usize] += 1;
+    }
+
+    pub fn end_overdue(&mut self, chunk: usize, burden: Burden) {
+        let session = self.stir(chunk);
+        session.overdue[burden as usize] -= 1;
+        if session.overdue[burden as usize] == 0 {
+            session.offer_held();
+        }
+    }
+
+    fn stir(&mut self, chunk: usize) -> &mut Session {
+        if self.stirred.back() != Some(&chunk) {
+            self.stirred.push_back(chunk);
+        }
+        &mut self.sessions[chunk]
+    }
+}
+
+impl Session {
+    fn is_window_full(&self) -> bool {
+        self.answered.len() as u64 + BORDER_STEPS >= SESSION_COMMANDS
+    }
+
+    fn offer_held(&mut self) {
+        for id in std::mem::take(&mut self.held) {
+            self.overlaps.recheck(id);
+        }
+    }
+}

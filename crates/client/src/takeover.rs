@@ -1,0 +1,96 @@
+//! Becoming the owner of every chunk (C6), and settling the border writes that earlier owners left.
+
+use parvol_types::request::{BorderId, Op, Outcome};
+use parvol_wire::{Ask, Payload};
+
+use crate::overlap::Predecessors;
+use crate::session::Sessions;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Fencing,
+    /// It holds an intent, whose fate is asked of the next chunk once that is fenced too.
+    InDoubt(BorderId),
+    /// The next chunk has been told to abort, unless it has committed.
+    Aborting,
+    Resolving,
+    Owned,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Takeover {
+    stages: Vec<Stage>,
+    unowned: usize,
+    /// Whether there was a moment when every chunk was owned. Growth does not undo it.
+    complete: bool,
+}
+
+impl Takeover {
+    /// Fences the chunks that are new.
+    pub fn extend_to(&mut self, chunks: usize, sessions: &mut Sessions) {
+        while self.stages.len() < chunks {
+            self.stages.push(Stage::Fencing);
+            self.unowned += 1;
+            sessions.add_chunk();
+        }
+        self.complete |= self.unowned == 0;
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.complete
+    }
+
+    /// The chunks whose answers are missing.
+    pub fn awaited(&self) -> Vec<u32> {
+        let awaited = |(chunk, stage): (u32, &Stage)| match stage {
+            Stage::Fencing | Stage::Resolving => Some(chunk),
+            Stage::InDoubt(_) | Stage::Aborting => Some(chunk + 1),
+            Stage::Owned => None,
+        };
+        let mut chunks: Vec<u32> = (0..).zip(&self.stages).filter_map(awaited).collect();
+        chunks.dedup();
+        chunks
+    }
+
+    pub fn answered(&mut self, chunk: usize, ask: &Ask, outcome: Outcome, sessions: &mut Sessions) {
+        match (ask, outcome) {
+            (_, Outcome::Owned { intent }) => {
+                match intent {
+                    Some(border) => self.stages[chunk] = Stage::InDoubt(border),
+                    None => self.own(chunk, sessions),
+                }
+                for lower in chunk.saturating_sub(1)..=chunk {
+                    self.ask_fate(lower, sessions);
+                }
+            }
+            (Ask::Command(command), Outcome::Decided(decision)) => {
+                let Op::Abort(border) = command.op else { unreachable!("a takeover only aborts") };
+                self.stages[chunk - 1] = Stage::Resolving;
+                let resolve = Op::Resolve(border, decision);
+                sessions.command(chunk - 1, None, resolve, Predecessors::new(), Payload::EMPTY);
+            }
+            _ => self.own(chunk, sessions),
+        }
+    }
+
+    /// The next chunk may be missing: the old owner can have learnt of a resize before we did.
+    fn ask_fate(&mut self, lower: usize, sessions: &mut Sessions) {
+        if let Stage::InDoubt(border) = self.stages[lower]
+            && self.stages.get(lower + 1).is_some_and(|upper| *upper != Stage::Fencing)
+        {
+            self.stages[lower] = Stage::Aborting;
+            sessions.command(lower + 1, None, Op::Abort(border), Predecessors::new(), Payload::EMPTY);
+        }
+    }
+
+    fn own(&mut self, chunk: usize, sessions: &mut Sessions) {
+        self.stages[chunk] = Stage::Owned;
+        self.unowned -= 1;
+        if self.complete {
+            sessions.open(chunk);
+        } else if self.unowned == 0 {
+            self.complete = true;
+            (0..self.stages.len()).for_each(|chunk| sessions.open(chunk));
+        }
+    }
+}

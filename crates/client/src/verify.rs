@@ -1,0 +1,163 @@
+//! Compares the replicas of every chunk, while the volume is in use and without owning it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use parvol_io::{Net, NetEvent};
+use parvol_types::control::Layout;
+use parvol_types::limits::VERIFY_CHUNKS;
+use parvol_types::{ChunkId, NodeId, Range, Time};
+
+use self::scan::Scan;
+use crate::links::{Links, WATCH_EVERY};
+use crate::{LayoutError, layout};
+
+mod scan;
+
+/// How long a node may be unreachable before its replicas are reported and left out.
+const UNREACHABLE_AFTER: Duration = Duration::from_secs(3);
+
+/// Something that keeps a volume from passing. Ranges are relative to the volume.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// Replicas that have applied the same writes to a range hold different bytes there.
+    Difference {
+        /// The chunk.
+        chunk: u32,
+        /// A range that contains the difference.
+        range: Range,
+        /// Each replica's digest of it.
+        digests: Vec<(NodeId, u64)>,
+    },
+    /// A replica gave no digest, so the rest of the chunk was compared without it.
+    Unreachable {
+        /// The chunk.
+        chunk: u32,
+        /// The replica's node.
+        node: NodeId,
+    },
+    /// A replica stayed behind the others on a range, so the rest of the chunk was not compared.
+    Unsettled {
+        /// The chunk.
+        chunk: u32,
+        /// The range.
+        range: Range,
+    },
+}
+
+/// How far a verification has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The volume's size.
+    pub total_bytes: u64,
+    /// How much of that has been dealt with, unwritten space included.
+    pub done_bytes: u64,
+    /// How much was digested and found equal.
+    pub equal_bytes: u64,
+}
+
+/// One run of `volume verify`. Call [`step`](Self::step) when the network has news or the
+/// [`deadline`](Self::deadline) has come, until it [is done](Self::is_done).
+#[derive(Debug)]
+pub struct Verifier {
+    layout: Layout,
+    /// The chunks before this one have been begun.
+    next_chunk: usize,
+    scans: Vec<Scan>,
+    shared: Shared,
+    step_at: Time,
+}
+
+/// What the scans of all chunks have in common.
+#[derive(Debug)]
+struct Shared {
+    links: Links,
+    last_tag: u64,
+    /// When each node that cannot be reached was first found so.
+    missed_since: BTreeMap<NodeId, Time>,
+    findings: Vec<Finding>,
+    progress: Progress,
+}
+
+impl Verifier {
+    /// Prepares to compare all the replicas that `layout` names.
+    pub fn new(layout: Layout) -> Result<Self, LayoutError> {
+        layout::check(&layout)?;
+        let shared = Shared {
+            links: Links::new(&layout),
+            last_tag: 0,
+            missed_since: BTreeMap::new(),
+            findings: Vec::new(),
+            progress: Progress { total_bytes: layout.size_bytes, ..Progress::default() },
+        };
+        Ok(Self { layout, next_chunk: 0, scans: Vec::new(), shared, step_at: Time::default() })
+    }
+
+    /// Takes all the network's news, and asks for the next digests.
+    pub fn step(&mut self, now: Time, net: &mut impl Net) {
+        while let Some(event) = net.poll() {
+            self.handle(now, net, event);
+        }
+        self.shared.links.watch(now, net);
+        self.step_at = now + WATCH_EVERY;
+        self.scans.retain_mut(|scan| scan.advance(now, net, &mut self.shared));
+        while self.scans.len() < VERIFY_CHUNKS && self.next_chunk < self.layout.chunks.len() {
+            let chunk = ChunkId { volume: self.layout.volume, index: self.next_chunk as u32 };
+            let base = self.next_chunk as u64 * self.layout.chunk_bytes;
+            let extent = Range::new(base, self.layout.chunk_bytes.min(self.layout.size_bytes - base));
+            let nodes: BTreeSet<_> = self.layout.chunks[self.next_chunk].iter().copied().collect();
+            let mut scan = Scan::new(chunk, extent, nodes, now);
+            if scan.advance(now, net, &mut self.shared) {
+                self.scans.push(scan);
+            }
+            self.next_chunk += 1;
+        }
+        self.step_at = self.scans.iter().filter_map(|scan| scan.retry_at(now)).fold(self.step_at, Time::min);
+        net.flush();
+    }
+
+    /// When it next needs a step, if there is no news before then.
+    pub fn deadline(&self) -> Option<Time> {
+        (!self.is_done()).then_some(self.step_at)
+    }
+
+    /// Whether every chunk has been dealt with. The volume passes if there are no findings then.
+    pub fn is_done(&self) -> bool {
+        self.scans.is_empty() && self.next_chunk == self.layout.chunks.len()
+    }
+
+    /// How far it has come.
+    pub fn progress(&self) -> Progress {
+        self.shared.progress
+    }
+
+    /// What it has found so far.
+    pub fn findings(&self) -> &[Finding] {
+        &self.shared.findings
+    }
+
+    fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
+        match event {
+            NetEvent::Received(conn) => {
+                while let Some((node, frame)) = self.shared.links.receive(now, net, conn) {
+                    self.shared.missed_since.remove(&node);
+                    self.scans.iter_mut().for_each(|scan| scan.response(now, node, &frame.header));
+                }
+            }
+            NetEvent::Closed(conn) => {
+                if let Some(node) = self.shared.links.node_of(conn) {
+                    self.shared.links.hang_up(now, net, node);
+                }
+            }
+            NetEvent::Accepted(_) | NetEvent::Drained(_) => {}
+        }
+    }
+}
+
+impl Shared {
+    /// Whether to stop waiting for a node. The wait is paid once, not once for each of its chunks.
+    fn is_lost(&mut self, now: Time, node: NodeId) -> bool {
+        !self.links.is_reachable(now, node)
+            && now - *self.missed_since.entry(node).or_insert(now) >= UNREACHABLE_AFTER
+    }
+}

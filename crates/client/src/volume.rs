@@ -1,0 +1,316 @@
+//! One attachment: requests in, completions out.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use parvol_io::{Net, NetEvent};
+use parvol_types::control::Layout;
+use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, MAX_REQUEST_BYTES};
+use parvol_types::request::Refusal;
+use parvol_types::{Epoch, Time};
+use parvol_wire::{Answer, Ask};
+
+use crate::job::Job;
+use crate::router::{Answered, Router};
+use crate::session::Sessions;
+use crate::takeover::Takeover;
+use crate::{Completion, Failure, LayoutError, Request, RequestId, layout};
+
+/// A request this old is copied out of the buffer that it arrived in, which it would keep alive.
+const DETACH_AFTER: Duration = Duration::from_millis(200);
+
+/// The choices that an attachment has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Options {
+    /// How long a request may take before it fails. `None` waits for ever (C7).
+    pub io_timeout: Option<Duration>,
+}
+
+/// Where an attachment stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// Some chunk is not yet ours. Requests are accepted, and wait.
+    Attaching,
+    /// Every earlier owner is shut out, and what they left undecided is decided.
+    Ready,
+    /// The volume has a later owner. Requests in flight get their true answers, and new ones fail.
+    Fenced {
+        /// That owner's epoch.
+        by: Epoch,
+    },
+    /// A node refused a fence or a command as invalid, so the order of later ones cannot be kept.
+    Broken {
+        /// The chunk that it was for.
+        chunk: u32,
+    },
+}
+
+/// What a set of requests holds.
+#[derive(Debug, Default)]
+struct Load {
+    requests: usize,
+    data_bytes: u64,
+}
+
+/// A volume, as its one owner uses it.
+///
+/// [`submit`](Self::submit) requests, call [`step`](Self::step), and take what has finished from
+/// [`poll`](Self::poll). Call `step` again when the network has news or the
+/// [`deadline`](Self::deadline) has come. A front end whose own connections share the network calls
+/// [`handle`](Self::handle) and [`advance`](Self::advance) instead.
+#[derive(Debug)]
+pub struct Volume {
+    layout: Layout,
+    options: Options,
+    takeover: Takeover,
+    /// `Fenced` or `Broken`, which are for ever.
+    stopped: Option<State>,
+    sessions: Sessions,
+    jobs: BTreeMap<RequestId, Job>,
+    next_id: RequestId,
+    /// Jobs age in order, so each of these is a cursor: no earlier job needs the treatment.
+    next_to_detach: RequestId,
+    next_to_time_out: RequestId,
+    /// The jobs that a caller waits for, and those that have outlived their callers' patience.
+    awaited: Load,
+    overdue: Load,
+    completions: VecDeque<Completion>,
+}
+
+impl Volume {
+    /// Begins to take the volume over. The manager hands out the layout and the epoch, and an epoch
+    /// must never be used for two attachments.
+    pub fn attach(layout: Layout, epoch: Epoch, options: Options) -> Result<Self, LayoutError> {
+        layout::check(&layout)?;
+        let mut sessions = Sessions::new(Router::new(&layout, epoch), epoch);
+        let mut takeover = Takeover::default();
+        takeover.extend_to(layout.chunks.len(), &mut sessions);
+        Ok(Self {
+            layout,
+            options,
+            takeover,
+            stopped: None,
+            sessions,
+            jobs: BTreeMap::new(),
+            next_id: RequestId(0),
+            next_to_detach: RequestId(0),
+            next_to_time_out: RequestId(0),
+            awaited: Load::default(),
+            overdue: Load::default(),
+            completions: VecDeque::new(),
+        })
+    }
+
+    /// Where the attachment stands.
+    pub fn state(&self) -> State {
+        self.stopped.unwrap_or(if self.takeover.is_complete() { State::Ready } else { State::Attaching })
+    }
+
+    /// The chunks that the takeover, or the use of new space, still waits for.
+    pub fn awaited_chunks(&self) -> Vec<u32> {
+        self.takeover.awaited()
+    }
+
+    /// The chunks that have left a request unanswered for `patience` or longer.
+    pub fn stalled_chunks(&self, now: Time, patience: Duration) -> Vec<u32> {
+        self.sessions.router.stalled_chunks(now, patience)
+    }
+
+    /// The layout in use.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Follows moved replicas, new addresses and growth. New chunks are fenced before they are used.
+    pub fn set_layout(&mut self, layout: Layout) -> Result<(), LayoutError> {
+        layout::check_successor(&self.layout, &layout)?;
+        if layout != self.layout && self.stopped.is_none() {
+            self.sessions.router.set_layout(&layout);
+            self.takeover.extend_to(layout.chunks.len(), &mut self.sessions);
+            self.layout = layout;
+        }
+        Ok(())
+    }
+
+    /// The manager says who the owner is, which is how an idle attachment learns that it is fenced.
+    pub fn set_owner(&mut self, epoch: Epoch) {
+        if epoch > self.sessions.epoch() {
+            self.stop(State::Fenced { by: epoch });
+        }
+    }
+
+    /// Whether there is room for a request with this much data to write. A front end that submits
+    /// only then keeps the volume's memory bounded. A read takes none until it is answered.
+    pub fn has_room(&self, data_bytes: u64) -> bool {
+        self.awaited.has_room(data_bytes)
+    }
+
+    /// Whether no request is in progress, not even one that has timed out.
+    pub fn is_idle(&self) -> bool {
+        self.jobs.is_empty() && self.completions.is_empty()
+    }
+
+    /// Why every new request fails, if it does.
+    pub fn standing_failure(&self) -> Option<Failure> {
+        self.stopped.map(|state| match state {
+            State::Fenced { .. } => Failure::Fenced { certain: true },
+            _ => Failure::Refused,
+        })
+    }
+
+    /// Accepts a request, which then has exactly one [`Completion`]. It leaves with the next step.
+    pub fn submit(&mut self, now: Time, request: Request) -> Result<RequestId, Failure> {
+        self.check(&request)?;
+        let id = self.next_id;
+        self.next_id.0 += 1;
+        let job = Job::new(id, request, self.layout.chunk_bytes, now, &mut self.sessions);
+        self.awaited.add(&job);
+        self.jobs.insert(id, job);
+        Ok(id)
+    }
+
+    /// The next request that has ended.
+    pub fn poll(&mut self) -> Option<Completion> {
+        self.completions.pop_front()
+    }
+
+    /// Takes all the news of a network that the volume has to itself, and acts on it.
+    pub fn step(&mut self, now: Time, net: &mut impl Net) {
+        while let Some(event) = net.poll() {
+            self.handle(now, net, event);
+        }
+        self.advance(now, net);
+        net.flush();
+    }
+
+    /// Takes one piece of news. News of connections that are not the volume's is ignored.
+    pub fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
+        self.sessions.router.handle(now, net, event);
+        while let Some(answered) = self.sessions.router.poll() {
+            self.answered(answered);
+        }
+    }
+
+    /// Does all that is due, and queues what there is to send. The caller flushes.
+    pub fn advance(&mut self, now: Time, net: &mut impl Net) {
+        self.age_jobs(now);
+        while let Some((chunk, id, after)) = self.sessions.next_clear() {
+            self.jobs.get_mut(&id).expect("a claim has a job").start(chunk, after, &mut self.sessions);
+        }
+        self.sessions.router.advance(now, net);
+    }
+
+    /// When the volume next needs a step, if there is no news before then. `None` while it is idle.
+    pub fn deadline(&self) -> Option<Time> {
+        let timeout = self.options.io_timeout.and_then(|timeout| {
+            self.jobs.range(self.next_to_time_out..).next().map(|(_, job)| job.submitted + timeout)
+        });
+        timeout.into_iter().chain(self.sessions.router.deadline()).min()
+    }
+
+    fn check(&self, request: &Request) -> Result<(), Failure> {
+        if let Some(failure) = self.standing_failure() {
+            return Err(failure);
+        }
+        let range = request.range();
+        let (longest, changes) = match request {
+            Request::Read(_) => (MAX_REQUEST_BYTES, None),
+            Request::Write { .. } => (MAX_REQUEST_BYTES, Some(range.len)),
+            Request::Zero(_) => (u64::MAX, Some(0)),
+            Request::Extents(_) => (u64::MAX, None),
+        };
+        if range.len > longest || !range.is_sectors_within(u64::MAX) {
+            Err(Failure::Malformed)
+        } else if range.end() > self.layout.size_bytes {
+            Err(Failure::BeyondEnd)
+        } else if changes.is_some_and(|data_bytes| !self.overdue.has_room(data_bytes)) {
+            // Its caller has chosen errors over stalls, and there is no room for one more to be overdue.
+            Err(Failure::TimedOut { certain: true })
+        } else {
+            Ok(())
+        }
+    }
+
+    fn answered(&mut self, answered: Answered) {
+        let (chunk, id) = (answered.chunk, answered.request);
+        if let Ask::Command(command) = &answered.ask {
+            self.sessions.answered(chunk, command.seq);
+        }
+        // Stopping comes first: a request that waits for a refused command must never be issued.
+        match (&answered.result, &answered.ask) {
+            (Err(Refusal::Fenced { by, .. }), _) => self.stop(State::Fenced { by: *by }),
+            (Err(_), Ask::Fence(_) | Ask::Command(_)) => self.stop(State::Broken { chunk: chunk as u32 }),
+            _ => {}
+        }
+        if let Some(id) = id {
+            self.jobs.get_mut(&id).expect("a call has a job").answered(answered, &mut self.sessions);
+            self.retire_if_ended(id);
+        } else if let (Ok(Answer::Outcome(outcome)), None) = (answered.result, self.stopped) {
+            self.takeover.answered(chunk, &answered.ask, outcome, &mut self.sessions);
+        }
+    }
+
+    fn stop(&mut self, state: State) {
+        if self.stopped.is_some() {
+            return;
+        }
+        self.stopped = Some(state);
+        let failure = self.standing_failure().expect("it has just stopped");
+        for id in self.jobs.keys().copied().collect::<Vec<_>>() {
+            self.jobs.get_mut(&id).expect("it was just listed").fail_unissued(failure, &mut self.sessions);
+            self.retire_if_ended(id);
+        }
+    }
+
+    fn age_jobs(&mut self, now: Time) {
+        for (id, job) in self.jobs.range_mut(self.next_to_detach..) {
+            if now - job.submitted < DETACH_AFTER {
+                break;
+            }
+            job.detach(&mut self.sessions);
+            self.next_to_detach = RequestId(id.0 + 1);
+        }
+        while let Some(timeout) = self.options.io_timeout
+            && let Some((&id, job)) = self.jobs.range_mut(self.next_to_time_out..).next()
+            && now >= job.submitted + timeout
+        {
+            self.completions.push_back(Completion { id, result: Err(job.time_out(&mut self.sessions)) });
+            self.awaited.remove(job);
+            self.overdue.add(job);
+            self.next_to_time_out = RequestId(id.0 + 1);
+            self.retire_if_ended(id);
+        }
+    }
+
+    fn retire_if_ended(&mut self, id: RequestId) {
+        let Entry::Occupied(entry) = self.jobs.entry(id) else { return };
+        if !entry.get().has_ended() {
+            return;
+        }
+        let job = entry.remove();
+        if job.is_overdue() {
+            self.overdue.remove(&job);
+        } else {
+            self.awaited.remove(&job);
+            self.completions.push_back(Completion { id, result: job.into_result() });
+        }
+    }
+}
+
+impl Load {
+    /// The last write may overshoot, so that small ones cannot starve a large one.
+    fn has_room(&self, data_bytes: u64) -> bool {
+        self.requests < GATEWAY_REQUESTS && (data_bytes == 0 || self.data_bytes < GATEWAY_DATA_BYTES)
+    }
+
+    fn add(&mut self, job: &Job) {
+        self.requests += 1;
+        self.data_bytes += job.data_bytes;
+    }
+
+    fn remove(&mut self, job: &Job) {
+        self.requests -= 1;
+        self.data_bytes -= job.data_bytes;
+    }
+}

@@ -1,0 +1,266 @@
+//! One NBD client, from the greeting to the close.
+//!
+//! A message is left in the inbox until there is room for all that it will cause. The inbox then
+//! fills and the socket pushes back, so a client that sends too much or reads too little slows only
+//! itself (C15).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use parvol_client::{Failure, Reply, Request, RequestId, Volume};
+use parvol_io::{Conn, Net};
+use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NBD_OPTION_BYTES, NBD_REPLY_BYTES, NBD_REQUESTS};
+use parvol_types::{Range, Time};
+use tracing::warn;
+
+use crate::handshake::{self, Export, Next, Replies, Terms};
+use crate::parse::{self, COMMAND_BYTES, Command, FLAGS_BYTES, OPTION_BYTES, Verb, Violation};
+use crate::reply::{self, Error};
+
+/// A client that has not chosen an export by then loses its place to one that will.
+const HANDSHAKE_TIME: Duration = Duration::from_secs(30);
+/// What a block status reply is counted as until it is known.
+const EXTENTS_REPLY_BYTES: u64 = 16 * MAX_EXTENTS as u64;
+
+/// What all connections share.
+#[derive(Debug)]
+pub(crate) struct Service {
+    pub name: String,
+    pub volume: Volume,
+    /// Whom each of the volume's requests is for.
+    pub callers: BTreeMap<RequestId, (Conn, Command)>,
+    pub shutting_down: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Flags,
+    Options,
+    /// Throwing away the data of an option that is too long.
+    LongOption {
+        code: u32,
+        bytes_left: u32,
+    },
+    Commands,
+    /// Throwing away the data of a write that is too long.
+    LongWrite {
+        command: Command,
+        bytes_left: u32,
+    },
+    /// It closes once all is answered and sent.
+    Closing,
+}
+
+/// Why a connection takes no more messages for now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pause {
+    /// The next one has not arrived.
+    Input,
+    /// Replies must leave or requests must end first.
+    Room,
+    Closed,
+}
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    conn: Conn,
+    phase: Phase,
+    terms: Terms,
+    /// Present until the transmission phase.
+    pub handshake_by: Option<Time>,
+    requests: usize,
+    /// The data that the replies to those requests will carry.
+    owed_bytes: u64,
+}
+
+impl Connection {
+    pub fn greet(now: Time, net: &mut impl Net, conn: Conn) -> Self {
+        net.send_copy(conn, &handshake::greeting());
+        let handshake_by = Some(now + HANDSHAKE_TIME);
+        Self { conn, phase: Phase::Flags, terms: Terms::default(), handshake_by, requests: 0, owed_bytes: 0 }
+    }
+
+    /// Takes messages while it can. Returns how many, and why no more.
+    pub fn serve(&mut self, now: Time, net: &mut impl Net, service: &mut Service) -> (usize, Pause) {
+        let mut taken = 0;
+        loop {
+            match self.take(now, net, service) {
+                Ok(None) => taken += 1,
+                Ok(Some(pause)) => return (taken, pause),
+                Err(violation) => {
+                    warn!("closing an NBD client's connection: {violation}");
+                    self.phase = Phase::Closing;
+                }
+            }
+        }
+    }
+
+    /// One of its requests has ended.
+    pub fn complete(&mut self, net: &mut impl Net, command: &Command, result: Result<Reply, Failure>) {
+        self.requests -= 1;
+        self.owed_bytes -= reply_bytes(command);
+        self.reply(net, command, result.map_err(Error::Volume));
+    }
+
+    fn take(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        service: &mut Service,
+    ) -> Result<Option<Pause>, Violation> {
+        let unsent_bytes = net.unsent_bytes(self.conn) as u64;
+        let Some(inbox) = net.inbox(self.conn) else { return Ok(Some(Pause::Closed)) };
+        match &mut self.phase {
+            Phase::Closing if self.requests == 0 && unsent_bytes == 0 => return Ok(Some(Pause::Closed)),
+            Phase::Closing => return Ok(Some(Pause::Room)),
+            _ if inbox.is_empty() => return Ok(Some(Pause::Input)),
+            _ if self.requests >= NBD_REQUESTS || self.owed_bytes + unsent_bytes >= NBD_REPLY_BYTES => {
+                return Ok(Some(Pause::Room));
+            }
+            Phase::Flags => {
+                let Some(flags) = parse::flags(inbox)? else { return Ok(Some(Pause::Input)) };
+                inbox.advance(FLAGS_BYTES);
+                (self.terms.no_zeroes, self.phase) = (flags.no_zeroes, Phase::Options);
+            }
+            Phase::Options => return self.take_option(net, service),
+            Phase::Commands => return self.take_command(now, net, service),
+            Phase::LongOption { bytes_left, .. } | Phase::LongWrite { bytes_left, .. } => {
+                let skipped = inbox.len().min(*bytes_left as usize);
+                inbox.advance(skipped);
+                *bytes_left -= skipped as u32;
+                self.refuse_if_skipped(net);
+            }
+        }
+        Ok(None)
+    }
+
+    fn take_option(&mut self, net: &mut impl Net, service: &Service) -> Result<Option<Pause>, Violation> {
+        let inbox = net.inbox(self.conn).expect("it is open");
+        let Some(head) = parse::option_head(inbox)? else { return Ok(Some(Pause::Input)) };
+        if u64::from(head.data_bytes) > NBD_OPTION_BYTES {
+            inbox.advance(OPTION_BYTES);
+            self.phase = Phase::LongOption { code: head.code, bytes_left: head.data_bytes };
+            return Ok(None);
+        }
+        let Some(data) = self.take_message(net, OPTION_BYTES, head.data_bytes) else {
+            return Ok(Some(Pause::Input));
+        };
+        let export = Export {
+            name: &service.name,
+            size_bytes: service.volume.layout().size_bytes,
+            failure: service.volume.standing_failure(),
+        };
+        let mut replies = Replies::to(head.code);
+        let next = self.terms.answer(&parse::choice(head.code, &data), export, &mut replies);
+        self.end_option(net, &replies, next);
+        Ok(None)
+    }
+
+    fn end_option(&mut self, net: &mut impl Net, replies: &Replies, next: Next) {
+        net.send_copy(self.conn, &replies.bytes);
+        self.phase = match next {
+            Next::Option => Phase::Options,
+            Next::Close => Phase::Closing,
+            Next::Transmission => {
+                self.handshake_by = None;
+                Phase::Commands
+            }
+        };
+    }
+
+    fn take_command(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        service: &mut Service,
+    ) -> Result<Option<Pause>, Violation> {
+        let inbox = net.inbox(self.conn).expect("it is open");
+        let Some(command) = parse::command(inbox)? else { return Ok(Some(Pause::Input)) };
+        if u64::from(command.data_bytes) > MAX_REQUEST_BYTES {
+            inbox.advance(COMMAND_BYTES);
+            self.phase = Phase::LongWrite { command, bytes_left: command.data_bytes };
+            return Ok(None);
+        }
+        let refusing = service.shutting_down || service.volume.standing_failure().is_some();
+        if !refusing && !service.volume.has_room(command.data_bytes.into()) {
+            return Ok(Some(Pause::Room));
+        }
+        let Some(data) = self.take_message(net, COMMAND_BYTES, command.data_bytes) else {
+            return Ok(Some(Pause::Input));
+        };
+        self.obey(now, net, command, data, service);
+        Ok(None)
+    }
+
+    /// The data of the message at the front of the inbox, once all of it is there.
+    fn take_message(&self, net: &mut impl Net, head_bytes: usize, data_bytes: u32) -> Option<Bytes> {
+        let (inbox, data_bytes) = (net.inbox(self.conn)?, data_bytes as usize);
+        if inbox.len() < head_bytes + data_bytes {
+            net.expect(self.conn, head_bytes + data_bytes);
+            return None;
+        }
+        inbox.advance(head_bytes);
+        Some(if data_bytes == 0 { Bytes::new() } else { inbox.split_to(data_bytes).freeze() })
+    }
+
+    fn obey(&mut self, now: Time, net: &mut impl Net, command: Command, data: Bytes, service: &mut Service) {
+        let range = Range::new(command.offset, command.len.into());
+        let request = match command.verb {
+            Some(Verb::Disconnect) => {
+                self.phase = Phase::Closing;
+                return;
+            }
+            _ if service.shutting_down => return self.reply(net, &command, Err(Error::ShuttingDown)),
+            Some(Verb::Flush) => {
+                let failure = service.volume.standing_failure();
+                return self.reply(
+                    net,
+                    &command,
+                    failure.map_or(Ok(Reply::Done), |failure| Err(failure.into())),
+                );
+            }
+            Some(Verb::Read) => Request::Read(range),
+            Some(Verb::Write) => Request::Write { offset: command.offset, data },
+            Some(Verb::Trim | Verb::WriteZeroes) => Request::Zero(range),
+            Some(Verb::BlockStatus { .. }) if self.terms.block_status => Request::Extents(range),
+            Some(Verb::BlockStatus { .. }) | None => return self.reply(net, &command, Err(Error::Unknown)),
+        };
+        match service.volume.submit(now, request) {
+            Ok(id) => {
+                self.requests += 1;
+                self.owed_bytes += reply_bytes(&command);
+                service.callers.insert(id, (self.conn, command));
+            }
+            Err(failure) => self.reply(net, &command, Err(failure.into())),
+        }
+    }
+
+    /// The refusal waits for the last byte, as clients do not expect a reply while they are sending.
+    fn refuse_if_skipped(&mut self, net: &mut impl Net) {
+        match self.phase {
+            Phase::LongOption { code, bytes_left: 0 } => {
+                let mut replies = Replies::to(code);
+                let next = replies.too_big();
+                self.end_option(net, &replies, next);
+            }
+            Phase::LongWrite { command, bytes_left: 0 } => {
+                self.reply(net, &command, Err(Failure::Malformed.into()));
+                self.phase = Phase::Commands;
+            }
+            _ => {}
+        }
+    }
+
+    fn reply(&self, net: &mut impl Net, command: &Command, result: Result<Reply, Error>) {
+        reply::send(net, self.conn, self.terms.structured, command, result);
+    }
+}
+
+fn reply_bytes(command: &Command) -> u64 {
+    match command.verb {
+        Some(Verb::Read) => command.len.into(),
+        Some(Verb::BlockStatus { .. }) => EXTENTS_REPLY_BYTES,
+        _ => 0,
+    }
+}

@@ -1,0 +1,148 @@
+//! A volume and its NBD clients, over one network.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use parvol_client::{Completion, Volume};
+use parvol_io::{Conn, Net, NetEvent};
+use parvol_types::Time;
+use parvol_types::limits::NBD_CONNECTIONS;
+use tracing::warn;
+
+use crate::connection::{Connection, Pause, Service};
+
+/// Serves a volume to every client that connects to the network's listeners.
+///
+/// Call [`step`](Self::step) when the network has news or the [`deadline`](Self::deadline) has come.
+/// The volume's [`state`](Volume::state) says when to start listening, and when it has been fenced.
+#[derive(Debug)]
+pub struct Gateway {
+    service: Service,
+    connections: BTreeMap<Conn, Connection>,
+    /// The connections that may have a message to take, the longest kept waiting first.
+    waiting: VecDeque<Conn>,
+}
+
+impl Gateway {
+    /// Exports `volume` under `name`, and as the default export.
+    pub fn new(name: impl Into<String>, volume: Volume) -> Self {
+        let service = Service { name: name.into(), volume, callers: BTreeMap::new(), shutting_down: false };
+        Self { service, connections: BTreeMap::new(), waiting: VecDeque::new() }
+    }
+
+    /// The volume.
+    pub fn volume(&self) -> &Volume {
+        &self.service.volume
+    }
+
+    /// The volume, for passing on what the manager says. Requests belong to the NBD clients alone.
+    pub fn volume_mut(&mut self) -> &mut Volume {
+        &mut self.service.volume
+    }
+
+    /// How many NBD clients are connected.
+    pub fn clients(&self) -> usize {
+        self.connections.len()
+    }
+
+    /// Refuses all further commands. Those in progress are still answered.
+    pub fn shut_down(&mut self) {
+        self.service.shutting_down = true;
+    }
+
+    /// Whether no command is in progress and every reply has left, so that exiting loses nothing.
+    pub fn is_idle(&self, net: &impl Net) -> bool {
+        self.service.volume.is_idle() && self.connections.keys().all(|conn| net.unsent_bytes(*conn) == 0)
+    }
+
+    /// Takes all the network's news, does all that is due, and flushes.
+    pub fn step(&mut self, now: Time, net: &mut impl Net) {
+        while let Some(event) = net.poll() {
+            self.handle(now, net, event);
+        }
+        self.close_dawdlers(now, net);
+        self.serve_waiting(now, net);
+        loop {
+            self.service.volume.advance(now, net);
+            self.send_replies(net);
+            net.flush();
+            // What has just ended or left may have made room.
+            if !self.serve_waiting(now, net) {
+                break;
+            }
+        }
+    }
+
+    /// When the gateway next needs a step, if there is no news before then. `None` while it is idle.
+    pub fn deadline(&self) -> Option<Time> {
+        let handshakes = self.connections.values().filter_map(|connection| connection.handshake_by);
+        handshakes.chain(self.service.volume.deadline()).min()
+    }
+
+    fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
+        match event {
+            NetEvent::Accepted(conn) if self.connections.len() >= NBD_CONNECTIONS => {
+                warn!("turning an NBD client away: {NBD_CONNECTIONS} are connected already");
+                net.close(conn);
+            }
+            NetEvent::Accepted(conn) => {
+                self.connections.insert(conn, Connection::greet(now, net, conn));
+            }
+            NetEvent::Received(conn) if self.connections.contains_key(&conn) => {
+                // Commands are issued in their order of arrival (C3), and before a close can drop them.
+                if !self.waiting.contains(&conn) {
+                    self.waiting.push_back(conn);
+                }
+                self.serve_waiting(now, net);
+            }
+            NetEvent::Closed(conn) if self.connections.contains_key(&conn) => self.close(net, conn),
+            _ => self.service.volume.handle(now, net, event),
+        }
+    }
+
+    /// Returns whether any message was taken.
+    fn serve_waiting(&mut self, now: Time, net: &mut impl Net) -> bool {
+        let (mut any, mut kept) = (false, 0);
+        for _ in 0..self.waiting.len() {
+            let conn = self.waiting.remove(kept).expect("each is visited once");
+            let Some(connection) = self.connections.get_mut(&conn) else { continue };
+            let (taken, pause) = connection.serve(now, net, &mut self.service);
+            any |= taken > 0;
+            match pause {
+                Pause::Input => {}
+                Pause::Room if taken > 0 => self.waiting.push_back(conn),
+                Pause::Room => {
+                    self.waiting.insert(kept, conn);
+                    kept += 1;
+                }
+                Pause::Closed => self.close(net, conn),
+            }
+        }
+        any
+    }
+
+    fn send_replies(&mut self, net: &mut impl Net) {
+        while let Some(Completion { id, result }) = self.service.volume.poll() {
+            let (conn, command) = self.service.callers.remove(&id).expect("only clients make requests");
+            if let Some(connection) = self.connections.get_mut(&conn) {
+                connection.complete(net, &command, result);
+            }
+        }
+    }
+
+    fn close_dawdlers(&mut self, now: Time, net: &mut impl Net) {
+        self.connections.retain(|conn, connection| {
+            let late = connection.handshake_by.is_some_and(|due| due <= now);
+            if late {
+                warn!("closing an NBD client's connection: it has not finished its handshake");
+                net.close(*conn);
+            }
+            !late
+        });
+    }
+
+    /// Its requests go on without it, in their order.
+    fn close(&mut self, net: &mut impl Net, conn: Conn) {
+        self.connections.remove(&conn);
+        net.close(conn);
+    }
+}

@@ -1,0 +1,137 @@
+//! Replies of the transmission phase. Each is a single chunk, so no read is ever fragmented.
+
+use bytes::{BufMut, Bytes};
+use parvol_client::{Failure, Reply};
+use parvol_io::{Conn, Net};
+use parvol_types::Range;
+use parvol_types::limits::{MIB, SMALL_LANE_BYTES};
+
+use crate::handshake::ALLOCATION_ID;
+use crate::parse::{Command, Verb};
+
+const SIMPLE_MAGIC: u32 = 0x6744_6698;
+const STRUCTURED_MAGIC: u32 = 0x668e_33ef;
+const DONE: u16 = 1;
+const OFFSET_DATA: u16 = 1;
+const BLOCK_STATUS: u16 = 5;
+const ERROR: u16 = 1 << 15 | 1;
+const WRITTEN: u32 = 0;
+const HOLE_OF_ZEROES: u32 = 0b11;
+
+const EPERM: u32 = 1;
+const EIO: u32 = 5;
+const EINVAL: u32 = 22;
+const ENOSPC: u32 = 28;
+const ESHUTDOWN: u32 = 108;
+
+/// Why a command failed. A client with structured replies is told the sentence too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Error {
+    #[error(transparent)]
+    Volume(#[from] Failure),
+    #[error("the command or one of its flags is unknown, or was not negotiated")]
+    Unknown,
+    #[error("the gateway is shutting down")]
+    ShuttingDown,
+}
+
+impl Error {
+    /// Only `EIO` leaves it open whether anything changed.
+    fn number(self, command: &Command) -> u32 {
+        match self {
+            Self::Volume(Failure::BeyondEnd)
+                if matches!(command.verb, Some(Verb::Write | Verb::WriteZeroes)) =>
+            {
+                ENOSPC
+            }
+            Self::Volume(Failure::BeyondEnd | Failure::Malformed) | Self::Unknown => EINVAL,
+            Self::Volume(Failure::Fenced { certain: true }) => EPERM,
+            Self::Volume(_) => EIO,
+            Self::ShuttingDown => ESHUTDOWN,
+        }
+    }
+}
+
+pub(crate) fn send(
+    net: &mut impl Net,
+    conn: Conn,
+    structured: bool,
+    command: &Command,
+    result: Result<Reply, Error>,
+) {
+    match result {
+        Ok(Reply::Done) => simple(net, conn, command, 0),
+        Ok(Reply::Data(data)) => {
+            if structured {
+                chunk(net, conn, command, OFFSET_DATA, &command.offset.to_be_bytes(), data.len());
+            } else {
+                simple(net, conn, command, 0);
+            }
+            send_data(net, conn, data);
+        }
+        Ok(Reply::Extents { written, through }) => {
+            let mut body = ALLOCATION_ID.to_be_bytes().to_vec();
+            let most = if command.verb == Some(Verb::BlockStatus { one: true }) { 1 } else { usize::MAX };
+            for (len, state) in descriptors(command.offset, &written, through).into_iter().take(most) {
+                body.put_u32(len);
+                body.put_u32(state);
+            }
+            chunk(net, conn, command, BLOCK_STATUS, &body, 0);
+        }
+        Err(error) if structured => {
+            let (number, message) = (error.number(command), error.to_string());
+            let body = [&number.to_be_bytes()[..], &(message.len() as u16).to_be_bytes(), message.as_bytes()];
+            chunk(net, conn, command, ERROR, &body.concat(), 0);
+        }
+        Err(error) => simple(net, conn, command, error.number(command)),
+    }
+}
+
+fn simple(net: &mut impl Net, conn: Conn, command: &Command, error: u32) {
+    let mut head = [0; 16];
+    let mut rest = &mut head[..];
+    rest.put_u32(SIMPLE_MAGIC);
+    rest.put_u32(error);
+    rest.put_u64(command.cookie);
+    net.send_copy(conn, &head);
+}
+
+/// `more_bytes` of the chunk's body are left to the caller.
+fn chunk(net: &mut impl Net, conn: Conn, command: &Command, kind: u16, body: &[u8], more_bytes: usize) {
+    let mut head = [0; 20];
+    let mut rest = &mut head[..];
+    rest.put_u32(STRUCTURED_MAGIC);
+    rest.put_u16(DONE);
+    rest.put_u16(kind);
+    rest.put_u64(command.cookie);
+    rest.put_u32((body.len() + more_bytes) as u32);
+    net.send_copy(conn, &head);
+    net.send_copy(conn, body);
+}
+
+/// Data that was read is a slice of a receive buffer, and keeps all of that alive while it is queued.
+/// So it is copied if it is small, or if the client is slow to take it.
+fn send_data(net: &mut impl Net, conn: Conn, data: Bytes) {
+    let len = data.len() as u64;
+    if len <= SMALL_LANE_BYTES || (len < MIB && net.unsent_bytes(conn) as u64 > MIB) {
+        net.send_copy(conn, &data);
+    } else {
+        net.send(conn, data);
+    }
+}
+
+/// The length and state of each run from `start` to `through`. No two neighbours are alike.
+fn descriptors(start: u64, written: &[Range], through: u64) -> Vec<(u32, u32)> {
+    let ends = written.iter().flat_map(|range| [(range.offset, HOLE_OF_ZEROES), (range.end(), WRITTEN)]);
+    let (mut runs, mut at) = (Vec::<(u32, u32)>::new(), start);
+    for (end, state) in ends.chain([(through, HOLE_OF_ZEROES)]) {
+        let len = u32::try_from(end - at).expect("it lies within a command");
+        at = end;
+        match runs.last_mut() {
+            Some((last_len, last_state)) if *last_state == state => *last_len += len,
+            _ if len > 0 => runs.push((len, state)),
+            _ => {}
+        }
+    }
+    runs
+}
