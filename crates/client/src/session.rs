@@ -80,6 +80,11 @@ impl Sessions {
         session.overlaps.remove(id);
     }
 
+    /// Whether `next_clear` has anything to look at.
+    pub fn is_stirred(&self) -> bool {
+        !self.stirred.is_empty()
+    }
+
     /// A claim that nothing earlier stands in the way of.
     pub fn next_clear(&mut self) -> Option<(usize, RequestId, Predecessors)> {
         while let Some(&chunk) = self.stirred.front() {

@@ -203,6 +203,9 @@ impl Volume {
 
     /// When the volume next needs a step, if there is no news before then. `None` while it is idle.
     pub fn deadline(&self) -> Option<Time> {
+        if self.sessions.is_stirred() {
+            return Some(Time::default());
+        }
         let timeout = self.options.io_timeout.and_then(|timeout| {
             self.jobs.range(self.next_to_time_out..).next().map(|(_, job)| job.submitted + timeout)
         });

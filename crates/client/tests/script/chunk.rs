@@ -1,0 +1,124 @@
+//! What a chunk does with each request, in the plainest way. It panics at an owner that breaks a rule.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use parvol_types::limits::{MAX_PREDECESSORS, SECTOR_BYTES, SESSION_COMMANDS};
+use parvol_types::request::{BorderId, Command, Decision, Op, Outcome, Refusal};
+use parvol_types::{Epoch, Range, Seq};
+use parvol_wire::{Answer, Ask};
+
+const SECTOR: usize = SECTOR_BYTES as usize;
+
+#[derive(Clone, Default)]
+pub struct Chunk {
+    pub epoch: Epoch,
+    pub intent: Option<(BorderId, Range, Bytes)>,
+    sectors: BTreeMap<u64, Bytes>,
+    decisions: BTreeMap<BorderId, Decision>,
+    outcomes: BTreeMap<(Epoch, Seq), Outcome>,
+    /// All of this owner's commands up to this one have taken effect.
+    complete: Seq,
+}
+
+impl Chunk {
+    /// The answer and its payload, or `None` while a predecessor is missing.
+    pub fn serve(&mut self, ask: &Ask, data: &Bytes) -> Option<(Result<Answer, Refusal>, Vec<u8>)> {
+        let fenced = Err(Refusal::Fenced { by: self.epoch, certain: true });
+        let answer = match *ask {
+            Ask::Command(ref command) => match self.outcomes.get(&(command.epoch, command.seq)) {
+                Some(outcome) => Ok(Answer::Outcome(*outcome)),
+                None if command.epoch < self.epoch => fenced,
+                None => Ok(Answer::Outcome(self.command(command, data)?)),
+            },
+            Ask::Fence(epoch) | Ask::Read { epoch, .. } | Ask::Extents { epoch, .. }
+                if epoch < self.epoch =>
+            {
+                fenced
+            }
+            Ask::Fence(epoch) => {
+                if epoch > self.epoch {
+                    (self.epoch, self.complete) = (epoch, Seq(0));
+                }
+                Ok(Answer::Outcome(Outcome::Owned { intent: self.intent.as_ref().map(|intent| intent.0) }))
+            }
+            Ask::Read { epoch, range } => {
+                assert_eq!(epoch, self.epoch, "a read before the fence");
+                // A stray copy of an answered read may meet a later intent, and is never looked at.
+                if self.intent.as_ref().is_some_and(|intent| intent.1.overlaps(range)) {
+                    return Some((Ok(Answer::Data), vec![0xEE; range.len as usize]));
+                }
+                return Some((Ok(Answer::Data), self.read(range)));
+            }
+            Ask::Extents { epoch, range } => {
+                assert_eq!(epoch, self.epoch, "a read before the fence");
+                let sectors = self.sectors.range(range.offset..range.end());
+                let written = sectors.map(|(offset, _)| Range::new(*offset, SECTOR_BYTES)).collect();
+                Ok(Answer::Extents { written, through: range.end() })
+            }
+            Ask::Digest { .. } | Ask::Ping | Ask::Lead => unreachable!("not the leader's business"),
+        };
+        Some((answer, Vec::new()))
+    }
+
+    pub fn read(&self, range: Range) -> Vec<u8> {
+        let mut data = vec![0; range.len as usize];
+        for (offset, sector) in self.sectors.range(range.offset..range.end()) {
+            data[(offset - range.offset) as usize..][..SECTOR].copy_from_slice(sector);
+        }
+        data
+    }
+
+    fn command(&mut self, command: &Command, data: &Bytes) -> Option<Outcome> {
+        assert_eq!(command.epoch, self.epoch, "a command before the fence");
+        assert_eq!(command.op.payload_bytes(), data.len() as u64);
+        assert!(
+            command.after.len() <= MAX_PREDECESSORS && command.after.iter().all(|seq| *seq < command.seq)
+        );
+        assert!(command.seq.0 - self.complete.0 <= SESSION_COMMANDS, "a command beyond the window");
+        if !command.after.iter().all(|seq| self.outcomes.contains_key(&(command.epoch, *seq))) {
+            return None;
+        }
+        let outcome = self.apply(command.op, data);
+        self.outcomes.insert((command.epoch, command.seq), outcome);
+        while self.outcomes.contains_key(&(self.epoch, self.complete.next())) {
+            self.complete = self.complete.next();
+        }
+        Some(outcome)
+    }
+
+    fn apply(&mut self, op: Op, data: &Bytes) -> Outcome {
+        let prepared =
+            self.intent.as_ref().zip(op.range()).is_some_and(|(intent, range)| intent.1.overlaps(range));
+        assert!(!prepared, "a command that overlaps an unresolved intent");
+        match op {
+            Op::Write(range) => self.store(range, data),
+            Op::Zero(range) => self.sectors.retain(|offset, _| !(range.offset..range.end()).contains(offset)),
+            Op::Prepare(border, range) => self.intent = Some((border, range, data.clone())),
+            Op::Decide(border, range) => {
+                let decision = *self.decisions.entry(border).or_insert(Decision::Commit);
+                if decision == Decision::Commit {
+                    self.store(range, data);
+                }
+                return Outcome::Decided(decision);
+            }
+            Op::Abort(border) => {
+                return Outcome::Decided(*self.decisions.entry(border).or_insert(Decision::Abort));
+            }
+            Op::Resolve(border, decision) => {
+                let (prepared, range, data) = self.intent.take().expect("there is an intent to resolve");
+                assert_eq!(prepared, border);
+                if decision == Decision::Commit {
+                    self.store(range, &data);
+                }
+            }
+        }
+        Outcome::Done
+    }
+
+    fn store(&mut self, range: Range, data: &Bytes) {
+        for at in (0..data.len()).step_by(SECTOR) {
+            self.sectors.insert(range.offset + at as u64, data.slice(at..at + SECTOR));
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! The volume library against scripted nodes, in virtual time.
+
+mod failover;
+mod order;
+mod ownership;
+mod rig;
+#[path = "../script/mod.rs"]
+mod script;
+mod stalls;
+mod verify;

@@ -1,0 +1,86 @@
+//! A chunk that does not answer (C7), with and without an I/O timeout (C5).
+
+use parvol_client::{Failure, Request};
+use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, MIB, SESSION_COMMANDS};
+use parvol_types::request::Op;
+use parvol_types::{Range, Seq};
+use parvol_wire::Ask;
+
+use crate::rig::*;
+use crate::script::{CHUNK, NODES};
+
+#[test]
+fn a_stalled_chunk_waits_for_ever_and_holds_up_no_other() {
+    let mut rig = Rig::new(1, 2, None);
+    rig.script.leaders[0] = None;
+    let stalled = rig.submit(write(0, 512, 1));
+    let zeroing = rig.submit(Request::Zero(Range::new(512, CHUNK)));
+    assert_eq!(rig.ask(write(CHUNK, 512, 2)), DONE);
+    rig.pass(millis(600_000));
+    assert_eq!(rig.owner.volume.stalled_chunks(rig.now(), millis(1000)), [0]);
+    rig.script.leaders[0] = Some(NODES[1]);
+    assert_eq!((rig.ending(stalled), rig.ending(zeroing)), (DONE, DONE));
+    assert_eq!(rig.ask(read(CHUNK, 512)), data(512, 2));
+}
+
+#[test]
+fn a_write_that_timed_out_goes_on_and_what_overlaps_it_waits() {
+    let mut rig = Rig::new(1, 2, Some(millis(1000)));
+    rig.script.hold(|it| matches!(op_of(it), Some(Op::Write(_))) && it.chunk.index == 0);
+    assert_eq!(rig.ask(write(0, 512, 1)), Err(Failure::TimedOut { certain: false }));
+    for waits in [read(0, 512), write(0, 512, 2), Request::Zero(Range::new(0, 512)), write(512, 512, 2)] {
+        assert_eq!(rig.ask(waits), Err(Failure::TimedOut { certain: true }));
+    }
+    // This is how a full disk looks, so trimming must get through.
+    assert_eq!(rig.ask(Request::Zero(Range::new(512, 512))), DONE);
+    assert_eq!((rig.ask(read(512, 512)), rig.ask(write(CHUNK, 512, 3))), (data(512, 0), DONE));
+
+    let (held, reading) = (rig.submit(write(1024, 512, 4)), rig.submit(read(0, 512)));
+    rig.pass(millis(10));
+    rig.script.hold(|_| false);
+    assert_eq!((rig.ending(held), rig.ending(reading)), (DONE, data(512, 1)));
+}
+
+#[test]
+fn with_a_timeout_a_stalled_chunk_never_uses_up_the_room() {
+    let mut rig = Rig::new(1, 2, Some(millis(100)));
+    rig.script.leaders[0] = None;
+    for round in 0..(3 * GATEWAY_REQUESTS / 64) as u64 {
+        (0..64).for_each(|at| _ = rig.submit(write((round * 64 + at) * 512, 512, 1)));
+        rig.pass(millis(100));
+    }
+    assert_eq!(rig.ask(write(CHUNK, 512, 2)), DONE);
+}
+
+#[test]
+fn writes_run_out_of_room_before_reads_do() {
+    let mut rig = Rig::new(1, 2, None);
+    rig.script.leaders[0] = None;
+    let large = write(0, 32 * MIB, 1);
+    for _ in 0..GATEWAY_DATA_BYTES / (32 * MIB) {
+        assert!(rig.owner.volume.has_room(32 * MIB));
+        rig.submit(large.clone());
+    }
+    assert!(!rig.owner.volume.has_room(512));
+    let mut reads = 0;
+    while rig.owner.volume.has_room(0) {
+        rig.submit(read(CHUNK, 512));
+        reads += 1;
+    }
+    assert!((GATEWAY_REQUESTS / 2..GATEWAY_REQUESTS).contains(&reads));
+}
+
+#[test]
+fn numbering_stops_a_window_past_the_oldest_unanswered_command() {
+    let mut rig = Rig::new(1, 1, None);
+    rig.script.hold(|it| matches!(&it.ask, Ask::Command(command) if command.seq == Seq(1)));
+    rig.submit(write(0, 512, 1));
+    for _ in 0..SESSION_COMMANDS / 512 + 1 {
+        (1..=512).for_each(|at| _ = rig.submit(Request::Zero(Range::new(at * 512, 512))));
+        rig.pass(millis(20));
+    }
+    let answered = rig.owner.ended.len() as u64;
+    assert!((SESSION_COMMANDS - 16..SESSION_COMMANDS).contains(&answered), "{answered}");
+    rig.script.hold(|_| false);
+    rig.until(|rig| rig.owner.volume.is_idle());
+}
