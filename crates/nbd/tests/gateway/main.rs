@@ -1,0 +1,8 @@
+//! The gateway against clients that no library would let us write, in virtual time. The real
+//! clients drive it in the tests of the `parvol` crate.
+
+mod fuzz;
+mod misbehaviour;
+mod rig;
+#[path = "../../../client/tests/script/mod.rs"]
+mod script;

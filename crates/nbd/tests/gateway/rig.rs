@@ -1,0 +1,124 @@
+//! A gateway between scripted nodes and clients that send any bytes.
+
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use parvol_client::{Options, Volume};
+use parvol_io::virt::VirtNet;
+use parvol_io::{Conn, Net};
+use parvol_nbd::Gateway;
+use parvol_types::Epoch;
+
+use crate::script::Script;
+
+pub const READ: u16 = 0;
+pub const WRITE: u16 = 1;
+pub const DISCONNECT: u16 = 2;
+pub const FLUSH: u16 = 3;
+pub const GO: u32 = 7;
+pub const GREETING_BYTES: usize = 18;
+pub const FLAGS: [u8; 4] = [0, 0, 0, 3];
+
+pub fn option(code: u32, data: &[u8]) -> Vec<u8> {
+    [b"IHAVEOPT", &code.to_be_bytes()[..], &(data.len() as u32).to_be_bytes(), data].concat()
+}
+
+pub fn command(flags: u16, kind: u16, cookie: u64, offset: u64, len: u32) -> Vec<u8> {
+    let head = [&0x2560_9513_u32.to_be_bytes()[..], &flags.to_be_bytes(), &kind.to_be_bytes()].concat();
+    [&head[..], &cookie.to_be_bytes(), &offset.to_be_bytes(), &len.to_be_bytes()].concat()
+}
+
+pub fn write(cookie: u64, offset: u64, len: u32, fill: u8) -> Vec<u8> {
+    [command(0, WRITE, cookie, offset, len), vec![fill; len as usize]].concat()
+}
+
+pub struct Rig {
+    pub script: Script,
+    pub gateway: Gateway,
+    pub gateway_net: VirtNet,
+    pub clients: VirtNet,
+}
+
+impl Rig {
+    pub fn new(seed: u64) -> Self {
+        let script = Script::new(seed, 3);
+        let volume = Volume::attach(script.layout(3), Epoch(1), Options::default()).unwrap();
+        let gateway_net = script.world.host([10, 0, 1, 1]).listen(10809);
+        let clients = script.world.host([10, 0, 2, 1]).start();
+        Self { script, gateway: Gateway::new("disk", volume), gateway_net, clients }
+    }
+
+    pub fn dial(&mut self) -> Conn {
+        self.clients.connect("10.0.1.1:10809".parse().unwrap())
+    }
+
+    /// A client in the transmission phase, with simple replies.
+    pub fn connect(&mut self) -> Conn {
+        let conn = self.dial();
+        self.send(conn, &[&FLAGS[..], &option(1, b"disk")].concat());
+        self.take(conn, GREETING_BYTES + 10);
+        conn
+    }
+
+    pub fn send(&mut self, conn: Conn, bytes: &[u8]) {
+        self.clients.send_copy(conn, bytes);
+    }
+
+    pub fn take(&mut self, conn: Conn, bytes: usize) -> BytesMut {
+        self.clients.expect(conn, bytes);
+        self.until(|rig| rig.clients.inbox(conn).unwrap().len() >= bytes);
+        self.clients.inbox(conn).unwrap().split_to(bytes)
+    }
+
+    /// The next simple reply's cookie and error.
+    pub fn reply(&mut self, conn: Conn) -> (u64, u32) {
+        let mut reply = self.take(conn, 16);
+        assert_eq!(reply.get_u32(), 0x6744_6698);
+        let error = reply.get_u32();
+        (reply.get_u64(), error)
+    }
+
+    /// The next option reply's kind.
+    pub fn option_reply(&mut self, conn: Conn) -> u32 {
+        let mut head = self.take(conn, 20).split_off(12);
+        let (kind, len) = (head.get_u32(), head.get_u32());
+        self.take(conn, len as usize);
+        kind
+    }
+
+    /// Panics unless a write and a read work on the connection.
+    pub fn prove_alive(&mut self, conn: Conn, offset: u64) {
+        self.send(conn, &write(1, offset, 512, 0xA5));
+        assert_eq!(self.reply(conn), (1, 0));
+        self.send(conn, &command(0, READ, 2, offset, 512));
+        assert_eq!((self.reply(conn), &self.take(conn, 512)[..]), ((2, 0), &[0xA5; 512][..]));
+    }
+
+    pub fn until(&mut self, done: impl FnMut(&mut Self) -> bool) {
+        assert!(self.run(Duration::from_secs(60), done), "it never happened");
+    }
+
+    pub fn pass(&mut self, time: Duration) {
+        self.run(time, |_| false);
+    }
+
+    fn run(&mut self, time: Duration, mut done: impl FnMut(&mut Self) -> bool) -> bool {
+        let end = self.script.world.now() + time;
+        loop {
+            let now = self.script.world.now();
+            self.script.step();
+            self.gateway.step(now, &mut self.gateway_net);
+            if done(self) {
+                return true;
+            }
+            if now >= end {
+                return false;
+            }
+            // Asking for another inbox hands back the one that `done` borrowed.
+            self.clients.inbox(Conn(u64::MAX));
+            let deadline = self.gateway.deadline();
+            assert!(deadline.is_none_or(|deadline| deadline > now), "it would spin");
+            self.script.world.wait(Some(deadline.map_or(end, |deadline| deadline.min(end))));
+        }
+    }
+}
