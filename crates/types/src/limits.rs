@@ -89,3 +89,26 @@ pub const NBD_REPLY_BYTES: u64 = 64 * MIB;
 pub const NBD_OPTION_BYTES: u64 = 16 * KIB;
 /// How many chunks a verification compares at once.
 pub const VERIFY_CHUNKS: usize = 4;
+
+// Stores
+
+/// The least capacity of a store.
+pub const MIN_STORE_BYTES: u64 = 4 * MIB;
+/// The greatest capacity of a store. Its 4 KiB blocks are numbered in 32 bits.
+pub const MAX_STORE_BYTES: u64 = 15 * 1024 * GIB;
+/// The size of a new store unless its node says otherwise.
+pub const INITIAL_STORE_BYTES: u64 = 64 * MIB;
+/// The longest header of an entry.
+pub const MAX_ENTRY_HEADER_BYTES: usize = 2 << 10;
+/// The longest saved state of a chunk or a node.
+pub const MAX_STATE_BYTES: usize = 256 << 10;
+/// How much of the held entries' payload is checked when a store opens.
+pub const OPEN_VERIFY_BYTES: u64 = 512 * MIB;
+/// The most space that is set aside for coming batches.
+pub const INTAKE_BYTES: u64 = 32 * MIB;
+/// The most 1 MiB segments that recovery has to search for batches.
+pub const INTAKE_SEGMENTS: usize = 160;
+/// The most batches in flight. A witness has room to name just so many.
+pub const BATCHES_IN_FLIGHT: usize = 20;
+/// The most disk reads in flight for one read of a chunk.
+pub const READ_PARTS_IN_FLIGHT: usize = 32;

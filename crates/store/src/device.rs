@@ -1,0 +1,119 @@
+//! The disk, with a note of what each operation in flight is for.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use parvol_io::{Buffer, Completion, Disk, DiskOp};
+use parvol_types::Time;
+
+use crate::ReadId;
+use crate::layout::{BLOCK_BYTES, Run, blocks_for};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Purpose {
+    Batch(u64),
+    Commit,
+    Superblock,
+    Growth,
+    Read(ReadId, Run),
+}
+
+pub type Outcome = io::Result<Option<Buffer>>;
+
+pub struct Device<D> {
+    pub disk: D,
+    next_token: u64,
+    /// With the time at which it started, for a write.
+    in_flight: BTreeMap<u64, (Purpose, Option<Time>)>,
+}
+
+/// A synced write of `parts`, each padded to whole blocks, from `block` on.
+pub fn write_op<'a>(block: u32, parts: impl Iterator<Item = &'a [u8]> + Clone) -> DiskOp {
+    let padded = |part: &[u8]| part.len().next_multiple_of(BLOCK_BYTES as usize);
+    let mut buffer = Buffer::zeroed(parts.clone().map(padded).sum());
+    let mut at = 0;
+    for part in parts {
+        buffer[at..at + part.len()].copy_from_slice(part);
+        at += padded(part);
+    }
+    DiskOp::Write { offset: Run::block(block).offset_bytes(), bytes: Bytes::from_owner(buffer), sync: true }
+}
+
+fn read_op(run: Run) -> DiskOp {
+    DiskOp::Read { offset: run.offset_bytes(), buffer: Buffer::zeroed(run.len_bytes()) }
+}
+
+impl<D: Disk> Device<D> {
+    pub fn new(disk: D) -> Self {
+        Self { disk, next_token: 0, in_flight: BTreeMap::new() }
+    }
+
+    pub fn submit(&mut self, op: DiskOp, purpose: Purpose, started: Option<Time>) {
+        self.in_flight.insert(self.next_token, (purpose, started));
+        self.disk.submit(self.next_token, op);
+        self.next_token += 1;
+    }
+
+    pub fn read(&mut self, id: ReadId, run: Run) {
+        self.submit(read_op(run), Purpose::Read(id, run), None);
+    }
+
+    /// Writes each part at its block, joining neighbours. Gives the number of writes.
+    pub fn write(&mut self, parts: &[(u32, Bytes)], purpose: Purpose, now: Time) -> usize {
+        let joined = parts.chunk_by(|a, b| u64::from(a.0) + blocks_for(a.1.len() as u64) == u64::from(b.0));
+        let ops = joined.map(|parts| write_op(parts[0].0, parts.iter().map(|(_, bytes)| &bytes[..])));
+        ops.map(|op| self.submit(op, purpose, Some(now))).count()
+    }
+
+    pub fn poll(&mut self) -> Option<(Purpose, Outcome)> {
+        self.disk.poll().map(|completion| self.identify(completion))
+    }
+
+    pub fn wait(&mut self) -> Option<(Purpose, Outcome)> {
+        self.disk.wait().map(|completion| self.identify(completion))
+    }
+
+    pub fn oldest_write(&self) -> Option<Time> {
+        self.in_flight.values().find_map(|&(_, started)| started)
+    }
+
+    fn identify(&mut self, Completion { token, result }: Completion) -> (Purpose, Outcome) {
+        (self.in_flight.remove(&token).expect("the disk completes only what was submitted").0, result)
+    }
+
+    /// Blocks for `ops`, which run together. Nothing else may be in flight.
+    pub fn run_all(&mut self, ops: impl IntoIterator<Item = DiskOp>) -> Vec<Outcome> {
+        assert!(self.in_flight.is_empty());
+        (0..).zip(ops).for_each(|(token, op)| self.disk.submit(token, op));
+        let mut completions: Vec<_> = std::iter::from_fn(|| self.disk.wait()).collect();
+        completions.sort_by_key(|completion| completion.token);
+        completions.into_iter().map(|completion| completion.result).collect()
+    }
+
+    pub fn run(&mut self, op: DiskOp) -> io::Result<()> {
+        self.run_all([op]).into_iter().try_for_each(|outcome| outcome.map(drop))
+    }
+
+    /// Blocks to read `runs`. An unreadable block comes back as a pattern that no checksum expects.
+    pub fn read_all(&mut self, runs: &[Run]) -> Vec<Buffer> {
+        let outcomes = self.run_all(runs.iter().map(|&run| read_op(run)));
+        let buffers = runs.iter().zip(outcomes).map(|(&run, outcome)| match outcome {
+            Ok(Some(buffer)) => buffer,
+            _ => self.read_singly(run),
+        });
+        buffers.collect()
+    }
+
+    fn read_singly(&mut self, run: Run) -> Buffer {
+        let mut buffer = Buffer::zeroed(run.len_bytes());
+        let outcomes = self.run_all((run.start..run.end()).map(|block| read_op(Run::block(block))));
+        for (block, outcome) in buffer.chunks_mut(BLOCK_BYTES as usize).zip(outcomes) {
+            match outcome {
+                Ok(Some(bytes)) => block.copy_from_slice(&bytes),
+                _ => block.fill(0xe1),
+            }
+        }
+        buffer
+    }
+}

@@ -1,0 +1,206 @@
+//! Writes records in order, one commit at a time, each page twice.
+//!
+//! A record waits until every payload issued before it is durable. So whatever the journal names was
+//! synced, and bad bytes there are damage and never a torn write.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_io::Disk;
+use parvol_types::Time;
+
+use crate::Event;
+use crate::device::{Device, Purpose};
+use crate::layout::Run;
+use crate::page::{self, BODY_BYTES, Link};
+use crate::record::{Position, Record, Summary, encode};
+use crate::space::{Pins, Pool, Space};
+
+/// How long a record that nobody waits for may wait for company.
+const LINGER: Duration = Duration::from_millis(20);
+/// A backlog this long does not linger.
+const FULL_COMMIT_BYTES: usize = 256 << 10;
+/// How much each mirror claims at once, and so about how much replay can read in one go.
+pub const CLAIM_BLOCKS: u32 = 64;
+
+struct Commit {
+    position: Position,
+    writes: usize,
+    bytes: usize,
+}
+
+pub struct Journal {
+    salt: u64,
+    /// The places of the pages from the superblock's start up to `tail`, which is not yet written.
+    pages: VecDeque<[u32; 2]>,
+    tail: Link,
+    mirrors: [Pool; 2],
+    /// The records that are in no commit yet, and the length of each.
+    queue: Vec<u8>,
+    lengths: VecDeque<usize>,
+    issued: Position,
+    durable: Position,
+    commit: Option<Commit>,
+    reports: VecDeque<(Position, Event)>,
+    urgent: VecDeque<Position>,
+    lingering_since: Option<Time>,
+}
+
+impl Journal {
+    /// Goes on from a chain of pages that ends before `tail`.
+    pub fn resume(
+        salt: u64,
+        mut pages: VecDeque<[u32; 2]>,
+        tail: Link,
+        durable: Position,
+        space: &mut Space,
+    ) -> Self {
+        pages.push_back(tail.blocks);
+        pages.iter().flatten().for_each(|&block| space.pin(Run::block(block)));
+        Self {
+            salt,
+            pages,
+            tail,
+            mirrors: Default::default(),
+            queue: Vec::new(),
+            lengths: VecDeque::new(),
+            issued: durable,
+            durable,
+            commit: None,
+            reports: VecDeque::new(),
+            urgent: VecDeque::new(),
+            lingering_since: None,
+        }
+    }
+
+    pub fn issued(&self) -> Position {
+        self.issued
+    }
+
+    pub fn next_position(&self) -> Position {
+        Position(self.issued.0 + 1)
+    }
+
+    pub fn durable(&self) -> Position {
+        self.durable
+    }
+
+    /// Where the next commit will begin.
+    pub fn tail(&self) -> Link {
+        self.tail
+    }
+
+    pub fn pages(&self) -> u64 {
+        self.pages.len() as u64
+    }
+
+    /// The blocks that it has written or claimed.
+    pub fn blocks(&self) -> u64 {
+        2 * self.pages() + self.mirrors.iter().map(Pool::blocks).sum::<u64>()
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        (self.queue.len() + self.commit.as_ref().map_or(0, |commit| commit.bytes)) as u64
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.commit.is_some()
+    }
+
+    pub fn push(&mut self, record: &Record) -> Position {
+        let before = self.queue.len();
+        encode(record, &mut self.queue);
+        self.lengths.push_back(self.queue.len() - before);
+        self.issued = self.next_position();
+        self.issued
+    }
+
+    /// Hands `event` back when the last record pushed is durable.
+    pub fn report(&mut self, event: Event, urgent: bool) {
+        self.reports.push_back((self.issued, event));
+        self.urgent.extend(urgent.then_some(self.issued));
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        !self.urgent.is_empty()
+    }
+
+    /// Starts the clock of records that have come since it was last called.
+    pub fn notice(&mut self, now: Time) {
+        if !self.lengths.is_empty() {
+            self.lingering_since.get_or_insert(now);
+        }
+    }
+
+    /// When the records up to `ready` should be committed.
+    pub fn due(&self, ready: Position) -> Option<Time> {
+        let since = self.lingering_since.filter(|_| !self.is_writing() && ready > self.durable)?;
+        let awaited = self.urgent.front().is_some_and(|&position| position <= ready);
+        Some(if awaited || self.queue.len() >= FULL_COMMIT_BYTES { since } else { since + LINGER })
+    }
+
+    /// Starts to write the records up to `summary.position`. Gives the number of pages.
+    pub fn commit(
+        &mut self,
+        summary: &Summary,
+        space: &mut Space,
+        device: &mut Device<impl Disk>,
+        now: Time,
+    ) -> io::Result<usize> {
+        assert!(!self.is_writing());
+        let mut bytes = Vec::new();
+        encode(summary, &mut bytes);
+        let len: usize = self.lengths.drain(..(summary.position.0 - self.durable.0) as usize).sum();
+        bytes.extend(self.queue.drain(..len));
+        if self.lengths.is_empty() {
+            self.queue.shrink_to(FULL_COMMIT_BYTES);
+        }
+        self.lingering_since = (!self.lengths.is_empty()).then_some(now);
+
+        let pages = bytes.len().div_ceil(BODY_BYTES);
+        let mut copies = [Vec::new(), Vec::new()];
+        for (index, body) in bytes.chunks(BODY_BYTES).enumerate() {
+            let next = [self.allocate(0, space)?, self.allocate(1, space)?];
+            let (page, link) = page::encode(self.salt, self.tail, body, index + 1 == pages, next);
+            let page = Bytes::from(page);
+            copies
+                .iter_mut()
+                .zip(self.tail.blocks)
+                .for_each(|(copy, block)| copy.push((block, page.clone())));
+            self.pages.push_back(next);
+            self.tail = link;
+        }
+        let writes = copies.iter().map(|copy| device.write(copy, Purpose::Commit, now)).sum();
+        self.commit = Some(Commit { position: summary.position, writes, bytes: bytes.len() });
+        Ok(pages)
+    }
+
+    /// Counts one write of the commit. If it was the last, gives what is now to be reported.
+    pub fn written(&mut self) -> Option<Vec<Event>> {
+        let commit = self.commit.as_mut().expect("a commit is in flight");
+        commit.writes -= 1;
+        let durable = self.commit.take_if(|commit| commit.writes == 0)?.position;
+        self.durable = durable;
+        self.urgent.drain(..self.urgent.partition_point(|&position| position <= durable));
+        let reports = self.reports.partition_point(|&(position, _)| position <= durable);
+        Some(self.reports.drain(..reports).map(|(_, event)| event).collect())
+    }
+
+    /// Frees the pages before `start`, which both superblocks now name.
+    pub fn trim(&mut self, start: Link, space: &mut Space) {
+        let old = self.pages.len() - 1 - (self.tail.number - start.number) as usize;
+        self.pages.drain(..old).flatten().for_each(|block| space.release(Run::block(block), self.issued));
+    }
+
+    fn allocate(&mut self, mirror: usize, space: &mut Space) -> io::Result<u32> {
+        let run = self.mirrors[mirror].take_or_claim(1, CLAIM_BLOCKS, space).ok_or_else(|| {
+            io::Error::new(
+                io::ErrorKind::StorageFull,
+                "metadata has outgrown its reserve; raise the capacity",
+            )
+        })?;
+        Ok(run.start)
+    }
+}

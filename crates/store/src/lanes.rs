@@ -1,0 +1,311 @@
+//! Takes payloads to the disk. Each kind has its own queue, place and share of the writes in flight,
+//! so a log append never waits behind a page, nor a page behind a copy.
+//!
+//! A payload gets its place at once, since it may be applied before it is written. It joins the last
+//! batch of its lane if that has not left yet: what is waiting is batched, and nothing waits for it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use parvol_io::Disk;
+use parvol_types::limits::{BATCHES_IN_FLIGHT, KIB, SECTOR_BYTES};
+use parvol_types::{ChunkId, EntryId, Time};
+
+use crate::batch::{self, Header};
+use crate::device::{Device, Purpose};
+use crate::intake::Intake;
+use crate::layout::{BLOCK_BYTES, PIECE_BLOCKS, Piece, Pieces, Run, SEGMENT_BLOCKS, blocks_for, checksum};
+use crate::record::{Entry, Position, encode};
+use crate::space::{Pool, Space};
+
+const SMALL_BYTES: u64 = 8 * KIB;
+/// The most payload in a batch. A longer one takes so long that the journal's extra round is cheap.
+const BATCH_BYTES: u64 = 256 * KIB;
+
+/// Payloads up to `SMALL_BYTES`, in batches with headers.
+const SMALL: usize = 0;
+/// Payloads up to `BATCH_BYTES`, in batches with headers.
+const PAGES: usize = 1;
+/// Appends that only the journal describes.
+const LARGE: usize = 2;
+/// Installs and compaction.
+const BACKGROUND: usize = 3;
+/// How many batches each lane may have in flight.
+const DEPTHS: [usize; 4] = [12, 4, 4, 1];
+const _: () = assert!(DEPTHS[SMALL] + DEPTHS[PAGES] <= BATCHES_IN_FLIGHT);
+
+#[derive(Default)]
+struct Batch {
+    /// The block of its header, if it has one.
+    header: Option<u32>,
+    body: Vec<u8>,
+    entries: Vec<(ChunkId, EntryId)>,
+    /// Each piece and its block, pinned until written.
+    parts: Vec<(u32, Bytes)>,
+    payload_bytes: u64,
+    /// The positions of the records that wait for it.
+    first: Position,
+    last: Position,
+}
+
+struct Flight {
+    lane: usize,
+    batch: Batch,
+    number: Option<u64>,
+    writes: usize,
+}
+
+/// A header that recovery may need, which keeps its block pinned and its segment named.
+struct Unjournaled {
+    number: u64,
+    block: u32,
+    last: Position,
+}
+
+#[derive(Default)]
+struct Lane {
+    /// Where it writes next.
+    cursor: Run,
+    queue: VecDeque<Batch>,
+    in_flight: usize,
+}
+
+#[derive(Default)]
+pub struct Lanes {
+    lanes: [Lane; 4],
+    pub intake: Intake,
+    /// For headers that do not fit before their payload.
+    lone_headers: Run,
+    /// For payloads that have no use for the intake, or find it empty.
+    unnamed: Pool,
+    flights: BTreeMap<u64, Flight>,
+    next_flight: u64,
+    next_number: u64,
+    unjournaled: VecDeque<Unjournaled>,
+    /// What reads must take from memory, by block.
+    unwritten: BTreeMap<u32, Bytes>,
+    backlog_bytes: u64,
+}
+
+impl Lanes {
+    /// Places the payload and fills in the entry's pieces, unless no batch can describe it.
+    pub fn add_to_batch(
+        &mut self,
+        position: Position,
+        entry: &mut Entry,
+        payload: &Bytes,
+        space: &mut Space,
+    ) -> bool {
+        let payload_bytes = payload.len() as u64;
+        if payload_bytes > BATCH_BYTES {
+            return false;
+        }
+        let lane = if payload_bytes <= SMALL_BYTES { SMALL } else { PAGES };
+        let blocks = blocks_for(payload_bytes);
+        let joins = self.lanes[lane].queue.back().is_some_and(|batch| {
+            batch.body.len() + batch::most_bytes(entry, blocks) <= batch::BODY_BYTES
+                && batch.payload_bytes + payload_bytes <= BATCH_BYTES
+        });
+        if !joins {
+            let Some(block) = self.place_header(lane, (blocks as u32).min(PIECE_BLOCKS), space) else {
+                return false;
+            };
+            self.lanes[lane].queue.push_back(Batch {
+                header: Some(block),
+                first: position,
+                ..Batch::default()
+            });
+        }
+        entry.pieces = self.place(lane, position, payload, space);
+        let batch = self.lanes[lane].queue.back_mut().expect("a batch is open");
+        encode(&(position, &*entry), &mut batch.body);
+        batch.entries.push((entry.chunk, entry.id));
+        batch.last = position;
+        true
+    }
+
+    /// Places the payload of an append that the record at `position` will describe.
+    pub fn add_large(&mut self, position: Position, payload: &Bytes, space: &mut Space) -> Pieces {
+        self.place(LARGE, position, payload, space)
+    }
+
+    /// Like [`Self::add_large`], for a payload that nobody is waiting for.
+    pub fn add_background(&mut self, position: Position, payload: &Bytes, space: &mut Space) -> Pieces {
+        self.place(BACKGROUND, position, payload, space)
+    }
+
+    /// Right before the first piece if both fit, so that they are one write.
+    fn place_header(&mut self, lane: usize, piece_blocks: u32, space: &mut Space) -> Option<u32> {
+        let cursor = &mut self.lanes[lane].cursor;
+        if cursor.len < piece_blocks.max(1) {
+            space.unpin(std::mem::take(cursor));
+            *cursor = self.intake.next_run()?;
+        }
+        if cursor.len > piece_blocks {
+            return Some(cursor.take(1).start);
+        }
+        if self.lone_headers.len == 0 {
+            self.lone_headers = self.intake.next_run()?;
+        }
+        Some(self.lone_headers.take(1).start)
+    }
+
+    fn place(&mut self, lane: usize, position: Position, payload: &Bytes, space: &mut Space) -> Pieces {
+        let mut pieces = Pieces::new();
+        let mut rest = payload.clone();
+        while !rest.is_empty() {
+            let run = self.take(lane, (blocks_for(rest.len() as u64) as u32).min(PIECE_BLOCKS), space);
+            let bytes = rest.split_to(rest.len().min(run.len_bytes()));
+            let len = bytes.len() as u64;
+            pieces.push(Piece {
+                block: run.start,
+                sectors: (len / SECTOR_BYTES) as u8,
+                checksum: checksum(&bytes),
+            });
+            let queue = &mut self.lanes[lane].queue;
+            if queue.back().is_none_or(|batch| batch.payload_bytes + len > BATCH_BYTES) {
+                queue.push_back(Batch { first: position, ..Batch::default() });
+            }
+            let batch = queue.back_mut().expect("a batch is open");
+            batch.payload_bytes += len;
+            batch.parts.push((run.start, bytes.clone()));
+            self.backlog_bytes += len;
+            self.unwritten.insert(run.start, bytes);
+        }
+        pieces
+    }
+
+    /// `blocks` in a row, or fewer if free space has no such run.
+    fn take(&mut self, lane: usize, blocks: u32, space: &mut Space) -> Run {
+        const FULL: &str = "a payload is given to the store only when it has room";
+        let cursor = &mut self.lanes[lane].cursor;
+        if cursor.len < blocks {
+            space.unpin(std::mem::take(cursor));
+            *cursor = match lane {
+                // These cursors may hold a header later, so they must stay within the intake.
+                SMALL | PAGES => match self.intake.next_run() {
+                    Some(run) => run,
+                    None => return self.unnamed.take_or_claim(blocks, SEGMENT_BLOCKS, space).expect(FULL),
+                },
+                _ => self.unnamed.take_or_claim(SEGMENT_BLOCKS, SEGMENT_BLOCKS, space).expect(FULL),
+            };
+        }
+        cursor.take(blocks)
+    }
+
+    /// Starts the batches that their lanes have room for. If `awaited`, the journal is needed soon and
+    /// cannot pass the background lane, so that hurries too.
+    pub fn launch(
+        &mut self,
+        session: u64,
+        durable: Position,
+        awaited: bool,
+        device: &mut Device<impl Disk>,
+        now: Time,
+    ) {
+        for (index, lane) in self.lanes.iter_mut().enumerate() {
+            let depth = DEPTHS[if awaited { index.min(LARGE) } else { index }];
+            while lane.in_flight < depth
+                && let Some(batch) = lane.queue.pop_front()
+            {
+                let mut parts = Vec::with_capacity(batch.parts.len() + 1);
+                let number = batch.header.map(|block| {
+                    let number = self.next_number;
+                    self.next_number += 1;
+                    self.unjournaled.push_back(Unjournaled { number, block, last: batch.last });
+                    parts.push((block, Header { session, number, durable, block }.encode(&batch.body)));
+                    number
+                });
+                parts.extend_from_slice(&batch.parts);
+                let writes = device.write(&parts, Purpose::Batch(self.next_flight), now);
+                self.flights.insert(self.next_flight, Flight { lane: index, batch, number, writes });
+                self.next_flight += 1;
+                lane.in_flight += 1;
+            }
+        }
+    }
+
+    /// Counts one write of a batch. If it was the last, gives the entries that are now durable.
+    pub fn written(&mut self, key: u64, space: &mut Space) -> Vec<(ChunkId, EntryId)> {
+        let flight = self.flights.get_mut(&key).expect("the batch is in flight");
+        flight.writes -= 1;
+        if flight.writes > 0 {
+            return Vec::new();
+        }
+        let Flight { lane, batch, .. } = self.flights.remove(&key).expect("the batch is in flight");
+        self.lanes[lane].in_flight -= 1;
+        self.backlog_bytes -= batch.payload_bytes;
+        for (block, bytes) in batch.parts {
+            self.unwritten.remove(&block);
+            space.unpin(Run { start: block, len: blocks_for(bytes.len() as u64) as u32 });
+        }
+        batch.entries
+    }
+
+    pub fn unwritten(&self, piece: Piece) -> Option<&Bytes> {
+        self.unwritten.get(&piece.block)
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.backlog_bytes + self.lanes.iter().map(|lane| lane.queue.len() as u64).sum::<u64>() * BLOCK_BYTES
+    }
+
+    pub fn background_bytes(&self) -> u64 {
+        self.lanes[BACKGROUND].queue.iter().map(|batch| batch.payload_bytes).sum()
+    }
+
+    /// The last position, up to `issued`, that waits for no payload.
+    pub fn ready(&self, issued: Position) -> Position {
+        let queued = self.lanes.iter().filter_map(|lane| lane.queue.front());
+        let waiting = queued.chain(self.flights.values().map(|flight| &flight.batch));
+        waiting.map(|batch| Position(batch.first.0 - 1)).fold(issued, Position::min)
+    }
+
+    /// The number of the next batch, and of the earlier ones that are not yet durable.
+    pub fn progress(&self) -> (u64, impl Iterator<Item = u64>) {
+        (self.next_number, self.flights.values().filter_map(|flight| flight.number))
+    }
+
+    /// The first batch that a journal ending at `position` does not wholly describe.
+    pub fn first_batch_after(&self, position: Position) -> u64 {
+        self.unjournaled
+            .iter()
+            .find(|batch| batch.last > position)
+            .map_or(self.next_number, |batch| batch.number)
+    }
+
+    /// Every segment that has, or may get, a header that a journal ending at `position` leaves needed.
+    pub fn segments_after(&self, position: Position) -> Vec<u32> {
+        let written =
+            self.unjournaled.iter().skip_while(|batch| batch.last <= position).map(|batch| batch.block);
+        let queued = self.lanes.iter().flat_map(|lane| &lane.queue).filter_map(|batch| batch.header);
+        let cursors = [self.lanes[SMALL].cursor, self.lanes[PAGES].cursor, self.lone_headers];
+        let runs = written.chain(queued).map(Run::block).chain(cursors).chain(self.intake.runs());
+        let mut segments: Vec<u32> = runs.filter(|run| run.len > 0).map(Run::segment).collect();
+        segments.dedup();
+        segments.sort_unstable();
+        segments.dedup();
+        segments
+    }
+
+    pub fn committed(&mut self, durable: Position, space: &mut Space) {
+        self.intake.committed();
+        while let Some(batch) = self.unjournaled.front().filter(|batch| batch.last <= durable) {
+            space.unpin(Run::block(batch.block));
+            self.unjournaled.pop_front();
+        }
+    }
+
+    /// The blocks that are claimed and not used yet.
+    pub fn idle_blocks(&self) -> u64 {
+        let cursors = self.lanes.iter().map(|lane| lane.cursor).chain([self.lone_headers]);
+        cursors.map(|run| u64::from(run.len)).sum::<u64>() + self.intake.blocks() + self.unnamed.blocks()
+    }
+
+    pub fn surrender(&mut self, space: &mut Space) {
+        let cursors = self.lanes.iter_mut().map(|lane| &mut lane.cursor).chain([&mut self.lone_headers]);
+        cursors.for_each(|cursor| space.unpin(std::mem::take(cursor)));
+        self.intake.surrender(space);
+        self.unnamed.surrender(space);
+    }
+}

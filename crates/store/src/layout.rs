@@ -1,0 +1,187 @@
+//! The units of the disk: blocks, runs, pieces and extents.
+
+use std::ops;
+
+use crc_fast::CrcAlgorithm;
+use parvol_types::limits::{MAX_CHUNK_BYTES, SECTOR_BYTES};
+use parvol_types::{Index, Range};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The unit of allocation. No write shares a block with live data, so a torn one harms nothing else.
+pub const BLOCK_BYTES: u64 = 4096;
+pub const BLOCK_SECTORS: u32 = (BLOCK_BYTES / SECTOR_BYTES) as u32;
+/// The unit in which free space is ranked, and in which recovery searches for batches.
+pub const SEGMENT_BLOCKS: u32 = 256;
+/// The most that one checksum covers: a database page, so that a page costs one extent.
+pub const PIECE_BLOCKS: u32 = 4;
+pub const PIECE_SECTORS: u32 = PIECE_BLOCKS * BLOCK_SECTORS;
+pub const CHUNK_SECTORS: u32 = (MAX_CHUNK_BYTES / SECTOR_BYTES) as u32;
+
+/// Sectors of a chunk.
+pub type Span = ops::Range<u32>;
+pub type Pieces = SmallVec<[Piece; 2]>;
+pub type Extents = SmallVec<[Extent; 2]>;
+
+/// CRC-32C, as it is stored.
+pub fn checksum(bytes: &[u8]) -> [u8; 4] {
+    (crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32).to_le_bytes()
+}
+
+pub fn blocks_for(bytes: u64) -> u64 {
+    bytes.div_ceil(BLOCK_BYTES)
+}
+
+pub fn sector_bytes(sectors: u32) -> usize {
+    sectors as usize * SECTOR_BYTES as usize
+}
+
+/// The sectors of `range` that a chunk can have.
+pub fn sectors(range: Range) -> Span {
+    let sector = |offset: u64| {
+        let offset = offset.min(MAX_CHUNK_BYTES);
+        assert!(offset.is_multiple_of(SECTOR_BYTES), "{range:?} is not whole sectors");
+        (offset / SECTOR_BYTES) as u32
+    };
+    sector(range.offset)..sector(range.end())
+}
+
+pub fn byte_range(span: Span) -> Range {
+    Range::new(u64::from(span.start) * SECTOR_BYTES, u64::from(span.end - span.start) * SECTOR_BYTES)
+}
+
+/// Adds a range to an ordered list, joining it to the last if they touch.
+pub fn push_joined(ranges: &mut Vec<Range>, range: Range) {
+    match ranges.last_mut() {
+        Some(last) if last.end() == range.offset => last.len += range.len,
+        _ => ranges.push(range),
+    }
+}
+
+/// Consecutive blocks of the disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Run {
+    pub start: u32,
+    pub len: u32,
+}
+
+impl Run {
+    pub fn block(start: u32) -> Self {
+        Self { start, len: 1 }
+    }
+
+    pub fn end(self) -> u32 {
+        self.start + self.len
+    }
+
+    pub fn segment(self) -> u32 {
+        self.start / SEGMENT_BLOCKS
+    }
+
+    pub fn offset_bytes(self) -> u64 {
+        u64::from(self.start) * BLOCK_BYTES
+    }
+
+    pub fn len_bytes(self) -> usize {
+        self.len as usize * BLOCK_BYTES as usize
+    }
+
+    /// Where `block` begins in a buffer that holds this run.
+    pub fn place_of(self, block: u32) -> usize {
+        (block - self.start) as usize * BLOCK_BYTES as usize
+    }
+
+    /// Splits off the first `len` blocks, or all if there are fewer.
+    pub fn take(&mut self, len: u32) -> Self {
+        let taken = Self { start: self.start, len: len.min(self.len) };
+        *self = Self { start: taken.end(), len: self.len - taken.len };
+        taken
+    }
+}
+
+/// Up to 16 KiB of one payload. The checksum lives with the pointer and not with the bytes, so a lost
+/// or misdirected write cannot vouch for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Piece {
+    pub block: u32,
+    pub sectors: u8,
+    pub checksum: [u8; 4],
+}
+
+impl Piece {
+    pub fn run(self) -> Run {
+        Run { start: self.block, len: u32::from(self.sectors).div_ceil(BLOCK_SECTORS) }
+    }
+
+    pub fn len_bytes(self) -> usize {
+        sector_bytes(self.sectors.into())
+    }
+
+    /// Whether `bytes` begin with this piece.
+    pub fn matches(self, bytes: &[u8]) -> bool {
+        checksum(&bytes[..self.len_bytes()]) == self.checksum
+    }
+
+    pub fn is_within(self, blocks: u32) -> bool {
+        (1..=PIECE_SECTORS).contains(&self.sectors.into())
+            && self.block.checked_add(self.run().len).is_some_and(|end| end <= blocks)
+    }
+}
+
+/// Sectors of a chunk that are all or part of one piece. It keeps the whole piece from being reused,
+/// since only the whole can be checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub start: u32,
+    pub len: u8,
+    /// How many sectors of the piece come before it.
+    pub skip: u8,
+    pub piece: Piece,
+    pub stamp: Index,
+}
+
+impl Extent {
+    /// The extents of a whole payload that is put at `offset`.
+    pub fn lay_out(pieces: &[Piece], offset: u64, stamp: Index) -> Extents {
+        let mut start = sectors(Range::new(offset, 0)).start;
+        let extents = pieces.iter().map(|&piece| {
+            let extent = Self { start, len: piece.sectors, skip: 0, piece, stamp };
+            start = extent.end();
+            assert!(start <= CHUNK_SECTORS, "a payload passes the end of the largest chunk");
+            extent
+        });
+        extents.collect()
+    }
+
+    pub fn end(self) -> u32 {
+        self.start + u32::from(self.len)
+    }
+
+    pub fn span(self) -> Span {
+        self.start..self.end()
+    }
+
+    /// The sectors that it pins and does not use, if it is cut or is under a block.
+    pub fn waste(self) -> u64 {
+        let ragged = self.len < self.piece.sectors || u32::from(self.len) < BLOCK_SECTORS;
+        if ragged { (self.piece.run().len * BLOCK_SECTORS - u32::from(self.len)).into() } else { 0 }
+    }
+
+    /// The part within `span`, if there is one.
+    pub fn clip(self, span: Span) -> Option<Self> {
+        let (start, end) = (self.start.max(span.start), self.end().min(span.end));
+        (start < end).then(|| Self {
+            start,
+            len: (end - start) as u8,
+            skip: self.skip + (start - self.start) as u8,
+            ..self
+        })
+    }
+
+    pub fn is_within(self, blocks: u32) -> bool {
+        self.piece.is_within(blocks)
+            && self.len > 0
+            && self.skip.checked_add(self.len).is_some_and(|end| end <= self.piece.sectors)
+            && self.start <= CHUNK_SECTORS - u32::from(self.len)
+    }
+}

@@ -1,0 +1,199 @@
+//! Every replica on one disk: entries, block maps, checkpoints and recovery.
+//!
+//! A payload is written once, to free space, and stays there: applying an entry only changes a map.
+//! An append is one synced write, a *batch*, which carries its own description. Everything else is a
+//! record in a mirrored *journal*, which follows a moment later and also takes over the description
+//! of each batch. `docs/format.md` gives the bytes.
+//!
+//! The owner's loop is: call the methods of [`Store`]; [`Store::poll`] until it gives `None`;
+//! [`Store::flush`]; sleep until the disk has news or [`Store::deadline`] passes.
+//!
+//! # What survives a crash
+//! An append survives once [`Event::Appended`] says so, whatever happens to anything else. All other
+//! changes are *ordered*: they take effect in memory at once, and the survivors are a prefix of
+//! them, across all chunks, together with every append that was issued before the last survivor.
+
+mod batch;
+mod checkpoint;
+mod compaction;
+mod device;
+mod growth;
+mod intake;
+mod journal;
+mod lanes;
+mod layout;
+mod leaf;
+mod map;
+mod page;
+mod pump;
+mod reads;
+mod record;
+mod recovery;
+mod replay;
+mod salvage;
+mod space;
+mod state;
+mod steps;
+mod store;
+mod superblock;
+mod trust;
+
+use std::io;
+
+use bytes::Bytes;
+use parvol_types::{ChunkId, DiskId, EntryId, Index, Range, TrustId, limits};
+use serde::{Deserialize, Serialize};
+
+pub use store::Store;
+
+/// How to open a store.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The most that the file may grow to: at least [`limits::MIN_STORE_BYTES`].
+    pub capacity_bytes: u64,
+    /// The size of a new file, and about the least free space that growth keeps ready.
+    pub initial_bytes: u64,
+    /// Fresh randomness, different at every open. Identities are drawn from it.
+    pub seed: u64,
+    /// What the last [`Store::close`] returned. Whoever keeps it must forget it before this store
+    /// acknowledges anything, or it would later vouch for an image taken while the store was closed.
+    pub clean_mark: Option<CleanMark>,
+}
+
+impl Options {
+    /// The defaults, without a mark.
+    pub fn new(capacity_bytes: u64, seed: u64) -> Self {
+        Self { capacity_bytes, initial_bytes: limits::INITIAL_STORE_BYTES, seed, clean_mark: None }
+    }
+}
+
+/// Proof of exactly what a disk held when it was closed. Opening the disk voids it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CleanMark(pub [u64; 2]);
+
+/// What [`Store::open`] found. All of it is durable.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recovered {
+    /// New if the disk was blank.
+    pub disk: DiskId,
+    /// The same as before only if nothing that was reported durable has been forgotten.
+    pub trust: TrustId,
+    /// The last surviving [`Store::save_node`].
+    pub node_state: Option<Bytes>,
+    /// The chunks, in order.
+    pub chunks: Vec<RecoveredChunk>,
+}
+
+/// One chunk, as [`Store::open`] found it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecoveredChunk {
+    /// The chunk.
+    pub chunk: ChunkId,
+    /// Its last surviving [`Store::save`].
+    pub state: Bytes,
+    /// The entries that it holds, in order.
+    pub entries: Vec<RecoveredEntry>,
+}
+
+/// One held entry, as [`Store::open`] found it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecoveredEntry {
+    /// Its name.
+    pub id: EntryId,
+    /// Its header, which is never damaged.
+    pub header: Bytes,
+    /// The length of its payload.
+    pub payload_bytes: u64,
+    /// Whether the payload was found damaged. Only the newest [`limits::OPEN_VERIFY_BYTES`] are
+    /// looked at; as at any other time, a read may find more.
+    pub damaged: bool,
+}
+
+/// Names a save. Later saves have greater tickets, and are reported later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// Names a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReadId(pub u64);
+
+/// The parts of a read that are damaged, in order: ranges of the chunk, or of an entry's payload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Damage(pub Vec<Range>);
+
+/// News from the store.
+#[derive(Debug)]
+pub enum Event {
+    /// An append is durable. There is one for each call, even if the entry has since been released.
+    /// Two appends of one id may be reported in either order.
+    Appended {
+        /// The chunk.
+        chunk: ChunkId,
+        /// The entry.
+        id: EntryId,
+    },
+    /// A save is durable, and so is everything issued before it. There is one for each call.
+    Saved {
+        /// The chunk, or `None` for the node's own state.
+        chunk: Option<ChunkId>,
+        /// As the save returned.
+        ticket: Ticket,
+    },
+    /// A read has ended.
+    Read {
+        /// As the read returned.
+        id: ReadId,
+        /// All the bytes, or none.
+        result: Result<Bytes, Damage>,
+    },
+    /// A write or a sync failed. The disk is retired: only reads are answered from now on.
+    Failed(io::Error),
+}
+
+/// One step of a walk over a chunk. A step does a bounded amount of work, and may find nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Walk<T> {
+    /// What was found, in order and without overlap.
+    pub found: Vec<T>,
+    /// The offset to go on from, or `None` at the end.
+    pub resume: Option<u64>,
+}
+
+/// A range that may have been written or zeroed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// Rounded out to 64 KiB, or 1 MiB where zeroed, so it may pass the end of the chunk.
+    pub range: Range,
+    /// At least the highest stamp in the range, and one that the chunk was really given.
+    pub stamp: Index,
+}
+
+/// How full a store is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Usage {
+    /// What cannot be reused, metadata included.
+    pub used_bytes: u64,
+    /// The present size of the file.
+    pub file_bytes: u64,
+    /// As configured, or the size of the file while its file system refuses it more.
+    pub capacity_bytes: u64,
+    /// Whether payloads are being turned away and growth will not change that.
+    pub full: bool,
+}
+
+/// Why a store did not open.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The disk refused a write or a sync.
+    #[error("the disk failed while the store was being opened ({0}); repair or replace it")]
+    Io(#[from] io::Error),
+    /// The options are out of range.
+    #[error("a store's capacity must be from 4 MiB to 15 TiB, not {0} bytes")]
+    Capacity(u64),
+    /// The disk holds a store of another version.
+    #[error("the store has format version {0}, which this parvol cannot read; run the version that wrote it")]
+    Version(u32),
+    /// Nothing on the disk can be trusted.
+    #[error("the store cannot be read, because {0}; empty the node's directory and its replicas are rebuilt")]
+    Damaged(&'static str),
+}

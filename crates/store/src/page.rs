@@ -1,0 +1,65 @@
+//! One block of the journal. The pages form a chain, and each is written to two places.
+
+use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::layout::{BLOCK_BYTES, checksum};
+
+pub const BODY_BYTES: usize = BLOCK_BYTES as usize - size_of::<Header>();
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Header {
+    checksum: [u8; 4],
+    previous: [u8; 4],
+    salt: U64,
+    number: U64,
+    next: [U32; 2],
+    len: U16,
+    ends_commit: U16,
+}
+
+/// Where a page is, and all that it must say to be that page and no older or misplaced one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    pub number: u64,
+    pub blocks: [u32; 2],
+    /// The checksum of the page before.
+    pub previous: [u8; 4],
+}
+
+pub struct Page<'a> {
+    pub body: &'a [u8],
+    pub ends_commit: bool,
+    pub next: Link,
+}
+
+/// The bytes of the page at `link`, and the link to the page after it, which will be at `next`.
+pub fn encode(salt: u64, link: Link, body: &[u8], ends_commit: bool, next: [u32; 2]) -> (Vec<u8>, Link) {
+    let header = Header {
+        checksum: [0; 4],
+        previous: link.previous,
+        salt: salt.into(),
+        number: link.number.into(),
+        next: next.map(U32::new),
+        len: (body.len() as u16).into(),
+        ends_commit: u16::from(ends_commit).into(),
+    };
+    let mut bytes = [header.as_bytes(), body].concat();
+    bytes.resize(BLOCK_BYTES as usize, 0);
+    let previous = checksum(&bytes[4..]);
+    bytes[..4].copy_from_slice(&previous);
+    (bytes, Link { number: link.number + 1, blocks: next, previous })
+}
+
+/// The page at `link`, if that is what `block` is.
+pub fn decode(salt: u64, link: Link, block: &[u8]) -> Option<Page<'_>> {
+    let (header, body) = Header::ref_from_prefix(block).ok()?;
+    let expected = header.salt == salt && header.number == link.number && header.previous == link.previous;
+    if !expected || header.checksum != checksum(&block[4..]) {
+        return None;
+    }
+    let next = Link { number: link.number + 1, blocks: header.next.map(U32::get), previous: header.checksum };
+    Some(Page { body: body.get(..header.len.get().into())?, ends_commit: header.ends_commit != 0, next })
+}

@@ -1,0 +1,198 @@
+//! Opening a store: formats a blank disk, or recovers as the tables in `docs/format.md` say.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use parvol_io::{Disk, DiskOp, Witness};
+use parvol_types::limits::{MAX_STORE_BYTES, MIN_STORE_BYTES, OPEN_VERIFY_BYTES};
+use parvol_types::{DiskId, TrustId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::checkpoint::Checkpoints;
+use crate::device::Device;
+use crate::growth::{Growth, zeroes_op};
+use crate::journal::Journal;
+use crate::layout::{BLOCK_BYTES, Run, SEGMENT_BLOCKS};
+use crate::page::Link;
+use crate::record::{Position, Record, Summary};
+use crate::replay::{Replayed, replay};
+use crate::salvage::{Salvage, bad_pieces, salvage};
+use crate::space::{Pins, Space};
+use crate::state::State;
+use crate::superblock::{COPIES, Superblock};
+use crate::trust::{self, Identity, Mark};
+use crate::{OpenError, Options, Recovered, RecoveredChunk, RecoveredEntry, Store};
+
+/// What was on the disk.
+struct Found {
+    superblock: Superblock,
+    replayed: Replayed,
+    salvage: Salvage,
+    checkpoints: Checkpoints,
+    /// The old trust, if it can be kept.
+    trust: Option<TrustId>,
+}
+
+impl<D: Disk, W: Witness> Store<D, W> {
+    /// Formats a blank disk or recovers a store, blocking until what it reports is durable.
+    pub fn open(disk: D, mut witness: W, options: Options) -> Result<(Self, Recovered), OpenError> {
+        if !(MIN_STORE_BYTES..=MAX_STORE_BYTES).contains(&options.capacity_bytes) {
+            return Err(OpenError::Capacity(options.capacity_bytes));
+        }
+        let capacity = options.capacity_bytes / BLOCK_BYTES;
+        let initial = options.initial_bytes.clamp(MIN_STORE_BYTES, options.capacity_bytes) / BLOCK_BYTES;
+        let mut device = Device::new(disk);
+        // A process that crashed may have left writes that can be read and are not durable.
+        device.run(DiskOp::Sync)?;
+        let found = match Superblock::recover(&mut device)? {
+            Some(superblock) => recover(superblock, &options, &mut witness, &mut device)?,
+            None => format(initial as u32, &mut random(&options, &witness, 0), &mut device)?,
+        };
+
+        let Found { superblock, replayed, salvage, checkpoints, trust } = found;
+        let mut random = random(&options, &witness, replayed.last.session ^ superblock.salt);
+        let identity = Identity {
+            session: random.random(),
+            heir_of: witness.get().map(|words| Mark::decode(words).session),
+            trust: trust.unwrap_or_else(|| TrustId(random.random())),
+        };
+        let mut space = Space::default();
+        space.grow_to(blocks_in_use(&replayed, &salvage));
+        COPIES.into_iter().for_each(|block| space.pin(Run::block(block)));
+        replayed.state.pin_all(&mut space);
+        let journal = Journal::resume(
+            superblock.salt,
+            replayed.pages,
+            replayed.tail,
+            replayed.last.position,
+            &mut space,
+        );
+        let mut store = Self {
+            device,
+            witness,
+            identity,
+            state: replayed.state,
+            space,
+            journal,
+            checkpoints,
+            compaction: Default::default(),
+            lanes: Default::default(),
+            reads: Default::default(),
+            growth: Growth::new(capacity, initial),
+            events: VecDeque::new(),
+            failed: false,
+        };
+        store.begin_session(salvage)?;
+        let chunks = store.recovered_chunks();
+        let node_state = store.state.node.clone();
+        Ok((store, Recovered { disk: superblock.disk, trust: identity.trust, node_state, chunks }))
+    }
+
+    /// Moves the salvaged entries into the journal, in the one commit that also names the new session.
+    fn begin_session(&mut self, salvage: Salvage) -> std::io::Result<()> {
+        for entry in salvage.entries {
+            if self.state.chunks.contains_key(&entry.chunk) {
+                self.issue(Record::Hold(entry));
+            }
+        }
+        // A crash before that commit is durable must find the same batches again.
+        let headers = || salvage.header_blocks.iter().map(|&block| Run::block(block));
+        headers().for_each(|run| self.space.pin(run));
+        self.refill_intake();
+        self.commit_and_wait()?;
+        headers().for_each(|run| self.space.unpin(run));
+        // Each open lengthens the journal, so each must help to shorten it, however soon it crashes.
+        if self.journal.issued() > self.journal.durable() {
+            self.commit_and_wait()?;
+        }
+        Ok(())
+    }
+
+    fn recovered_chunks(&mut self) -> Vec<RecoveredChunk> {
+        let mut newest_first: Vec<_> =
+            self.state.chunks.values().flat_map(|chunk| chunk.held.values().rev().enumerate()).collect();
+        newest_first.sort_by_key(|&(age, _)| age);
+        let mut bytes = 0;
+        let checked = newest_first.into_iter().map(|(_, held)| held).take_while(|held| {
+            bytes += held.payload_bytes();
+            bytes <= OPEN_VERIFY_BYTES
+        });
+        let pieces: BTreeSet<_> = checked.flat_map(|held| held.pieces.iter().copied()).collect();
+        let bad = bad_pieces(pieces, &mut self.device);
+        let chunks = self.state.chunks.iter().map(|(&chunk, found)| {
+            let entries = found.held.iter().map(|(&id, held)| RecoveredEntry {
+                id,
+                header: held.header.clone(),
+                payload_bytes: held.payload_bytes(),
+                damaged: held.pieces.iter().any(|piece| bad.contains(piece)),
+            });
+            RecoveredChunk { chunk, state: found.state.clone(), entries: entries.collect() }
+        });
+        chunks.collect()
+    }
+}
+
+/// Stirs in what is known of the past, so that even a repeated seed rarely repeats an identity.
+fn random(options: &Options, witness: &impl Witness, past: u64) -> ChaCha8Rng {
+    let words = [options.seed, witness.get().map_or(0, |words| words[0]), past, 0];
+    ChaCha8Rng::from_seed(words.map(u64::to_le_bytes).concat().try_into().expect("four words are a seed"))
+}
+
+/// Writes only zeroes. The disk stays blank until its first commit is durable and a superblock follows.
+fn format(blocks: u32, random: &mut ChaCha8Rng, device: &mut Device<impl Disk>) -> Result<Found, OpenError> {
+    let mut rest = Run { start: 0, len: blocks };
+    while rest.len > 0 {
+        device.run(zeroes_op(rest.take(4 * SEGMENT_BLOCKS)))?;
+    }
+    let start = Link { number: 0, blocks: [COPIES[0] + 1, COPIES[1] - 1], previous: [0; 4] };
+    let superblock =
+        Superblock { disk: DiskId(random.random()), salt: random.random(), start, whole_at: Position(0) };
+    let last = Summary { blocks, ..Summary::default() };
+    Ok(Found {
+        superblock,
+        replayed: Replayed {
+            state: State::default(),
+            last,
+            pages: VecDeque::new(),
+            tail: start,
+            progress: None,
+        },
+        salvage: Salvage::default(),
+        checkpoints: Checkpoints::unpublished(superblock),
+        trust: None,
+    })
+}
+
+fn recover(
+    superblock: Superblock,
+    options: &Options,
+    witness: &mut impl Witness,
+    device: &mut Device<impl Disk>,
+) -> Result<Found, OpenError> {
+    let file_blocks = (device.disk.size_bytes().min(MAX_STORE_BYTES) / BLOCK_BYTES) as u32;
+    let replayed = replay(&superblock, file_blocks, device)?;
+    let last = &replayed.last;
+    // The clean mark only stands in for a missing witness. One that is there has seen all that it has.
+    if witness.get().is_none() && options.clean_mark == Some(trust::clean_mark(last.session, last.position)) {
+        witness.set(trust::encode(last.session, last.position, last.first_batch, std::iter::empty()));
+    }
+    let mark = witness.get().map(Mark::decode);
+    let salvage = salvage(last, mark.as_ref(), file_blocks, device);
+    let proved =
+        !salvage.journal_cut && mark.as_ref().is_some_and(|mark| mark.is_met_by(last, &salvage.batches));
+    if !proved {
+        let witness = if mark.is_some() { "is ahead of the disk, or is another's" } else { "is gone" };
+        tracing::warn!("the store cannot show that it has forgotten nothing: its witness {witness}");
+    }
+    let trust = proved.then_some(last.trust);
+    let checkpoints = Checkpoints::resume(superblock, replayed.progress);
+    Ok(Found { superblock, replayed, salvage, checkpoints, trust })
+}
+
+/// The file may be longer, but its end is not known to have been written.
+fn blocks_in_use(replayed: &Replayed, salvage: &Salvage) -> u32 {
+    let pieces = salvage.entries.iter().flat_map(|entry| &entry.pieces).map(|piece| piece.run().end());
+    let pages = replayed.pages.iter().chain([&replayed.tail.blocks]).flatten();
+    let blocks = pages.chain(&salvage.header_blocks).map(|block| block + 1);
+    pieces.chain(blocks).fold(replayed.last.blocks, u32::max)
+}

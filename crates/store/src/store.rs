@@ -1,0 +1,241 @@
+//! What the owner of a store may ask of it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_io::{Disk, Witness};
+use parvol_types::limits::{
+    MAX_CHUNK_BYTES, MAX_ENTRY_HEADER_BYTES, MAX_REQUEST_BYTES, MAX_STATE_BYTES, SECTOR_BYTES,
+};
+use parvol_types::{ChunkId, EntryId, Index, Range, Time};
+
+use crate::checkpoint::Checkpoints;
+use crate::compaction::Compaction;
+use crate::device::Device;
+use crate::growth::Growth;
+use crate::journal::Journal;
+use crate::lanes::Lanes;
+use crate::layout::{BLOCK_BYTES, Extent, Extents, blocks_for, sectors};
+use crate::reads::Reads;
+use crate::record::{Entry, Position, Record};
+use crate::space::Space;
+use crate::state::State;
+use crate::trust::Identity;
+use crate::{Change, Event, ReadId, Ticket, Usage, Walk};
+
+/// Every replica on one disk. Only [`Store::open`] and [`Store::close`] block.
+///
+/// A chunk exists from its first [`Store::save`]. To append to, apply to, zero or install in one that
+/// does not exist is a panic, as is a range or a payload that is not whole sectors.
+pub struct Store<D, W> {
+    pub(crate) device: Device<D>,
+    pub(crate) witness: W,
+    pub(crate) identity: Identity,
+    pub(crate) state: State,
+    pub(crate) space: Space,
+    pub(crate) journal: Journal,
+    pub(crate) checkpoints: Checkpoints,
+    pub(crate) compaction: Compaction,
+    pub(crate) lanes: Lanes,
+    pub(crate) reads: Reads,
+    pub(crate) growth: Growth,
+    pub(crate) events: VecDeque<Event>,
+    pub(crate) failed: bool,
+}
+
+impl<D: Disk, W: Witness> Store<D, W> {
+    /// Holds an entry, replacing any of that id, and reports [`Event::Appended`]. For a payload that
+    /// is not empty, [`Store::has_room`] must just have said yes.
+    pub fn append(&mut self, chunk: ChunkId, id: EntryId, header: Bytes, payload: Bytes) {
+        assert!(header.len() <= MAX_ENTRY_HEADER_BYTES, "an entry's header is too long");
+        self.make_room(&payload);
+        let position = self.journal.next_position();
+        // Recovery could not tell a batch for a chunk that it has never heard of from one for an
+        // earlier chunk of that name.
+        let known = self.state.existing(chunk).born <= self.journal.durable();
+        let mut entry = Entry { chunk, id, header, pieces: Default::default() };
+        if known && self.lanes.add_to_batch(position, &mut entry, &payload, &mut self.space) {
+            self.issue(Record::Hold(entry));
+        } else {
+            entry.pieces = self.lanes.add_large(position, &payload, &mut self.space);
+            self.issue(Record::Hold(entry));
+            self.journal.report(Event::Appended { chunk, id }, true);
+        }
+    }
+
+    /// Makes a held entry's payload the blocks at `offset`. Ordered. The entry need not be durable
+    /// yet, may be damaged, and may have been applied before.
+    pub fn apply(&mut self, chunk: ChunkId, id: EntryId, offset: u64, stamp: Index) {
+        let held = self.state.existing(chunk).held.get(&id).expect("only a held entry can be applied");
+        let extents = Extent::lay_out(&held.pieces, offset, stamp);
+        self.issue(Record::Put { chunk, extents });
+    }
+
+    /// Makes a range read as zeroes, and frees its space. Ordered. [`Range::ALL`] is allowed.
+    pub fn zero(&mut self, chunk: ChunkId, range: Range, stamp: Index) {
+        let span = sectors(range);
+        let stamp = stamp.max(self.state.existing(chunk).map.max_written_stamp(span.clone()));
+        self.issue(Record::Zero { chunk, span, stamp });
+    }
+
+    /// Makes `payload` the blocks at `offset`, yielding to appends. Ordered. [`Store::has_room`] must
+    /// just have said yes.
+    pub fn install(&mut self, chunk: ChunkId, offset: u64, payload: Bytes, stamp: Index) {
+        self.state.existing(chunk);
+        self.put_in_background(chunk, offset, &payload, stamp);
+    }
+
+    /// Forgets an entry, if it is held. Blocks that it was applied to keep its bytes. Ordered.
+    pub fn release(&mut self, chunk: ChunkId, id: EntryId) {
+        if self.holds(chunk, id) {
+            self.issue(Record::Release { chunk, id });
+        }
+    }
+
+    /// Destroys a chunk, if it exists. It may be made again. Ordered.
+    pub fn remove(&mut self, chunk: ChunkId) {
+        if self.state.chunks.contains_key(&chunk) {
+            self.issue(Record::Remove { chunk });
+        }
+    }
+
+    /// Replaces a chunk's state, making the chunk if need be, and reports [`Event::Saved`]. Ordered.
+    /// All that are `urgent` share one sync at the next [`Store::flush`]; others linger a little.
+    pub fn save(&mut self, chunk: ChunkId, state: Bytes, urgent: bool) -> Ticket {
+        self.save_state(Some(chunk), state, urgent)
+    }
+
+    /// Like [`Store::save`], for the state of the node itself.
+    pub fn save_node(&mut self, state: Bytes, urgent: bool) -> Ticket {
+        self.save_state(None, state, urgent)
+    }
+
+    /// Reads the blocks as they are now, whatever changes later, and reports [`Event::Read`]. A chunk
+    /// that does not exist reads as zeroes.
+    pub fn read(&mut self, chunk: ChunkId, range: Range) -> ReadId {
+        assert!(range.len <= MAX_REQUEST_BYTES && range.end() <= MAX_CHUNK_BYTES, "a read is out of bounds");
+        let extents = self.state.map(chunk).extents(sectors(range)).collect();
+        self.start_read(range, extents)
+    }
+
+    /// Reads an entry's payload and reports [`Event::Read`], or gives `None` if it is not held.
+    pub fn read_entry(&mut self, chunk: ChunkId, id: EntryId) -> Option<ReadId> {
+        let held = self.state.chunks.get(&chunk)?.held.get(&id)?;
+        let (range, extents) =
+            (Range::new(0, held.payload_bytes()), Extent::lay_out(&held.pieces, 0, Index(0)));
+        Some(self.start_read(range, extents))
+    }
+
+    /// Whether an entry is held, durably or not.
+    pub fn holds(&self, chunk: ChunkId, id: EntryId) -> bool {
+        self.state.chunks.get(&chunk).is_some_and(|chunk| chunk.held.contains_key(&id))
+    }
+
+    /// The first written parts of `range`; the rest reads as zeroes. Gaps of under 4 KiB may be counted
+    /// in, so replicas with equal bytes may differ here.
+    pub fn extents(&self, chunk: ChunkId, range: Range) -> Walk<Range> {
+        self.state.map(chunk).written(sectors(range))
+    }
+
+    /// The first ranges from `offset` on that an operation with a stamp above `stamp` may have
+    /// written or zeroed.
+    pub fn changed_since(&self, chunk: ChunkId, stamp: Index, offset: u64) -> Walk<Change> {
+        self.state.map(chunk).changed_since(stamp, sectors(Range::new(offset, u64::MAX)).start)
+    }
+
+    /// At least the highest stamp that `range` was ever given, or 0. It may be a neighbour's.
+    pub fn max_stamp(&self, chunk: ChunkId, range: Range) -> Index {
+        self.state.map(chunk).max_stamp(sectors(range))
+    }
+
+    /// Whether a payload may be appended or installed now. Everything else always may. A refusal
+    /// makes the file grow if it can, so unless [`Usage::full`], ask again in a moment.
+    pub fn has_room(&self, payload_bytes: u64) -> bool {
+        let blocks = blocks_for(payload_bytes);
+        let fits = blocks <= self.room_blocks();
+        if !fits {
+            self.growth.refused(blocks);
+        }
+        payload_bytes == 0 || (fits && !self.failed)
+    }
+
+    /// How many bytes have been accepted and are not yet durable. The caller bounds this.
+    pub fn backlog_bytes(&self) -> u64 {
+        self.lanes.backlog_bytes() + self.journal.backlog_bytes()
+    }
+
+    /// How full the store is.
+    pub fn usage(&self) -> Usage {
+        let capacity = self.growth.limit_blocks(&self.space);
+        Usage {
+            used_bytes: (self.space.total() - self.free_blocks()) * BLOCK_BYTES,
+            file_bytes: self.space.total() * BLOCK_BYTES,
+            capacity_bytes: capacity * BLOCK_BYTES,
+            full: self.room_blocks() + (capacity - self.space.total()) < self.growth.wanted_blocks().max(1),
+        }
+    }
+
+    /// How long the oldest write in flight has taken so far; zero if there is none.
+    pub fn oldest_write_age(&self, now: Time) -> Duration {
+        self.device.oldest_write().map_or(Duration::ZERO, |started| now - started)
+    }
+
+    /// Writes all metadata afresh, in the background. Call it once in each pass of a scrub.
+    pub fn scrub_metadata(&mut self) {
+        self.checkpoints.request();
+    }
+
+    /// The disk.
+    pub fn disk_mut(&mut self) -> &mut D {
+        &mut self.device.disk
+    }
+
+    /// Changes the state, and queues the record that will make the change durable.
+    pub(crate) fn issue(&mut self, record: Record) {
+        let position = self.journal.push(&record);
+        self.state.change(record, position, &mut self.space);
+    }
+
+    pub(crate) fn put_in_background(&mut self, chunk: ChunkId, offset: u64, payload: &Bytes, stamp: Index) {
+        self.make_room(payload);
+        let pieces = self.lanes.add_background(self.journal.next_position(), payload, &mut self.space);
+        self.issue(Record::Put { chunk, extents: Extent::lay_out(&pieces, offset, stamp) });
+    }
+
+    fn save_state(&mut self, chunk: Option<ChunkId>, state: Bytes, urgent: bool) -> Ticket {
+        assert!(state.len() <= MAX_STATE_BYTES, "a state is too long");
+        let Position(position) = self.journal.next_position();
+        self.issue(Record::Save { chunk, state });
+        self.journal.report(Event::Saved { chunk, ticket: Ticket(position) }, urgent);
+        Ticket(position)
+    }
+
+    fn start_read(&mut self, range: Range, extents: Extents) -> ReadId {
+        let (id, done) = self.reads.start(range, extents, &self.lanes, &mut self.space, &mut self.device);
+        self.events.extend(done.map(|result| Event::Read { id, result }));
+        id
+    }
+
+    /// Takes back what the intake has set aside, if the payload would otherwise eat the reserve.
+    fn make_room(&mut self, payload: &Bytes) {
+        let bytes = payload.len() as u64;
+        assert!(bytes <= MAX_REQUEST_BYTES && bytes.is_multiple_of(SECTOR_BYTES), "a payload is misshapen");
+        if self.space.free() < self.reserve_blocks() + blocks_for(bytes) {
+            self.lanes.surrender(&mut self.space);
+        }
+    }
+
+    pub(crate) fn free_blocks(&self) -> u64 {
+        self.space.free() + self.lanes.idle_blocks()
+    }
+
+    /// What payloads may not use, so that the journal can always go on (C11).
+    pub(crate) fn reserve_blocks(&self) -> u64 {
+        self.checkpoints.reserve_blocks(&self.state, &self.journal, &self.space)
+    }
+
+    pub(crate) fn room_blocks(&self) -> u64 {
+        self.free_blocks().saturating_sub(self.reserve_blocks())
+    }
+}

@@ -1,0 +1,10 @@
+//! The store on virtual drives: against a slow twin under random faults, and in named scenarios.
+
+mod damage;
+mod garbage;
+mod model;
+mod rig;
+mod space;
+mod trust;
+mod twin;
+mod writes;

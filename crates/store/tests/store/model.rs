@@ -1,0 +1,414 @@
+//! Random operations and faults, checked against the twin. `STORE_SEEDS=FROM..TO` runs other seeds.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops;
+
+use bytes::Bytes;
+use parvol_io::virt::{DriveConfig, Failure, Image, Latency};
+use parvol_store::{Event, OpenError, ReadId, Recovered, Ticket};
+use parvol_types::limits::MIB;
+use parvol_types::{ChunkId, DiskId, EntryId, Index, Range, TrustId};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::rig::{BLOCK, Rig, SECTOR, chunk, id, payload, sector, tags};
+use crate::twin::{Chunk, Chunks, DAMAGED, Entry, Op, SECTORS, Twin};
+
+/// The part of each chunk that is used lies across a border between two leaves of the map.
+const BASE: u64 = 3 * MIB;
+
+#[test]
+fn the_store_matches_its_twin_through_every_fault() {
+    let chosen = std::env::var("STORE_SEEDS").ok().map(|seeds| {
+        let (from, to) = seeds.split_once("..").expect("STORE_SEEDS is FROM..TO");
+        from.parse().unwrap()..to.parse().unwrap()
+    });
+    let mut reached = BTreeMap::new();
+    for seed in chosen.clone().unwrap_or(0..40) {
+        println!("seed {seed}");
+        let mut run = Run::new(seed);
+        (0..25).for_each(|_| run.round());
+        run.reached.into_iter().for_each(|case| *reached.entry(case).or_insert(0) += 1);
+    }
+    println!("{reached:#?}");
+    assert!(chosen.is_some() || (reached.len() == 10 && reached.values().all(|&count| count >= 3)));
+}
+
+struct Run {
+    rig: Rig,
+    rng: ChaCha8Rng,
+    twin: Twin,
+    identity: (DiskId, TrustId),
+    trusts: BTreeSet<TrustId>,
+    images: Vec<(Image, Twin)>,
+    serial: u64,
+    /// The steps of the appends of each entry, and how many of them have not been reported.
+    appends: BTreeMap<(ChunkId, EntryId), (Vec<usize>, usize)>,
+    saves: VecDeque<(Ticket, usize)>,
+    reads: BTreeMap<ReadId, Vec<u64>>,
+    failed: bool,
+    reached: Vec<&'static str>,
+}
+
+fn range(sectors: &ops::Range<u64>) -> Range {
+    Range::new(BASE + sectors.start * SECTOR, (sectors.end - sectors.start) * SECTOR)
+}
+
+fn sectors(range: Range) -> ops::Range<usize> {
+    let sector = |offset: u64| (offset.saturating_sub(BASE) / SECTOR).min(SECTORS) as usize;
+    sector(range.offset)..sector(range.end())
+}
+
+fn tags_of(bytes: &[u8]) -> Vec<u64> {
+    let tag = |bytes: &[u8]| {
+        let tag = u64::from_le_bytes(bytes[..8].try_into().unwrap());
+        assert!(bytes == sector(tag), "a sector is garbled");
+        tag
+    };
+    bytes.chunks(SECTOR as usize).map(tag).collect()
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let tail = std::time::Duration::from_millis(*[1, 50].choose(&mut rng).unwrap());
+        let config = DriveConfig {
+            sector_bytes: *[512, 4096].choose(&mut rng).unwrap(),
+            latency: Latency::micros(30, 300).with_tail(0.02, tail),
+            room_bytes: *[6 * MIB, u64::MAX].choose(&mut rng).unwrap(),
+        };
+        let mut rig = Rig::closed(seed, *[4 * MIB, 8 * MIB, 32 * MIB].choose(&mut rng).unwrap(), config);
+        rig.drive.open();
+        rig.drive.lose_power_after(Some(rng.random_range(0..8)));
+        let found = rig.try_open();
+        rig.drive.lose_power_after(None);
+        let Recovered { disk, trust, .. } = found.unwrap_or_else(|_| rig.reopen());
+        Self {
+            rig,
+            rng,
+            twin: Twin::default(),
+            identity: (disk, trust),
+            trusts: [trust].into(),
+            images: Vec::new(),
+            serial: 0,
+            appends: BTreeMap::new(),
+            saves: VecDeque::new(),
+            reads: BTreeMap::new(),
+            failed: false,
+            reached: Vec::new(),
+        }
+    }
+
+    fn round(&mut self) {
+        let pace = *[0.1, 0.6, 0.9].choose(&mut self.rng).unwrap();
+        for _ in 0..self.rng.random_range(1..600) {
+            self.operate();
+            while self.rng.random_bool(pace) {
+                self.turn();
+            }
+            if self.rng.random_bool(0.003) {
+                self.images.push((self.rig.drive.snapshot(), self.twin.clone()));
+            }
+        }
+        self.fault();
+    }
+
+    fn span(&mut self) -> ops::Range<u64> {
+        let most = *[1, 8, 8, 16, 32, 32, 32, 32, 100, 500, 2000].choose(&mut self.rng).unwrap();
+        let aligned = self.rng.random_bool(0.5);
+        let len = if aligned { most } else { self.rng.random_range(1..=most) };
+        let start = self.rng.random_range(0..=SECTORS - len);
+        let start = if aligned { start - start % len } else { start };
+        start..start + len
+    }
+
+    fn operate(&mut self) {
+        self.serial += 1;
+        let chunk = chunk(self.rng.random_range(0..3));
+        let span = self.span();
+        // Not always rising, as in a replay, and at times too far apart for 32 bits.
+        let stamp =
+            (self.serial / 3000) << 33 | self.serial.saturating_sub(self.rng.random_range(0..20)).max(1);
+        let Some(contents) = self.twin.now.get(&chunk) else { return self.save(chunk) };
+        let held = contents.held.iter().choose(&mut self.rng).map(|(id, entry)| (*id, entry.tags.clone()));
+        let (store, bytes) = (self.rig.store(), range(&span).len);
+        let op = match (self.rng.random_range(0..1000), held) {
+            (0..300, _) => return self.append(chunk, bytes),
+            (300..500, Some((id, tags))) => {
+                let start = span.start.min(SECTORS - (tags.end - tags.start));
+                store.apply(chunk, id, BASE + start * SECTOR, Index(stamp));
+                Op::Put(start, tags, stamp)
+            }
+            (500..740, Some((id, _))) => {
+                store.release(chunk, id);
+                Op::Release(id)
+            }
+            (740..780, _) if store.has_room(bytes) => {
+                store.install(chunk, range(&span).offset, payload(self.serial, bytes), Index(stamp));
+                Op::Put(span.start, tags(self.serial, bytes), stamp)
+            }
+            (780..810, _) => {
+                store.zero(chunk, range(&span), Index(stamp));
+                Op::Zero(span, stamp)
+            }
+            (810..812, _) => {
+                store.remove(chunk);
+                Op::Remove
+            }
+            (812..815, _) => return store.scrub_metadata(),
+            (815..850, _) => return self.save(chunk),
+            (850..890, Some((id, tags))) => {
+                self.reads.insert(store.read_entry(chunk, id).unwrap(), tags.collect());
+                return;
+            }
+            (890..910, _) => return self.check_maps(chunk),
+            _ => {
+                let expected = contents.tags[sectors(range(&span))].to_vec();
+                self.reads.insert(store.read(chunk, range(&span)), expected);
+                return;
+            }
+        };
+        self.twin.issue(chunk, op);
+    }
+
+    fn append(&mut self, chunk: ChunkId, mut bytes: u64) {
+        if !self.rig.store().has_room(bytes) {
+            self.reached.extend(self.rig.store().usage().full.then_some("full"));
+            bytes = 0;
+        }
+        let id = id(self.rng.random_range(1..60));
+        let mut header = [self.serial, bytes].map(u64::to_le_bytes).concat();
+        header.resize(self.rng.random_range(16..300), 9);
+        self.rig.store().append(chunk, id, header.clone().into(), payload(self.serial, bytes));
+        let step = self.twin.issue(chunk, Op::Append(id, Entry { header, tags: tags(self.serial, bytes) }));
+        let (steps, unreported) = self.appends.entry((chunk, id)).or_default();
+        steps.push(step);
+        *unreported += 1;
+    }
+
+    fn save(&mut self, chunk: ChunkId) {
+        let state = self.serial.to_le_bytes().repeat(if self.rng.random_bool(0.02) { 1500 } else { 20 });
+        let ticket = self.rig.store().save(chunk, state.clone().into(), self.rng.random_bool(0.3));
+        self.saves.push_back((ticket, self.twin.issue(chunk, Op::Save(state))));
+    }
+
+    fn turn(&mut self) -> bool {
+        let busy = self.rig.turn();
+        for event in std::mem::take(&mut self.rig.events) {
+            assert!(!self.failed || matches!(event, Event::Read { .. }), "{event:?} after a failure");
+            match event {
+                Event::Appended { chunk, id } => {
+                    let (steps, unreported) = self.appends.get_mut(&(chunk, id)).expect("it was appended");
+                    *unreported = unreported.checked_sub(1).expect("one event for each append");
+                    if *unreported == 0 {
+                        steps.drain(..).for_each(|step| self.twin.appended(step));
+                    }
+                }
+                Event::Saved { ticket, .. } => {
+                    let (expected, step) = self.saves.pop_front().expect("one event for each save");
+                    assert_eq!(ticket, expected);
+                    self.twin.saved(step);
+                }
+                Event::Read { id, result } => {
+                    assert!(Some(tags_of(&result.unwrap())) == self.reads.remove(&id))
+                }
+                Event::Failed(error) => {
+                    assert_eq!(error.raw_os_error(), Some(5), "{error}");
+                    self.failed = true;
+                }
+            }
+        }
+        busy
+    }
+
+    fn settle(&mut self) {
+        assert!((0..100_000).any(|_| !self.turn()), "the store never rests");
+        let unreported =
+            self.appends.values().map(|(_, unreported)| unreported).sum::<usize>() + self.saves.len();
+        assert!(self.reads.is_empty() && (self.failed || unreported == 0));
+    }
+
+    fn check_maps(&mut self, chunk: ChunkId) {
+        let (twin, store) = (&self.twin.now[&chunk], self.rig.store());
+        let mut written = vec![false; SECTORS as usize];
+        let mut next = Some(0);
+        while let Some(from) = next {
+            let walk = store.extents(chunk, Range::new(from, u64::MAX));
+            walk.found.into_iter().for_each(|range| written[sectors(range)].fill(true));
+            next = walk.resume;
+        }
+        assert!(twin.tags.iter().zip(&written).all(|(&tag, &written)| tag == 0 || written));
+
+        let since = twin.stamps.choose(&mut self.rng).unwrap().saturating_sub(1);
+        let mut changed = vec![since; SECTORS as usize];
+        let mut next = Some(0);
+        while let Some(from) = next {
+            let walk = store.changed_since(chunk, Index(since), from);
+            walk.found.into_iter().for_each(|change| changed[sectors(change.range)].fill(change.stamp.0));
+            next = walk.resume;
+        }
+        assert!(twin.stamps.iter().zip(&changed).all(|(stamp, reported)| stamp <= reported));
+        for start in (0..SECTORS).step_by(64) {
+            let highest = *twin.stamps[start as usize..][..64].iter().max().unwrap();
+            assert!(store.max_stamp(chunk, range(&(start..start + 64))).0 >= highest);
+        }
+    }
+
+    fn fault(&mut self) {
+        let (mut keeps_trust, mut damaged, mut older) = (Some(true), false, None);
+        self.rig.options.clean_mark = None;
+        match self.rng.random_range(0..9) {
+            0 => self.settle(),
+            1 => {
+                self.rig.lose_power();
+                keeps_trust = Some(false);
+            }
+            2 => {
+                self.save(chunk(0));
+                self.rig.options.clean_mark = Some(self.rig.close());
+                self.twin.saved(self.saves.pop_back().unwrap().1);
+                self.rig.lose_power();
+            }
+            3 if !self.images.is_empty() => {
+                let recent = self.images.len().saturating_sub(*[1, 9].choose(&mut self.rng).unwrap());
+                let (image, twin) = self.images[recent..].choose(&mut self.rng).unwrap().clone();
+                self.rig.crash();
+                self.rig.drive.restore(&image);
+                (keeps_trust, older) = (None, Some(twin));
+            }
+            4 | 5 => {
+                self.flip_bits();
+                (keeps_trust, damaged) = (None, true);
+            }
+            6 => {
+                self.rig.drive.fail([Failure::Writes, Failure::Syncs].choose(&mut self.rng).unwrap().clone());
+                self.save(chunk(0));
+                self.settle();
+                assert!(self.failed);
+                self.rig.drive.heal();
+            }
+            _ => {}
+        }
+        self.rig.crash();
+        // The witness is kept, as if only the drive had lost its power, which must not cost the trust.
+        while self.rng.random_bool(0.3) {
+            self.rig.drive.lose_power_after(Some(self.rng.random_range(0..40)));
+            match self.rig.try_open() {
+                Err(OpenError::Io(_) | OpenError::Damaged(_)) => self.reached.push("open cut short"),
+                result => _ = result.unwrap(),
+            }
+            self.rig.drive.lose_power_after(None);
+        }
+        let recovered = self.rig.reopen();
+        self.judge(&recovered, keeps_trust, damaged, older);
+    }
+
+    /// Damages many blocks, but never both copies of one.
+    fn flip_bits(&mut self) {
+        self.rig.crash();
+        let image = self.rig.drive.snapshot();
+        let mut hit = BTreeSet::new();
+        let count = *[1, 20, 400].choose(&mut self.rng).unwrap();
+        for page in image.written().choose_multiple(&mut self.rng, count) {
+            let mut block = vec![0; BLOCK as usize];
+            image.read(page.start, &mut block);
+            let name = if &block[4..10] == b"parvol" { Vec::new() } else { block[..32].to_vec() };
+            if hit.insert(name) {
+                let reach = *[64, BLOCK].choose(&mut self.rng).unwrap();
+                self.rig
+                    .drive
+                    .flip_bit(page.start + self.rng.random_range(0..reach), self.rng.random_range(0..8));
+            }
+        }
+    }
+
+    /// Under the old trust nothing may be missing, whatever was done. Under a new one, the disk must
+    /// still be as it was at some moment.
+    fn judge(
+        &mut self,
+        recovered: &Recovered,
+        keeps_trust: Option<bool>,
+        damaged: bool,
+        older: Option<Twin>,
+    ) {
+        assert_eq!(recovered.disk, self.identity.0);
+        let kept = recovered.trust == self.identity.1;
+        assert!(keeps_trust.is_none_or(|keeps| keeps == kept), "trust kept: {kept}");
+        assert!(kept || self.trusts.insert(recovered.trust), "an old trust came back");
+        self.identity.1 = recovered.trust;
+        let (found, bad_entries) = self.read_back(recovered);
+        let bad_blocks = found.values().any(|chunk| chunk.tags.contains(&DAMAGED));
+        // An image may catch a batch half written that the witness later saw reported.
+        let caught = |entry| older.as_ref().is_some_and(|older| older.awaits(entry));
+        assert!(damaged || (!bad_blocks && bad_entries.iter().all(caught)), "damage without a cause");
+
+        let twin = older.as_ref().filter(|_| !kept).unwrap_or(&self.twin);
+        let (chunks, lost) =
+            twin.explain(&found, damaged && !kept).expect("the store is in no state that it was in");
+        let cases = [
+            (lost > 0, "ordered operations lost"),
+            (older.is_some() && !kept, "rollback noticed"),
+            (damaged && !kept, "damage cost the trust"),
+            (damaged && kept, "damage survived"),
+            (bad_blocks, "damaged blocks"),
+            (!bad_entries.is_empty(), "damaged entries"),
+            (self.rig.drive.size_bytes() > 4 * MIB, "grown"),
+            (self.failed, "failed"),
+        ];
+        self.reached.extend(cases.into_iter().filter(|case| case.0).map(|case| case.1));
+        self.twin = Twin::starting_from(chunks);
+        (self.appends, self.saves, self.reads, self.failed) = Default::default();
+        found.keys().for_each(|&chunk| self.check_maps(chunk));
+        if damaged || !bad_entries.is_empty() {
+            self.drop_damage(&found, bad_entries);
+        }
+    }
+
+    fn read_back(&mut self, recovered: &Recovered) -> (Chunks, Vec<(ChunkId, EntryId)>) {
+        let (mut found, mut bad_entries) = (Chunks::new(), Vec::new());
+        for contents in &recovered.chunks {
+            let mut chunk = Chunk { state: contents.state.to_vec(), ..Chunk::default() };
+            for entry in &contents.entries {
+                let [serial, bytes] =
+                    [0, 8].map(|at| u64::from_le_bytes(entry.header[at..at + 8].try_into().unwrap()));
+                assert_eq!(entry.payload_bytes, bytes);
+                let read = self.rig.store().read_entry(contents.chunk, entry.id).unwrap();
+                assert!(self.rig.answer(read).ok() == (!entry.damaged).then(|| payload(serial, bytes)));
+                bad_entries.extend(entry.damaged.then_some((contents.chunk, entry.id)));
+                chunk
+                    .held
+                    .insert(entry.id, Entry { header: entry.header.to_vec(), tags: tags(serial, bytes) });
+            }
+            let damage = self
+                .rig
+                .read(contents.chunk, BASE, SECTORS * SECTOR)
+                .err()
+                .map_or(Vec::new(), |damage| damage.0);
+            for bad in damage.into_iter().chain([range(&(SECTORS..SECTORS))]) {
+                let sound = range(&(chunk.tags.len() as u64..sectors(bad).start as u64));
+                let bytes: Bytes = self.rig.read(contents.chunk, sound.offset, sound.len).unwrap();
+                chunk.tags.extend(tags_of(&bytes));
+                chunk.tags.resize(sectors(bad).end, DAMAGED);
+            }
+            found.insert(contents.chunk, chunk);
+        }
+        (found, bad_entries)
+    }
+
+    /// Leaves no damage behind, so that the next rounds can be strict again.
+    fn drop_damage(&mut self, found: &Chunks, bad_entries: Vec<(ChunkId, EntryId)>) {
+        for (chunk, id) in bad_entries {
+            self.rig.store().release(chunk, id);
+            self.twin.issue(chunk, Op::Release(id));
+        }
+        for (&chunk, contents) in found {
+            for sector in (0..SECTORS).filter(|&sector| contents.tags[sector as usize] == DAMAGED) {
+                self.rig.store().zero(chunk, range(&(sector..sector + 1)), Index(1));
+                self.twin.issue(chunk, Op::Zero(sector..sector + 1, 1));
+            }
+        }
+        self.save(chunk(0));
+        self.settle();
+    }
+}

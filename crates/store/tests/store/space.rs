@@ -1,0 +1,110 @@
+//! Growth, reuse, and a full disk (C11).
+
+use bytes::Bytes;
+use parvol_io::virt::DriveConfig;
+use parvol_store::Event;
+use parvol_types::limits::MIB;
+use parvol_types::{Index, Range};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR, chunk, id};
+
+/// Writes one `len` after another until the store is full, and gives how far it got.
+fn fill(rig: &mut Rig, len: u64) -> u64 {
+    (0..).step_by(len as usize).find(|&offset| rig.try_write(offset, len).is_none()).unwrap()
+}
+
+#[test]
+fn ten_times_the_capacity_fits_in_a_store_that_is_80_percent_full() {
+    for len in [PAGE, BLOCK] {
+        let (mut rig, _) = Rig::new(32 * MIB);
+        let pages = 32 * MIB * 8 / 10 / PAGE;
+        let mut expected: Vec<u8> = (0..pages).flat_map(|page| rig.write(page * PAGE, PAGE)).collect();
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..320 * MIB / len {
+            let offset = rng.random_range(0..pages * PAGE / len) * len;
+            expected[offset as usize..][..len as usize].copy_from_slice(&rig.write(offset, len));
+        }
+        rig.settle();
+        rig.reopen();
+        assert!(rig.read(CHUNK, 0, pages * PAGE).unwrap() == expected);
+        assert!(rig.drive.size_bytes() <= 32 * MIB);
+    }
+}
+
+#[test]
+fn writes_of_one_sector_do_not_keep_a_block_each() {
+    let (mut rig, _) = Rig::new(8 * MIB);
+    let sectors = 5 * MIB / SECTOR;
+    let mut expected = vec![0; 5 * MIB as usize];
+    for sector in (0..sectors).map(|step| step * 7919 % sectors) {
+        expected[(sector * SECTOR) as usize..][..SECTOR as usize]
+            .copy_from_slice(&rig.write(sector * SECTOR, SECTOR));
+    }
+    assert!(rig.read(CHUNK, 0, 5 * MIB).unwrap() == expected);
+}
+
+#[test]
+fn everything_but_new_payload_works_on_a_full_disk() {
+    for (capacity, room_bytes) in [(4 * MIB, u64::MAX), (16 * MIB, u64::MAX), (64 * MIB, 10 * MIB + BLOCK)] {
+        let mut rig = Rig::closed(3, capacity, DriveConfig { room_bytes, ..DriveConfig::default() });
+        rig.reopen();
+        rig.store().save(CHUNK, Bytes::new(), true);
+        let filled = fill(&mut rig, PAGE);
+        assert!(filled > capacity.min(room_bytes) * 65 / 100, "{filled}");
+        assert!(!rig.store().has_room(PAGE) && rig.store().usage().full);
+
+        // Several times the capacity, in journal pages.
+        for step in 0..5000 {
+            rig.store().save(chunk(step % 100), Bytes::from(vec![1; 150]), true);
+            rig.store().append(CHUNK, id(1 << 40), Bytes::from(vec![2; 300]), Bytes::new());
+            rig.until_appended(id(1 << 40));
+            rig.store().release(CHUNK, id(1 << 40));
+            if step % 1000 == 0 {
+                rig.reopen();
+            }
+        }
+        assert!(rig.read(CHUNK, 0, filled).is_ok());
+        rig.store().zero(CHUNK, Range::new(0, MIB), Index(1));
+        assert!(!rig.settle().iter().any(|event| matches!(event, Event::Failed(_))));
+        rig.write(0, PAGE);
+        rig.store().remove(CHUNK);
+        rig.settle();
+        rig.store().save(CHUNK, Bytes::new(), true);
+        assert!(rig.read(CHUNK, 0, filled).unwrap().iter().all(|&byte| byte == 0));
+        assert!(fill(&mut rig, PAGE) > filled * 9 / 10);
+    }
+}
+
+#[test]
+fn the_file_starts_small_and_grows_again_when_its_file_system_has_room() {
+    let mut rig = Rig::closed(3, 64 * MIB, DriveConfig { room_bytes: 8 * MIB, ..DriveConfig::default() });
+    rig.reopen();
+    rig.store().save(CHUNK, Bytes::new(), true);
+    rig.settle();
+    assert_eq!(rig.drive.size_bytes(), 4 * MIB);
+    let filled = fill(&mut rig, PAGE);
+    assert_eq!(rig.store().usage().capacity_bytes, 8 * MIB);
+    rig.drive.set_room_bytes(u64::MAX);
+    rig.write(filled, 20 * MIB);
+    assert_eq!(rig.store().usage().capacity_bytes, 64 * MIB);
+}
+
+#[test]
+fn restart_reads_in_proportion_to_the_state_and_not_to_its_history() {
+    let (mut rig, _) = Rig::new(16 * MIB);
+    for step in 0..20_000 {
+        rig.write(step % 100 * BLOCK, BLOCK);
+        // Never long enough for a whole checkpoint.
+        if step % 50 == 49 && step > 15_000 {
+            let held = rig.reopen().chunks.remove(0).entries;
+            held.iter().for_each(|entry| rig.store().release(CHUNK, entry.id));
+        }
+    }
+    rig.close();
+    let before = rig.drive.counts().read_bytes;
+    rig.reopen();
+    let read_bytes = rig.drive.counts().read_bytes - before;
+    assert!(read_bytes < 4 * MIB, "{read_bytes}");
+}

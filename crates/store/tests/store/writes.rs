@@ -1,0 +1,116 @@
+//! What a write costs, and what it waits for.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_io::virt::Latency;
+use parvol_store::{Change, Event, Walk};
+use parvol_types::limits::{GIB, KIB, MIB};
+use parvol_types::{Index, Range};
+
+use crate::rig::{BLOCK, CHUNK, PAGE, Rig, chunk, payload};
+
+#[test]
+fn an_append_is_one_synced_write() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    for bytes in [0, 512, BLOCK, PAGE] {
+        let before = rig.drive.counts();
+        let (id, _) = rig.append(bytes);
+        rig.until_appended(id);
+        let after = rig.drive.counts();
+        assert_eq!(after.completions - before.completions, 1);
+        assert_eq!(after.written_bytes - before.written_bytes, BLOCK + bytes.next_multiple_of(BLOCK));
+        rig.lose_power();
+        assert!(rig.reopen().chunks[0].entries.iter().any(|entry| entry.id == id && !entry.damaged));
+    }
+}
+
+#[test]
+fn a_log_append_overtakes_pages_large_writes_and_installs() {
+    let (mut rig, _) = Rig::new(64 * MIB);
+    rig.store().has_room(16 * MIB);
+    rig.settle();
+    rig.drive.set_latency(Latency::micros(500_000, 500_000));
+    rig.store().install(CHUNK, 0, payload(999, 2 * MIB), Index(1));
+    rig.append(2 * MIB);
+    (0..100).for_each(|_| _ = rig.append(PAGE));
+    let now = rig.world.now();
+    rig.store().flush(now);
+    rig.drive.set_latency(Latency::micros(100, 100));
+    let (id, _) = rig.append(BLOCK);
+    rig.until_appended(id);
+    assert_eq!(rig.world.now() - now, Duration::from_micros(100));
+    let now = rig.world.now();
+    assert_eq!(rig.store().oldest_write_age(now), Duration::from_micros(100));
+    assert!(rig.store().backlog_bytes() >= 4 * MIB + 100 * PAGE);
+
+    // The witness must name the batches that are still out, or this crash would cost the trust.
+    rig.crash();
+    assert!(rig.reopen().chunks[0].entries.iter().any(|entry| entry.id == id));
+}
+
+#[test]
+fn urgent_saves_share_one_round_and_others_linger() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    rig.drive.set_latency(Latency::micros(100, 100));
+    let start = rig.world.now();
+    (0..130).for_each(|index| _ = rig.store().save(chunk(index), Bytes::from(vec![1; 150]), true));
+    assert!(rig.turn());
+    assert_eq!((rig.events.len(), rig.world.now() - start), (130, Duration::from_micros(100)));
+    rig.settle();
+
+    let start = rig.world.now();
+    rig.store().save_node(Bytes::from_static(b"node"), false);
+    rig.until(|event| matches!(event, Event::Saved { chunk: None, .. }));
+    assert!((10..50).contains(&(rig.world.now() - start).as_millis()));
+    rig.store().scrub_metadata();
+    rig.settle();
+    assert_eq!(rig.reopen().node_state.unwrap(), "node");
+}
+
+#[test]
+fn the_largest_write_survives_at_any_alignment() {
+    let (mut rig, _) = Rig::new(128 * MIB);
+    let offset = 64 * GIB - 32 * MIB - 512;
+    let written = rig.write(offset, 32 * MIB);
+    rig.settle();
+    rig.lose_power();
+    rig.reopen();
+    assert!(rig.read(CHUNK, offset, 32 * MIB) == Ok(written));
+    assert_eq!(rig.store().extents(CHUNK, Range::ALL).found, [Range::new(offset, 32 * MIB)]);
+}
+
+#[test]
+fn a_read_is_a_snapshot_however_long_it_takes() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    let first = rig.write(0, PAGE);
+    rig.settle();
+    rig.drive.set_latency(Latency::micros(60_000_000, 60_000_000));
+    // More than a block's count of pins can hold.
+    let reads: Vec<_> = (0..300).map(|_| rig.store().read(CHUNK, Range::new(0, PAGE))).collect();
+    rig.drive.set_latency(Latency::micros(100, 100));
+    (0..1000).for_each(|_| _ = rig.write(0, PAGE));
+    assert!(rig.events.is_empty());
+    assert!(reads.into_iter().all(|read| rig.answer(read).as_ref() == Ok(&first)));
+}
+
+#[test]
+fn changes_are_reported_closely_and_in_one_step_on_a_nearly_empty_chunk() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    rig.store().zero(CHUNK, Range::new(0, 10 * GIB), Index(5));
+    rig.store().install(CHUNK, GIB + 4 * KIB, payload(1, BLOCK), Index(7));
+    rig.store().install(CHUNK, 2 * GIB, payload(2, BLOCK), Index(9));
+    rig.store().zero(CHUNK, Range::new(2 * GIB, BLOCK), Index(8));
+    rig.store().scrub_metadata();
+    rig.settle();
+    rig.reopen();
+    let found = vec![
+        Change { range: Range::new(GIB, 64 * KIB), stamp: Index(7) },
+        Change { range: Range::new(2 * GIB, MIB), stamp: Index(9) },
+    ];
+    assert_eq!(rig.store().changed_since(CHUNK, Index(5), 0), Walk { found, resume: None });
+    let all = rig.store().changed_since(CHUNK, Index(0), 0);
+    assert_eq!(all.found.iter().map(|change| change.range.len).sum::<u64>(), 10 * GIB);
+    assert_eq!(rig.store().max_stamp(CHUNK, Range::new(3 * GIB, MIB)), Index(5));
+    assert_eq!(rig.store().max_stamp(CHUNK, Range::new(10 * GIB, MIB)), Index(0));
+}
