@@ -112,3 +112,17 @@ pub const INTAKE_SEGMENTS: usize = 160;
 pub const BATCHES_IN_FLIGHT: usize = 20;
 /// The most disk reads in flight for one read of a chunk.
 pub const READ_PARTS_IN_FLIGHT: usize = 32;
+// Managers
+
+/// The most chunks in one volume, so that making or growing it is one metadata transaction.
+pub const MAX_VOLUME_CHUNKS: u64 = 8192;
+/// The longest name of a volume, a host or a rack.
+pub const MAX_NAME_BYTES: usize = 128;
+/// The most operations in one metadata transaction: etcd's default.
+pub const TRANSACTION_OPS: usize = 128;
+/// The most keys and values in one metadata transaction: etcd's default, less room for framing.
+pub const TRANSACTION_BYTES: usize = 1400 * KIB as usize;
+/// The most nodes in a cell. A chunk lives in one cell, so this bounds a node's peers.
+pub const CELL_NODES: usize = 32;
+/// The largest body that a manager or one of its clients reads.
+pub const MAX_CONTROL_BYTES: usize = 64 * MIB as usize;

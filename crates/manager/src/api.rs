@@ -1,0 +1,302 @@
+//! What a manager is asked and what it answers. Nodes speak postcard, and everyone else JSON.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use parvol_types::control::{Layout, NodeCounters, NodeReport};
+use parvol_types::{ClusterId, DiskId, Epoch, Incarnation, NodeId, VolumeId};
+use serde::{Deserialize, Serialize};
+
+/// How often a node reports when nothing changes.
+pub const HEARTBEAT: Duration = Duration::from_secs(1);
+/// How long a manager holds a long poll that has no news.
+pub const LONG_POLL: Duration = Duration::from_secs(5);
+
+/// Where a node is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// Its data port.
+    pub address: SocketAddr,
+    /// Its machine.
+    pub host: String,
+    /// Its rack. A host with none is a rack by itself.
+    pub rack: Option<String>,
+}
+
+/// A node's sign of life. The first one registers it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// Where the node is.
+    pub location: Location,
+    /// This run of its process.
+    pub incarnation: Incarnation,
+    /// Changes whenever its replicas' reports do.
+    pub version: u64,
+    /// Whether `report.replicas` is filled in. If not, they are as last sent with this version.
+    pub complete: bool,
+    /// What it says of itself.
+    pub report: NodeReport,
+}
+
+/// Answers a [`Heartbeat`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Heard {
+    /// The manager knows this version of the replicas.
+    Current,
+    /// It does not: send a complete report.
+    Resend,
+}
+
+/// What a node leaves with the manager at a clean shutdown, to prove later that its disk is current.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Farewell {
+    /// The disk.
+    pub disk: DiskId,
+    /// The run that ended. A heartbeat from any other shows that the mark may lag, and voids it.
+    pub incarnation: Incarnation,
+    /// The store's mark, which only the store interprets.
+    pub mark: Vec<u64>,
+}
+
+/// Names one edition of something that is long-polled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tag {
+    /// The tenure of the manager that issued it. Zero before the first answer.
+    #[serde(default)]
+    pub tenure: u64,
+    /// Counts changes within that tenure.
+    #[serde(default)]
+    pub edition: u64,
+}
+
+/// Makes a volume.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Create {
+    /// Its name.
+    pub name: String,
+    /// Its size in bytes.
+    pub size: u64,
+    /// The size of its chunks in bytes.
+    pub chunk_size: u64,
+    /// Drawn at random, so that a repeat of this request is recognised.
+    pub token: u64,
+}
+
+/// Grows a volume.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Resize {
+    /// Its new size in bytes.
+    pub size: u64,
+}
+
+/// Deletes a volume.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Delete {
+    /// Even if it has an owner.
+    #[serde(default)]
+    pub force: bool,
+}
+
+/// Makes a gateway the owner of a volume.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attach {
+    /// The gateway.
+    pub owner: Owner,
+    /// Even if the volume has an owner.
+    pub force: bool,
+}
+
+/// A gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    /// How an operator would find it.
+    pub name: String,
+    /// Drawn at random, so that a repeat of its request is recognised.
+    pub token: u64,
+}
+
+/// A volume's layout and its latest epoch, read at one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Who holds it, unless it was released.
+    pub owner: Option<String>,
+    /// The layout.
+    pub layout: Layout,
+}
+
+/// Gives up a volume. It does nothing if the volume has had a later owner.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Release {
+    /// The owner's epoch.
+    pub epoch: Epoch,
+}
+
+/// What the operator wants of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Duty {
+    /// Hold a share of the replicas.
+    Serve,
+    /// Hand them all to other nodes.
+    Drain,
+    /// The same, and leave the cluster.
+    Leave,
+}
+
+/// The cluster in one word, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// Every node is up, and every chunk has three replicas in sync.
+    Ok,
+    /// Every chunk serves, but something needs mending.
+    Degraded,
+    /// Some chunk does not serve.
+    Unavailable,
+}
+
+/// The cluster on one screen.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// In one word.
+    pub health: Health,
+    /// The dashboard's URL.
+    pub dashboard: String,
+    /// The cluster's identity.
+    pub cluster: ClusterId,
+    /// Its chunks.
+    pub chunks: ChunkCounts,
+    /// Its nodes.
+    pub nodes: NodeCounts,
+    /// How many volumes it has.
+    pub volumes: usize,
+    /// The capacity of the nodes that are up.
+    pub capacity_bytes: u64,
+    /// How much of that is in use.
+    pub used_bytes: u64,
+    /// What the copies under way have left to send.
+    pub copy_bytes_left: u64,
+    /// What is wrong and what is being done about it, a sentence each, the worst first.
+    pub problems: Vec<String>,
+}
+
+/// How many chunks are in each condition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkCounts {
+    /// All of them.
+    pub total: usize,
+    /// Those that no leader with a majority serves.
+    pub leaderless: usize,
+    /// Those that serve with fewer than three replicas in sync.
+    pub degraded: usize,
+    /// Those that are having a replica replaced.
+    pub moving: usize,
+}
+
+/// How many nodes are in each condition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCounts {
+    /// All that have not been removed.
+    pub total: usize,
+    /// Those that report.
+    pub up: usize,
+    /// Those that do not.
+    pub down: usize,
+}
+
+/// A node in one word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// It reports, and takes replicas.
+    Up,
+    /// It has stopped reporting.
+    Down,
+    /// Its replicas are moving to other nodes.
+    Draining,
+    /// It holds nothing and takes nothing.
+    Drained,
+    /// It leaves the cluster once its replicas have been rebuilt elsewhere.
+    Removing,
+}
+
+/// One node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeView {
+    /// Its number.
+    pub id: NodeId,
+    /// In one word.
+    pub state: NodeState,
+    /// Where it is.
+    #[serde(flatten)]
+    pub location: Location,
+    /// The cell whose chunks it shares.
+    pub cell: u32,
+    /// How many groups count it as a member.
+    pub replicas: usize,
+    /// How many of them it leads.
+    pub leaders: usize,
+    /// How many of its replicas may not vote yet.
+    pub suspects: usize,
+    /// The most that its store may grow to.
+    pub capacity_bytes: u64,
+    /// How much of that is in use.
+    pub used_bytes: u64,
+    /// Whether it is turning writes away.
+    pub full: bool,
+    /// What it has done since it started.
+    pub counters: NodeCounters,
+}
+
+/// One volume, without its chunks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VolumeSummary {
+    /// Its name.
+    pub name: String,
+    /// Its number.
+    pub id: VolumeId,
+    /// Its size in bytes.
+    pub size: u64,
+    /// The size of its chunks in bytes.
+    pub chunk_size: u64,
+    /// The epoch of its latest owner.
+    pub epoch: Epoch,
+    /// Its owner, if it is attached.
+    pub owner: Option<String>,
+    /// The condition of its worst chunk.
+    pub health: Health,
+}
+
+/// One volume.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VolumeView {
+    /// All but its chunks.
+    #[serde(flatten)]
+    pub summary: VolumeSummary,
+    /// Its chunks.
+    pub chunks: Vec<ChunkView>,
+}
+
+/// One chunk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChunkView {
+    /// Its position in the volume.
+    pub index: u32,
+    /// The node that serves it.
+    pub leader: Option<NodeId>,
+    /// The three nodes that should hold it, in ascending order.
+    pub replicas: Vec<NodeId>,
+    /// The nodes whose replicas follow the log.
+    pub in_sync: Vec<NodeId>,
+    /// The nodes whose replicas are being replaced.
+    pub leaving: Vec<NodeId>,
+}
+
+/// The body of every answer that is not a success.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failure {
+    /// One sentence for the operator.
+    pub error: String,
+}

@@ -1,0 +1,62 @@
+//! What the reports say of one chunk's group.
+
+use parvol_types::control::{LeaderReport, ReplicaReport};
+use parvol_types::limits::REPLICAS;
+use parvol_types::{ChunkId, NodeId, Time};
+
+use super::records::Member;
+use super::{ChunkRecord, Cluster};
+use crate::api::Health;
+
+/// A group that has a leader with a majority.
+#[derive(Clone, Copy)]
+pub(super) struct Serving<'a> {
+    pub leader: NodeId,
+    pub report: &'a LeaderReport,
+    /// How many members follow the log.
+    pub in_sync: usize,
+}
+
+impl Serving<'_> {
+    pub fn has_reached(&self, record: &ChunkRecord) -> bool {
+        self.report.generation == record.generation
+            && self.report.voters.len() == record.target.len()
+            && record.target.iter().all(|member| self.report.voters.contains(&member.replica))
+    }
+}
+
+pub(super) fn health(serving: Option<Serving>) -> Health {
+    match serving {
+        None => Health::Unavailable,
+        Some(serving) if serving.in_sync < REPLICAS => Health::Degraded,
+        Some(_) => Health::Ok,
+    }
+}
+
+impl Cluster {
+    /// Whether the member's disk has been replaced. If that disk returns, the member is merely late.
+    pub(super) fn is_lost(&self, member: &Member) -> bool {
+        self.nodes[&member.replica.node].record.disk != member.disk
+    }
+
+    /// What a member says of itself, if its node is up and has made it.
+    pub(super) fn word_of(&self, now: Time, chunk: ChunkId, member: &Member) -> Option<&ReplicaReport> {
+        self.nodes[&member.replica.node].live(now)?.replicas.get(&(chunk, member.replica))
+    }
+
+    pub(super) fn serving(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> Option<Serving<'_>> {
+        let claims = record.members().filter_map(|member| self.word_of(now, chunk, member));
+        let claim = claims.filter(|claim| claim.leading.is_some()).max_by_key(|claim| claim.term)?;
+        let report = claim.leading.as_ref()?;
+        let in_sync = self.in_sync(record, report).count();
+        (2 * in_sync > report.voters.len()).then_some(Serving { leader: claim.replica.node, report, in_sync })
+    }
+
+    pub(super) fn in_sync<'a>(
+        &'a self,
+        record: &'a ChunkRecord,
+        report: &'a LeaderReport,
+    ) -> impl Iterator<Item = &'a Member> {
+        record.members().filter(|member| report.in_sync.contains(&member.replica) && !self.is_lost(member))
+    }
+}

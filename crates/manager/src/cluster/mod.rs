@@ -1,0 +1,227 @@
+//! Every decision of the control plane, as deterministic functions of records, reports and the time.
+//!
+//! A decision reads a [`Cluster`] and returns [`Change`]s. Its caller stores them and then passes them
+//! to [`Cluster::apply`], before it asks for another. Reports are never stored: nodes send them again.
+
+mod balance;
+mod cells;
+mod groups;
+mod nodes;
+mod orders;
+mod placement;
+mod records;
+mod rejection;
+mod repair;
+mod status;
+mod views;
+mod volumes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use parvol_types::{ChunkId, ClusterId, NodeId, Time, VolumeId};
+
+use self::nodes::Node;
+pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
+pub use self::rejection::Rejection;
+pub use self::volumes::check_name;
+
+/// The operator's settings.
+#[derive(Clone, Copy, Debug)]
+pub struct Policy {
+    /// How long a node is silent before its replicas are rebuilt elsewhere.
+    pub repair_wait: Duration,
+    /// How many replicas one node sends at a time, and how many it receives.
+    pub copies_per_node: usize,
+    /// Whether healthy replicas move, to even out the nodes and to spread over racks.
+    pub rebalance: bool,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self { repair_wait: Duration::from_secs(600), copies_per_node: 4, rebalance: true }
+    }
+}
+
+/// Something that a node or a gateway follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Topic {
+    /// One node's orders.
+    Orders(NodeId),
+    /// One volume's layout and epoch.
+    Layout(VolumeId),
+}
+
+#[derive(Debug)]
+struct Volume {
+    record: VolumeRecord,
+    chunks: Vec<ChunkRecord>,
+}
+
+/// All that the active manager knows.
+#[derive(Debug)]
+pub struct Cluster {
+    id: ClusterId,
+    policy: Policy,
+    /// The metadata's, as of the last change applied.
+    revision: u64,
+    /// A node that has not reported is taken to have been silent since then.
+    started: Time,
+    nodes: BTreeMap<NodeId, Node>,
+    volumes: BTreeMap<VolumeId, Volume>,
+    names: BTreeMap<String, VolumeId>,
+    deleted: BTreeSet<VolumeId>,
+    /// The chunks with a member leaving.
+    moving: BTreeSet<ChunkId>,
+    news: BTreeSet<Topic>,
+    stirs: u64,
+}
+
+impl Cluster {
+    /// A cluster with nothing in it. Stored changes are applied in the order of [`Change`]'s variants.
+    pub fn new(id: ClusterId, policy: Policy, now: Time) -> Self {
+        Self {
+            id,
+            policy,
+            revision: 0,
+            started: now,
+            nodes: BTreeMap::new(),
+            volumes: BTreeMap::new(),
+            names: BTreeMap::new(),
+            deleted: BTreeSet::new(),
+            moving: BTreeSet::new(),
+            news: BTreeSet::new(),
+            stirs: 0,
+        }
+    }
+
+    /// Takes in a decision that was stored at `revision`.
+    pub fn apply(&mut self, revision: u64, changes: impl IntoIterator<Item = Change>) {
+        assert!(revision >= self.revision, "the metadata went back in time");
+        self.revision = revision;
+        self.stirs += 1;
+        for change in changes {
+            match change {
+                Change::Node(id, record) => self.put_node(id, record),
+                Change::Volume(id, record) => self.put_volume(id, record),
+                Change::Founded(first, records) => self.found(first, records),
+                Change::Chunk(id, record) => self.put_chunk(id, record),
+                Change::Deleted(id) => self.drop_volume(id),
+            }
+        }
+    }
+
+    /// Whether the topic's node or volume exists.
+    pub fn has(&self, topic: Topic) -> bool {
+        match topic {
+            Topic::Orders(node) => self.nodes.contains_key(&node),
+            Topic::Layout(volume) => self.volumes.contains_key(&volume),
+        }
+    }
+
+    /// What may have changed since the last call.
+    pub fn take_news(&mut self) -> BTreeSet<Topic> {
+        mem::take(&mut self.news)
+    }
+
+    /// Rises whenever a record or a replica changes, or a node returns. While it stands still,
+    /// [`Self::balance`] has nothing new to say.
+    pub fn stirs(&self) -> u64 {
+        self.stirs
+    }
+
+    fn chunk(&self, id: ChunkId) -> &ChunkRecord {
+        &self.volumes[&id.volume].chunks[id.index as usize]
+    }
+
+    fn chunks_of(&self, volume: VolumeId) -> impl Iterator<Item = (ChunkId, &ChunkRecord)> {
+        (0..).map(move |index| ChunkId { volume, index }).zip(&self.volumes[&volume].chunks)
+    }
+
+    fn chunks(&self) -> impl Iterator<Item = (ChunkId, &ChunkRecord)> {
+        self.volumes.keys().flat_map(|&volume| self.chunks_of(volume))
+    }
+
+    fn put_node(&mut self, id: NodeId, record: NodeRecord) {
+        self.news.insert(Topic::Orders(id));
+        let Some(node) = self.nodes.get_mut(&id) else {
+            self.nodes.insert(id, Node::new(record));
+            return;
+        };
+        let old = mem::replace(&mut node.record, record);
+        if old.disk != node.record.disk {
+            node.heard = None;
+        }
+        if old.location.address != node.record.location.address {
+            for chunk in node.chunks.clone() {
+                let peers: Vec<_> = self.chunk(chunk).members().map(|member| member.replica.node).collect();
+                self.news.extend(peers.into_iter().map(Topic::Orders));
+                self.news.insert(Topic::Layout(chunk.volume));
+            }
+        }
+    }
+
+    fn put_volume(&mut self, id: VolumeId, record: VolumeRecord) {
+        self.names.insert(record.name.clone(), id);
+        let chunks = self.volumes.remove(&id).map(|volume| volume.chunks).unwrap_or_default();
+        self.volumes.insert(id, Volume { record, chunks });
+        self.news.insert(Topic::Layout(id));
+    }
+
+    fn found(&mut self, first: ChunkId, records: Vec<ChunkRecord>) {
+        for (index, record) in (first.index..).zip(&records) {
+            self.link(ChunkId { index, ..first }, record);
+        }
+        let chunks = &mut self.volumes.get_mut(&first.volume).expect("a chunk has a volume").chunks;
+        assert_eq!(chunks.len(), first.index as usize, "runs of chunks adjoin");
+        chunks.extend(records);
+    }
+
+    fn put_chunk(&mut self, id: ChunkId, record: ChunkRecord) {
+        let volume = self.volumes.get_mut(&id.volume).expect("a chunk has a volume");
+        let old = mem::replace(&mut volume.chunks[id.index as usize], record.clone());
+        self.unlink(id, &old);
+        self.link(id, &record);
+        self.news.insert(Topic::Layout(id.volume));
+    }
+
+    fn drop_volume(&mut self, id: VolumeId) {
+        self.deleted.insert(id);
+        let Some(volume) = self.volumes.remove(&id) else { return };
+        self.names.remove(&volume.record.name);
+        for (index, record) in (0..).zip(&volume.chunks) {
+            self.unlink(ChunkId { volume: id, index }, record);
+        }
+        self.news.insert(Topic::Layout(id));
+    }
+
+    /// Enters a chunk in the indexes that spare every decision a walk over all chunks.
+    fn link(&mut self, id: ChunkId, record: &ChunkRecord) {
+        for member in record.members() {
+            let node = self.nodes.get_mut(&member.replica.node).expect("nodes are never forgotten");
+            node.chunks.insert(id);
+            if record.target.contains(member) {
+                *node.targeted.entry(member.disk).or_default() += 1;
+            }
+            node.preferred += usize::from(member.replica == record.preferred_leader);
+            self.news.insert(Topic::Orders(member.replica.node));
+        }
+        if !record.leaving.is_empty() {
+            self.moving.insert(id);
+        }
+    }
+
+    fn unlink(&mut self, id: ChunkId, record: &ChunkRecord) {
+        for member in record.members() {
+            let node = self.nodes.get_mut(&member.replica.node).expect("nodes are never forgotten");
+            node.chunks.remove(&id);
+            if record.target.contains(member) {
+                *node.targeted.entry(member.disk).or_default() -= 1;
+            }
+            node.preferred -= usize::from(member.replica == record.preferred_leader);
+            self.news.insert(Topic::Orders(member.replica.node));
+        }
+        self.moving.remove(&id);
+    }
+}

@@ -1,0 +1,206 @@
+//! Nodes: who they are, what they last said, and what the operator wants of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use parvol_types::control::{NodeReport, ReplicaReport};
+use parvol_types::limits::{MAX_NAME_BYTES, REPLICAS};
+use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, Time};
+
+use super::{Change, Cluster, NodeRecord, Rejection, Topic};
+use crate::api::{Duty, Farewell, Heard, Heartbeat};
+
+/// A node that is silent for this long is down. That only stops it being given new replicas.
+const DOWN_AFTER: Duration = Duration::from_millis(3500);
+/// How long a new manager waits to hear from every node before it describes the cluster.
+const WARM_UP: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(super) struct Node {
+    pub record: NodeRecord,
+    /// The chunks that have a member here.
+    pub chunks: BTreeSet<ChunkId>,
+    /// How many targets name each disk that the node has had.
+    pub targeted: BTreeMap<DiskId, usize>,
+    /// How many chunks it should lead.
+    pub preferred: usize,
+    pub heard: Option<Hearing>,
+}
+
+/// What a node last said, from its present disk.
+#[derive(Debug)]
+pub(super) struct Hearing {
+    at: Time,
+    edition: (Incarnation, u64),
+    stopped: bool,
+    /// Without its replicas.
+    pub report: NodeReport,
+    pub replicas: BTreeMap<(ChunkId, ReplicaId), ReplicaReport>,
+}
+
+impl Node {
+    pub fn new(record: NodeRecord) -> Self {
+        Self { record, chunks: BTreeSet::new(), targeted: BTreeMap::new(), preferred: 0, heard: None }
+    }
+
+    /// What it last said, if it is up.
+    pub fn live(&self, now: Time) -> Option<&Hearing> {
+        self.heard.as_ref().filter(|heard| !heard.stopped && now - heard.at < DOWN_AFTER)
+    }
+
+    /// How many replicas its present disk should hold.
+    pub fn load(&self) -> usize {
+        self.targeted.get(&self.record.disk).copied().unwrap_or(0)
+    }
+
+    /// How many targets still name a disk that it no longer has.
+    pub fn lost(&self) -> usize {
+        self.targeted.values().sum::<usize>() - self.load()
+    }
+
+    /// Whether it has left the cluster. Its record stays, so that its disk is recognised if it returns.
+    pub fn is_removed(&self) -> bool {
+        self.record.duty == Duty::Leave && self.chunks.is_empty()
+    }
+}
+
+impl Cluster {
+    /// What a heartbeat changes in the records, which is nearly always nothing. [`Self::hear`] follows.
+    pub fn admit(&self, now: Time, beat: &Heartbeat) -> Result<Vec<Change>, Rejection> {
+        let (report, location) = (&beat.report, &beat.location);
+        let id = report.node;
+        if report.cluster.is_some_and(|cluster| cluster != self.id) {
+            return Err(Rejection::ForeignDisk(id));
+        }
+        let mut names = location.rack.iter().chain([&location.host]);
+        if report.capacity_bytes == 0 || names.any(|name| name.is_empty() || name.len() > MAX_NAME_BYTES) {
+            return Err(Rejection::BadNode);
+        }
+        let mut record = NodeRecord {
+            location: location.clone(),
+            cell: 0,
+            duty: Duty::Serve,
+            capacity_bytes: report.capacity_bytes,
+            disk: report.disk,
+            trust: report.trust,
+            trusted: None,
+            farewell: None,
+        };
+        let Some(node) = self.nodes.get(&id) else { return Ok(self.enrol(id, record)) };
+        let old = &node.record;
+        if old.disk == report.disk {
+            record.trusted = old.trusted.filter(|&trusted| trusted == report.trust);
+            record.farewell = old.farewell.clone().filter(|left| left.incarnation == beat.incarnation);
+        } else if old.location.address != location.address && node.live(now).is_some() {
+            return Err(Rejection::NodeIdTaken(id, old.location.address));
+        } else if old.duty == Duty::Leave {
+            return Ok(self.enrol(id, record));
+        }
+        (record.cell, record.duty) = (old.cell, old.duty);
+        Ok(if record == *old { Vec::new() } else { vec![Change::Node(id, record)] })
+    }
+
+    /// Takes in a heartbeat whose changes have been applied.
+    pub fn hear(&mut self, now: Time, beat: Heartbeat) -> Heard {
+        let Heartbeat { mut report, .. } = beat;
+        let (id, edition) = (report.node, (beat.incarnation, beat.version));
+        let Some(node) = self.nodes.get_mut(&id).filter(|node| node.record.disk == report.disk) else {
+            return Heard::Resend;
+        };
+        let returned = node.live(now).is_none();
+        let stopped = node.record.farewell.is_some();
+        if beat.complete {
+            let replicas = mem::take(&mut report.replicas);
+            let replicas = replicas.into_iter().map(|each| ((each.chunk, each.replica), each)).collect();
+            node.heard = Some(Hearing { at: now, edition, stopped, report, replicas });
+            if self.removals(&self.nodes[&id]).next().is_some() {
+                self.news.insert(Topic::Orders(id));
+            }
+        } else if let Some(heard) = node.heard.as_mut().filter(|heard| heard.edition == edition) {
+            (heard.at, heard.stopped, heard.report) = (now, stopped, report);
+        } else {
+            return Heard::Resend;
+        }
+        self.stirs += u64::from(beat.complete || returned);
+        Heard::Current
+    }
+
+    /// Keeps the mark of a node that is shutting down cleanly. [`Self::see_off`] follows.
+    pub fn keep_farewell(&self, id: NodeId, farewell: Farewell) -> Result<Vec<Change>, Rejection> {
+        let record = &self.node(id)?.record;
+        if record.disk != farewell.disk || farewell.mark.len() > MAX_NAME_BYTES {
+            return Err(Rejection::BadNode);
+        }
+        Ok(vec![Change::Node(id, NodeRecord { farewell: Some(farewell), ..record.clone() })])
+    }
+
+    /// Counts a node as down at once, since it said that it was stopping.
+    pub fn see_off(&mut self, id: NodeId) {
+        if let Some(heard) = self.nodes.get_mut(&id).and_then(|node| node.heard.as_mut()) {
+            heard.stopped = true;
+        }
+    }
+
+    /// Hands a starting node its mark, once: from then on the mark would lag, and must clear nobody.
+    pub fn take_farewell(&self, id: NodeId) -> (Vec<Change>, Option<Farewell>) {
+        let Some(node) = self.nodes.get(&id).filter(|node| node.record.farewell.is_some()) else {
+            return (Vec::new(), None);
+        };
+        let mut record = node.record.clone();
+        let farewell = record.farewell.take();
+        (vec![Change::Node(id, record)], farewell)
+    }
+
+    /// Drains a node, removes it, or puts it back to work.
+    pub fn set_duty(&self, id: NodeId, duty: Duty) -> Result<Vec<Change>, Rejection> {
+        let node = self.node(id)?;
+        if duty != Duty::Serve && !node.chunks.is_empty() && !self.can_spare(id, |_| true) {
+            return Err(Rejection::Indispensable(id));
+        }
+        Ok(vec![Change::Node(id, NodeRecord { duty, ..node.record.clone() })])
+    }
+
+    /// Records the operator's word that a node's disk, as the node now reports it, forgot nothing.
+    pub fn trust(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
+        let node = self.node(id)?;
+        let trusted = Some(node.live(now).ok_or(Rejection::NodeDown(id))?.report.trust);
+        Ok(vec![Change::Node(id, NodeRecord { trusted, ..node.record.clone() })])
+    }
+
+    /// Whether this manager is so new that some healthy node may not have found it yet.
+    pub fn is_warming_up(&self, now: Time) -> bool {
+        now - self.started < WARM_UP && self.nodes.values().any(|n| n.heard.is_none() && !n.is_removed())
+    }
+
+    /// How long the node has been silent, if it is down.
+    pub(super) fn downtime(&self, now: Time, node: &Node) -> Option<Duration> {
+        node.live(now).is_none().then(|| now - node.heard.as_ref().map_or(self.started, |heard| heard.at))
+    }
+
+    /// Whether the serving nodes that pass `usable` could hold a chunk without this one.
+    pub(super) fn can_spare(&self, id: NodeId, usable: impl Fn(&Node) -> bool) -> bool {
+        let others = self.nodes.iter().filter(|&(&other, node)| {
+            other != id && node.record.duty == Duty::Serve && usable(node)
+        });
+        if self.has_three_hosts() {
+            spans_three_hosts(others.map(|(_, node)| node))
+        } else {
+            others.count() >= REPLICAS
+        }
+    }
+
+    /// With fewer, as on one machine, replicas may share a host.
+    pub(super) fn has_three_hosts(&self) -> bool {
+        spans_three_hosts(self.nodes.values().filter(|node| !node.is_removed()))
+    }
+
+    fn node(&self, id: NodeId) -> Result<&Node, Rejection> {
+        self.nodes.get(&id).ok_or(Rejection::NoSuchNode(id))
+    }
+}
+
+fn spans_three_hosts<'a>(mut nodes: impl Iterator<Item = &'a Node>) -> bool {
+    let mut hosts = BTreeSet::new();
+    nodes.any(|node| hosts.insert(&node.record.location.host) && hosts.len() == REPLICAS)
+}

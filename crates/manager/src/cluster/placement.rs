@@ -1,0 +1,246 @@
+//! Choosing nodes for replicas. Founding, repair and balancing all choose here, by one order of merit.
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+
+use parvol_types::control::Founding;
+use parvol_types::limits::REPLICAS;
+use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Time, TrustId};
+
+use super::records::Member;
+use super::{ChunkRecord, Cluster};
+use crate::api::Duty;
+
+/// A node, as placement sees it. Its counts include what the decision in hand has added.
+#[derive(Debug)]
+pub(super) struct Site {
+    pub id: NodeId,
+    disk: DiskId,
+    trust: TrustId,
+    host: usize,
+    rack: usize,
+    pub cell: u32,
+    capacity_bytes: u64,
+    serves: bool,
+    up: bool,
+    full: bool,
+    /// Replicas count alike whatever their size. Volumes are thin, so size says little about bytes
+    /// held, and a volume of small chunks must spread as widely as any other.
+    pub load: usize,
+    pub preferred: usize,
+    pub sending: usize,
+    pub receiving: usize,
+}
+
+impl Site {
+    /// `count` for each byte of capacity.
+    pub fn share(&self, count: usize) -> f64 {
+        count as f64 / self.capacity_bytes as f64
+    }
+
+    pub fn is_welcoming(&self) -> bool {
+        self.serves && self.up && !self.full
+    }
+
+    fn member(&self, serial: u32) -> Member {
+        Member { replica: ReplicaId { node: self.id, serial }, disk: self.disk, trust: self.trust }
+    }
+}
+
+/// What is wrong with a site as company for a chunk's other replicas, the worst first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Flaws {
+    down: bool,
+    full: bool,
+    same_host: usize,
+    same_rack: usize,
+    other_cell: usize,
+}
+
+/// The nodes, for the length of one decision.
+pub(super) struct Placer {
+    pub sites: Vec<Site>,
+    /// Positions in `sites`.
+    cells: BTreeMap<u32, Vec<usize>>,
+    distinct_hosts: bool,
+}
+
+impl Index<NodeId> for Placer {
+    type Output = Site;
+
+    fn index(&self, id: NodeId) -> &Site {
+        &self.sites[self.position(id)]
+    }
+}
+
+impl Placer {
+    pub fn new(cluster: &Cluster, now: Time) -> Self {
+        let mut numbers = BTreeMap::new();
+        let mut number = |name| {
+            let next = numbers.len();
+            *numbers.entry(name).or_insert(next)
+        };
+        let mut placer =
+            Self { sites: Vec::new(), cells: BTreeMap::new(), distinct_hosts: cluster.has_three_hosts() };
+        for (&id, node) in &cluster.nodes {
+            let (record, live) = (&node.record, node.live(now));
+            placer.cells.entry(record.cell).or_default().push(placer.sites.len());
+            placer.sites.push(Site {
+                id,
+                disk: record.disk,
+                trust: record.trust,
+                host: number(record.location.host.as_str()),
+                rack: number(record.rack()),
+                cell: record.cell,
+                capacity_bytes: record.capacity_bytes,
+                serves: record.duty == Duty::Serve,
+                up: live.is_some(),
+                full: live.is_some_and(|heard| heard.report.full),
+                load: node.load(),
+                preferred: node.preferred,
+                sending: 0,
+                receiving: 0,
+            });
+        }
+        // A copy that cannot proceed holds up no other.
+        for &chunk in &cluster.moving {
+            let record = cluster.chunk(chunk);
+            let joiner = record.newest();
+            if let Some(serving) = cluster.serving(now, chunk, record)
+                && placer[joiner.replica.node].is_welcoming()
+                && !cluster.is_lost(joiner)
+            {
+                placer.site_mut(serving.leader).sending += 1;
+                placer.site_mut(joiner.replica.node).receiving += 1;
+            }
+        }
+        placer
+    }
+
+    pub fn site_mut(&mut self, id: NodeId) -> &mut Site {
+        let position = self.position(id);
+        &mut self.sites[position]
+    }
+
+    pub fn cell(&self, cell: u32) -> impl Iterator<Item = &Site> {
+        self.cells[&cell].iter().map(|&position| &self.sites[position])
+    }
+
+    /// A new chunk. One founder may be down if there is no other way, as in a cluster of three.
+    pub fn found(&mut self, chunk: ChunkId, epoch: Epoch) -> Option<ChunkRecord> {
+        let mut sites = Vec::with_capacity(REPLICAS);
+        while sites.len() < REPLICAS {
+            let fittest = self.fittest(&sites, |_| true);
+            sites.push(emptiest(chunk, fittest)?);
+        }
+        if 2 * sites.iter().filter(|site| site.up).count() <= REPLICAS {
+            return None;
+        }
+        let leader = least_leading(sites.iter().copied());
+        sites.sort_by_key(|site| site.id != leader);
+        let target: Vec<Member> = (1..).zip(sites).map(|(serial, site)| site.member(serial)).collect();
+        target.iter().for_each(|member| self.site_mut(member.replica.node).load += 1);
+        self.site_mut(leader).preferred += 1;
+        Some(ChunkRecord {
+            founding: Founding { voters: target.iter().map(|member| member.replica).collect(), epoch },
+            generation: 0,
+            preferred_leader: target[0].replica,
+            target,
+            leaving: Vec::new(),
+        })
+    }
+
+    /// The chunk's next target, with a new member on `to` in place of `old`, copied from `from`.
+    pub fn replace(&mut self, record: &ChunkRecord, old: &Member, from: NodeId, to: NodeId) -> ChunkRecord {
+        let mut next = record.clone();
+        next.generation += 1;
+        next.target.retain(|member| member != old);
+        next.target.push(self[to].member(record.newest().replica.serial + 1));
+        next.leaving.push(*old);
+        let vacated = self.site_mut(old.replica.node);
+        vacated.load -= usize::from(vacated.disk == old.disk);
+        self.site_mut(from).sending += 1;
+        self.site_mut(to).receiving += 1;
+        self.site_mut(to).load += 1;
+        if record.preferred_leader == old.replica {
+            self.site_mut(old.replica.node).preferred -= 1;
+            let leader = least_leading(next.target.iter().map(|member| &self[member.replica.node]));
+            self.site_mut(leader).preferred += 1;
+            let member = next.target.iter().find(|member| member.replica.node == leader);
+            next.preferred_leader = member.expect("it was chosen from the target").replica;
+        }
+        next
+    }
+
+    /// The sites of the target's other members.
+    pub fn company(&self, record: &ChunkRecord, without: &Member) -> Vec<&Site> {
+        record.target.iter().filter(|&m| m != without).map(|member| &self[member.replica.node]).collect()
+    }
+
+    /// Whether the site holds none of the chunk's members: a disk has one replica of a chunk at a time.
+    pub fn is_free_of(site: &Site, record: &ChunkRecord) -> bool {
+        record.members().all(|member| (member.replica.node, member.disk) != (site.id, site.disk))
+    }
+
+    /// Whether the site may hold a replica beside these others at all.
+    pub fn may_join(&self, site: &Site, company: &[&Site]) -> bool {
+        site.serves
+            && company.iter().all(|other| other.id != site.id && !(self.distinct_hosts && other.host == site.host))
+    }
+
+    /// The allowed sites that have the fewest flaws beside these others.
+    pub fn fittest(&self, company: &[&Site], allowed: impl Fn(&Site) -> bool) -> Vec<&Site> {
+        let eligible = |site: &&Site| self.may_join(site, company) && allowed(site);
+        // A flawless site can only be in the company's cell, and nearly always there is one.
+        if let Some(first) = company.first() {
+            let flawless = |site: &&Site| flaws(site, company) == Flaws::default();
+            let near: Vec<_> = self.cell(first.cell).filter(eligible).filter(flawless).collect();
+            if !near.is_empty() {
+                return near;
+            }
+        }
+        let least = self.sites.iter().filter(eligible).map(|site| flaws(site, company)).min();
+        self.sites.iter().filter(eligible).filter(|site| Some(flaws(site, company)) == least).collect()
+    }
+
+    fn position(&self, id: NodeId) -> usize {
+        self.sites.binary_search_by_key(&id, |site| site.id).expect("nodes are never forgotten")
+    }
+}
+
+pub(super) fn flaws(site: &Site, company: &[&Site]) -> Flaws {
+    Flaws {
+        down: !site.up,
+        full: site.full,
+        same_host: company.iter().filter(|other| other.host == site.host).count(),
+        same_rack: company.iter().filter(|other| other.rack == site.rack).count(),
+        other_cell: company.iter().filter(|other| other.cell != site.cell).count(),
+    }
+}
+
+impl Flaws {
+    /// Those that come of where a site is, and not of how it is just now.
+    pub fn of_place(self) -> Self {
+        Self { down: false, full: false, ..self }
+    }
+}
+
+/// The site that would be least loaded with one more replica. Ties fall differently for each chunk,
+/// or the same three nodes would always meet, and a lost node would have just two peers to copy from.
+pub(super) fn emptiest<'a>(chunk: ChunkId, sites: impl IntoIterator<Item = &'a Site>) -> Option<&'a Site> {
+    let salt = scramble(u64::from(chunk.volume.0) << 32 | u64::from(chunk.index));
+    // Positive floats order as their bits do.
+    sites.into_iter().min_by_key(|s| (s.share(s.load + 1).to_bits(), scramble(salt ^ u64::from(s.id.0))))
+}
+
+fn least_leading<'a>(sites: impl Iterator<Item = &'a Site>) -> NodeId {
+    let merit = |site: &&Site| (!site.is_welcoming(), site.share(site.preferred + 1).to_bits());
+    sites.min_by_key(merit).expect("a target is never empty").id
+}
+
+/// SplitMix64's finaliser.
+fn scramble(mut x: u64) -> u64 {
+    x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ x >> 31
+}

@@ -1,0 +1,50 @@
+//! Why a request is turned down, in words for the operator.
+
+use std::net::SocketAddr;
+
+use parvol_types::NodeId;
+use parvol_types::limits::{GIB, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB, MIN_CHUNK_BYTES};
+
+/// A request that cannot be granted. Repeating it unchanged will not help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Rejection {
+    #[error("there is no volume named {0}; `parvol volume list` shows those that exist")]
+    NoSuchVolume(String),
+    #[error("the volume has been deleted")]
+    VolumeGone,
+    #[error("a volume named {0} exists already; choose another name")]
+    NameTaken(String),
+    #[error(
+        "a name must be 1 to {MAX_NAME_BYTES} letters, digits, dots, dashes and underscores, and start with \
+         a letter or a digit"
+    )]
+    BadName,
+    #[error("a volume's size must be a positive multiple of 512 bytes")]
+    BadSize,
+    #[error("a chunk's size must be a whole number of MiB from {}M to {}G", MIN_CHUNK_BYTES / MIB, MAX_CHUNK_BYTES / GIB)]
+    BadChunkSize,
+    #[error(
+        "that needs {0} chunks and a volume may have {MAX_VOLUME_CHUNKS}; choose a smaller size, or larger \
+         chunks for a new volume"
+    )]
+    TooManyChunks(u64),
+    #[error("a volume can only grow; give a size of at least its present {0} bytes")]
+    Shrinks(u64),
+    #[error("volume {volume} is attached by {owner}; stop that attachment, or pass --force to override it")]
+    Owned { volume: String, owner: String },
+    #[error("a chunk needs three nodes on distinct hosts, two of them up; start or add nodes and try again")]
+    TooFewNodes,
+    #[error("there is no node {0}; `parvol node list` shows those that exist")]
+    NoSuchNode(NodeId),
+    #[error("node {0} is not reporting; start it and try again")]
+    NodeDown(NodeId),
+    #[error("the other nodes could not hold three copies on distinct hosts without node {0}; add a node first")]
+    Indispensable(NodeId),
+    #[error("node {0}'s disk belongs to another cluster; point it at that cluster's managers, or empty it")]
+    ForeignDisk(NodeId),
+    #[error("node {0} is already running at {1} with another disk; give this one a different id")]
+    NodeIdTaken(NodeId, SocketAddr),
+    #[error("a node needs a capacity, and names of 1 to {MAX_NAME_BYTES} bytes for its host and rack")]
+    BadNode,
+}

@@ -1,0 +1,124 @@
+//! Replacing the replicas of nodes that are dead, emptied or draining (C13).
+//!
+//! The manager only names a new target. The group's leader copies, promotes and removes by itself, so
+//! a repair outlives the manager that began it. A chunk without a leader is left exactly as it is: a new
+//! target could not help it, and would write off a member that may yet return.
+
+use std::collections::BTreeSet;
+
+use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
+use parvol_types::{ChunkId, Time};
+
+use super::groups::Serving;
+use super::nodes::Node;
+use super::placement::{Placer, emptiest};
+use super::records::Member;
+use super::{Change, ChunkRecord, Cluster};
+use crate::api::Duty;
+
+/// A member that must go.
+struct Need<'a> {
+    chunk: ChunkId,
+    member: &'a Member,
+    serving: Serving<'a>,
+}
+
+impl Cluster {
+    /// The next steps of repair, at most one transaction's worth. Ask again once they are applied, after
+    /// each complete report, and now and then.
+    pub fn repair(&self, now: Time) -> Vec<Change> {
+        let finished: Vec<_> = self.finished_moves(now).take(TRANSACTION_OPS).collect();
+        let needs = self.needs(now);
+        if !finished.is_empty() || needs.is_empty() {
+            return finished;
+        }
+        let mut placer = Placer::new(self, now);
+        let mend = |need: Need| Some(Change::Chunk(need.chunk, self.mend(&mut placer, &need)?));
+        needs.into_iter().filter_map(mend).take(TRANSACTION_OPS).collect()
+    }
+
+    /// Retires the members that their groups have left behind, which lets their nodes destroy them.
+    fn finished_moves(&self, now: Time) -> impl Iterator<Item = Change> {
+        self.moving.iter().filter_map(move |&chunk| {
+            let record = self.chunk(chunk);
+            let reached = self.serving(now, chunk, record)?.has_reached(record);
+            reached.then(|| Change::Chunk(chunk, ChunkRecord { leaving: Vec::new(), ..record.clone() }))
+        })
+    }
+
+    fn is_dead(&self, now: Time, node: &Node) -> bool {
+        self.downtime(now, node).is_some_and(|down| down >= self.policy.repair_wait)
+    }
+
+    /// One for each chunk that has any, the most endangered first.
+    fn needs(&self, now: Time) -> Vec<Need<'_>> {
+        let troubled = self.nodes.values().filter(|node| {
+            node.lost() > 0 || node.record.duty != Duty::Serve || self.is_dead(now, node)
+        });
+        let chunks: BTreeSet<ChunkId> = troubled.flat_map(|node| &node.chunks).copied().collect();
+        let mut needs: Vec<_> = chunks.into_iter().filter_map(|chunk| self.need(now, chunk)).collect();
+        needs.sort_by_key(|need| need.serving.in_sync);
+        needs
+    }
+
+    fn need(&self, now: Time, chunk: ChunkId) -> Option<Need<'_>> {
+        let record = self.chunk(chunk);
+        let serving = self.serving(now, chunk, record)?;
+        let follows = |member: &Member| self.in_sync(record, serving.report).any(|other| other == member);
+        // A node that the leader still hears is only cut off from this manager.
+        let gone = |member: &&Member| {
+            let node = &self.nodes[&member.replica.node];
+            let silent = self.is_dead(now, node) || (node.record.duty != Duty::Serve && node.live(now).is_none());
+            self.is_lost(member) || (silent && !follows(member))
+        };
+        let member = if record.leaving.is_empty() {
+            // A healthy member stays while another is behind: the group would be left with one good copy.
+            let unwanted = |member: &&Member| {
+                self.nodes[&member.replica.node].record.duty != Duty::Serve
+                    && (serving.in_sync >= REPLICAS || !follows(member))
+            };
+            record.target.iter().find(gone).or_else(|| record.target.iter().find(unwanted))
+        } else {
+            Some(record.newest()).filter(gone)
+        }?;
+        Some(Need { chunk, member, serving })
+    }
+
+    /// The chunk's next record, unless it must wait for a copy to finish or for a node to be added.
+    fn mend(&self, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
+        let (record, limit) = (self.chunk(need.chunk), self.policy.copies_per_node);
+        if placer[need.serving.leader].sending >= limit {
+            return None;
+        }
+        let company = placer.company(record, need.member);
+        let fittest = placer.fittest(&company, |site| site.is_welcoming() && Placer::is_free_of(site, record));
+        if fittest.is_empty() {
+            return self.make_room(placer, need);
+        }
+        let to = emptiest(need.chunk, fittest.into_iter().filter(|site| site.receiving < limit))?.id;
+        Some(placer.replace(record, need.member, need.serving.leader, to))
+    }
+
+    /// A member that was written off has returned, its successor is gone, and its own disk is the only
+    /// place left. The group has counted it out once already, so it is retired early, while the other two
+    /// are in sync, and its node then starts afresh.
+    fn make_room(&self, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
+        let record = self.chunk(need.chunk);
+        let company = placer.company(record, need.member);
+        let others = self.in_sync(record, need.serving.report).filter(|member| record.target.contains(member));
+        if others.filter(|&member| member != need.member).count() < REPLICAS - 1 {
+            return None;
+        }
+        let in_the_way = record.leaving.iter().find(|member| {
+            let site = &placer[member.replica.node];
+            let voters = &need.serving.report.voters;
+            let spare = voters.len() == REPLICAS || !voters.contains(&member.replica);
+            spare && !self.is_lost(member) && site.is_welcoming() && placer.may_join(site, &company)
+        })?;
+        let mut next = record.clone();
+        next.leaving.retain(|member| member != in_the_way);
+        let to = in_the_way.replica.node;
+        let has_room = placer[to].receiving < self.policy.copies_per_node;
+        has_room.then(|| placer.replace(&next, need.member, need.serving.leader, to))
+    }
+}

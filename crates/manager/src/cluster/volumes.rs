@@ -1,0 +1,113 @@
+//! Making, growing, owning and deleting volumes. Each is one transaction, so none can be cut short.
+
+use parvol_types::limits::{
+    MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB, MIN_CHUNK_BYTES, SECTOR_BYTES,
+};
+use parvol_types::{ChunkId, Epoch, Time, VolumeId};
+
+use super::placement::Placer;
+use super::{Change, Cluster, Rejection, VolumeRecord};
+use crate::api::{Attach, Create};
+
+impl Cluster {
+    /// The volume with this name.
+    pub fn lookup(&self, name: &str) -> Result<VolumeId, Rejection> {
+        self.names.get(name).copied().ok_or_else(|| Rejection::NoSuchVolume(name.to_owned()))
+    }
+
+    /// Makes a volume.
+    pub fn create(&self, now: Time, request: &Create) -> Result<Vec<Change>, Rejection> {
+        let Create { name, size, chunk_size, token } = request.clone();
+        if let Some(id) = self.names.get(&name) {
+            let repeated = self.volumes[id].record.token == token;
+            return if repeated { Ok(Vec::new()) } else { Err(Rejection::NameTaken(name)) };
+        }
+        check_name(&name)?;
+        if !(MIN_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&chunk_size) || !chunk_size.is_multiple_of(MIB) {
+            return Err(Rejection::BadChunkSize);
+        }
+        let last = self.volumes.keys().next_back().max(self.deleted.last());
+        let id = VolumeId(last.map_or(1, |last| last.0 + 1));
+        let record =
+            VolumeRecord { name, size_bytes: size, chunk_bytes: chunk_size, epoch: Epoch(0), owner: None, token };
+        self.grow(now, id, record, 0)
+    }
+
+    /// Grows a volume. Its new chunks begin in its present epoch, so they refuse earlier owners (C6).
+    pub fn resize(&self, now: Time, name: &str, size_bytes: u64) -> Result<Vec<Change>, Rejection> {
+        let id = self.lookup(name)?;
+        let volume = &self.volumes[&id];
+        if size_bytes < volume.record.size_bytes {
+            return Err(Rejection::Shrinks(volume.record.size_bytes));
+        }
+        self.grow(now, id, VolumeRecord { size_bytes, ..volume.record.clone() }, volume.chunks.len() as u32)
+    }
+
+    /// Deletes a volume. Nodes destroy its replicas as they report them.
+    pub fn delete(&self, name: &str, force: bool) -> Result<Vec<Change>, Rejection> {
+        let id = self.lookup(name)?;
+        match &self.volumes[&id].record.owner {
+            Some(owner) if !force => Err(Rejection::Owned { volume: name.into(), owner: owner.name.clone() }),
+            _ => Ok(vec![Change::Deleted(id)]),
+        }
+    }
+
+    /// Gives a volume its next epoch. The new owner must be sent [`Self::attachment`] as it is before
+    /// any other decision, so that every chunk is either in its layout or founded in its epoch.
+    pub fn attach(&self, name: &str, request: &Attach) -> Result<Vec<Change>, Rejection> {
+        let id = self.lookup(name)?;
+        let record = &self.volumes[&id].record;
+        if request.owner.name.len() > 2 * MAX_NAME_BYTES {
+            return Err(Rejection::BadName);
+        }
+        match &record.owner {
+            Some(owner) if *owner == request.owner => Ok(Vec::new()),
+            Some(owner) if !request.force => {
+                Err(Rejection::Owned { volume: name.into(), owner: owner.name.clone() })
+            }
+            _ => {
+                let (epoch, owner) = (record.epoch.next(), Some(request.owner.clone()));
+                Ok(vec![Change::Volume(id, VolumeRecord { epoch, owner, ..record.clone() })])
+            }
+        }
+    }
+
+    /// Lets the next `attach` go ahead without force, if this epoch is still the latest.
+    pub fn release(&self, id: VolumeId, epoch: Epoch) -> Vec<Change> {
+        let record = self.volumes.get(&id).map(|volume| &volume.record).filter(|r| r.epoch == epoch);
+        record.map(|r| Change::Volume(id, VolumeRecord { owner: None, ..r.clone() })).into_iter().collect()
+    }
+
+    fn grow(
+        &self,
+        now: Time,
+        volume: VolumeId,
+        record: VolumeRecord,
+        present: u32,
+    ) -> Result<Vec<Change>, Rejection> {
+        if record.size_bytes == 0 || !record.size_bytes.is_multiple_of(SECTOR_BYTES) {
+            return Err(Rejection::BadSize);
+        }
+        let needed = record.size_bytes.div_ceil(record.chunk_bytes);
+        if needed > MAX_VOLUME_CHUNKS {
+            return Err(Rejection::TooManyChunks(needed));
+        }
+        let mut placer = Placer::new(self, now);
+        let chunks = (present..needed as u32)
+            .map(|index| placer.found(ChunkId { volume, index }, record.epoch).ok_or(Rejection::TooFewNodes))
+            .collect::<Result<Vec<_>, _>>()?;
+        let mut changes = vec![Change::Volume(volume, record)];
+        if !chunks.is_empty() {
+            changes.push(Change::Founded(ChunkId { volume, index: present }, chunks));
+        }
+        Ok(changes)
+    }
+}
+
+/// A volume's name goes into URLs and NBD export names unescaped.
+pub fn check_name(name: &str) -> Result<(), Rejection> {
+    let valid = name.len() <= MAX_NAME_BYTES
+        && name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+    if valid { Ok(()) } else { Err(Rejection::BadName) }
+}

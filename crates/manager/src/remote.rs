@@ -1,0 +1,247 @@
+//! Calling the managers, from an ordinary thread. It needs no runtime, so an idle node stays small.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parvol_types::control::Orders;
+use parvol_types::limits::MAX_CONTROL_BYTES;
+use parvol_types::{Epoch, NodeId, VolumeId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use ureq::http::{Method, Request, StatusCode, header};
+
+use crate::api::{
+    Attach, Attachment, Create, Duty, Failure, Farewell, Heard, Heartbeat, LONG_POLL, NodeView, Release,
+    Resize, Status, Tag, VolumeSummary, VolumeView,
+};
+use crate::cluster::check_name;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// Why a call failed, by what the caller does next.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The volume or node does not exist.
+    #[error("{0}")]
+    NotFound(String),
+    /// The active manager said no.
+    #[error("{0}")]
+    Rejected(String),
+    /// No manager would answer. A change that was asked for may still have been made.
+    #[error("no manager could answer ({0}); check that one is running and can reach its metadata")]
+    Unreachable(String),
+}
+
+/// A cluster's managers. Clones share connections, and what they learn of which one is active.
+#[derive(Clone, Debug)]
+pub struct Managers {
+    addresses: Arc<[String]>,
+    active: Arc<AtomicUsize>,
+    agent: ureq::Agent,
+    patience: Duration,
+    timeout: Duration,
+}
+
+pub(crate) fn agent() -> ureq::Agent {
+    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
+    config.input_buffer_size(16 << 10).output_buffer_size(16 << 10).build().into()
+}
+
+impl Managers {
+    /// From `host:port` addresses. Each call tries each of them once.
+    pub fn new(addresses: Vec<String>) -> Self {
+        let (active, patience) = (Arc::default(), Duration::ZERO);
+        Self { addresses: addresses.into(), active, agent: agent(), patience, timeout: ANSWER_TIMEOUT }
+    }
+
+    /// Calls go on trying for this long, which rides out a change of active manager.
+    #[must_use]
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
+    /// Calls wait this long for each manager.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Succeeds if a manager is active and can reach its metadata.
+    pub fn ping(&self) -> Result<(), CallError> {
+        self.with_timeout(CONNECT_TIMEOUT).get("ping")
+    }
+
+    /// The cluster on one screen.
+    pub fn status(&self) -> Result<Status, CallError> {
+        self.get("status")
+    }
+
+    /// Every volume.
+    pub fn volumes(&self) -> Result<Vec<VolumeSummary>, CallError> {
+        self.get("volumes")
+    }
+
+    /// One volume.
+    pub fn volume(&self, name: &str) -> Result<VolumeView, CallError> {
+        self.get(&volume_path(name)?)
+    }
+
+    /// Makes a volume.
+    pub fn create(&self, request: &Create) -> Result<(), CallError> {
+        self.post("volumes", request)
+    }
+
+    /// Grows a volume.
+    pub fn resize(&self, name: &str, size: u64) -> Result<(), CallError> {
+        self.post(&format!("{}/resize", volume_path(name)?), &Resize { size })
+    }
+
+    /// Deletes a volume.
+    pub fn delete(&self, name: &str, force: bool) -> Result<(), CallError> {
+        from_json(&self.call(&Method::DELETE, &format!("{}?force={force}", volume_path(name)?), None)?)
+    }
+
+    /// Takes a volume's next epoch.
+    pub fn attach(&self, name: &str, request: &Attach) -> Result<Attachment, CallError> {
+        self.post(&format!("{}/attach", volume_path(name)?), request)
+    }
+
+    /// Gives a volume up.
+    pub fn release(&self, volume: VolumeId, epoch: Epoch) -> Result<(), CallError> {
+        self.post(&format!("layouts/{volume}/release"), &Release { epoch })
+    }
+
+    /// Waits a while for a layout other than the one `seen`. The default tag gets one at once.
+    pub fn layout(&self, volume: VolumeId, seen: Tag) -> Result<Option<(Tag, Attachment)>, CallError> {
+        from_json(&self.long_poll(&format!("layouts/{volume}"), seen)?)
+    }
+
+    /// Every node.
+    pub fn nodes(&self) -> Result<Vec<NodeView>, CallError> {
+        self.get("nodes")
+    }
+
+    /// Drains a node, removes it, or puts it back to work.
+    pub fn set_duty(&self, node: NodeId, duty: Duty) -> Result<(), CallError> {
+        self.post(&format!("nodes/{node}/duty"), &duty)
+    }
+
+    /// Vouches for a node's disk.
+    pub fn trust(&self, node: NodeId) -> Result<(), CallError> {
+        self.post(&format!("nodes/{node}/trust"), &())
+    }
+
+    /// Reports as a node.
+    pub fn heartbeat(&self, beat: &Heartbeat) -> Result<Heard, CallError> {
+        self.post_packed("heartbeats", beat)
+    }
+
+    /// Waits a while for orders other than those `seen`. The default tag gets some at once.
+    pub fn orders(&self, node: NodeId, seen: Tag) -> Result<Option<(Tag, Orders)>, CallError> {
+        unpack(&self.long_poll(&format!("nodes/{node}/orders"), seen)?)
+    }
+
+    /// Leaves a node's mark at a clean shutdown.
+    pub fn leave_farewell(&self, node: NodeId, farewell: &Farewell) -> Result<(), CallError> {
+        self.post_packed(&format!("nodes/{node}/farewell"), farewell)
+    }
+
+    /// Takes back the mark that a node left, which can be done once.
+    pub fn take_farewell(&self, node: NodeId) -> Result<Option<Farewell>, CallError> {
+        unpack(&self.call(&Method::DELETE, &format!("nodes/{node}/farewell"), None)?)
+    }
+
+    fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, CallError> {
+        from_json(&self.call(&Method::GET, path, None)?)
+    }
+
+    fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, CallError> {
+        let body = serde_json::to_vec(body).expect("requests serialise");
+        from_json(&self.call(&Method::POST, path, Some(("application/json", &body)))?)
+    }
+
+    fn post_packed<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, CallError> {
+        let body = postcard::to_stdvec(body).expect("requests serialise");
+        unpack(&self.call(&Method::POST, path, Some(("application/octet-stream", &body)))?)
+    }
+
+    fn long_poll(&self, path: &str, seen: Tag) -> Result<Vec<u8>, CallError> {
+        let path = format!("{path}?tenure={}&edition={}", seen.tenure, seen.edition);
+        self.with_timeout(self.timeout + LONG_POLL).call(&Method::GET, &path, None)
+    }
+
+    fn call(&self, method: &Method, path: &str, body: Option<(&str, &[u8])>) -> Result<Vec<u8>, CallError> {
+        let deadline = Instant::now() + self.patience;
+        loop {
+            let (first, count) = (self.active.load(Ordering::Relaxed), self.addresses.len());
+            let mut excuses = Vec::new();
+            for turn in (first..first + count).map(|turn| turn % count) {
+                let address = &self.addresses[turn];
+                match self.attempt(method, &format!("http://{address}/v1/{path}"), body) {
+                    Ok((StatusCode::SERVICE_UNAVAILABLE, body)) => excuses.push(format!("{address}: {}", reason(&body))),
+                    Err(error) => excuses.push(format!("{address}: {}", error.to_string().trim_start_matches("io: "))),
+                    Ok((status, body)) => {
+                        self.active.store(turn, Ordering::Relaxed);
+                        return match status {
+                            StatusCode::OK => Ok(body),
+                            StatusCode::NOT_FOUND => Err(CallError::NotFound(reason(&body))),
+                            _ => Err(CallError::Rejected(reason(&body))),
+                        };
+                    }
+                }
+            }
+            if Instant::now() >= deadline {
+                return Err(CallError::Unreachable(excuses.join("; ")));
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    fn attempt(
+        &self,
+        method: &Method,
+        url: &str,
+        body: Option<(&str, &[u8])>,
+    ) -> Result<(StatusCode, Vec<u8>), ureq::Error> {
+        let (kind, body) = body.unwrap_or(("text/plain", &[]));
+        let request = Request::builder().method(method).uri(url).header(header::CONTENT_TYPE, kind).body(body)?;
+        // One timeout for each phase: a timeout over the whole call would cost a thread to look up the name.
+        let request = self
+            .agent
+            .configure_request(request)
+            .timeout_connect(Some(CONNECT_TIMEOUT.min(self.timeout)))
+            .timeout_send_request(Some(self.timeout))
+            .timeout_send_body(Some(self.timeout))
+            .timeout_recv_response(Some(self.timeout))
+            .timeout_recv_body(Some(self.timeout))
+            .build();
+        let mut response = self.agent.run(request)?;
+        let body = response.body_mut().with_config().limit(MAX_CONTROL_BYTES as u64).read_to_vec()?;
+        Ok((response.status(), body))
+    }
+}
+
+fn volume_path(name: &str) -> Result<String, CallError> {
+    check_name(name).map_err(|rejection| CallError::Rejected(rejection.to_string()))?;
+    Ok(format!("volumes/{name}"))
+}
+
+fn reason(body: &[u8]) -> String {
+    from_json::<Failure>(body).map_or_else(|error| error.to_string(), |failure| failure.error)
+}
+
+fn from_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, CallError> {
+    serde_json::from_slice(body).map_err(|_| garbled())
+}
+
+fn unpack<T: DeserializeOwned>(body: &[u8]) -> Result<T, CallError> {
+    postcard::from_bytes(body).map_err(|_| garbled())
+}
+
+fn garbled() -> CallError {
+    CallError::Rejected("the answer is garbled; check that the address is a manager of this version of parvol".into())
+}

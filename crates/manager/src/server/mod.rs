@@ -1,0 +1,114 @@
+//! A manager process: the HTTP API over the cluster, whenever this manager holds the seat.
+
+mod routes;
+mod seat;
+mod tenure;
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread::{self, JoinHandle};
+
+use axum::serve::ListenerExt;
+use tokio::runtime::Runtime;
+
+use self::seat::{Seat, VIGIL};
+use self::tenure::{Denial, Tenure, lock};
+use crate::cluster::Policy;
+use crate::metadata::{Store, StoreError};
+
+/// A running manager. Dropping it stops it.
+pub struct Server {
+    manager: Arc<Manager>,
+    runtime: Option<Runtime>,
+    vigil: Option<JoinHandle<()>>,
+}
+
+struct Manager {
+    store: Arc<dyn Store>,
+    policy: Policy,
+    /// Where others reach it.
+    address: String,
+    /// Its tenure, or why it has none.
+    state: Mutex<Result<Arc<Tenure>, String>>,
+    stopping: AtomicBool,
+}
+
+impl Server {
+    /// Serves on `listener`, which others reach as `address`.
+    pub fn start(listener: TcpListener, address: String, store: Arc<dyn Store>, policy: Policy) -> io::Result<Self> {
+        let state = Mutex::new(Err("this manager is starting".to_owned()));
+        let manager = Arc::new(Manager { store, policy, address, state, stopping: AtomicBool::new(false) });
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(4)
+            .max_blocking_threads(32)
+            .thread_name("http")
+            .enable_all()
+            .build()?;
+        let router = routes::router(manager.clone(), listener.local_addr()?.ip().is_loopback());
+        listener.set_nonblocking(true)?;
+        let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+        runtime.spawn(axum::serve(listener.tap_io(|stream| drop(stream.set_nodelay(true))), router).into_future());
+        let vigil = thread::Builder::new().name("seat".into()).spawn({
+            let manager = manager.clone();
+            move || manager.keep_vigil()
+        })?;
+        Ok(Self { manager, runtime: Some(runtime), vigil: Some(vigil) })
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.manager.stopping.store(true, Ordering::SeqCst);
+        drop(self.runtime.take());
+        self.vigil.take().map(JoinHandle::join);
+    }
+}
+
+impl Manager {
+    fn tenure(&self) -> Result<Arc<Tenure>, Denial> {
+        let tenure = lock(&self.state).clone().map_err(Denial::Unavailable)?;
+        if tenure.has_ended() { Err(tenure::deposed()) } else { Ok(tenure) }
+    }
+
+    fn keep_vigil(&self) {
+        while !self.stopping.load(Ordering::SeqCst) {
+            let reason = self.take_a_turn().unwrap_or_else(|error| error.to_string());
+            let mut state = lock(&self.state);
+            if state.as_ref().err() != Some(&reason) {
+                tracing::info!("standing by: {reason}");
+            }
+            *state = Err(reason);
+            drop(state);
+            thread::sleep(VIGIL);
+        }
+    }
+
+    /// Serves for as long as this manager can hold the seat, and then says why it does not.
+    fn take_a_turn(&self) -> Result<String, StoreError> {
+        let seat = match Seat::seek(&*self.store, &self.address)? {
+            Ok(seat) => seat,
+            Err(holder) => return Ok(format!("the active manager is {holder}")),
+        };
+        let (nudge, nudged) = mpsc::sync_channel(1);
+        if let Some(tenure) = Tenure::load(self.store.clone(), seat, self.policy, nudge)? {
+            let tenure = Arc::new(tenure);
+            *lock(&self.state) = Ok(tenure.clone());
+            tracing::info!(cluster = %seat.cluster, "active at {}", self.address);
+            thread::scope(|scope| {
+                let planner = &tenure;
+                scope.spawn(move || planner.plan(&nudged));
+                // With the store out of reach it goes on describing the cluster, which needs no store.
+                while !self.stopping.load(Ordering::SeqCst)
+                    && !tenure.has_ended()
+                    && seat.defend(&*self.store).unwrap_or(true)
+                {
+                    thread::sleep(VIGIL);
+                }
+                tenure.end();
+            });
+        }
+        Ok(tenure::deposed().to_string())
+    }
+}

@@ -1,0 +1,87 @@
+//! Which manager is active. Any number may run; one decides, and the others stand by.
+//!
+//! The active manager is whoever last wrote the seat, and each of its transactions is guarded by the
+//! seat's revision. So a deposed manager can change nothing, and time only decides when to depose one.
+//! A standby that cannot reach it writes a challenge, which a living one answers through the store: two
+//! managers cut off from each other do not take turns, and an idle cluster writes nothing.
+
+use std::thread;
+use std::time::Duration;
+
+use parvol_types::ClusterId;
+use serde::{Deserialize, Serialize};
+
+use crate::metadata::schema::{self, CHALLENGE, SEAT};
+use crate::metadata::{Op, Store, StoreError, Transaction};
+use crate::remote::Managers;
+
+/// How often the active manager looks for a challenge, and a standby for the active manager.
+pub const VIGIL: Duration = Duration::from_millis(250);
+/// How long the active manager has to answer a challenge.
+const GRACE: Duration = Duration::from_millis(1250);
+
+#[derive(Serialize, Deserialize)]
+struct Holder {
+    cluster: ClusterId,
+    address: String,
+}
+
+/// The right to decide, until someone else takes it.
+#[derive(Clone, Copy, Debug)]
+pub struct Seat {
+    pub cluster: ClusterId,
+    /// The revision at which it was taken.
+    pub tenure: u64,
+}
+
+impl Seat {
+    /// Takes the seat if it is empty, if it was this manager's, or if its holder has gone. Otherwise
+    /// gives the holder's address.
+    pub fn seek(store: &dyn Store, address: &str) -> Result<Result<Self, String>, StoreError> {
+        let entry = store.get(SEAT)?;
+        let mut guards = vec![(SEAT.to_owned(), entry.as_ref().map_or(0, |entry| entry.revision))];
+        let holder = match &entry {
+            Some(entry) => schema::decode(entry)?,
+            None => Holder { cluster: ClusterId(rand::random()), address: address.to_owned() },
+        };
+        if holder.address != address {
+            if Managers::new(vec![holder.address.clone()]).ping().is_ok() {
+                return Ok(Err(holder.address));
+            }
+            // A challenge is a value and its answer an empty one. Standbys share an open challenge.
+            let challenge = match store.get(CHALLENGE)?.filter(|entry| !entry.value.is_empty()) {
+                Some(open) => Some(open.revision),
+                None => {
+                    let ops = vec![Op::Put(CHALLENGE.into(), address.into())];
+                    store.commit(&Transaction { guards: guards.clone(), ops })?
+                }
+            };
+            let Some(challenge) = challenge else { return Ok(Err(holder.address)) };
+            guards.push((CHALLENGE.into(), challenge));
+            thread::sleep(GRACE);
+        }
+        let cluster = holder.cluster;
+        let taken = schema::encode(&Holder { cluster, address: address.to_owned() });
+        let ops = vec![Op::Put(SEAT.into(), taken), Op::Put(CHALLENGE.into(), Vec::new())];
+        let tenure = store.commit(&Transaction { guards, ops })?;
+        Ok(tenure.map(|tenure| Self { cluster, tenure }).ok_or(holder.address))
+    }
+
+    /// Whether nobody had taken the seat at some moment during this call.
+    pub fn is_held(self, store: &dyn Store) -> Result<bool, StoreError> {
+        Ok(store.get(SEAT)?.is_some_and(|entry| entry.revision == self.tenure))
+    }
+
+    /// Answers any challenge. Gives whether the seat is still held.
+    pub fn defend(self, store: &dyn Store) -> Result<bool, StoreError> {
+        if store.get(CHALLENGE)?.is_some_and(|entry| !entry.value.is_empty()) {
+            return Ok(self.commit(store, vec![Op::Put(CHALLENGE.into(), Vec::new())])?.is_some());
+        }
+        self.is_held(store)
+    }
+
+    /// Gives the revision, or `None` if the seat has been taken.
+    pub fn commit(self, store: &dyn Store, ops: Vec<Op>) -> Result<Option<u64>, StoreError> {
+        store.commit(&Transaction { guards: vec![(SEAT.into(), self.tenure)], ops })
+    }
+}

@@ -1,0 +1,187 @@
+//! One manager's time in the seat: the cluster in memory, kept in step with the store.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, SyncSender};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parvol_types::Time;
+use tokio::sync::watch;
+
+use super::seat::Seat;
+use crate::api::{HEARTBEAT, Heard, Heartbeat};
+use crate::cluster::{Change, Cluster, Policy, Rejection, Topic};
+use crate::metadata::{Store, StoreError, schema};
+
+/// The least pause between two rounds of planning, in which reports gather.
+const PLANNING_PAUSE: Duration = Duration::from_millis(5);
+
+/// Why a request was not granted.
+#[derive(Debug, thiserror::Error)]
+pub enum Denial {
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// Another manager, or this one later, may grant it.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+pub struct Tenure {
+    pub seat: Seat,
+    store: Arc<dyn Store>,
+    began: Instant,
+    cluster: Mutex<Cluster>,
+    /// Held from a decision until it is applied. Reports and reads go on while the store works.
+    deciding: Mutex<()>,
+    editions: Mutex<HashMap<Topic, watch::Sender<u64>>>,
+    nudge: SyncSender<()>,
+    ended: AtomicBool,
+}
+
+impl Tenure {
+    /// Reads the whole state. Gives `None` if the seat was lost meanwhile, since the scan may be torn.
+    pub fn load(
+        store: Arc<dyn Store>,
+        seat: Seat,
+        policy: Policy,
+        nudge: SyncSender<()>,
+    ) -> Result<Option<Self>, StoreError> {
+        let entries = store.scan(schema::STATE)?;
+        if !seat.is_held(&*store)? {
+            return Ok(None);
+        }
+        let changes = entries.iter().map(schema::decode).collect::<Result<Vec<Change>, _>>()?;
+        let mut cluster = Cluster::new(seat.cluster, policy, Time::default());
+        cluster.apply(seat.tenure, changes);
+        Ok(Some(Self {
+            seat,
+            store,
+            began: Instant::now(),
+            cluster: Mutex::new(cluster),
+            deciding: Mutex::default(),
+            editions: Mutex::default(),
+            nudge,
+            ended: AtomicBool::new(false),
+        }))
+    }
+
+    pub fn read<T>(&self, read: impl FnOnce(&Cluster, Time) -> T) -> T {
+        read(&lock(&self.cluster), self.now())
+    }
+
+    /// Changes what is known without being stored, and wakes whoever waits for it.
+    pub fn update<T>(&self, update: impl FnOnce(&mut Cluster, Time) -> T) -> T {
+        let mut cluster = lock(&self.cluster);
+        let stirs = cluster.stirs();
+        let result = update(&mut cluster, self.now());
+        let editions = lock(&self.editions);
+        for edition in cluster.take_news().iter().filter_map(|topic| editions.get(topic)) {
+            edition.send_modify(|edition| *edition += 1);
+        }
+        if cluster.stirs() != stirs {
+            self.nudge.try_send(()).ok();
+        }
+        result
+    }
+
+    /// Makes a decision, stores it, applies it, and reads the outcome before any other decision. Blocks.
+    pub fn decide<T>(
+        &self,
+        decide: impl FnOnce(&Cluster, Time) -> Result<Vec<Change>, Rejection>,
+        outcome: impl FnOnce(&mut Cluster, Time) -> Result<T, Rejection>,
+    ) -> Result<T, Denial> {
+        let _deciding = lock(&self.deciding);
+        if self.has_ended() {
+            return Err(deposed());
+        }
+        let changes = self.read(decide)?;
+        if !changes.is_empty() {
+            // After a transaction in doubt, memory may differ from the store. Taking the seat anew settles it.
+            let stored = self.seat.commit(&*self.store, schema::ops(&changes));
+            let revision = self.or_end(stored)?;
+            self.update(|cluster, _| cluster.apply(revision, changes));
+        }
+        Ok(self.update(outcome)?)
+    }
+
+    /// Takes in a heartbeat that changes no record, or gives it back for [`Self::admit`].
+    pub fn hear(&self, beat: Box<Heartbeat>) -> Result<Heard, Box<Heartbeat>> {
+        self.update(|cluster, now| match cluster.admit(now, &beat) {
+            Ok(changes) if changes.is_empty() => Ok(cluster.hear(now, *beat)),
+            _ => Err(beat),
+        })
+    }
+
+    /// Takes in any heartbeat. Blocks.
+    pub fn admit(&self, beat: &Heartbeat) -> Result<Heard, Denial> {
+        self.decide(|cluster, now| cluster.admit(now, beat), |cluster, now| Ok(cluster.hear(now, beat.clone())))
+    }
+
+    /// Proves that no later manager had decided anything when this was called. Blocks.
+    pub fn confirm(&self) -> Result<(), Denial> {
+        match self.seat.is_held(&*self.store) {
+            Ok(held) => self.or_end(Ok(held.then_some(()))),
+            Err(error) => Err(Denial::Unavailable(error.to_string())),
+        }
+    }
+
+    /// Counts the changes to a topic.
+    pub fn follow(&self, topic: Topic) -> watch::Receiver<u64> {
+        lock(&self.editions).entry(topic).or_default().subscribe()
+    }
+
+    /// Repairs and balances until the tenure ends, holding the cluster for a fifth of the time at most.
+    pub fn plan(&self, nudged: &Receiver<()>) {
+        let mut balanced_at = None;
+        while !self.has_ended() {
+            let mut spent = Duration::ZERO;
+            let plan = |cluster: &Cluster, now| {
+                let start = Instant::now();
+                let mut changes = Vec::new();
+                if !cluster.is_warming_up(now) {
+                    changes = cluster.repair(now);
+                    if changes.is_empty() && balanced_at.replace(cluster.stirs()) != Some(cluster.stirs()) {
+                        changes = cluster.balance(now);
+                    }
+                }
+                spent = start.elapsed();
+                Ok(changes)
+            };
+            self.decide(plan, |_, _| Ok(())).ok();
+            thread::sleep(PLANNING_PAUSE.max(4 * spent));
+            nudged.recv_timeout(HEARTBEAT / 2).ok();
+        }
+    }
+
+    pub fn end(&self) {
+        self.ended.store(true, Ordering::SeqCst);
+        self.nudge.try_send(()).ok();
+        lock(&self.editions).clear();
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended.load(Ordering::SeqCst)
+    }
+
+    fn or_end<T>(&self, result: Result<Option<T>, StoreError>) -> Result<T, Denial> {
+        let result = result.map_err(|error| Denial::Unavailable(error.to_string()));
+        result.and_then(|held| held.ok_or_else(deposed)).inspect_err(|denial| {
+            tracing::warn!("giving up the seat: {denial}");
+            self.end();
+        })
+    }
+
+    fn now(&self) -> Time {
+        Time::default() + self.began.elapsed()
+    }
+}
+
+pub fn deposed() -> Denial {
+    Denial::Unavailable("this manager is no longer the active one".into())
+}
+
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the manager")
+}
