@@ -1,6 +1,7 @@
 .PHONY: test lint
 
 test: lint
+	scripts/need etcd-server
 	cargo test --workspace --locked
 
 lint:

@@ -220,6 +220,8 @@ pub enum NodeState {
     Drained,
     /// It leaves the cluster once its replicas have been rebuilt elsewhere.
     Removing,
+    /// It has left.
+    Removed,
 }
 
 /// One node.

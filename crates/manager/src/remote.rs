@@ -125,6 +125,11 @@ impl Managers {
         self.get("nodes")
     }
 
+    /// One node, removed or not.
+    pub fn node(&self, node: NodeId) -> Result<NodeView, CallError> {
+        self.get(&format!("nodes/{node}"))
+    }
+
     /// Drains a node, removes it, or puts it back to work.
     pub fn set_duty(&self, node: NodeId, duty: Duty) -> Result<(), CallError> {
         self.post(&format!("nodes/{node}/duty"), &duty)
@@ -182,8 +187,12 @@ impl Managers {
             for turn in (first..first + count).map(|turn| turn % count) {
                 let address = &self.addresses[turn];
                 match self.attempt(method, &format!("http://{address}/v1/{path}"), body) {
-                    Ok((StatusCode::SERVICE_UNAVAILABLE, body)) => excuses.push(format!("{address}: {}", reason(&body))),
-                    Err(error) => excuses.push(format!("{address}: {}", error.to_string().trim_start_matches("io: "))),
+                    Ok((StatusCode::SERVICE_UNAVAILABLE, body)) => {
+                        excuses.push(format!("{address}: {}", reason(&body)))
+                    }
+                    Err(error) => {
+                        excuses.push(format!("{address}: {}", error.to_string().trim_start_matches("io: ")))
+                    }
                     Ok((status, body)) => {
                         self.active.store(turn, Ordering::Relaxed);
                         return match status {
@@ -208,7 +217,8 @@ impl Managers {
         body: Option<(&str, &[u8])>,
     ) -> Result<(StatusCode, Vec<u8>), ureq::Error> {
         let (kind, body) = body.unwrap_or(("text/plain", &[]));
-        let request = Request::builder().method(method).uri(url).header(header::CONTENT_TYPE, kind).body(body)?;
+        let request =
+            Request::builder().method(method).uri(url).header(header::CONTENT_TYPE, kind).body(body)?;
         // One timeout for each phase: a timeout over the whole call would cost a thread to look up the name.
         let request = self
             .agent
@@ -243,5 +253,7 @@ fn unpack<T: DeserializeOwned>(body: &[u8]) -> Result<T, CallError> {
 }
 
 fn garbled() -> CallError {
-    CallError::Rejected("the answer is garbled; check that the address is a manager of this version of parvol".into())
+    CallError::Rejected(
+        "the answer is garbled; check that the address is a manager of this version of parvol".into(),
+    )
 }

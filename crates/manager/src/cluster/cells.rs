@@ -17,7 +17,7 @@ impl NodeRecord {
 }
 
 impl Cluster {
-    /// Puts a new node in the cell that has least of its rack, and halves that cell if it is too big.
+    /// Puts a new node in the cell where its rack has the smallest share, and halves that cell if it is too big.
     pub(super) fn enrol(&self, id: NodeId, mut record: NodeRecord) -> Vec<Change> {
         let mut cells = BTreeMap::<u32, Vec<(NodeId, &NodeRecord)>>::new();
         for (&id, node) in self.nodes.iter().filter(|(_, node)| node.record.duty != Duty::Leave) {
@@ -25,7 +25,8 @@ impl Cluster {
         }
         let unused = self.nodes.values().map(|node| node.record.cell + 1).max().unwrap_or(0);
         let best = cells.into_iter().min_by_key(|(_, nodes)| {
-            (nodes.iter().filter(|(_, other)| other.rack() == record.rack()).count(), nodes.len())
+            let kin = nodes.iter().filter(|(_, other)| other.rack() == record.rack()).count();
+            (1000 * kin / nodes.len(), nodes.len())
         });
         let (cell, mut nodes) = best.unwrap_or((unused, Vec::new()));
         record.cell = cell;

@@ -180,9 +180,10 @@ impl Cluster {
 
     /// Whether the serving nodes that pass `usable` could hold a chunk without this one.
     pub(super) fn can_spare(&self, id: NodeId, usable: impl Fn(&Node) -> bool) -> bool {
-        let others = self.nodes.iter().filter(|&(&other, node)| {
-            other != id && node.record.duty == Duty::Serve && usable(node)
-        });
+        let others = self
+            .nodes
+            .iter()
+            .filter(|&(&other, node)| other != id && node.record.duty == Duty::Serve && usable(node));
         if self.has_three_hosts() {
             spans_three_hosts(others.map(|(_, node)| node))
         } else {
@@ -195,7 +196,7 @@ impl Cluster {
         spans_three_hosts(self.nodes.values().filter(|node| !node.is_removed()))
     }
 
-    fn node(&self, id: NodeId) -> Result<&Node, Rejection> {
+    pub(super) fn node(&self, id: NodeId) -> Result<&Node, Rejection> {
         self.nodes.get(&id).ok_or(Rejection::NoSuchNode(id))
     }
 }

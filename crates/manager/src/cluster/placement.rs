@@ -20,8 +20,10 @@ pub(super) struct Site {
     host: usize,
     rack: usize,
     pub cell: u32,
-    capacity_bytes: u64,
+    pub capacity_bytes: u64,
     serves: bool,
+    /// Whether it serves and has not been down for so long that it is written off.
+    pub counts: bool,
     up: bool,
     full: bool,
     /// Replicas count alike whatever their size. Volumes are thin, so size says little about bytes
@@ -49,7 +51,7 @@ impl Site {
 
 /// What is wrong with a site as company for a chunk's other replicas, the worst first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Flaws {
+struct Flaws {
     down: bool,
     full: bool,
     same_host: usize,
@@ -94,6 +96,7 @@ impl Placer {
                 cell: record.cell,
                 capacity_bytes: record.capacity_bytes,
                 serves: record.duty == Duty::Serve,
+                counts: record.duty == Duty::Serve && !cluster.is_dead(now, node),
                 up: live.is_some(),
                 full: live.is_some_and(|heard| heard.report.full),
                 load: node.load(),
@@ -162,12 +165,11 @@ impl Placer {
         self.site_mut(from).sending += 1;
         self.site_mut(to).receiving += 1;
         self.site_mut(to).load += 1;
+        // Any other heir would take over in the middle of the copy, and begin it again.
         if record.preferred_leader == old.replica {
             self.site_mut(old.replica.node).preferred -= 1;
-            let leader = least_leading(next.target.iter().map(|member| &self[member.replica.node]));
-            self.site_mut(leader).preferred += 1;
-            let member = next.target.iter().find(|member| member.replica.node == leader);
-            next.preferred_leader = member.expect("it was chosen from the target").replica;
+            self.site_mut(to).preferred += 1;
+            next.preferred_leader = next.newest().replica;
         }
         next
     }
@@ -185,7 +187,9 @@ impl Placer {
     /// Whether the site may hold a replica beside these others at all.
     pub fn may_join(&self, site: &Site, company: &[&Site]) -> bool {
         site.serves
-            && company.iter().all(|other| other.id != site.id && !(self.distinct_hosts && other.host == site.host))
+            && company
+                .iter()
+                .all(|other| other.id != site.id && !(self.distinct_hosts && other.host == site.host))
     }
 
     /// The allowed sites that have the fewest flaws beside these others.
@@ -208,7 +212,7 @@ impl Placer {
     }
 }
 
-pub(super) fn flaws(site: &Site, company: &[&Site]) -> Flaws {
+fn flaws(site: &Site, company: &[&Site]) -> Flaws {
     Flaws {
         down: !site.up,
         full: site.full,
@@ -218,11 +222,10 @@ pub(super) fn flaws(site: &Site, company: &[&Site]) -> Flaws {
     }
 }
 
-impl Flaws {
-    /// Those that come of where a site is, and not of how it is just now.
-    pub fn of_place(self) -> Self {
-        Self { down: false, full: false, ..self }
-    }
+/// How many of these others share the site's host, and how many its rack.
+pub(super) fn crowding(site: &Site, company: &[&Site]) -> (usize, usize) {
+    let flaws = flaws(site, company);
+    (flaws.same_host, flaws.same_rack)
 }
 
 /// The site that would be least loaded with one more replica. Ties fall differently for each chunk,

@@ -39,7 +39,9 @@ pub enum Rejection {
     NoSuchNode(NodeId),
     #[error("node {0} is not reporting; start it and try again")]
     NodeDown(NodeId),
-    #[error("the other nodes could not hold three copies on distinct hosts without node {0}; add a node first")]
+    #[error(
+        "the other nodes could not hold three copies on distinct hosts without node {0}; add a node first"
+    )]
     Indispensable(NodeId),
     #[error("node {0}'s disk belongs to another cluster; point it at that cluster's managers, or empty it")]
     ForeignDisk(NodeId),

@@ -46,15 +46,16 @@ impl Cluster {
         })
     }
 
-    fn is_dead(&self, now: Time, node: &Node) -> bool {
+    pub(super) fn is_dead(&self, now: Time, node: &Node) -> bool {
         self.downtime(now, node).is_some_and(|down| down >= self.policy.repair_wait)
     }
 
     /// One for each chunk that has any, the most endangered first.
     fn needs(&self, now: Time) -> Vec<Need<'_>> {
-        let troubled = self.nodes.values().filter(|node| {
-            node.lost() > 0 || node.record.duty != Duty::Serve || self.is_dead(now, node)
-        });
+        let troubled = self
+            .nodes
+            .values()
+            .filter(|node| node.lost() > 0 || node.record.duty != Duty::Serve || self.is_dead(now, node));
         let chunks: BTreeSet<ChunkId> = troubled.flat_map(|node| &node.chunks).copied().collect();
         let mut needs: Vec<_> = chunks.into_iter().filter_map(|chunk| self.need(now, chunk)).collect();
         needs.sort_by_key(|need| need.serving.in_sync);
@@ -68,7 +69,8 @@ impl Cluster {
         // A node that the leader still hears is only cut off from this manager.
         let gone = |member: &&Member| {
             let node = &self.nodes[&member.replica.node];
-            let silent = self.is_dead(now, node) || (node.record.duty != Duty::Serve && node.live(now).is_none());
+            let silent =
+                self.is_dead(now, node) || (node.record.duty != Duty::Serve && node.live(now).is_none());
             self.is_lost(member) || (silent && !follows(member))
         };
         let member = if record.leaving.is_empty() {
@@ -91,7 +93,8 @@ impl Cluster {
             return None;
         }
         let company = placer.company(record, need.member);
-        let fittest = placer.fittest(&company, |site| site.is_welcoming() && Placer::is_free_of(site, record));
+        let fittest =
+            placer.fittest(&company, |site| site.is_welcoming() && Placer::is_free_of(site, record));
         if fittest.is_empty() {
             return self.make_room(placer, need);
         }
@@ -105,7 +108,8 @@ impl Cluster {
     fn make_room(&self, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
         let record = self.chunk(need.chunk);
         let company = placer.company(record, need.member);
-        let others = self.in_sync(record, need.serving.report).filter(|member| record.target.contains(member));
+        let others =
+            self.in_sync(record, need.serving.report).filter(|member| record.target.contains(member));
         if others.filter(|&member| member != need.member).count() < REPLICAS - 1 {
             return None;
         }

@@ -21,7 +21,10 @@ enum Stall {
     /// A majority's disks were replaced.
     Lost(Vec<NodeId>),
     /// A majority is up, but not a majority that may vote (C9).
-    Suspect { suspects: Vec<NodeId>, down: Vec<NodeId> },
+    Suspect {
+        suspects: Vec<NodeId>,
+        down: Vec<NodeId>,
+    },
     Down(Vec<NodeId>),
     Electing,
 }
@@ -85,7 +88,8 @@ impl Cluster {
         let lost = nodes_of(voters().filter(|member| self.is_lost(member)));
         let down = voters().filter(|m| !self.is_lost(m) && self.nodes[&m.replica.node].live(now).is_none());
         let down = nodes_of(down);
-        let suspects = nodes_of(voters().filter(|m| self.word_of(now, chunk, m).is_some_and(|word| word.suspect)));
+        let suspects =
+            nodes_of(voters().filter(|m| self.word_of(now, chunk, m).is_some_and(|word| word.suspect)));
         let (absent, spare) = (lost.len() + down.len(), voters().count().saturating_sub(REPLICAS / 2 + 1));
         if lost.len() > spare {
             Stall::Lost(lost)
@@ -111,7 +115,8 @@ impl Cluster {
             ),
             Stall::Suspect { suspects, down } => {
                 let ids: Vec<_> = suspects.iter().map(NodeId::to_string).collect();
-                let start = if down.is_empty() { String::new() } else { format!("start {}, or ", name_nodes(down)) };
+                let start =
+                    if down.is_empty() { String::new() } else { format!("start {}, or ", name_nodes(down)) };
                 format!(
                     "{which} stalled: {} cannot prove that nothing was forgotten while down; {start}run \
                      `parvol node trust {}` if no disk was restored from an older copy.",
@@ -119,7 +124,9 @@ impl Cluster {
                     ids.join(" ")
                 )
             }
-            Stall::Down(nodes) => format!("{which} stalled without a majority, waiting for {}.", name_nodes(nodes)),
+            Stall::Down(nodes) => {
+                format!("{which} stalled without a majority, waiting for {}.", name_nodes(nodes))
+            }
             Stall::Electing => format!("{which} waiting for a leader to be elected."),
         }
     }
@@ -130,10 +137,15 @@ impl Cluster {
             return if node.record.duty != Duty::Serve && !node.chunks.is_empty() {
                 Some(format!("Node {id} is draining, with {replicas} left."))
             } else if node.lost() > 0 {
-                Some(format!("Node {id} has a new disk, with {} left to rebuild.", plural(node.lost(), "replica")))
+                Some(format!(
+                    "Node {id} has a new disk, with {} left to rebuild.",
+                    plural(node.lost(), "replica")
+                ))
             } else {
                 let full = node.live(now)?.report.full;
-                full.then(|| format!("Node {id} is full and turns writes away; trim, delete volumes or add nodes."))
+                full.then(|| {
+                    format!("Node {id} is full and turns writes away; trim, delete volumes or add nodes.")
+                })
             };
         };
         let down = format!("Node {id} has been down for {}", roughly(downtime));

@@ -12,7 +12,12 @@ impl Cluster {
     /// Every node that has not been removed.
     pub fn node_views(&self, now: Time) -> Vec<NodeView> {
         let present = self.nodes.iter().filter(|(_, node)| !node.is_removed());
-        present.map(|(&id, node)| self.node_view(now, id, node)).collect()
+        present.map(|(&id, node)| self.view_of(now, id, node)).collect()
+    }
+
+    /// One node, removed or not.
+    pub fn node_view(&self, now: Time, id: NodeId) -> Result<NodeView, Rejection> {
+        Ok(self.view_of(now, id, self.node(id)?))
     }
 
     /// Every volume, by name.
@@ -50,7 +55,7 @@ impl Cluster {
         }
     }
 
-    fn node_view(&self, now: Time, id: NodeId, node: &Node) -> NodeView {
+    fn view_of(&self, now: Time, id: NodeId, node: &Node) -> NodeView {
         let live = node.live(now);
         let reports = || live.iter().flat_map(|heard| heard.replicas.values());
         let leads = |chunk: ChunkId| {
@@ -60,6 +65,7 @@ impl Cluster {
         NodeView {
             id,
             state: match node.record.duty {
+                Duty::Leave if node.is_removed() => NodeState::Removed,
                 Duty::Leave => NodeState::Removing,
                 Duty::Drain if node.chunks.is_empty() => NodeState::Drained,
                 _ if live.is_none() => NodeState::Down,

@@ -28,8 +28,14 @@ impl Cluster {
         }
         let last = self.volumes.keys().next_back().max(self.deleted.last());
         let id = VolumeId(last.map_or(1, |last| last.0 + 1));
-        let record =
-            VolumeRecord { name, size_bytes: size, chunk_bytes: chunk_size, epoch: Epoch(0), owner: None, token };
+        let record = VolumeRecord {
+            name,
+            size_bytes: size,
+            chunk_bytes: chunk_size,
+            epoch: Epoch(0),
+            owner: None,
+            token,
+        };
         self.grow(now, id, record, 0)
     }
 

@@ -50,7 +50,9 @@ impl Embedded {
         for op in &transaction.ops {
             match op {
                 Op::Put(key, value) => drop(keys.insert(key.as_str(), (revision, value.as_slice()))?),
-                Op::Clear(prefix) => keys.retain_in(prefix.as_str()..prefix_end(prefix).as_str(), |_, _| false)?,
+                Op::Clear(prefix) => {
+                    keys.retain_in(prefix.as_str()..prefix_end(prefix).as_str(), |_, _| false)?
+                }
             }
         }
         drop((keys, counter));

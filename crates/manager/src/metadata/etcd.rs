@@ -48,8 +48,10 @@ impl Etcd {
         let endpoint = &self.endpoints[turn % self.endpoints.len()];
         let attempt = || -> Result<Value, Box<dyn std::error::Error>> {
             let request = self.agent.post(format!("{endpoint}/v3/kv/{method}"));
-            let mut response = request.config().timeout_global(Some(TIMEOUT)).build().send(body.to_string())?;
-            let bytes = response.body_mut().with_config().limit(4 * MAX_CONTROL_BYTES as u64).read_to_vec()?;
+            let mut response =
+                request.config().timeout_global(Some(TIMEOUT)).build().send(body.to_string())?;
+            let bytes =
+                response.body_mut().with_config().limit(4 * MAX_CONTROL_BYTES as u64).read_to_vec()?;
             let answer: Value = serde_json::from_slice(&bytes)?;
             if response.status().is_success() && answer["header"].is_object() {
                 return Ok(answer);
@@ -111,9 +113,7 @@ impl Store for Etcd {
 
     fn commit(&self, transaction: &Transaction) -> Result<Option<u64>, StoreError> {
         transaction.check_limits()?;
-        let guard = |(key, revision): &(String, u64)| {
-            json!({ "key": self.key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision })
-        };
+        let guard = |(key, revision): &(String, u64)| json!({ "key": self.key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision });
         let step = |op: &Op| match op {
             Op::Put(key, value) => {
                 json!({ "request_put": { "key": self.key(key), "value": BASE64_STANDARD.encode(value) } })

@@ -30,7 +30,9 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 pub fn decode<T: DeserializeOwned>(entry: &Entry) -> Result<T, StoreError> {
     let value = entry.value.strip_prefix(&[FORMAT]).and_then(|bytes| postcard::from_bytes(bytes).ok());
-    value.ok_or_else(|| StoreError(format!("the metadata at {} is damaged, or from a newer parvol", entry.key)))
+    value.ok_or_else(|| {
+        StoreError(format!("the metadata at {} is damaged, or from a newer parvol", entry.key))
+    })
 }
 
 pub fn ops(changes: &[Change]) -> Vec<Op> {

@@ -37,7 +37,12 @@ struct Manager {
 
 impl Server {
     /// Serves on `listener`, which others reach as `address`.
-    pub fn start(listener: TcpListener, address: String, store: Arc<dyn Store>, policy: Policy) -> io::Result<Self> {
+    pub fn start(
+        listener: TcpListener,
+        address: String,
+        store: Arc<dyn Store>,
+        policy: Policy,
+    ) -> io::Result<Self> {
         let state = Mutex::new(Err("this manager is starting".to_owned()));
         let manager = Arc::new(Manager { store, policy, address, state, stopping: AtomicBool::new(false) });
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -49,7 +54,9 @@ impl Server {
         let router = routes::router(manager.clone(), listener.local_addr()?.ip().is_loopback());
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-        runtime.spawn(axum::serve(listener.tap_io(|stream| drop(stream.set_nodelay(true))), router).into_future());
+        runtime.spawn(
+            axum::serve(listener.tap_io(|stream| drop(stream.set_nodelay(true))), router).into_future(),
+        );
         let vigil = thread::Builder::new().name("seat".into()).spawn({
             let manager = manager.clone();
             move || manager.keep_vigil()

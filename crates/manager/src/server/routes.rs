@@ -36,6 +36,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         .route("/v1/layouts/{volume}", get(layout))
         .route("/v1/layouts/{volume}/release", post(release))
         .route("/v1/nodes", get(list_nodes))
+        .route("/v1/nodes/{id}", get(show_node))
         .route("/v1/nodes/{id}/duty", post(set_duty))
         .route("/v1/nodes/{id}/trust", post(trust))
         .route("/v1/nodes/{id}/orders", get(orders))
@@ -56,7 +57,10 @@ async fn keep_out_web_pages(State(on_loopback): State<bool>, request: Request, n
     };
     let rebound = on_loopback && !host.parse().is_ok_and(is_local);
     if rebound || field(header::ORIGIN).is_some_and(|origin| origin.split("://").nth(1) != Some(host)) {
-        return failure(StatusCode::FORBIDDEN, "other sites may not use this manager; call it by its IP address");
+        return failure(
+            StatusCode::FORBIDDEN,
+            "other sites may not use this manager; call it by its IP address",
+        );
     }
     next.run(request).await
 }
@@ -167,6 +171,10 @@ async fn layout(active: Active, Path(volume): Path<VolumeId>, Query(seen): Query
 
 async fn list_nodes(active: Active) -> Answer {
     json(active.informed()?.0.read(Cluster::node_views))
+}
+
+async fn show_node(active: Active, Path(id): Path<NodeId>) -> Answer {
+    json(active.informed()?.0.read(|cluster, now| cluster.node_view(now, id))?)
 }
 
 async fn set_duty(active: Active, Path(id): Path<NodeId>, Json(duty): Json<Duty>) -> Answer {

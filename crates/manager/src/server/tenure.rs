@@ -116,7 +116,10 @@ impl Tenure {
 
     /// Takes in any heartbeat. Blocks.
     pub fn admit(&self, beat: &Heartbeat) -> Result<Heard, Denial> {
-        self.decide(|cluster, now| cluster.admit(now, beat), |cluster, now| Ok(cluster.hear(now, beat.clone())))
+        self.decide(
+            |cluster, now| cluster.admit(now, beat),
+            |cluster, now| Ok(cluster.hear(now, beat.clone())),
+        )
     }
 
     /// Proves that no later manager had decided anything when this was called. Blocks.

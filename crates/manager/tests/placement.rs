@@ -1,0 +1,132 @@
+//! Where replicas and leaders go, up to the full size of 600 nodes and 80,000 chunks.
+
+mod world;
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use parvol_manager::api::{Health, Location, NodeView};
+use parvol_types::NodeId;
+use parvol_types::limits::{CELL_NODES, GIB};
+use world::{REPAIR_WAIT, World, location};
+
+fn fill(world: &mut World, volumes: usize) {
+    (0..volumes).for_each(|number| world.create(&format!("v{number}"), 200).unwrap());
+    world.settle();
+}
+
+/// How far the fullest node that is up lies above their mean.
+fn excess(world: &World, count: fn(&NodeView) -> usize) -> f64 {
+    let views = world.cluster.node_views(world.now);
+    let counts: Vec<_> = views.iter().filter(|view| world.nodes[&view.id].up).map(count).collect();
+    *counts.iter().max().unwrap() as f64 * counts.len() as f64 / counts.iter().sum::<usize>() as f64 - 1.0
+}
+
+/// The most replicas of one chunk that share a host or a rack.
+fn most_sharing(world: &World, place: fn(&Location) -> Option<&String>) -> usize {
+    let volumes = world.cluster.volume_summaries(world.now);
+    let chunks = volumes.iter().flat_map(|volume| world.chunks(&volume.name));
+    let places =
+        |nodes: &[NodeId]| nodes.iter().map(|id| place(&world.nodes[id].location)).collect::<BTreeSet<_>>();
+    chunks.map(|chunk| 4 - places(&chunk.replicas).len()).max().unwrap()
+}
+
+#[track_caller]
+fn assert_well_placed(world: &World, stage: &str) {
+    let (replicas, leaders) = (excess(world, |node| node.replicas), excess(world, |node| node.leaders));
+    let peers: Vec<_> = world.nodes.keys().map(|&id| world.cluster.orders(id).unwrap().peers.len()).collect();
+    let (most, mean) =
+        (*peers.iter().max().unwrap(), peers.iter().sum::<usize>() as f64 / peers.len() as f64);
+    println!(
+        "{stage}: replicas +{replicas:.3}, leaders +{leaders:.3}, peers {mean:.1} to {most}, {} moves",
+        world.moves
+    );
+    assert_eq!(world.status().health, Health::Ok);
+    assert_eq!(most_sharing(world, |location| location.rack.as_ref()), 1);
+    assert!(replicas <= 0.15 && leaders <= 0.15 && most < CELL_NODES);
+}
+
+#[test]
+fn the_full_cluster_is_even_and_bounded_and_stays_so_through_failures() {
+    let mut world = World::in_racks(30, 20);
+    fill(&mut world, 400);
+    assert_well_placed(&world, "full");
+
+    let timed = |what: &str, work: &dyn Fn(&World)| {
+        let start = Instant::now();
+        work(&world);
+        println!("{what}: {:?}", start.elapsed());
+    };
+    timed("status", &|world| assert_eq!(world.status().chunks.total, 80_000));
+    timed("repair", &|world| assert_eq!(world.cluster.repair(world.now), []));
+    timed("balance", &|world| assert_eq!(world.cluster.balance(world.now), []));
+
+    (21..=40).for_each(|id| world.node(id).up = false);
+    world.pass(REPAIR_WAIT / 2);
+    assert_eq!(world.status().chunks.leaderless, 0, "a rack held a majority");
+    world.pass(REPAIR_WAIT);
+    assert_well_placed(&world, "a rack lost");
+}
+
+#[test]
+fn a_cluster_that_grows_fivefold_evens_out_and_keeps_its_peers_bounded() {
+    let mut world = World::in_racks(4, 6);
+    fill(&mut world, 10);
+    assert_well_placed(&world, "24 nodes");
+    for rack in 4..20 {
+        world.add_rack(rack, 6);
+        world.settle();
+    }
+    assert_well_placed(&world, "120 nodes");
+}
+
+#[test]
+fn three_racks_each_hold_one_copy() {
+    let mut world = World::in_racks(3, 40);
+    fill(&mut world, 30);
+    assert_well_placed(&world, "three racks");
+}
+
+#[test]
+fn chunks_spread_onto_a_third_rack_when_one_comes() {
+    let mut world = World::in_racks(2, 3);
+    fill(&mut world, 1);
+    assert_eq!(most_sharing(&world, |location| location.rack.as_ref()), 2);
+    world.add_rack(2, 3);
+    world.settle();
+    assert_well_placed(&world, "a third rack");
+}
+
+#[test]
+fn replicas_follow_capacity() {
+    let mut world = World::new(8);
+    world.add(9, location(9, None), 8000 * GIB);
+    fill(&mut world, 5);
+    let views = world.cluster.node_views(world.now);
+    assert!(
+        views.iter().all(|view| view.replicas.abs_diff(if view.id.0 == 9 { 600 } else { 300 }) <= 3),
+        "{views:?}"
+    );
+}
+
+#[test]
+fn replicas_share_a_host_only_where_there_are_fewer_than_three() {
+    let on_hosts = |hosts: u32| {
+        let mut world = World::new(0);
+        for id in 1..=6 {
+            world.add(
+                id,
+                Location { host: format!("host-{}", id % hosts), ..location(id, None) },
+                4000 * GIB,
+            );
+        }
+        fill(&mut world, 1);
+        world
+    };
+    assert_eq!(most_sharing(&on_hosts(1), |location| Some(&location.host)), 3);
+    let mut world = on_hosts(3);
+    (world.node(3).up, world.node(6).up) = (false, false);
+    world.pass(REPAIR_WAIT);
+    assert_eq!(most_sharing(&world, |location| Some(&location.host)), 1);
+    assert!(world.status().problems.concat().contains("no other node can take"));
+}

@@ -1,0 +1,227 @@
+//! Lost nodes, replaced disks and drains.
+
+mod world;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parvol_manager::api::{Duty, Farewell, Health, NodeState};
+use parvol_manager::cluster::{Policy, Rejection};
+use parvol_types::{ClusterId, DiskId, Incarnation, NodeId, TrustId};
+use rand::{Rng, SeedableRng};
+use world::{REPAIR_WAIT, World};
+
+const A_WHILE: Duration = Duration::from_secs(10);
+
+fn with_volume(nodes: u32, chunks: u64) -> World {
+    let mut world = World::new(nodes);
+    world.create("db", chunks).unwrap();
+    world.settle();
+    world
+}
+
+#[track_caller]
+fn assert_whole(world: &World) {
+    let status = world.status();
+    assert_eq!((status.health, status.chunks.moving), (Health::Ok, 0), "{:?}", status.problems);
+    let held: usize = world.nodes.values().filter(|node| node.up).map(|node| node.disk.replicas.len()).sum();
+    assert_eq!(held, 3 * status.chunks.total, "replicas leaked");
+}
+
+#[track_caller]
+fn assert_says(world: &World, words: &str) {
+    let problems = world.status().problems;
+    assert!(problems.iter().any(|problem| problem.contains(words)), "{problems:?}");
+}
+
+#[test]
+fn a_dead_node_is_rebuilt_after_the_wait_and_not_before() {
+    let mut world = with_volume(6, 60);
+    world.node(2).up = false;
+    world.pass(A_WHILE);
+    assert_eq!((world.moves, world.status().chunks.degraded), (0, 30));
+    assert_says(&world, "Node 2 has been down for 10s; its 30 replicas will be rebuilt elsewhere in 50s");
+    world.pass(REPAIR_WAIT);
+    assert_whole(&world);
+    world.node(2).up = true;
+    world.settle();
+    assert_whole(&world);
+    assert!(world.node(2).disk.replicas.len() >= 28, "it did not get its share back");
+}
+
+#[test]
+fn copies_are_bounded_per_node_and_come_from_many() {
+    let mut world = with_volume(10, 300);
+    (world.node(1).up, world.copying) = (false, false);
+    world.pass(REPAIR_WAIT);
+    let mut sending = BTreeMap::<_, usize>::new();
+    for chunk in world.chunks("db").iter().filter(|chunk| !chunk.leaving.is_empty()) {
+        *sending.entry(chunk.leader).or_default() += 1;
+    }
+    assert_eq!(sending.len(), 9);
+    assert!(sending.values().all(|&count| count <= Policy::default().copies_per_node), "{sending:?}");
+}
+
+#[test]
+fn chunks_with_two_copies_go_before_a_drain() {
+    let mut world = with_volume(8, 400);
+    (world.node(1).up, world.copying) = (false, false);
+    world.now = world.now + REPAIR_WAIT;
+    world.decide(|cluster, _| cluster.set_duty(NodeId(2), Duty::Drain)).unwrap();
+    world.settle();
+    let leaving: Vec<_> = world.chunks("db").into_iter().flat_map(|chunk| chunk.leaving).collect();
+    assert!(!leaving.is_empty() && leaving.iter().all(|&node| node == NodeId(1)), "{leaving:?}");
+}
+
+#[test]
+fn a_new_member_that_dies_midway_is_replaced_in_turn() {
+    let mut world = with_volume(5, 1);
+    let first = world.chunks("db")[0].replicas.clone();
+    (world.node(first[0].0).up, world.copying) = (false, false);
+    world.pass(REPAIR_WAIT);
+    let joiner = *world.chunks("db")[0].replicas.iter().find(|node| !first.contains(node)).unwrap();
+    world.node(joiner.0).up = false;
+    world.pass(REPAIR_WAIT);
+    assert_eq!(world.chunks("db")[0].leaving.len(), 2);
+    world.copying = true;
+    world.settle();
+    assert_whole(&world);
+}
+
+#[test]
+fn an_empty_disk_is_refilled_at_once_with_new_members() {
+    let mut world = with_volume(3, 20);
+    world.wipe(2);
+    world.settle();
+    assert_whole(&world);
+    assert!(world.node(2).disk.replicas.values().all(|held| held.replica.serial == 4));
+}
+
+#[test]
+fn an_old_disk_that_returns_resurrects_nothing() {
+    for copying in [true, false] {
+        let mut world = with_volume(3, 20);
+        world.copying = copying;
+        let old = world.wipe(2);
+        world.settle();
+        world.node(2).disk = old;
+        world.round();
+        world.copying = true;
+        world.settle();
+        assert_whole(&world);
+        let renewed = world.node(2).disk.replicas.values().filter(|held| held.replica.serial == 5).count();
+        assert_eq!(renewed, if copying { 20 } else { Policy::default().copies_per_node });
+    }
+}
+
+#[test]
+fn nodes_started_without_their_disks_lose_nothing_once_the_disks_are_back() {
+    let mut world = with_volume(3, 5);
+    let disks = [1, 2, 3].map(|id| world.wipe(id));
+    world.pass(REPAIR_WAIT);
+    assert_says(&world, "one of the old disks must come back");
+    (1..).zip(disks).for_each(|(id, disk)| world.node(id).disk = disk);
+    world.settle();
+    assert_whole(&world);
+    assert_eq!(world.moves, 0);
+}
+
+#[test]
+fn a_chunk_without_a_majority_is_left_alone_and_explained() {
+    let mut world = with_volume(6, 1);
+    let [a, b, _] = world.chunks("db")[0].replicas[..] else { panic!() };
+    (world.node(a.0).up, world.node(b.0).up) = (false, false);
+    world.pass(REPAIR_WAIT);
+    assert_eq!((world.moves, world.status().health), (0, Health::Unavailable));
+    assert_says(
+        &world,
+        &format!("Chunk db/0 is stalled without a majority, waiting for node {a} and node {b}."),
+    );
+
+    let node = world.node(b.0);
+    (node.up, node.suspect, node.trust) = (true, true, TrustId(99));
+    world.settle();
+    assert_says(&world, &format!("start node {a}, or run `parvol node trust {b}`"));
+    assert_eq!(world.cluster.trust(world.now, a), Err(Rejection::NodeDown(a)));
+    world.decide(|cluster, now| cluster.trust(now, b)).unwrap();
+    assert_eq!(world.cluster.orders(b).unwrap().trusted, Some(TrustId(99)));
+    world.node(b.0).trust = TrustId(100);
+    world.settle();
+    assert_eq!(world.cluster.orders(b).unwrap().trusted, None);
+}
+
+#[test]
+fn nodes_are_drained_and_removed_while_three_remain() {
+    let mut world = with_volume(5, 50);
+    world.decide(|cluster, _| cluster.set_duty(NodeId(1), Duty::Drain)).unwrap();
+    world.settle();
+    assert_eq!(world.cluster.node_view(world.now, NodeId(1)).unwrap().state, NodeState::Drained);
+    world.node(2).up = false;
+    world.decide(|cluster, _| cluster.set_duty(NodeId(2), Duty::Leave)).unwrap();
+    world.pass(A_WHILE);
+    assert_whole(&world);
+    assert_eq!(world.status().nodes.total, 4);
+    assert_eq!(world.cluster.set_duty(NodeId(3), Duty::Drain), Err(Rejection::Indispensable(NodeId(3))));
+}
+
+#[test]
+fn strangers_are_turned_away() {
+    let world = with_volume(3, 1);
+    let mut foreign = world.heartbeat(NodeId(1));
+    foreign.report.cluster = Some(ClusterId(8));
+    assert_eq!(world.cluster.admit(world.now, &foreign), Err(Rejection::ForeignDisk(NodeId(1))));
+    let twin = world::heartbeat(NodeId(1), world::location(9, None), DiskId(999));
+    assert!(matches!(world.cluster.admit(world.now, &twin), Err(Rejection::NodeIdTaken(..))));
+}
+
+#[test]
+fn a_shutdown_mark_is_handed_out_once_and_never_after_the_node_has_run() {
+    let (mut world, id) = (World::new(3), NodeId(1));
+    let farewell = Farewell { disk: world.node(1).disk.id, incarnation: Incarnation(1), mark: vec![5, 6] };
+    world.decide(|cluster, _| cluster.keep_farewell(id, farewell.clone())).unwrap();
+    let (changes, taken) = world.cluster.take_farewell(id);
+    assert_eq!(taken.as_ref(), Some(&farewell));
+    world.decide(|_, _| Ok(changes)).unwrap();
+    assert_eq!(world.cluster.take_farewell(id).1, None);
+
+    world.decide(|cluster, _| cluster.keep_farewell(id, farewell)).unwrap();
+    let mut later_run = world.heartbeat(id);
+    later_run.incarnation = Incarnation(2);
+    world.decide(|cluster, now| cluster.admit(now, &later_run)).unwrap();
+    assert_eq!(world.cluster.take_farewell(id).1, None);
+}
+
+/// The world checks every order on the way. Disks are swapped only while the others hold all the data.
+#[test]
+fn any_run_of_faults_ends_whole() {
+    for seed in 0..300 {
+        let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+        let count = random.random_range(3..=7);
+        let mut world = with_volume(count, 12);
+        let (victim, mut shelf) = (random.random_range(1..=count), Vec::new());
+        for _ in 0..60 {
+            let id = random.random_range(1..=count);
+            let duty = [Duty::Serve, Duty::Drain][random.random_range(0..2)];
+            match random.random_range(0..10) {
+                0 | 1 => world.node(id).up ^= true,
+                2 => world.copying ^= true,
+                3 => world.now = world.now + REPAIR_WAIT,
+                4 => drop(world.decide(|cluster, _| cluster.set_duty(NodeId(id), duty))),
+                5 => shelf.push(world.wipe(victim)),
+                6 if !shelf.is_empty() => {
+                    let position = random.random_range(0..shelf.len());
+                    std::mem::swap(&mut shelf[position], &mut world.node(victim).disk);
+                }
+                _ => _ = world.round(),
+            }
+        }
+        world.copying = true;
+        for id in 1..=count {
+            world.node(id).up = true;
+            world.decide(|cluster, _| cluster.set_duty(NodeId(id), Duty::Serve)).unwrap();
+        }
+        world.pass(REPAIR_WAIT);
+        println!("seed {seed}");
+        assert_whole(&world);
+    }
+}

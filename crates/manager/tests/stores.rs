@@ -1,0 +1,219 @@
+//! The same tests over both metadata stores: the store itself, and real managers on top of it.
+
+mod world;
+
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parvol_manager::api::{Attach, Create, Owner, Tag};
+use parvol_manager::cluster::Policy;
+use parvol_manager::metadata::{Embedded, Entry, Etcd, Op, Store, StoreError, Transaction};
+use parvol_manager::remote::{CallError, Managers};
+use parvol_manager::server::Server;
+use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, TRANSACTION_BYTES, TRANSACTION_OPS};
+use parvol_types::{DiskId, Epoch, NodeId};
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+macro_rules! on_both_stores {
+    ($($test:ident),* $(,)?) => {
+        mod embedded {
+            $(#[test] fn $test() { super::with_embedded(super::$test) })*
+        }
+        mod etcd {
+            $(#[test] fn $test() { super::with_etcd(super::$test) })*
+        }
+    };
+}
+
+on_both_stores!(
+    guards_decide_whether_a_transaction_happens,
+    the_largest_transactions_and_long_scans_work,
+    a_standby_takes_over_with_everything_that_was_decided,
+    a_deposed_manager_can_neither_decide_nor_give_orders,
+    a_change_whose_answer_is_lost_happens_once,
+);
+
+fn with_embedded(test: fn(Arc<dyn Store>)) {
+    let dir = TempDir::new().unwrap();
+    test(Arc::new(Embedded::open(&dir.path().join("metadata")).unwrap()));
+}
+
+fn with_etcd(test: fn(Arc<dyn Store>)) {
+    struct Running(Child);
+    impl Drop for Running {
+        fn drop(&mut self) {
+            self.0.kill().and_then(|()| self.0.wait()).unwrap();
+        }
+    }
+    let dir = TempDir::new().unwrap();
+    let [dead, clients, peers] =
+        [listen(), listen(), listen()].map(|(_, address)| format!("http://{address}"));
+    let mut command = Command::new("etcd");
+    command.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
+    command.args(["--listen-peer-urls", &peers, "--data-dir"]).arg(dir.path().join("etcd"));
+    let _etcd = Running(command.stderr(Stdio::null()).spawn().expect("Debian's etcd-server is installed"));
+    let store = Etcd::new(&[dead, clients], "/test");
+    wait_until(|| store.get("anything").is_ok());
+    test(Arc::new(store));
+}
+
+#[track_caller]
+fn wait_until(condition: impl Fn() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+fn start(store: Arc<dyn Store>) -> (Server, String) {
+    let (listener, address) = listen();
+    (Server::start(listener, address.clone(), store, Policy::default()).unwrap(), address)
+}
+
+fn reach(addresses: &[&String]) -> Managers {
+    Managers::new(addresses.iter().map(|&address| address.clone()).collect()).with_patience(PATIENCE)
+}
+
+fn hear_from_nodes(managers: &Managers) {
+    for id in 1..=3 {
+        let disk = DiskId(u64::MAX - u64::from(id));
+        managers.heartbeat(&world::heartbeat(NodeId(id), world::location(id, None), disk)).unwrap();
+    }
+}
+
+fn create(managers: &Managers, name: &str, chunks: u64) -> Result<(), CallError> {
+    hear_from_nodes(managers);
+    managers.create(&Create { name: name.into(), size: chunks * GIB, chunk_size: GIB, token: rand::random() })
+}
+
+fn takeover(token: u64) -> Attach {
+    Attach { owner: Owner { name: "test".into(), token }, force: true }
+}
+
+/// The way to a store, which can fail.
+struct Link {
+    store: Arc<dyn Store>,
+    cut: AtomicBool,
+    loses_an_answer: AtomicBool,
+}
+
+impl Link {
+    fn to(store: Arc<dyn Store>) -> Arc<Self> {
+        Arc::new(Self { store, cut: AtomicBool::new(false), loses_an_answer: AtomicBool::new(false) })
+    }
+
+    fn store(&self) -> Result<&dyn Store, StoreError> {
+        if self.cut.load(Ordering::SeqCst) { Err(StoreError("cut off".into())) } else { Ok(&*self.store) }
+    }
+}
+
+impl Store for Link {
+    fn get(&self, key: &str) -> Result<Option<Entry>, StoreError> {
+        self.store()?.get(key)
+    }
+
+    fn scan(&self, prefix: &str) -> Result<Vec<Entry>, StoreError> {
+        self.store()?.scan(prefix)
+    }
+
+    fn commit(&self, transaction: &Transaction) -> Result<Option<u64>, StoreError> {
+        let revision = self.store()?.commit(transaction)?;
+        if self.loses_an_answer.swap(false, Ordering::SeqCst) {
+            Err(StoreError("lost".into()))
+        } else {
+            Ok(revision)
+        }
+    }
+}
+
+fn guards_decide_whether_a_transaction_happens(store: Arc<dyn Store>) {
+    let put = |key: &str, value: &str| Op::Put(key.into(), value.into());
+    let commit =
+        |revision, ops| store.commit(&Transaction { guards: vec![("a".into(), revision)], ops }).unwrap();
+    let first = commit(0, vec![put("a", "1"), put("b/1", ""), put("b/2", "2"), put("b0", "3")]).unwrap();
+    assert_eq!(commit(0, vec![put("a", "2")]), None);
+    assert_eq!(commit(first + 1, vec![put("a", "2")]), None);
+    assert_eq!(store.get("a").unwrap(), Some(Entry { key: "a".into(), value: "1".into(), revision: first }));
+    assert_eq!((store.get("b").unwrap(), store.scan("b/").unwrap().len()), (None, 2));
+    assert!(commit(first, vec![put("a", "2"), Op::Clear("b/".into())]).unwrap() > first);
+    assert_eq!(store.scan("b").unwrap().into_iter().map(|entry| entry.key).collect::<Vec<_>>(), ["b0"]);
+}
+
+fn the_largest_transactions_and_long_scans_work(store: Arc<dyn Store>) {
+    let commit = |keys: std::ops::Range<usize>, bytes| {
+        let ops = keys.map(|key| Op::Put(format!("k{key:05}"), vec![7; bytes])).collect();
+        store.commit(&Transaction { guards: vec![("none".into(), 0)], ops })
+    };
+    let largest = TRANSACTION_BYTES / TRANSACTION_OPS - 6;
+    commit(0..TRANSACTION_OPS, largest).unwrap().unwrap();
+    assert!(commit(0..TRANSACTION_OPS, largest + 1).is_err() && commit(0..TRANSACTION_OPS + 1, 1).is_err());
+    (1..50).for_each(|batch| _ = commit(batch * 100..(batch + 1) * 100, 1).unwrap());
+    assert!(
+        store.scan("k").unwrap().into_iter().map(|e| e.key).eq((0..5000).map(|key| format!("k{key:05}")))
+    );
+}
+
+fn a_standby_takes_over_with_everything_that_was_decided(store: Arc<dyn Store>) {
+    let (first, first_address) = start(store.clone());
+    reach(&[&first_address]).ping().unwrap();
+    let (_second, second_address) = start(store.clone());
+    let managers = reach(&[&second_address, &first_address]);
+    create(&managers, "gone", 3).unwrap();
+    create(&managers, "largest", MAX_VOLUME_CHUNKS).unwrap();
+    create(&managers, "db", 2).unwrap();
+    managers.resize("db", 5 * GIB).unwrap();
+    managers.delete("gone", false).unwrap();
+    assert!(store.scan("state/volume/0000000001/").unwrap().is_empty(), "the deleted volume leaked keys");
+    let attachment = managers.attach("db", &takeover(1)).unwrap();
+    let (tag, before) = managers.orders(NodeId(1), Tag::default()).unwrap().unwrap();
+
+    drop(first);
+    let (_, after) = managers.orders(NodeId(1), tag).unwrap().unwrap();
+    assert!(after.revision > before.revision);
+    assert_eq!((after.cluster, after.assignments), (before.cluster, before.assignments));
+    let volume = attachment.layout.volume;
+    assert_eq!(managers.layout(volume, Tag::default()).unwrap().unwrap().1, attachment);
+    assert_eq!(managers.attach("db", &takeover(2)).unwrap().epoch, Epoch(2));
+}
+
+fn a_deposed_manager_can_neither_decide_nor_give_orders(store: Arc<dyn Store>) {
+    let link = Link::to(store.clone());
+    let (_first, first_address) = start(link.clone());
+    create(&reach(&[&first_address]), "db", 1).unwrap();
+    link.cut.store(true, Ordering::SeqCst);
+    let (_second, second_address) = start(store);
+    assert_eq!(reach(&[&second_address]).attach("db", &takeover(1)).unwrap().epoch, Epoch(1));
+
+    let deposed = Managers::new(vec![first_address]);
+    assert!(deposed.volumes().is_ok(), "it does not know yet");
+    assert!(matches!(deposed.orders(NodeId(1), Tag::default()), Err(CallError::Unreachable(_))));
+    link.cut.store(false, Ordering::SeqCst);
+    assert!(matches!(deposed.attach("db", &takeover(2)), Err(CallError::Unreachable(_))));
+    assert_eq!(reach(&[&second_address]).attach("db", &takeover(3)).unwrap().epoch, Epoch(2));
+}
+
+fn a_change_whose_answer_is_lost_happens_once(store: Arc<dyn Store>) {
+    let link = Link::to(store);
+    let (_server, address) = start(link.clone());
+    let managers = reach(&[&address]);
+    hear_from_nodes(&managers);
+    link.loses_an_answer.store(true, Ordering::SeqCst);
+    create(&managers, "db", 1).unwrap();
+    link.loses_an_answer.store(true, Ordering::SeqCst);
+    assert_eq!(managers.attach("db", &takeover(1)).unwrap().epoch, Epoch(1));
+    assert!(!link.loses_an_answer.load(Ordering::SeqCst));
+    assert_eq!(managers.volumes().unwrap().len(), 1);
+}

@@ -1,0 +1,110 @@
+//! Volumes and their owners.
+
+mod world;
+
+use std::time::Duration;
+
+use parvol_manager::api::{Attach, Create, Health, Owner};
+use parvol_manager::cluster::Rejection;
+use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, MIB};
+use parvol_types::{Epoch, NodeId, VolumeId};
+use world::World;
+
+fn attach(world: &mut World, owner: &str, force: bool) -> Result<Epoch, Rejection> {
+    let request = Attach { owner: Owner { name: owner.into(), token: 1 }, force };
+    world.decide(|cluster, _| cluster.attach("db", &request))?;
+    Ok(world.cluster.attachment(world.now, world.cluster.lookup("db")?)?.epoch)
+}
+
+#[test]
+fn each_owner_gets_the_next_epoch_and_only_the_latest_can_release() {
+    let mut world = World::new(3);
+    world.create("db", 2).unwrap();
+    assert_eq!(attach(&mut world, "ann", false), Ok(Epoch(1)));
+    assert_eq!(attach(&mut world, "ann", false), Ok(Epoch(1)), "a repeated request");
+    let owned = |owner: &str| Err(Rejection::Owned { volume: "db".into(), owner: owner.into() });
+    assert_eq!(attach(&mut world, "bob", false), owned("ann"));
+    assert_eq!(attach(&mut world, "bob", true), Ok(Epoch(2)));
+    world.decide(|cluster, _| Ok(cluster.release(VolumeId(1), Epoch(1)))).unwrap();
+    assert_eq!(attach(&mut world, "cat", false), owned("bob"));
+    world.decide(|cluster, _| Ok(cluster.release(VolumeId(1), Epoch(2)))).unwrap();
+    assert_eq!(attach(&mut world, "cat", false), Ok(Epoch(3)));
+}
+
+#[test]
+fn chunks_added_by_a_resize_begin_in_the_present_epoch() {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    attach(&mut world, "ann", false).unwrap();
+    attach(&mut world, "bob", true).unwrap();
+    world.decide(|cluster, now| cluster.resize(now, "db", 25 * GIB)).unwrap();
+    let orders = world.cluster.orders(NodeId(1)).unwrap();
+    assert_eq!(orders.assignments.iter().map(|a| a.founding.epoch.0).collect::<Vec<_>>(), [0, 2, 2]);
+    assert_eq!(
+        world.decide(|cluster, now| cluster.resize(now, "db", 24 * GIB)),
+        Err(Rejection::Shrinks(25 * GIB))
+    );
+}
+
+#[test]
+fn a_deleted_volume_is_destroyed_on_a_node_that_returns_late_and_its_number_is_not_reused() {
+    let mut world = World::new(3);
+    world.create("db", 4).unwrap();
+    attach(&mut world, "ann", false).unwrap();
+    world.settle();
+    world.node(3).up = false;
+    assert!(matches!(world.decide(|cluster, _| cluster.delete("db", false)), Err(Rejection::Owned { .. })));
+    world.decide(|cluster, _| cluster.delete("db", true)).unwrap();
+    world.create("db", 1).unwrap();
+    assert_eq!(world.cluster.lookup("db"), Ok(VolumeId(2)));
+    world.pass(Duration::from_secs(1000));
+    world.node(3).up = true;
+    world.settle();
+    assert!(world.nodes.values().all(|node| node.disk.replicas.keys().map(|c| c.volume).eq([VolumeId(2)])));
+}
+
+#[test]
+fn a_gap_in_the_metadata_destroys_nothing() {
+    let mut world = World::new(3);
+    world.create("db", 4).unwrap();
+    world.settle();
+    let mut forgetful = World::new(3);
+    forgetful.cluster.hear(world.now, world.heartbeat(NodeId(1)));
+    assert_eq!(forgetful.cluster.node_views(world.now).len(), 3);
+    assert_eq!(forgetful.cluster.orders(NodeId(1)).unwrap().removals, []);
+}
+
+#[test]
+fn a_volume_can_be_made_with_one_node_of_three_down_but_not_two() {
+    let mut world = World::new(3);
+    world.node(1).up = false;
+    world.pass(Duration::from_secs(10));
+    world.create("db", 6).unwrap();
+    world.settle();
+    assert_eq!(world.status().health, Health::Degraded);
+    world.node(2).up = false;
+    world.pass(Duration::from_secs(10));
+    assert_eq!(world.create("other", 1), Err(Rejection::TooFewNodes));
+}
+
+#[test]
+fn bad_requests_are_rejected() {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    for (name, size, chunk_size, rejection) in [
+        ("db", GIB, GIB, Rejection::NameTaken("db".into())),
+        ("", GIB, GIB, Rejection::BadName),
+        ("a/b", GIB, GIB, Rejection::BadName),
+        ("..", GIB, GIB, Rejection::BadName),
+        ("new", 0, GIB, Rejection::BadSize),
+        ("new", 1000, GIB, Rejection::BadSize),
+        ("new", GIB, 0, Rejection::BadChunkSize),
+        ("new", GIB, 63 * MIB, Rejection::BadChunkSize),
+        ("new", GIB, 65 * GIB, Rejection::BadChunkSize),
+        ("new", (MAX_VOLUME_CHUNKS + 1) * GIB, GIB, Rejection::TooManyChunks(MAX_VOLUME_CHUNKS + 1)),
+        ("new", u64::MAX - 511, GIB, Rejection::TooManyChunks(1 << 34)),
+    ] {
+        let request = Create { name: name.into(), size, chunk_size, token: 0 };
+        assert_eq!(world.cluster.create(world.now, &request), Err(rejection));
+    }
+}

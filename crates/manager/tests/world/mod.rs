@@ -1,0 +1,289 @@
+//! Drives the manager's decisions on a virtual clock, against nodes whose groups do at once what their
+//! orders allow. It checks what the manager promises to nodes at every step.
+
+#![allow(dead_code, reason = "each test file uses a part")]
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use parvol_manager::api::{ChunkView, Create, Heard, Heartbeat, Location, Status};
+use parvol_manager::cluster::{Change, Cluster, Policy, Rejection};
+use parvol_types::control::{Assignment, LeaderReport, NodeCounters, NodeReport, ReplicaReport, Target};
+use parvol_types::limits::{GIB, TRANSACTION_OPS};
+use parvol_types::{ChunkId, ClusterId, DiskId, Incarnation, Index, NodeId, ReplicaId, Term, Time, TrustId};
+
+pub const REPAIR_WAIT: Duration = Duration::from_secs(60);
+
+pub struct Node {
+    pub up: bool,
+    pub suspect: bool,
+    pub location: Location,
+    pub capacity_bytes: u64,
+    pub trust: TrustId,
+    pub disk: Disk,
+}
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub id: DiskId,
+    pub replicas: BTreeMap<ChunkId, Assignment>,
+}
+
+struct Group {
+    reached: Target,
+    latest: Target,
+    left_out: BTreeSet<ReplicaId>,
+}
+
+pub struct World {
+    pub cluster: Cluster,
+    pub now: Time,
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// Whether copies finish.
+    pub copying: bool,
+    /// How many targets have been issued.
+    pub moves: usize,
+    groups: BTreeMap<ChunkId, Group>,
+    removed: BTreeSet<(ChunkId, ReplicaId)>,
+    serial: u64,
+}
+
+pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
+    let report = NodeReport {
+        node: id,
+        cluster: None,
+        disk,
+        trust: TrustId(disk.0),
+        revision: 0,
+        capacity_bytes: 4000 * GIB,
+        used_bytes: 0,
+        full: false,
+        replicas: Vec::new(),
+        counters: NodeCounters::default(),
+    };
+    Heartbeat { location, incarnation: Incarnation(1), version: 0, complete: true, report }
+}
+
+pub fn location(id: u32, rack: Option<u32>) -> Location {
+    let address = SocketAddr::from(([127, 0, 0, 1], 10_000 + id as u16));
+    Location { address, host: format!("host-{id}"), rack: rack.map(|rack| format!("rack-{rack}")) }
+}
+
+impl World {
+    /// Nodes from 1, each a host and a rack by itself.
+    pub fn new(nodes: u32) -> Self {
+        let policy = Policy { repair_wait: REPAIR_WAIT, ..Policy::default() };
+        let mut world = Self {
+            cluster: Cluster::new(ClusterId(7), policy, Time::default()),
+            now: Time::default(),
+            nodes: BTreeMap::new(),
+            copying: true,
+            moves: 0,
+            groups: BTreeMap::new(),
+            removed: BTreeSet::new(),
+            serial: 0,
+        };
+        (1..=nodes).for_each(|id| world.add(id, location(id, None), 4000 * GIB));
+        world
+    }
+
+    /// Nodes that register rack by rack.
+    pub fn in_racks(racks: u32, per_rack: u32) -> Self {
+        let mut world = Self::new(0);
+        (0..racks).for_each(|rack| world.add_rack(rack, per_rack));
+        world
+    }
+
+    pub fn add_rack(&mut self, rack: u32, count: u32) {
+        let first = self.nodes.len() as u32 + 1;
+        (first..first + count).for_each(|id| self.add(id, location(id, Some(rack)), 4000 * GIB));
+    }
+
+    pub fn add(&mut self, id: u32, location: Location, capacity_bytes: u64) {
+        let disk = self.blank_disk();
+        let node =
+            Node { up: true, suspect: false, location, capacity_bytes, trust: TrustId(disk.id.0), disk };
+        self.nodes.insert(NodeId(id), node);
+        self.report(NodeId(id));
+    }
+
+    pub fn node(&mut self, id: u32) -> &mut Node {
+        self.nodes.get_mut(&NodeId(id)).unwrap()
+    }
+
+    /// Gives the disk that was taken out.
+    pub fn wipe(&mut self, id: u32) -> Disk {
+        let blank = self.blank_disk();
+        std::mem::replace(&mut self.node(id).disk, blank)
+    }
+
+    pub fn decide(
+        &mut self,
+        decide: impl FnOnce(&Cluster, Time) -> Result<Vec<Change>, Rejection>,
+    ) -> Result<(), Rejection> {
+        let changes = decide(&self.cluster, self.now)?;
+        assert!(changes.len() <= TRANSACTION_OPS);
+        if !changes.is_empty() {
+            self.serial += 1;
+            self.cluster.apply(self.serial, changes);
+        }
+        Ok(())
+    }
+
+    pub fn create(&mut self, name: &str, chunks: u64) -> Result<(), Rejection> {
+        self.serial += 1;
+        let request =
+            Create { name: name.into(), size: chunks * 10 * GIB, chunk_size: 10 * GIB, token: self.serial };
+        self.decide(|cluster, now| cluster.create(now, &request))
+    }
+
+    pub fn chunks(&self, name: &str) -> Vec<ChunkView> {
+        self.cluster.volume_view(self.now, name).unwrap().chunks
+    }
+
+    pub fn status(&self) -> Status {
+        self.cluster.status(self.now, String::new())
+    }
+
+    pub fn pass(&mut self, time: Duration) {
+        self.now = self.now + time;
+        self.settle();
+    }
+
+    pub fn settle(&mut self) {
+        for _ in 0..2000 {
+            if !self.round() && !self.round() {
+                return;
+            }
+        }
+        panic!("the manager never comes to rest");
+    }
+
+    /// Nodes obey and report, and the manager plans all that it can. Gives whether it changed anything.
+    pub fn round(&mut self) -> bool {
+        let up: Vec<_> = self.nodes.iter().filter(|(_, node)| node.up).map(|(&id, _)| id).collect();
+        up.iter().for_each(|&id| self.obey(id));
+        let reachable: Vec<_> = self.groups.keys().copied().filter(|&chunk| self.can_reach(chunk)).collect();
+        for chunk in reachable {
+            self.groups.entry(chunk).and_modify(|group| group.reached = group.latest.clone());
+        }
+        up.iter().for_each(|&id| self.report(id));
+        let mut changed = false;
+        loop {
+            let mut changes = self.cluster.repair(self.now);
+            if changes.is_empty() {
+                changes = self.cluster.balance(self.now);
+            }
+            if changes.is_empty() {
+                return changed;
+            }
+            changed = true;
+            self.decide(|_, _| Ok(changes)).unwrap();
+        }
+    }
+
+    fn blank_disk(&mut self) -> Disk {
+        self.serial += 1;
+        Disk { id: DiskId(self.serial), ..Disk::default() }
+    }
+
+    fn obey(&mut self, id: NodeId) {
+        let orders = self.cluster.orders(id).unwrap();
+        let disk = &mut self.nodes.get_mut(&id).unwrap().disk;
+        if orders.disk != disk.id {
+            return;
+        }
+        for (chunk, replica) in orders.removals {
+            self.removed.insert((chunk, replica));
+            disk.replicas.retain(|&held, assignment| (held, assignment.replica) != (chunk, replica));
+        }
+        for assignment in orders.assignments {
+            let Assignment { chunk, replica, trust, ref target, .. } = assignment;
+            assert!(!self.removed.contains(&(chunk, replica)), "a removed replica was assigned again");
+            let founders = Target { generation: 0, voters: assignment.founding.voters.clone() };
+            let new = || Group { reached: founders.clone(), latest: founders, left_out: BTreeSet::new() };
+            let group = self.groups.entry(chunk).or_insert_with(new);
+            if *target != group.latest {
+                assert!(target.generation > group.latest.generation, "a target went back");
+                assert!(
+                    target.voters.iter().all(|voter| !group.left_out.contains(voter)),
+                    "a member came back"
+                );
+                let joiners = target.voters.iter().filter(|voter| !group.reached.voters.contains(voter));
+                assert_eq!(joiners.count(), 1, "a group was asked to change by more than one replica");
+                group
+                    .left_out
+                    .extend(group.latest.voters.iter().filter(|voter| !target.voters.contains(voter)));
+                group.latest = target.clone();
+                self.moves += 1;
+            }
+            // A replica that is due for removal keeps its successor waiting.
+            match disk.replicas.get(&chunk) {
+                Some(held) if held.replica != replica => continue,
+                Some(held) => assert_eq!(held.trust, trust, "an assignment's trust changed"),
+                None => {}
+            }
+            disk.replicas.insert(chunk, assignment);
+        }
+    }
+
+    fn is_present(&self, chunk: ChunkId, replica: ReplicaId) -> bool {
+        let node = &self.nodes[&replica.node];
+        node.up && !node.suspect && node.disk.replicas.get(&chunk).is_some_and(|held| held.replica == replica)
+    }
+
+    fn in_sync(&self, chunk: ChunkId) -> Vec<ReplicaId> {
+        self.groups[&chunk]
+            .reached
+            .voters
+            .iter()
+            .copied()
+            .filter(|&voter| self.is_present(chunk, voter))
+            .collect()
+    }
+
+    fn can_reach(&self, chunk: ChunkId) -> bool {
+        let Group { reached, latest, .. } = &self.groups[&chunk];
+        let mut joiners = latest.voters.iter().filter(|voter| !reached.voters.contains(voter));
+        self.copying
+            && reached != latest
+            && self.in_sync(chunk).len() >= 2
+            && joiners.all(|&joiner| self.is_present(chunk, joiner))
+    }
+
+    pub fn heartbeat(&self, id: NodeId) -> Heartbeat {
+        let node = &self.nodes[&id];
+        let mut beat = heartbeat(id, node.location.clone(), node.disk.id);
+        (beat.report.trust, beat.report.capacity_bytes) = (node.trust, node.capacity_bytes);
+        for (&chunk, held) in &node.disk.replicas {
+            let (reached, in_sync) = (&self.groups[&chunk].reached, self.in_sync(chunk));
+            let leader =
+                held.preferred_leader.filter(|leader| in_sync.contains(leader)).or(in_sync.first().copied());
+            let leading = (in_sync.len() >= 2 && leader == Some(held.replica)).then(|| LeaderReport {
+                members_index: Index(reached.generation),
+                generation: reached.generation,
+                voters: reached.voters.clone(),
+                learners: Vec::new(),
+                in_sync,
+                copy_bytes_left: 0,
+            });
+            // Leaders elected later have higher terms than those whose last reports linger.
+            let term = Term(self.serial + self.now.nanos);
+            beat.report.replicas.push(ReplicaReport {
+                chunk,
+                replica: held.replica,
+                term,
+                suspect: node.suspect,
+                leading,
+            });
+        }
+        beat
+    }
+
+    fn report(&mut self, id: NodeId) {
+        let beat = self.heartbeat(id);
+        self.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
+        assert_eq!(self.cluster.hear(self.now, beat), Heard::Current);
+    }
+}

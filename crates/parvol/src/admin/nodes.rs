@@ -1,0 +1,96 @@
+//! `parvol node`, apart from running one.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use parvol_manager::api::{Duty, NodeState};
+use parvol_types::NodeId;
+use serde_json::json;
+
+use super::Admin;
+use crate::cli::Evacuation;
+use crate::output::{list, report, table, word};
+use crate::size::Size;
+
+/// After this long without progress, the cluster's problems are shown.
+const STUCK: Duration = Duration::from_secs(15);
+
+impl Admin {
+    pub fn list_nodes(&self) -> Result<()> {
+        report(self.json, &self.managers.nodes()?, |nodes| {
+            let rows = nodes.iter().map(|node| {
+                [
+                    node.id.to_string(),
+                    word(node.state) + if node.full { ", full" } else { "" },
+                    node.location.address.to_string(),
+                    node.location.host.clone(),
+                    list(&node.location.rack),
+                    node.replicas.to_string(),
+                    node.leaders.to_string(),
+                    Size(node.used_bytes).roughly(),
+                    Size(node.capacity_bytes).roughly(),
+                ]
+            });
+            table(["ID", "STATE", "ADDRESS", "HOST", "RACK", "REPLICAS", "LEADERS", "USED", "CAPACITY"], rows)
+        })
+    }
+
+    pub fn drain(&self, evacuation: &Evacuation) -> Result<()> {
+        self.evacuate(evacuation, Duty::Drain, "is drained, and can be stopped")
+    }
+
+    pub fn remove(&self, evacuation: &Evacuation) -> Result<()> {
+        self.evacuate(evacuation, Duty::Leave, "is removed")
+    }
+
+    pub fn resume(&self, id: NodeId) -> Result<()> {
+        self.managers.set_duty(id, Duty::Serve)?;
+        report(self.json, &json!({ "id": id }), |_| format!("Node {id} may hold replicas again."))
+    }
+
+    pub fn trust(&self, ids: &[u32]) -> Result<()> {
+        ids.iter().try_for_each(|&id| self.managers.trust(NodeId(id)))?;
+        report(self.json, &json!({ "trusted": ids }), |_| {
+            format!("Vouched for the disk of node {}.", list(ids))
+        })
+    }
+
+    fn evacuate(&self, evacuation: &Evacuation, duty: Duty, done: &str) -> Result<()> {
+        let id = NodeId(evacuation.id);
+        self.managers.set_duty(id, duty)?;
+        let left = if evacuation.no_wait { self.replicas_left(id)? } else { self.watch_it_empty(id)? };
+        report(self.json, &json!({ "id": id, "replicas": left }), |_| match left {
+            0 => format!("Node {id} {done}."),
+            _ => format!("Node {id} has {left} replicas to hand over; `parvol status` shows the progress."),
+        })
+    }
+
+    fn watch_it_empty(&self, id: NodeId) -> Result<usize> {
+        let total = self.replicas_left(id)?;
+        let style = ProgressStyle::with_template("{bar:40} {pos}/{len} replicas moved, about {eta} left")?;
+        let bar = ProgressBar::new(total as u64).with_style(style);
+        let (mut left, mut progressed) = (total, Instant::now());
+        while left > 0 {
+            thread::sleep(Duration::from_millis(100));
+            let before = std::mem::replace(&mut left, self.replicas_left(id)?);
+            bar.set_position(total.saturating_sub(left) as u64);
+            if left != before {
+                progressed = Instant::now();
+            } else if progressed.elapsed() > STUCK {
+                let problems = self.managers.status()?.problems.join(" ");
+                bar.suspend(|| eprintln!("{problems}"));
+                progressed = Instant::now();
+            }
+        }
+        bar.finish_and_clear();
+        Ok(left)
+    }
+
+    fn replicas_left(&self, id: NodeId) -> Result<usize> {
+        let node = self.managers.node(id)?;
+        ensure!(node.state != NodeState::Up, "node {id} was resumed meanwhile");
+        Ok(node.replicas)
+    }
+}

@@ -1,0 +1,88 @@
+//! `parvol volume`.
+
+use std::io::{self, IsTerminal};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use parvol_manager::api::{Create, Health, VolumeSummary, VolumeView};
+use serde_json::json;
+
+use super::Admin;
+use crate::output::{list, report, table, word};
+use crate::size::Size;
+
+/// How long a command that makes chunks waits for them to elect their first leaders.
+const FIRST_ELECTIONS: Duration = Duration::from_secs(3);
+
+impl Admin {
+    pub fn create(&self, name: &str, size: Size, chunk_size: Size) -> Result<()> {
+        let request =
+            Create { name: name.into(), size: size.0, chunk_size: chunk_size.0, token: rand::random() };
+        self.managers.create(&request)?;
+        report(self.json, &self.once_led(name)?, |volume| format!("Created {}.", outline(volume)))
+    }
+
+    pub fn resize(&self, name: &str, size: Size) -> Result<()> {
+        self.managers.resize(name, size.0)?;
+        report(self.json, &self.once_led(name)?, |volume| format!("Resized {}.", outline(volume)))
+    }
+
+    pub fn delete(&self, name: &str, force: bool, yes: bool) -> Result<()> {
+        if !yes && io::stdin().is_terminal() && io::stderr().is_terminal() {
+            eprint!("Delete {} and all its data? [y/N] ", outline(&self.managers.volume(name)?));
+            let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+            ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was deleted");
+        }
+        self.managers.delete(name, force)?;
+        report(self.json, &json!({ "name": name, "deleted": true }), |_| format!("Deleted {name}."))
+    }
+
+    pub fn list_volumes(&self) -> Result<()> {
+        report(self.json, &self.managers.volumes()?, |volumes| summaries(volumes))
+    }
+
+    pub fn show(&self, name: &str) -> Result<()> {
+        report(self.json, &self.managers.volume(name)?, |volume| {
+            let rows = volume.chunks.iter().map(|chunk| {
+                let index = chunk.index.to_string();
+                [index, list(chunk.leader), list(&chunk.replicas), list(&chunk.in_sync), list(&chunk.leaving)]
+            });
+            let chunks = table(["CHUNK", "LEADER", "REPLICAS", "IN SYNC", "LEAVING"], rows);
+            format!("{}\n\n{chunks}", summaries(std::slice::from_ref(&volume.summary)))
+        })
+    }
+
+    /// The volume, when all its chunks serve or after a moment, so that what is shown next is settled.
+    fn once_led(&self, name: &str) -> Result<VolumeView> {
+        let deadline = Instant::now() + FIRST_ELECTIONS;
+        loop {
+            let volume = self.managers.volume(name)?;
+            if volume.summary.health != Health::Unavailable || Instant::now() >= deadline {
+                return Ok(volume);
+            }
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+fn outline(volume: &VolumeView) -> String {
+    let VolumeSummary { name, size, chunk_size, .. } = &volume.summary;
+    format!("{name} ({}, chunks: {} of {})", Size(*size), volume.chunks.len(), Size(*chunk_size))
+}
+
+fn summaries(volumes: &[VolumeSummary]) -> String {
+    let rows = volumes.iter().map(|volume| {
+        let sizes = [volume.size, volume.chunk_size].map(|bytes| Size(bytes).to_string());
+        let [size, chunk_size] = sizes;
+        [
+            volume.name.clone(),
+            size,
+            chunk_size,
+            word(volume.health),
+            volume.epoch.to_string(),
+            list(&volume.owner),
+        ]
+    });
+    table(["NAME", "SIZE", "CHUNK SIZE", "HEALTH", "EPOCH", "OWNER"], rows)
+}

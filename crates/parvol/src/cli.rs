@@ -1,0 +1,185 @@
+//! The command line. Its comments are the help text.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, Parser, Subcommand};
+use parvol_types::limits::DEFAULT_CHUNK_BYTES;
+
+use crate::config::Ordering;
+use crate::size::Size;
+
+const EXAMPLES: &str = "Examples:
+  parvol dev --dir demo &
+  export PARVOL_CONFIG=demo/client.toml
+  parvol volume create db --size 2T
+  parvol attach db --socket db.sock &
+  nbdinfo 'nbd+unix:///db?socket=db.sock'
+  parvol status";
+
+/// A replicated block volume for databases
+#[derive(Debug, Parser)]
+#[command(name = "parvol", version, after_help = EXAMPLES)]
+pub struct Cli {
+    #[command(subcommand)]
+    pub command: Command,
+    #[command(flatten)]
+    pub global: Global,
+}
+
+#[derive(Debug, Args)]
+#[command(next_help_heading = "Common options")]
+pub struct Global {
+    /// The file that names the cluster's managers, or that describes the node or manager to run
+    #[arg(long, global = true, env = "PARVOL_CONFIG", value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Report in JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Allow listening beyond loopback, although anyone who can connect can then read and write
+    #[arg(long, global = true)]
+    pub insecure: bool,
+    /// How much to log: error, warn, info, debug or trace
+    #[arg(long, global = true, env = "PARVOL_LOG", default_value = "info", value_name = "LEVEL")]
+    pub log: tracing::Level,
+    /// Leave Ctrl-C to `parvol dev`, which stops its processes in order
+    #[arg(long, global = true, hide = true)]
+    pub supervised: bool,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum Command {
+    /// Run a whole cluster on this machine, in the foreground
+    Dev(Dev),
+    /// Say whether anything is wrong, and what is being done about it
+    Status,
+    /// Make, inspect and delete volumes
+    #[command(subcommand)]
+    Volume(VolumeCommand),
+    /// Run and operate storage nodes
+    #[command(subcommand)]
+    Node(NodeCommand),
+    /// Run a manager
+    #[command(subcommand)]
+    Manager(ManagerCommand),
+    /// Print a shell's completion script
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+/// A setting that is left out keeps the value that it had in the directory.
+#[derive(Debug, Args)]
+pub struct Dev {
+    /// Where everything is kept; run again on it to bring the data back
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// How many nodes; give a larger number later to add some [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(3..=4000))]
+    pub nodes: Option<u32>,
+    /// The most that each node's file may grow to [default: 32G]
+    #[arg(long, value_name = "SIZE")]
+    pub node_capacity: Option<Size>,
+    /// Whether replicas acknowledge out of order [default: parallel]
+    #[arg(long)]
+    pub ordering: Option<Ordering>,
+    /// Deal the nodes over this many racks [default: each node is its own]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub racks: Option<u32>,
+    /// How long a node is down before its replicas are rebuilt elsewhere [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub repair_wait: Option<Duration>,
+    /// Whether healthy replicas move to even out the nodes [default: true]
+    #[arg(long, value_name = "BOOL")]
+    pub rebalance: Option<bool>,
+    /// Keep the metadata in this running etcd, and not in a file
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    pub etcd: Vec<String>,
+    /// How many managers; more than one needs --etcd [default: 1]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=9))]
+    pub managers: Option<u32>,
+    /// Also make a volume of this name, if there is none, and attach it at DIR/NAME.sock
+    #[arg(long, value_name = "NAME")]
+    pub attach: Option<String>,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum VolumeCommand {
+    /// Make a volume, which takes no room until it is written and reads as zeroes
+    Create {
+        /// Its name
+        name: String,
+        /// Its size; sizes are binary, so 10G is 10 GiB
+        #[arg(long)]
+        size: Size,
+        /// How much of it one group of three replicas holds, from 64M up
+        #[arg(long, value_name = "SIZE", default_value_t = Size(DEFAULT_CHUNK_BYTES))]
+        chunk_size: Size,
+    },
+    /// List the volumes
+    List,
+    /// Show a volume, and where its chunks are
+    Show {
+        /// The volume
+        name: String,
+    },
+    /// Grow a volume
+    Resize {
+        /// The volume
+        name: String,
+        /// Its new size
+        #[arg(long)]
+        size: Size,
+    },
+    /// Delete a volume and all its data
+    Delete {
+        /// The volume
+        name: String,
+        /// Even if it is attached
+        #[arg(long)]
+        force: bool,
+        /// Do not ask at a terminal
+        #[arg(long, short)]
+        yes: bool,
+    },
+}
+
+#[derive(Debug, Subcommand)]
+pub enum NodeCommand {
+    /// List the nodes
+    List,
+    /// Move all of a node's replicas to other nodes, and give it no more
+    Drain(Evacuation),
+    /// Rebuild a node's replicas elsewhere now, whether it is up or not, and forget it
+    Remove(Evacuation),
+    /// Let a node that was drained or removed hold replicas again
+    Resume {
+        /// The node
+        id: u32,
+    },
+    /// Vouch that these nodes' disks were not restored from older copies, so that they may vote
+    ///
+    /// After a power cut a node cannot prove that its disk is current. If another replica is down as
+    /// well, its chunks wait for this. Vouching for a disk that is in fact old can lose acknowledged writes.
+    Trust {
+        /// The nodes
+        #[arg(required = true)]
+        ids: Vec<u32>,
+    },
+}
+
+#[derive(Debug, Args)]
+pub struct Evacuation {
+    /// The node
+    pub id: u32,
+    /// Return at once; the work goes on either way
+    #[arg(long)]
+    pub no_wait: bool,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum ManagerCommand {
+    /// Run the manager that --config describes, in the foreground
+    Run,
+}

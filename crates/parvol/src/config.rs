@@ -1,0 +1,145 @@
+//! The configuration files. A relative path in one is relative to the file.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use parvol_manager::cluster::Policy;
+use parvol_manager::remote::Managers;
+use parvol_types::NodeId;
+use parvol_types::limits::MIB;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::cli::Global;
+use crate::size::Size;
+
+/// For commands and gateways. A node's file serves as one too.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ClientConfig {
+    /// Each as `host:port`.
+    pub managers: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub id: NodeId,
+    pub listen: SocketAddr,
+    /// Where others reach it, if not at `listen`.
+    pub advertise: Option<SocketAddr>,
+    pub managers: Vec<String>,
+    /// A directory for all of its data, or a block device.
+    pub data: PathBuf,
+    pub capacity: Size,
+    /// By default the machine's name.
+    pub host: Option<String>,
+    pub rack: Option<String>,
+    #[serde(default)]
+    pub ordering: Ordering,
+    /// Where the witness is kept. It must be in memory, so that it goes when the machine does.
+    pub witness_dir: Option<PathBuf>,
+    pub pid_file: Option<PathBuf>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ManagerConfig {
+    pub listen: SocketAddr,
+    /// Where others reach it, if not at `listen`.
+    pub advertise: Option<SocketAddr>,
+    /// The metadata file, for a cluster with one manager and no etcd.
+    pub metadata: Option<PathBuf>,
+    /// The URLs of etcd's members.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub etcd: Vec<String>,
+    /// What this cluster's keys in etcd start with; by default `/parvol`.
+    pub etcd_prefix: Option<String>,
+    #[serde(default, with = "humantime_serde")]
+    pub repair_wait: Option<Duration>,
+    pub copies_per_node: Option<std::num::NonZeroUsize>,
+    pub rebalance: Option<bool>,
+    pub pid_file: Option<PathBuf>,
+}
+
+impl ManagerConfig {
+    pub fn policy(&self) -> Policy {
+        let default = Policy::default();
+        Policy {
+            repair_wait: self.repair_wait.unwrap_or(default.repair_wait),
+            copies_per_node: self.copies_per_node.map_or(default.copies_per_node, usize::from),
+            rebalance: self.rebalance.unwrap_or(default.rebalance),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Ordering {
+    /// Entries are acknowledged, committed and applied as they arrive
+    #[default]
+    Parallel,
+    /// In log order, as in Raft; for comparison
+    Strict,
+}
+
+impl Global {
+    /// The configuration, and the directory that its paths are relative to.
+    pub fn load<T: DeserializeOwned>(&self) -> Result<(T, &Path)> {
+        let missing = "no configuration was given; pass --config FILE or set PARVOL_CONFIG";
+        let path = self.config.as_deref().context(missing)?;
+        Ok((read(path)?, path.parent().unwrap_or(Path::new(""))))
+    }
+
+    /// Nothing listens beyond loopback unless the operator says so (C14).
+    pub fn check_exposure(&self, listen: SocketAddr) -> Result<()> {
+        ensure!(
+            listen.ip().to_canonical().is_loopback() || self.insecure,
+            "listening on {listen} would let anyone who can reach it read and change data; listen on loopback, \
+             or pass --insecure if the network is trusted"
+        );
+        Ok(())
+    }
+}
+
+/// The address that others are told.
+pub fn advertised(listen: SocketAddr, advertise: Option<SocketAddr>) -> Result<SocketAddr> {
+    let address = advertise.unwrap_or(listen);
+    ensure!(
+        !address.ip().is_unspecified() && address.port() != 0,
+        "others cannot connect to {address}; set `advertise` to an address of this machine"
+    );
+    Ok(address)
+}
+
+pub fn managers(addresses: Vec<String>) -> Result<Managers> {
+    let has_port =
+        |address: &String| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+    ensure!(
+        !addresses.is_empty() && addresses.iter().all(|address| has_port(address) && !address.contains('/')),
+        "`managers` must list at least one address, each written as \"host:port\""
+    );
+    Ok(Managers::new(addresses))
+}
+
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let mut text = String::new();
+    File::open(path)
+        .and_then(|file| file.take(MIB).read_to_string(&mut text))
+        .with_context(|| format!("cannot read the configuration {}", path.display()))?;
+    toml::from_str(&text).map_err(|error| {
+        let line = error.span().map_or(0, |span| text[..span.start].matches('\n').count()) + 1;
+        anyhow!("correct line {line} of {}: {}", path.display(), error.message().trim().replace('\n', ", "))
+    })
+}
+
+/// Nobody sees half of the file.
+pub fn write(path: &Path, config: &impl Serialize) -> Result<()> {
+    let draft = path.with_extension("draft");
+    fs::write(&draft, toml::to_string(config)?)
+        .and_then(|()| fs::rename(&draft, path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,102 @@
+//! Starting and stopping the processes of a `parvol dev` directory.
+//!
+//! They are found by their pid files, so one that was restarted by hand, or that outlived an earlier
+//! `parvol dev`, is part of the cluster like any other.
+
+use std::collections::BTreeMap;
+use std::env;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::process::PidFile;
+
+/// How long a process has to stop by itself.
+const GRACE: Duration = Duration::from_secs(15);
+
+pub struct Processes {
+    dir: PathBuf,
+    /// Those started here that have not been seen to end.
+    children: BTreeMap<String, Child>,
+}
+
+impl Processes {
+    pub fn new(dir: &Path) -> Self {
+        Self { dir: dir.to_owned(), children: BTreeMap::new() }
+    }
+
+    /// Starts `parvol ARGUMENTS --config DIR/CONFIG.toml` under this name, unless it is running.
+    pub fn ensure(&mut self, name: &str, arguments: &[&str], config: &str) -> Result<()> {
+        if self.pid(name).is_some() {
+            return Ok(());
+        }
+        let log = File::options().create(true).append(true).open(self.file(name, "log"))?;
+        let child = Command::new(env::current_exe()?)
+            .args(arguments)
+            .arg("--config")
+            .arg(self.file(config, "toml"))
+            .arg("--supervised")
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot start {name}"))?;
+        self.children.insert(name.to_owned(), child);
+        Ok(())
+    }
+
+    /// Collects the processes that have ended, and says how each did.
+    pub fn reap(&mut self) -> Vec<(String, String)> {
+        let mut ended = Vec::new();
+        self.children.retain(|name, child| match child.try_wait() {
+            Ok(Some(status)) => {
+                ended.push((name.clone(), status.to_string()));
+                false
+            }
+            _ => true,
+        });
+        ended
+    }
+
+    /// Fails, with its last words, if a process has ended.
+    pub fn check(&mut self) -> Result<()> {
+        let Some((name, status)) = self.reap().into_iter().next() else { return Ok(()) };
+        let log = fs::read_to_string(self.file(&name, "log")).unwrap_or_default();
+        let words = log.lines().last().and_then(|line| line.strip_prefix("parvol: "));
+        bail!("{name} did not start: {}", words.unwrap_or(&format!("it ended with {status}; see its log")))
+    }
+
+    /// Stops these together, and waits until they have gone.
+    pub fn stop(&mut self, names: &[String]) {
+        self.reap();
+        self.signal(names, Signal::TERM);
+        self.signal(names, Signal::CONT);
+        let deadline = Instant::now() + GRACE;
+        while names.iter().any(|name| self.pid(name).is_some()) && Instant::now() < deadline + GRACE {
+            if Instant::now() > deadline {
+                self.signal(names, Signal::KILL);
+            }
+            thread::sleep(Duration::from_millis(10));
+            self.reap();
+        }
+    }
+
+    fn signal(&self, names: &[String], signal: Signal) {
+        for pid in names.iter().filter_map(|name| self.pid(name)) {
+            kill_process(pid, signal).ok();
+        }
+    }
+
+    fn pid(&self, name: &str) -> Option<Pid> {
+        self.children.get(name).map(Pid::from_child).or_else(|| PidFile::holder(&self.file(name, "pid")))
+    }
+
+    fn file(&self, name: &str, extension: &str) -> PathBuf {
+        self.dir.join(format!("{name}.{extension}"))
+    }
+}

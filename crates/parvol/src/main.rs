@@ -1,0 +1,57 @@
+//! `parvol`: one binary for every role, and the commands that operate a cluster.
+
+mod admin;
+mod cli;
+mod config;
+mod dev;
+mod output;
+mod process;
+mod roles;
+mod size;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+
+use crate::admin::Admin;
+use crate::cli::{Cli, Command, ManagerCommand, NodeCommand, VolumeCommand};
+
+fn main() -> ExitCode {
+    match run(&Cli::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("parvol: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(cli: &Cli) -> Result<()> {
+    let global = &cli.global;
+    process::prepare(global)?;
+    let admin = || Admin::connect(global);
+    match &cli.command {
+        Command::Dev(options) => dev::run(options),
+        Command::Status => admin()?.status(),
+        Command::Volume(command) => match command {
+            VolumeCommand::Create { name, size, chunk_size } => admin()?.create(name, *size, *chunk_size),
+            VolumeCommand::List => admin()?.list_volumes(),
+            VolumeCommand::Show { name } => admin()?.show(name),
+            VolumeCommand::Resize { name, size } => admin()?.resize(name, *size),
+            VolumeCommand::Delete { name, force, yes } => admin()?.delete(name, *force, *yes),
+        },
+        Command::Node(command) => match command {
+            NodeCommand::List => admin()?.list_nodes(),
+            NodeCommand::Drain(evacuation) => admin()?.drain(evacuation),
+            NodeCommand::Remove(evacuation) => admin()?.remove(evacuation),
+            NodeCommand::Resume { id } => admin()?.resume((*id).into()),
+            NodeCommand::Trust { ids } => admin()?.trust(ids),
+        },
+        Command::Manager(ManagerCommand::Run) => roles::manager::run(global),
+        Command::Completions { shell } => {
+            clap_complete::generate(*shell, &mut Cli::command(), "parvol", &mut std::io::stdout());
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Being a well-behaved process: logs, signals, limits and pid files.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use crate::cli::Global;
+
+/// How long a process that was just killed may take to let go of its pid file.
+const HANDOVER: Duration = Duration::from_secs(3);
+
+pub fn prepare(global: &Global) -> Result<()> {
+    tracing_subscriber::fmt().with_max_level(global.log).with_target(false).with_writer(io::stderr).init();
+    // A manager has two connections for each node, and the usual soft limit is 1,024.
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
+    if global.supervised {
+        signal_hook::flag::register(SIGINT, Arc::default())?;
+    }
+    Ok(())
+}
+
+/// The signals that ask this process to stop. From now on they no longer kill it.
+pub fn stop_signals(supervised: bool) -> Result<Signals> {
+    let interrupt = (!supervised).then_some(SIGINT);
+    Ok(Signals::new([SIGTERM].into_iter().chain(interrupt))?)
+}
+
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// A file that names this process. It is locked for as long as the process lives, so a stale one is
+/// never taken for the name of whoever has that number now.
+pub struct PidFile {
+    _locked: File,
+}
+
+impl PidFile {
+    pub fn claim(path: &Path) -> Result<Self> {
+        let cannot = || format!("cannot write {}", path.display());
+        let mut file =
+            File::options().write(true).create(true).truncate(false).open(path).with_context(cannot)?;
+        let deadline = Instant::now() + HANDOVER;
+        while file.try_lock().is_err() {
+            ensure!(
+                Instant::now() < deadline,
+                "the process named in {} is still running; stop it first",
+                path.display()
+            );
+            thread::sleep(Duration::from_millis(10));
+        }
+        file.set_len(0)
+            .and_then(|()| file.write_all(format!("{}\n", std::process::id()).as_bytes()))
+            .with_context(cannot)?;
+        Ok(Self { _locked: file })
+    }
+
+    /// The living process that has claimed the file.
+    pub fn holder(path: &Path) -> Option<Pid> {
+        File::open(path).ok()?.try_lock_shared().err()?;
+        Pid::from_raw(fs::read_to_string(path).ok()?.trim().parse::<i32>().ok()?.max(0))
+    }
+}

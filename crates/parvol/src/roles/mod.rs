@@ -1,0 +1,3 @@
+//! The processes of a cluster: each joins its state machine to real sockets, disks and managers.
+
+pub mod manager;

@@ -1,0 +1,271 @@
+//! A real cluster for a test: `parvol dev` in a directory of its own. Dropping it, also in a panic,
+//! kills every process by its id and deletes the directory.
+
+#![allow(dead_code, reason = "each test file uses a part")]
+
+use std::fs::{self, File};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+pub use rustix::process::Signal;
+use rustix::process::{Pid, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const PARVOL: &str = env!("CARGO_BIN_EXE_parvol");
+/// Far longer than anything takes. It only turns a hang into a failure.
+const LIMIT: Duration = Duration::from_secs(90);
+
+/// Waits for a condition.
+#[track_caller]
+pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < LIMIT, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Runs a program that must succeed, and gives what it printed.
+#[track_caller]
+pub fn succeed(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+    let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
+    assert!(status.success(), "{command:?} ended with {status}:\n{stdout}{stderr}");
+    stdout.into_owned()
+}
+
+/// A process that is killed when this is dropped.
+pub struct Process {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Process {
+    /// Its output is added to `log`.
+    pub fn spawn(command: &mut Command, log: PathBuf) -> Self {
+        let file = File::options().create(true).append(true).open(&log).unwrap();
+        command.stdin(Stdio::null()).stdout(file.try_clone().unwrap()).stderr(file);
+        Self { child: command.spawn().unwrap_or_else(|error| panic!("{command:?}: {error}")), log }
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        if self.is_running() {
+            kill_process(Pid::from_child(&self.child), signal).unwrap();
+        }
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_none()
+    }
+
+    #[track_caller]
+    pub fn wait(&mut self) -> ExitStatus {
+        wait_until("the process ends", || !self.is_running());
+        self.child.wait().unwrap()
+    }
+
+    /// Asks it to stop, which it must do cleanly.
+    #[track_caller]
+    pub fn stop(&mut self) {
+        self.signal(Signal::TERM);
+        assert!(self.wait().success(), "it did not stop cleanly:\n{}", self.log());
+    }
+
+    pub fn log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(&self.log).unwrap()).into_owned()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}
+
+/// A running `parvol attach`.
+pub struct Attachment {
+    pub process: Process,
+    pub socket: PathBuf,
+    /// For fio, qemu and libnbd.
+    pub uri: String,
+}
+
+impl Attachment {
+    pub fn is_ready(&self) -> bool {
+        UnixStream::connect(&self.socket).is_ok()
+    }
+
+    #[track_caller]
+    pub fn wait_ready(&mut self) {
+        wait_until("the socket accepts", || {
+            assert!(self.process.is_running(), "attach ended:\n{}", self.process.log());
+            self.is_ready()
+        });
+    }
+}
+
+pub struct Cluster {
+    dev: Option<Process>,
+    restarted: Vec<Process>,
+    dir: TempDir,
+    /// Unix sockets' paths must be short, and the target directory's may not be.
+    sockets: TempDir,
+}
+
+impl Cluster {
+    /// Starts `parvol dev` with these further arguments, and waits until it is ready.
+    pub fn start(arguments: &str) -> Self {
+        // Not in /tmp, which may be in memory.
+        let dir = tempfile::Builder::new().prefix("cluster-").tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let mut cluster = Self { dev: None, restarted: Vec::new(), dir, sockets: TempDir::new().unwrap() };
+        cluster.start_again(arguments);
+        cluster
+    }
+
+    /// Runs `parvol dev` on the same directory, after [`Self::stop`] or [`Self::kill_all`].
+    pub fn start_again(&mut self, arguments: &str) {
+        let client = self.path("client.toml");
+        fs::remove_file(&client).ok();
+        let mut command = self.command(&format!("dev {arguments}"));
+        let dev = Process::spawn(command.arg("--dir").arg(self.dir.path()), self.path("dev.log"));
+        let dev = self.dev.insert(dev);
+        wait_until("the cluster is ready", || {
+            assert!(dev.is_running(), "parvol dev ended:\n{}", dev.log());
+            client.exists()
+        });
+    }
+
+    /// Stops the cluster as an operator would.
+    pub fn stop(&mut self) {
+        self.dev.take().expect("it is running").stop();
+    }
+
+    /// Kills every node and manager, and `parvol dev`.
+    pub fn kill_all(&mut self) {
+        self.dev = None;
+        let names = self.files("pid");
+        let names: Vec<_> = names.iter().map(|path| path.file_stem().unwrap().to_str().unwrap()).collect();
+        for pid in names.iter().filter_map(|name| self.pid(name)) {
+            kill_process(pid, Signal::KILL).ok();
+        }
+        self.restarted.clear();
+        wait_until("every process has gone", || names.iter().all(|name| self.pid(name).is_none()));
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    /// `parvol` with these arguments, split at spaces, aimed at this cluster.
+    pub fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(PARVOL);
+        command.args(arguments.split_whitespace()).env("PARVOL_CONFIG", self.path("client.toml"));
+        command
+    }
+
+    /// Runs a command that must succeed, and gives what it printed.
+    #[track_caller]
+    pub fn run(&self, arguments: &str) -> String {
+        succeed(&mut self.command(arguments))
+    }
+
+    /// Runs a command that must fail with one line, and gives that.
+    #[track_caller]
+    pub fn fail(&self, arguments: &str) -> String {
+        let output = self.command(arguments).output().unwrap();
+        let complaint = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success(), "`parvol {arguments}` succeeded");
+        assert_eq!(complaint.lines().count(), 1, "`parvol {arguments}` said: {complaint}");
+        complaint
+    }
+
+    #[track_caller]
+    pub fn json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("{arguments} --json"))).unwrap()
+    }
+
+    /// Waits until every chunk has three replicas in sync and none is moving.
+    #[track_caller]
+    pub fn wait_healthy(&self) {
+        self.wait_for_status("the cluster is healthy", |s| s["health"] == "ok" && s["chunks"]["moving"] == 0);
+    }
+
+    #[track_caller]
+    pub fn wait_for_status(&self, what: &str, condition: impl Fn(&Value) -> bool) {
+        wait_until(what, || condition(&self.json("status")));
+    }
+
+    /// Runs `parvol attach VOLUME ARGUMENTS` on a new socket, and waits until it accepts.
+    #[track_caller]
+    pub fn attach(&self, volume: &str, arguments: &str) -> Attachment {
+        let mut attachment = self.begin_attach(volume, arguments);
+        attachment.wait_ready();
+        attachment
+    }
+
+    /// The same without waiting.
+    pub fn begin_attach(&self, volume: &str, arguments: &str) -> Attachment {
+        let name = format!("{volume}-{:08x}", rand::random::<u32>());
+        let socket = self.sockets.path().join(&name);
+        let mut command = self.command(&format!("attach {volume} {arguments}"));
+        let process = Process::spawn(command.arg("--socket").arg(&socket), self.path(&format!("attach-{name}.log")));
+        Attachment { process, uri: format!("nbd+unix:///{volume}?socket={}", socket.display()), socket }
+    }
+
+    /// The process of `node-ID` or `manager`, while it lives. It holds a lock on its pid file.
+    pub fn pid(&self, name: &str) -> Option<Pid> {
+        let path = self.path(&format!("{name}.pid"));
+        File::open(&path).ok()?.try_lock_shared().err()?;
+        Pid::from_raw(fs::read_to_string(path).ok()?.trim().parse().ok()?)
+    }
+
+    /// Signals `node-ID` or `manager`. After a signal that ends it, waits until it has gone.
+    #[track_caller]
+    pub fn signal(&self, name: &str, signal: Signal) {
+        kill_process(self.pid(name).unwrap_or_else(|| panic!("{name} is not running")), signal).unwrap();
+        if [Signal::KILL, Signal::TERM].contains(&signal) {
+            wait_until("the process has gone", || self.pid(name).is_none());
+        }
+    }
+
+    /// Starts `node-ID` or `manager` again, as an operator would.
+    pub fn restart(&mut self, name: &str) {
+        let role = name.split('-').next().unwrap();
+        let mut command = self.command(&format!("{role} run --config"));
+        let mut process = Process::spawn(command.arg(self.path(&format!("{name}.toml"))), self.path(&format!("{name}.log")));
+        wait_until("the process has started", || {
+            assert!(process.is_running(), "{name} ended:\n{}", process.log());
+            self.pid(name) == Some(Pid::from_child(&process.child))
+        });
+        self.restarted.push(process);
+    }
+
+    fn files(&self, extension: &str) -> Vec<PathBuf> {
+        let paths = fs::read_dir(self.dir.path()).unwrap().map(|entry| entry.unwrap().path());
+        let mut paths: Vec<_> = paths.filter(|path| path.extension().is_some_and(|e| e == extension)).collect();
+        paths.sort();
+        paths
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            let status = self.command("status").output().map(|output| output.stdout).unwrap_or_default();
+            eprintln!("--- status\n{}", String::from_utf8_lossy(&status));
+            self.files("log").iter().for_each(|log| print_tail(log));
+        }
+        self.kill_all();
+    }
+}
+
+fn print_tail(log: &Path) {
+    let text = String::from_utf8_lossy(&fs::read(log).unwrap_or_default()).into_owned();
+    let lines: Vec<_> = text.lines().collect();
+    eprintln!("--- {}\n{}", log.display(), lines[lines.len().saturating_sub(25)..].join("\n"));
+}
