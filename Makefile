@@ -1,4 +1,9 @@
-.PHONY: test lint
+.PHONY: run test lint
+
+run:
+	scripts/need qemu-utils
+	cargo build --release --locked --package parvol
+	exec target/release/parvol dev --dir target/demo --attach demo
 
 test: lint
 	scripts/need etcd-server

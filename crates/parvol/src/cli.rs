@@ -1,9 +1,10 @@
 //! The command line. Its comments are the help text.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Args, Parser, Subcommand};
+use clap::{ArgGroup, Args, Parser, Subcommand};
 use parvol_types::limits::DEFAULT_CHUNK_BYTES;
 
 use crate::config::Ordering;
@@ -56,6 +57,8 @@ pub enum Command {
     /// Make, inspect and delete volumes
     #[command(subcommand)]
     Volume(VolumeCommand),
+    /// Own a volume and serve it over NBD, in the foreground
+    Attach(Attach),
     /// Run and operate storage nodes
     #[command(subcommand)]
     Node(NodeCommand),
@@ -88,7 +91,7 @@ pub struct Dev {
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub racks: Option<u32>,
     /// How long a node is down before its replicas are rebuilt elsewhere [default: 10m]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
     pub repair_wait: Option<Duration>,
     /// Whether healthy replicas move to even out the nodes [default: true]
     #[arg(long, value_name = "BOOL")]
@@ -102,6 +105,28 @@ pub struct Dev {
     /// Also make a volume of this name, if there is none, and attach it at DIR/NAME.sock
     #[arg(long, value_name = "NAME")]
     pub attach: Option<String>,
+}
+
+#[derive(Debug, Args)]
+#[command(group(ArgGroup::new("endpoint").required(true)))]
+pub struct Attach {
+    /// The volume, which is also the name of the NBD export
+    pub name: String,
+    /// Serve on this Unix socket, which accepts once the volume is ready
+    #[arg(long, value_name = "PATH", group = "endpoint")]
+    pub socket: Option<PathBuf>,
+    /// Serve on this TCP address, such as 127.0.0.1:10809
+    #[arg(long, value_name = "ADDR", group = "endpoint")]
+    pub listen: Option<SocketAddr>,
+    /// Take the volume from its present owner, whose reads and writes are refused from then on
+    #[arg(long)]
+    pub force: bool,
+    /// Fail a request that has waited this long, such as 30s [default: wait for ever]
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    pub io_timeout: Option<Duration>,
+    /// Write this process's id to a file
+    #[arg(long, value_name = "FILE")]
+    pub pid_file: Option<PathBuf>,
 }
 
 #[derive(Debug, Subcommand)]
@@ -131,6 +156,11 @@ pub enum VolumeCommand {
         /// Its new size
         #[arg(long)]
         size: Size,
+    },
+    /// Compare the contents of a volume's replicas; it may be in use meanwhile
+    Verify {
+        /// The volume
+        name: String,
     },
     /// Delete a volume and all its data
     Delete {
@@ -182,4 +212,10 @@ pub struct Evacuation {
 pub enum ManagerCommand {
     /// Run the manager that --config describes, in the foreground
     Run,
+}
+
+/// A bare number is seconds.
+fn duration(text: &str) -> Result<Duration, &'static str> {
+    let bare = || Duration::try_from_secs_f64(text.parse().ok()?).ok();
+    humantime::parse_duration(text).ok().or_else(bare).ok_or("write a duration like 500ms, 30s or 10m")
 }

@@ -33,9 +33,11 @@ fn run(cli: &Cli) -> Result<()> {
     let admin = || Admin::connect(global);
     match &cli.command {
         Command::Dev(options) => dev::run(options),
+        Command::Attach(options) => roles::gateway::run(global, options),
         Command::Status => admin()?.status(),
         Command::Volume(command) => match command {
             VolumeCommand::Create { name, size, chunk_size } => admin()?.create(name, *size, *chunk_size),
+            VolumeCommand::Verify { name } => admin()?.verify(name),
             VolumeCommand::List => admin()?.list_volumes(),
             VolumeCommand::Show { name } => admin()?.show(name),
             VolumeCommand::Resize { name, size } => admin()?.resize(name, *size),

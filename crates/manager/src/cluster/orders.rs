@@ -43,7 +43,9 @@ impl Cluster {
 
     /// A volume's layout and its latest epoch.
     pub fn attachment(&self, now: Time, id: VolumeId) -> Result<Attachment, Rejection> {
-        let volume = &self.volumes.get(&id).ok_or(Rejection::VolumeGone)?.record;
+        let missing =
+            if self.deleted.contains(&id) { Rejection::VolumeGone } else { Rejection::VolumeUnknown };
+        let volume = &self.volumes.get(&id).ok_or(missing)?.record;
         let chunks: Vec<Vec<NodeId>> = self
             .chunks_of(id)
             .map(|(chunk, record)| {

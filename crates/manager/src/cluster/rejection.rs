@@ -13,6 +13,8 @@ pub enum Rejection {
     NoSuchVolume(String),
     #[error("the volume has been deleted")]
     VolumeGone,
+    #[error("the metadata has no record of that volume; check that it was not restored from an old backup")]
+    VolumeUnknown,
     #[error("a volume named {0} exists already; choose another name")]
     NameTaken(String),
     #[error(

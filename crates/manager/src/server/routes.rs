@@ -161,11 +161,9 @@ async fn release(active: Active, Path(volume): Path<VolumeId>, Json(request): Js
 }
 
 async fn layout(active: Active, Path(volume): Path<VolumeId>, Query(seen): Query<Tag>) -> Answer {
-    if !active.0.read(|cluster, _| cluster.has(Topic::Layout(volume))) {
-        active.block(Tenure::confirm).await?;
-        return Err(Rejection::VolumeGone.into());
-    }
-    let Some(tag) = active.news(Topic::Layout(volume), seen).await? else { return json(()) };
+    let exists = active.0.read(|cluster, _| cluster.has(Topic::Layout(volume)));
+    let tag = if exists { active.news(Topic::Layout(volume), seen).await? } else { Some(seen) };
+    let Some(tag) = tag else { return json(()) };
     json((tag, active.0.read(|cluster, now| cluster.attachment(now, volume))?))
 }
 

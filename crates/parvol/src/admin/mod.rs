@@ -1,6 +1,7 @@
 //! The commands that ask a manager something and print its answer.
 
 mod nodes;
+mod verify;
 mod volumes;
 
 use std::time::Duration;

@@ -127,7 +127,12 @@ impl Launcher {
         }
         let socket = self.dir.join(format!("{name}.sock"));
         let socket = socket.to_str().context("the directory's name must be UTF-8")?;
-        self.processes.ensure(GATEWAY, &["attach", name, "--force", "--socket", socket], "client")?;
+        let pid_file = format!("--pid-file={}/{GATEWAY}.pid", self.dir.display());
+        self.processes.ensure(
+            GATEWAY,
+            &["attach", name, "--force", "--socket", socket, &pid_file],
+            "client",
+        )?;
         self.until(NODE_START, |_| {
             Ok(UnixStream::connect(socket).err().map(|_| format!("{name} is not ready; see {GATEWAY}.log")))
         })?;

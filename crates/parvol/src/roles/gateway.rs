@@ -1,0 +1,256 @@
+//! `parvol attach`: owns a volume and serves it over NBD. Once attached, it needs no manager (C12).
+
+use std::fs;
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::fs::FileTypeExt;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::mpsc::Receiver;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use parvol_client::{Options, State, Volume};
+use parvol_io::{Reactor, now};
+use parvol_manager::api::{self, Attachment, Owner, Tag};
+use parvol_manager::remote::{CallError, Managers};
+use parvol_nbd::Gateway;
+use parvol_types::{ClusterId, Time, VolumeId};
+use rustix::net::{AddressFamily, SocketType};
+use serde_json::json;
+use tracing::{error, info, warn};
+
+use super::mailbox::{self, Mailbox};
+use crate::admin::Admin;
+use crate::cli::{Attach, Global};
+use crate::output::{list, report};
+use crate::process::{self, PidFile};
+
+/// How long chunks keep the gateway waiting before it names them, and how often it looks.
+const COMPLAIN_AFTER: Duration = Duration::from_secs(1);
+/// How long requests in progress have to end after a signal. The next owner decides any that are left.
+const DRAIN: Duration = Duration::from_secs(5);
+const RETRY: Duration = Duration::from_millis(250);
+
+enum News {
+    Layout(Box<Attachment>),
+    Deleted,
+    Stop,
+}
+
+struct Session<'a> {
+    options: &'a Attach,
+    json: bool,
+    reactor: Reactor,
+    gateway: Gateway,
+    news: Receiver<News>,
+    state: State,
+    /// The chunks that the operator was last told of, and when to look again.
+    awaited: (Vec<u32>, Time),
+    stop_by: Option<Time>,
+}
+
+pub fn run(global: &Global, options: &Attach) -> Result<()> {
+    options.listen.map(|address| global.check_exposure(address)).transpose()?;
+    let managers = Admin::connect(global)?.managers;
+    let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
+    let reactor = Reactor::new().context("cannot start the event loop")?;
+    let (mailbox, news) = Mailbox::of(&reactor);
+    mailbox.forward(process::stop_signals(global.supervised)?, || News::Stop)?;
+    if options.force {
+        check_endpoint(options)?;
+    }
+
+    let name = format!("process {} on {}", std::process::id(), process::host_name());
+    let request = api::Attach { owner: Owner { name, token: rand::random() }, force: options.force };
+    let Attachment { epoch, layout, .. } = managers.attach(&options.name, &request)?;
+    let (cluster, id) = (layout.cluster, layout.volume);
+    let follower = managers.with_patience(Duration::ZERO);
+    let served = mailbox::spawn("layout", move || follow(&follower, cluster, id, &mailbox)).and_then(|()| {
+        let volume = Volume::attach(layout, epoch, Options { io_timeout: options.io_timeout })?;
+        let (gateway, state) = (Gateway::new(&options.name, volume), State::Attaching);
+        let awaited = (Vec::new(), now() + COMPLAIN_AFTER);
+        Session { options, json: global.json, reactor, gateway, news, state, awaited, stop_by: None }.serve()
+    });
+    if let Err(error) = managers.with_patience(Duration::from_secs(2)).release(id, epoch) {
+        warn!("the volume was not released, so the next attach will need --force: {error}");
+    }
+    served
+}
+
+impl Session<'_> {
+    fn serve(mut self) -> Result<()> {
+        loop {
+            let now = now();
+            while let Ok(news) = self.news.try_recv() {
+                self.take(now, news)?;
+            }
+            self.gateway.step(now, self.reactor.net());
+            if self.gateway.volume().state() != self.state {
+                self.change_state()?;
+            }
+            if now >= self.awaited.1 {
+                self.name_awaited_chunks(now);
+            }
+            let drained = |by| now >= by || self.gateway.is_idle(self.reactor.net());
+            let stopped = self.stop_by.is_some_and(drained);
+            // Clients of a lost volume get errors for as long as they stay.
+            match self.loss() {
+                Some(loss) if stopped || self.gateway.clients() == 0 => bail!(loss),
+                None if stopped => return Ok(()),
+                _ => {}
+            }
+            let busy = self.gateway.deadline().map(|due| due.min(self.awaited.1));
+            let look = (!self.awaited.0.is_empty()).then_some(self.awaited.1);
+            self.reactor.wait([busy, look, self.stop_by].into_iter().flatten().min());
+        }
+    }
+
+    fn take(&mut self, now: Time, news: News) -> Result<()> {
+        match news {
+            News::Layout(attachment) => {
+                self.gateway.volume_mut().set_owner(attachment.epoch);
+                if let Err(error) = self.gateway.volume_mut().set_layout(attachment.layout) {
+                    warn!("ignoring a layout from the manager: {error}");
+                }
+            }
+            News::Deleted => bail!("volume {} has been deleted", self.options.name),
+            News::Stop => {
+                self.reactor.net().stop_listening();
+                self.gateway.shut_down();
+                self.stop_by = Some(if self.stop_by.is_some() { now } else { now + DRAIN });
+            }
+        }
+        Ok(())
+    }
+
+    fn change_state(&mut self) -> Result<()> {
+        self.state = self.gateway.volume().state();
+        if let Some(loss) = self.loss() {
+            self.reactor.net().stop_listening();
+            if self.gateway.clients() > 0 {
+                error!("{loss}");
+            }
+        } else if self.state == State::Ready && self.stop_by.is_none() {
+            let (name, uri) = (&self.options.name, self.listen()?);
+            report(self.json, &json!({ "name": name, "uri": uri }), |_| format!("{name} is ready at {uri}"))?;
+        }
+        Ok(())
+    }
+
+    /// Gives the volume's URI.
+    fn listen(&mut self) -> Result<String> {
+        let (name, net) = (&self.options.name, self.reactor.net());
+        let uri = match (&self.options.socket, self.options.listen) {
+            (Some(path), _) => {
+                net.listen_unix(path).map(|()| format!("nbd+unix:///{name}?socket={}", path.display()))
+            }
+            (None, Some(address)) => net.listen_tcp(address).map(|bound| format!("nbd://{bound}/{name}")),
+            (None, None) => unreachable!("the command line demands one"),
+        };
+        uri.map_err(cannot_listen)
+    }
+
+    /// Why the volume can no longer be used.
+    fn loss(&self) -> Option<String> {
+        let name = &self.options.name;
+        match self.state {
+            State::Attaching | State::Ready => None,
+            State::Fenced { by } => Some(format!(
+                "this attachment was fenced: {name} was taken over in epoch {by}, and `parvol volume show {name}` \
+                 names its owner"
+            )),
+            State::Broken { chunk } => Some(format!(
+                "chunk {chunk} of {name} refused a request as invalid; check that every node runs this version \
+                 of parvol, and attach again"
+            )),
+        }
+    }
+
+    fn name_awaited_chunks(&mut self, now: Time) {
+        let volume = self.gateway.volume();
+        let (mut chunks, what) = match self.state {
+            State::Attaching => (volume.awaited_chunks(), "the attachment waits"),
+            _ => (volume.stalled_chunks(now, COMPLAIN_AFTER), "I/O is stalled, waiting"),
+        };
+        chunks.sort_unstable();
+        if chunks != self.awaited.0 {
+            let more = chunks
+                .len()
+                .checked_sub(33)
+                .map(|more| format!(" and {} more", more + 1))
+                .unwrap_or_default();
+            match chunks.len() {
+                0 => info!("every chunk answers again"),
+                _ => warn!(
+                    "{what} for chunks {}{more}; `parvol status` says why",
+                    list(chunks.iter().take(32))
+                ),
+            }
+        }
+        self.awaited = (chunks, now + COMPLAIN_AFTER);
+    }
+}
+
+/// Passes on each new layout and owner.
+fn follow(managers: &Managers, cluster: ClusterId, volume: VolumeId, mailbox: &Mailbox<News>) {
+    let mut seen = Tag::default();
+    loop {
+        match managers.layout(volume, seen) {
+            Ok(None) => {}
+            Ok(Some((tag, attachment))) => {
+                seen = tag;
+                if attachment.layout.cluster == cluster && !mailbox.send(News::Layout(Box::new(attachment))) {
+                    return;
+                }
+            }
+            Err(CallError::NotFound(_))
+                if managers.status().is_ok_and(|status| status.cluster == cluster) =>
+            {
+                mailbox.send(News::Deleted);
+                return;
+            }
+            Err(_) => thread::sleep(RETRY),
+        }
+    }
+}
+
+/// A takeover cannot be undone, so it is not begun if there is nowhere to serve the volume. Nothing
+/// listens there yet. A gateway that was just killed is given a moment to go.
+fn check_endpoint(options: &Attach) -> Result<()> {
+    let check = || match (&options.socket, options.listen) {
+        (Some(path), _) => check_socket(path),
+        (None, address) => address.map_or(Ok(()), check_port),
+    };
+    for _ in 0..20 {
+        match check() {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => thread::sleep(RETRY / 5),
+            _ => break,
+        }
+    }
+    check().map_err(cannot_listen)
+}
+
+fn check_socket(path: &Path) -> io::Result<()> {
+    match fs::symlink_metadata(path) {
+        Ok(found) if !found.file_type().is_socket() => Err(io::ErrorKind::AlreadyExists.into()),
+        Ok(_) => UnixStream::connect(path).map_or(Ok(()), |_| Err(io::ErrorKind::AddrInUse.into())),
+        Err(_) => {
+            std::os::unix::net::SocketAddr::from_pathname(path)?;
+            let directory = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
+            Ok(rustix::fs::access(directory, rustix::fs::Access::WRITE_OK)?)
+        }
+    }
+}
+
+fn check_port(address: SocketAddr) -> io::Result<()> {
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let socket = rustix::net::socket(family, SocketType::STREAM, None)?;
+    rustix::net::sockopt::set_socket_reuseaddr(&socket, true)?;
+    Ok(rustix::net::bind(&socket, &address)?)
+}
+
+fn cannot_listen(error: io::Error) -> anyhow::Error {
+    anyhow!("cannot listen there ({error}); choose another socket or address")
+}
