@@ -85,3 +85,35 @@ pub trait Witness {
     /// Replaces the mark, wholly or not at all, without a system call.
     fn set(&mut self, mark: [u64; WITNESS_WORDS]);
 }
+
+impl Disk for Box<dyn Disk> {
+    fn sector_bytes(&self) -> u64 {
+        (**self).sector_bytes()
+    }
+
+    fn size_bytes(&self) -> u64 {
+        (**self).size_bytes()
+    }
+
+    fn submit(&mut self, token: u64, op: DiskOp) {
+        (**self).submit(token, op);
+    }
+
+    fn poll(&mut self) -> Option<Completion> {
+        (**self).poll()
+    }
+
+    fn wait(&mut self) -> Option<Completion> {
+        (**self).wait()
+    }
+}
+
+impl Witness for Box<dyn Witness> {
+    fn get(&self) -> Option<[u64; WITNESS_WORDS]> {
+        (**self).get()
+    }
+
+    fn set(&mut self, mark: [u64; WITNESS_WORDS]) {
+        (**self).set(mark);
+    }
+}

@@ -58,6 +58,37 @@ pub const SESSION_COMMANDS: u64 = MAX_MARKS_SPAN / 2;
 /// The most predecessors that one command may name.
 pub const MAX_PREDECESSORS: usize = 16;
 
+// Nodes
+
+/// The most connections that a node accepts.
+pub const NODE_CONNECTIONS: usize = 16 * 1024;
+/// The most data that a node holds for requests that wait and reads in flight, but for the last one.
+pub const NODE_HELD_BYTES: u64 = 256 * MIB;
+/// The most payload that all its groups together keep for followers that lag.
+pub const NODE_RETAIN_BYTES: u64 = 2 * GIB;
+/// The most parked requests of one replica, and the most reads in progress.
+pub const REPLICA_REQUESTS: usize = 4096;
+/// A node stops reading pages from its sockets while this much waits for its disk.
+pub const DISK_BACKLOG_BYTES: u64 = 32 * MIB;
+/// It stops reading copies at this much.
+pub const REPAIR_BACKLOG_BYTES: u64 = 8 * MIB;
+/// The most that waits on one connection to a peer, but for the last entry.
+pub const PEER_BACKLOG_BYTES: u64 = 16 * MIB;
+/// A node stops reading from a client that has left this much unread.
+pub const CLIENT_UNSENT_BYTES: u64 = 64 * MIB;
+/// The most space that new writes leave free for elections and repair.
+pub const HEADROOM_BYTES: u64 = 256 * MIB;
+/// How many streamed copies a node starts at once.
+pub const NODE_COPIES: usize = 4;
+/// The most that a copy, a mend or the scrub reads at a time.
+pub const REPAIR_PIECE_BYTES: u64 = 256 * KIB;
+/// The most payload of one copy that is unacknowledged, but for the last piece.
+pub const COPY_WINDOW_BYTES: u64 = 2 * MIB;
+/// The most pieces of one copy that are unacknowledged.
+pub const COPY_WINDOW_PIECES: usize = 128;
+/// The most damaged ranges that one replica has queued for mending.
+pub const MEND_RANGES: usize = 256;
+
 // Frames
 
 /// The longest header of a frame.

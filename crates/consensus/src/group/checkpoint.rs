@@ -19,9 +19,14 @@ impl Group {
     /// Releases every applied entry, for a host that is short of space or memory. A follower that
     /// needed one gets a copy instead.
     pub fn compact(&mut self) {
-        if self.log.base < self.log.applied.prefix() {
+        if self.can_compact() {
             self.checkpoint_and_release(self.log.applied.prefix());
         }
+    }
+
+    /// Whether it holds any entry that [`compact`](Self::compact) would release.
+    pub fn can_compact(&self) -> bool {
+        self.log.base < self.log.applied.prefix()
     }
 
     pub(super) fn checkpoint_if_due(&mut self) {

@@ -1,0 +1,41 @@
+//! What an operator chooses for a node.
+
+use std::time::Duration;
+
+use parvol_consensus::{Ordering, Settings};
+use parvol_types::NodeId;
+use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MIB};
+
+/// What an operator chooses for a node. The times decide how soon it reacts, never what is true.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// Its name.
+    pub id: NodeId,
+    /// The settings of every group, but for the chunk's size.
+    pub group: Settings,
+    /// A peer that leaves a ping unanswered this long is taken to be down.
+    pub peer_timeout: Duration,
+    /// While a write has been in flight this long, the node tells its peers not to rely on it.
+    pub disk_timeout: Duration,
+    /// How fast it sends copies while it also carries clients' traffic. Otherwise there is no limit.
+    pub copy_bytes_per_second: u64,
+    /// How fast the scrub reads.
+    pub scrub_bytes_per_second: u64,
+    /// The rest before each pass of the scrub.
+    pub scrub_pause: Duration,
+}
+
+impl Config {
+    /// The defaults.
+    pub fn new(id: NodeId, ordering: Ordering) -> Self {
+        Self {
+            id,
+            group: Settings::new(DEFAULT_CHUNK_BYTES, ordering),
+            peer_timeout: Duration::from_millis(350),
+            disk_timeout: Duration::from_millis(650),
+            copy_bytes_per_second: 128 * MIB,
+            scrub_bytes_per_second: 16 * MIB,
+            scrub_pause: Duration::from_secs(3600),
+        }
+    }
+}

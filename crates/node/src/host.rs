@@ -1,0 +1,135 @@
+//! What all replicas of a node share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use parvol_consensus::{Effect, Message};
+use parvol_io::{Disk, Net, Witness};
+use parvol_store::ReadId;
+use parvol_types::control::NodeCounters;
+use parvol_types::limits::{HEADROOM_BYTES, NODE_COPIES};
+use parvol_types::{ChunkId, DiskId, Index, Range, ReplicaId, Time, TrustId};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::peers::{PeerLinks, Peers};
+use crate::replica::Client;
+use crate::{Config, Piece};
+
+pub(crate) type Store = parvol_store::Store<Box<dyn Disk>, Box<dyn Witness>>;
+
+/// What all replicas of a node share.
+pub(crate) struct Host {
+    pub config: Config,
+    pub now: Time,
+    pub rng: ChaCha8Rng,
+    pub store: Store,
+    pub disk: DiskId,
+    pub trust: TrustId,
+    pub peers: Peers,
+    pub counters: NodeCounters,
+    /// The store's reads in flight.
+    pub reads: BTreeMap<ReadId, Reading>,
+    /// What those reads will return, and what requests hold while they wait.
+    pub held_bytes: u64,
+    /// Groups that have entries for a peer whose backlog is full.
+    pub blocked: BTreeSet<ChunkId>,
+    /// Whoever waited for a replica that has been destroyed.
+    pub abandoned: Vec<Client>,
+    pub pace: CopyPace,
+    /// Empty between uses, and kept for its memory.
+    pub effects: Vec<Effect>,
+}
+
+/// A read of the store, and who wants it.
+pub(crate) struct Reading {
+    pub chunk: ChunkId,
+    pub replica: ReplicaId,
+    pub bytes: u64,
+    pub purpose: Purpose,
+}
+
+pub(crate) enum Purpose {
+    Client,
+    Entry { to: ReplicaId, message: Message },
+    Piece { copy: u64, piece: Piece },
+    Intent { copy: u64 },
+    Mend { to: ReplicaId, mend: u64, stamp: Index },
+    Scrub(Range),
+}
+
+/// The host and the network, for the length of one step.
+pub(crate) struct Turn<'a> {
+    pub host: &'a mut Host,
+    pub net: &'a mut dyn Net,
+}
+
+impl Turn<'_> {
+    pub fn links(&mut self) -> PeerLinks<'_> {
+        self.host.peers.links(self.net)
+    }
+}
+
+impl Host {
+    pub fn track(&mut self, id: ReadId, reading: Reading) {
+        self.held_bytes += reading.bytes;
+        self.reads.insert(id, reading);
+    }
+
+    /// Between `wait` and half as much again, so that rivals fall out of step.
+    pub fn jittered(&mut self, wait: Duration) -> Time {
+        self.now + wait + self.rng.random_range(Duration::ZERO..=wait / 2)
+    }
+
+    /// Space that new writes leave free, so that a full disk can still take the entries of an
+    /// election, a copy that carries trims, and mended blocks.
+    pub fn headroom_bytes(&self) -> u64 {
+        (self.store.usage().capacity_bytes / 32).min(HEADROOM_BYTES)
+    }
+
+    /// Whether a payload fits now, with `spare` more to come without passing the capacity.
+    pub fn has_room(&self, payload_bytes: u64, spare_bytes: u64) -> bool {
+        payload_bytes == 0
+            || self.store.room_bytes() >= payload_bytes + spare_bytes && self.store.has_room(payload_bytes)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.store.room_bytes() <= self.headroom_bytes() || self.store.usage().full
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.store.oldest_write_age(self.now) >= self.config.disk_timeout
+    }
+}
+
+/// Keeps streamed copies few, and slow while clients are being served.
+#[derive(Default)]
+pub(crate) struct CopyPace {
+    pub active: usize,
+    foreground_until: Time,
+    paid_until: Time,
+}
+
+impl CopyPace {
+    const FOREGROUND_LINGERS: Duration = Duration::from_millis(250);
+    const BURST: Duration = Duration::from_millis(2);
+
+    pub fn note_foreground(&mut self, now: Time) {
+        self.foreground_until = now + Self::FOREGROUND_LINGERS;
+    }
+
+    pub fn has_vacancy(&self) -> bool {
+        self.active < NODE_COPIES
+    }
+
+    /// When the next piece may go.
+    pub fn next_piece(&self) -> Time {
+        self.paid_until.min(self.foreground_until)
+    }
+
+    pub fn pay(&mut self, now: Time, bytes: u64, bytes_per_second: u64) {
+        let credit = (now - self.paid_until).min(Self::BURST);
+        let cost = Duration::from_nanos(bytes * 1_000_000_000 / bytes_per_second.max(1));
+        self.paid_until = Time { nanos: now.nanos - credit.as_nanos() as u64 } + cost;
+    }
+}

@@ -1,0 +1,229 @@
+//! Connections that others opened: who is calling, and how fast they may talk.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use parvol_io::Conn;
+use parvol_types::limits::{
+    CLIENT_UNSENT_BYTES, DISK_BACKLOG_BYTES, NODE_CONNECTIONS, REPAIR_BACKLOG_BYTES, SMALL_LANE_BYTES,
+};
+use parvol_types::request::Refusal;
+use parvol_types::{ClusterId, NodeId, ReplicaId, Time, VolumeId};
+use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Payload, Request};
+
+use crate::host::Turn;
+use crate::replica::Client;
+use crate::replicas::Replicas;
+use crate::{PeerMessage, Talk};
+
+const HELLO_WITHIN: Duration = Duration::from_secs(10);
+
+/// A connection's caller, and a frame of theirs that there is no room for yet. While one is held the
+/// rest stays unread, which is how TCP comes to push back.
+enum Calling {
+    Stranger,
+    Peer(NodeId, Option<Box<Frame<PeerMessage>>>),
+    Client(VolumeId, Option<Box<Frame<Request>>>),
+}
+
+/// Why a connection is closed.
+#[derive(Debug, thiserror::Error)]
+enum Offence {
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error("it belongs to another cluster, or this node has yet to learn its own")]
+    Cluster,
+    #[error("it does not read its pongs")]
+    Deaf,
+}
+
+#[derive(Default)]
+pub(crate) struct Inbound {
+    connections: BTreeMap<Conn, Calling>,
+    strangers: VecDeque<(Time, Conn)>,
+    held: BTreeSet<Conn>,
+}
+
+impl Inbound {
+    pub fn on_accepted(&mut self, turn: &mut Turn, conn: Conn) {
+        if self.connections.len() >= NODE_CONNECTIONS {
+            return turn.net.close(conn);
+        }
+        self.connections.insert(conn, Calling::Stranger);
+        self.strangers.push_back((turn.host.now + HELLO_WITHIN, conn));
+    }
+
+    pub fn on_closed(&mut self, turn: &mut Turn, conn: Conn) {
+        self.held.remove(&conn);
+        if let Some(Calling::Peer(node, _)) = self.connections.remove(&conn)
+            && turn.host.peers.is_up(node)
+        {
+            turn.host.peers.changed.push(node);
+        }
+    }
+
+    pub fn on_received(
+        &mut self,
+        turn: &mut Turn,
+        replicas: &mut Replicas,
+        cluster: Option<ClusterId>,
+        conn: Conn,
+    ) {
+        let Some(calling) = self.connections.get_mut(&conn) else { return };
+        match calling.listen(turn, replicas, cluster, conn) {
+            Ok(Flow::Drained) => {}
+            Ok(Flow::Held) => drop(self.held.insert(conn)),
+            Err(offence) => {
+                tracing::debug!(%offence, "closing a connection");
+                turn.net.close(conn);
+                self.on_closed(turn, conn);
+            }
+        }
+    }
+
+    /// Goes on with held connections. What frees them, a finished write or a drained socket, also
+    /// wakes the loop.
+    pub fn advance(&mut self, turn: &mut Turn, replicas: &mut Replicas, cluster: Option<ClusterId>) {
+        for conn in std::mem::take(&mut self.held) {
+            self.on_received(turn, replicas, cluster, conn);
+        }
+        while let Some(&(expires, conn)) = self.strangers.front() {
+            if let Some(Calling::Stranger) = self.connections.get(&conn) {
+                if turn.host.now < expires {
+                    break;
+                }
+                turn.net.close(conn);
+                self.connections.remove(&conn);
+            }
+            self.strangers.pop_front();
+        }
+    }
+
+    pub fn is_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.strangers.front().map(|&(expires, _)| expires)
+    }
+}
+
+enum Flow {
+    Drained,
+    Held,
+}
+
+impl Calling {
+    fn listen(
+        &mut self,
+        turn: &mut Turn,
+        replicas: &mut Replicas,
+        cluster: Option<ClusterId>,
+        conn: Conn,
+    ) -> Result<Flow, Offence> {
+        loop {
+            match self {
+                Self::Stranger => {
+                    let Some(hello) = parvol_wire::receive_hello(turn.net, conn)? else {
+                        return Ok(Flow::Drained);
+                    };
+                    if Some(hello.cluster) != cluster {
+                        return Err(Offence::Cluster);
+                    }
+                    *self = match hello.from {
+                        Caller::Client { volume } => Self::Client(volume, None),
+                        Caller::Node { node, .. } => {
+                            turn.host.peers.on_hello(node, turn.host.now);
+                            Self::Peer(node, None)
+                        }
+                    };
+                }
+                Self::Peer(node, held) => {
+                    let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
+                    let is_repair = matches!(frame.header, PeerMessage::Group { talk: Talk::Copy(..), .. });
+                    if !disk_can_take(turn, &frame.payload, is_repair) {
+                        *held = Some(Box::new(frame));
+                        return Ok(Flow::Held);
+                    }
+                    from_peer(turn, replicas, conn, *node, frame)?;
+                }
+                Self::Client(volume, held) => {
+                    let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
+                    let is_reading = turn.net.unsent_bytes(conn) as u64 <= CLIENT_UNSENT_BYTES;
+                    if !is_reading || !disk_can_take(turn, &frame.payload, false) {
+                        *held = Some(Box::new(frame));
+                        return Ok(Flow::Held);
+                    }
+                    from_client(turn, replicas, conn, *volume, frame);
+                }
+            }
+        }
+    }
+}
+
+fn next_frame<H: serde::de::DeserializeOwned>(
+    turn: &mut Turn,
+    conn: Conn,
+    held: &mut Option<Box<Frame<H>>>,
+) -> Result<Option<Frame<H>>, FrameError> {
+    held.take().map_or_else(|| parvol_wire::receive(turn.net, conn), |frame| Ok(Some(*frame)))
+}
+
+/// False while the disk is behind, or is growing to make room. A full one is no reason to wait here:
+/// that would hold up the trims and reads behind the frame.
+fn disk_can_take(turn: &Turn, payload: &Payload, is_repair: bool) -> bool {
+    let (bytes, store) = (payload.len() as u64, &turn.host.store);
+    let backlog_limit = match bytes {
+        0 => return true,
+        _ if is_repair => REPAIR_BACKLOG_BYTES,
+        _ if bytes <= SMALL_LANE_BYTES => 2 * DISK_BACKLOG_BYTES,
+        _ => DISK_BACKLOG_BYTES,
+    };
+    store.backlog_bytes() < backlog_limit
+        && (store.has_room(bytes) || store.room_bytes() < bytes || turn.host.is_full())
+}
+
+fn from_peer(
+    turn: &mut Turn,
+    replicas: &mut Replicas,
+    conn: Conn,
+    node: NodeId,
+    frame: Frame<PeerMessage>,
+) -> Result<(), Offence> {
+    match frame.header {
+        PeerMessage::Ping if turn.net.unsent_bytes(conn) as u64 > SMALL_LANE_BYTES => {
+            return Err(Offence::Deaf);
+        }
+        PeerMessage::Ping => {
+            let pong = PeerMessage::Pong { node: turn.host.config.id, stalled: turn.host.is_stalled() };
+            parvol_wire::send(turn.net, conn, &pong);
+        }
+        PeerMessage::Pong { .. } => return Err(FrameError::Malformed.into()),
+        PeerMessage::Group { chunk, from, to, talk } => {
+            if let Some(replica) = replicas.touch(chunk).filter(|replica| replica.id() == to) {
+                replica.on_talk(turn, ReplicaId { node, serial: from }, talk, frame.payload);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn from_client(
+    turn: &mut Turn,
+    replicas: &mut Replicas,
+    conn: Conn,
+    volume: VolumeId,
+    frame: Frame<Request>,
+) {
+    let Request { tag, chunk, ask } = frame.header;
+    let client = Client { conn, tag };
+    if ask == Ask::Ping {
+        client.answer(turn, Ok(Answer::Pong));
+    } else if chunk.volume != volume {
+        client.answer(turn, Err(Refusal::Invalid));
+    } else if let Some(replica) = replicas.touch(chunk) {
+        replica.on_request(turn, client, ask, frame.payload);
+    } else {
+        client.answer(turn, Err(Refusal::NotLeader { leader: None }));
+    }
+}

@@ -1,0 +1,27 @@
+//! A storage node: many groups on one disk and one event loop.
+//!
+//! The owner's loop is [`Node::step`], then a wait for the disk, the network or [`Node::deadline`].
+//! Between steps it may hand over the manager's orders and take a report. The node needs neither to
+//! serve what it already holds.
+//!
+//! A write comes in through `inbound`, is given to its group in `replica::requests`, and is written
+//! and sent on in `replica`. `peers` knows who is alive, once for all groups.
+
+mod config;
+mod host;
+mod inbound;
+mod message;
+mod node;
+mod orders;
+mod peers;
+mod replica;
+mod replicas;
+mod saved;
+mod scrub;
+
+pub use config::Config;
+pub use message::{CopyMessage, MendMessage, PeerMessage, Piece, Talk};
+pub use node::{Node, OpenError};
+pub use orders::Disobeyed;
+pub use parvol_consensus::Ordering;
+pub use parvol_store::{CleanMark, Options as StoreOptions};

@@ -1,0 +1,87 @@
+//! What nodes say to each other.
+
+use parvol_consensus::{Checkpoint, Message};
+use parvol_types::{ChunkId, Index, NodeId, Range, ReplicaId, Term};
+use serde::{Deserialize, Serialize};
+
+/// The header of a frame between nodes. Only a `Pong` goes back along the caller's connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Are you there?
+    Ping,
+    /// I am.
+    Pong {
+        /// Who answers, in case the address has changed hands.
+        node: NodeId,
+        /// Whether its disk has stopped finishing writes.
+        stalled: bool,
+    },
+    /// From one replica to another.
+    Group {
+        /// The group.
+        chunk: ChunkId,
+        /// The sender's serial. Its node is the connection's.
+        from: u32,
+        /// The receiver.
+        to: ReplicaId,
+        /// What is said.
+        talk: Talk,
+    },
+}
+
+/// What one replica says to another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Talk {
+    /// The protocol proper. The payload is that of its entry.
+    Consensus(Message),
+    /// Part of the streamed copy with this random name.
+    Copy(u64, CopyMessage),
+    /// Part of the mend with this random name.
+    Mend(u64, MendMessage),
+}
+
+/// One pass of a streamed copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyMessage {
+    /// From the leader: stop applying, and say how far you are.
+    Begin {
+        /// The leader's term.
+        term: Term,
+        /// The index of the checkpoint that will end the pass.
+        through: Index,
+    },
+    /// Send what changed after this slot.
+    Ready(Index),
+    /// From the leader: some blocks. The payload is the written parts, end to end.
+    Piece(Piece),
+    /// A piece with this much payload is installed.
+    Got(u64),
+    /// From the leader: that was all. The payload is that of the checkpoint's intent.
+    End(Box<Checkpoint>),
+    /// The checkpoint is taken.
+    Done,
+    /// The pass cannot go on.
+    Refused,
+}
+
+/// The shape of some blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// All that it describes.
+    pub range: Range,
+    /// The parts that are written, in order. The rest is zeroes.
+    pub written: Vec<Range>,
+    /// No later slot has touched the range.
+    pub stamp: Index,
+}
+
+/// The repair of damaged blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MendMessage {
+    /// Send this range, if you have applied everything through this slot.
+    Ask(Range, Index),
+    /// The payload is the range, and no later slot than this has touched it.
+    Data(Index),
+    /// Not from here, or not yet.
+    Refused,
+}

@@ -1,0 +1,298 @@
+//! The event loop's one step, start-up and shutdown.
+
+use std::io;
+use std::time::Duration;
+
+use parvol_consensus::Recovered;
+use parvol_io::{Disk, Net, NetEvent, Witness};
+use parvol_store::{CleanMark, Event, RecoveredChunk};
+use parvol_types::control::NodeCounters;
+use parvol_types::limits::NODE_RETAIN_BYTES;
+use parvol_types::request::Refusal;
+use parvol_types::{ChunkId, ClusterId, Incarnation, NodeId, Time};
+use parvol_wire::{Caller, Hello};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::host::{Host, Purpose, Store, Turn};
+use crate::inbound::Inbound;
+use crate::replica::Replica;
+use crate::replicas::Replicas;
+use crate::saved::{self, SavedNode, SavedReplica};
+use crate::scrub::Scrub;
+use crate::{Config, StoreOptions};
+
+/// How soon after any work the node looks at its space and its report.
+const HOUSEKEEPING: Duration = Duration::from_millis(25);
+/// How often it tries again to send to a peer that is behind, or to read from a caller that it holds.
+const BACKLOG_RETRY: Duration = Duration::from_millis(1);
+
+/// Why a node did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The store did not open.
+    #[error(transparent)]
+    Store(#[from] parvol_store::OpenError),
+    /// The disk is another node's.
+    #[error("this disk belongs to node {0}; give the node that id, or another directory")]
+    OtherNode(NodeId),
+    /// The store is sound, and what it holds makes no sense.
+    #[error("the disk was written by another version of parvol; run that version")]
+    Unreadable,
+}
+
+/// A storage node.
+pub struct Node {
+    pub(crate) host: Host,
+    pub(crate) replicas: Replicas,
+    pub(crate) incarnation: Incarnation,
+    /// Absent until a new disk first obeys orders.
+    pub(crate) saved: Option<SavedNode>,
+    pub(crate) revision: u64,
+    pub(crate) report_version: u64,
+    inbound: Inbound,
+    scrub: Scrub,
+    housekeeping: Option<Time>,
+    retry: Option<Time>,
+    was_full: bool,
+}
+
+impl Node {
+    /// Formats or recovers a disk, and blocks until that is done. All randomness comes from the
+    /// options' seed.
+    pub fn open(
+        config: Config,
+        disk: impl Disk + 'static,
+        witness: impl Witness + 'static,
+        options: StoreOptions,
+        now: Time,
+    ) -> Result<Self, OpenError> {
+        let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+        let options = StoreOptions { seed: rng.random(), ..options };
+        let (store, found) = Store::open(Box::new(disk), Box::new(witness), options)?;
+        let saved = found
+            .node_state
+            .map(|bytes| saved::decode::<SavedNode>(&bytes).ok_or(OpenError::Unreadable))
+            .transpose()?;
+        if let Some(other) = saved.as_ref().filter(|saved| saved.id != config.id) {
+            return Err(OpenError::OtherNode(other.id));
+        }
+        let mut node = Self {
+            incarnation: Incarnation(rng.random()),
+            host: Host {
+                config,
+                now,
+                rng,
+                store,
+                disk: found.disk,
+                trust: found.trust,
+                peers: Default::default(),
+                counters: NodeCounters::default(),
+                reads: Default::default(),
+                held_bytes: 0,
+                blocked: Default::default(),
+                abandoned: Vec::new(),
+                pace: Default::default(),
+                effects: Vec::new(),
+            },
+            replicas: Replicas::default(),
+            saved,
+            revision: 0,
+            report_version: 0,
+            inbound: Inbound::default(),
+            scrub: Scrub::new(now + config.scrub_pause),
+            housekeeping: None,
+            retry: None,
+            was_full: false,
+        };
+        node.configure_peers();
+        for chunk in found.chunks {
+            node.recover(chunk).ok_or(OpenError::Unreadable)?;
+        }
+        Ok(node)
+    }
+
+    fn recover(&mut self, found: RecoveredChunk) -> Option<()> {
+        let saved: SavedReplica = saved::decode(&found.state)?;
+        saved.state.is_well_formed(saved.chunk_bytes).then_some(())?;
+        let entries = found
+            .entries
+            .iter()
+            .map(|found| Some(Recovered { entry: saved::decode(&found.header)?, damaged: found.damaged }));
+        let entries = entries.collect::<Option<Vec<_>>>()?;
+        self.host.counters.damage_found += entries.iter().filter(|found| found.damaged).count() as u64;
+        self.replicas.insert(found.chunk, Replica::open(&mut self.host, found.chunk, saved, entries));
+        Some(())
+    }
+
+    pub(crate) fn configure_peers(&mut self) {
+        if let Some(saved) = &self.saved {
+            let from = Caller::Node { node: saved.id, incarnation: self.incarnation };
+            self.host.peers.configure(Hello { cluster: saved.cluster, from }, &saved.peers, self.host.now);
+        }
+    }
+
+    /// Does all that can be done now. An error means that a write or a sync failed: the disk is
+    /// retired, and the node must be dropped.
+    pub fn step(&mut self, now: Time, net: &mut dyn Net) -> io::Result<()> {
+        self.host.now = now;
+        let cluster = self.cluster();
+        let turn = &mut Turn { host: &mut self.host, net };
+
+        // The disk comes first, so that no write that has finished is taken for a stalled one.
+        while let Some(event) = turn.host.store.poll() {
+            on_store_event(turn, &mut self.replicas, &mut self.scrub, event)?;
+        }
+        while let Some(client) = turn.host.abandoned.pop() {
+            client.answer(turn, Err(Refusal::NotLeader { leader: None }));
+        }
+        self.inbound.advance(turn, &mut self.replicas, cluster);
+        while let Some(event) = turn.net.poll() {
+            on_net_event(turn, &mut self.replicas, &mut self.inbound, cluster, event);
+        }
+        turn.host.peers.advance(turn.net, now, turn.host.config.peer_timeout);
+        while let Some(peer) = turn.host.peers.changed.pop() {
+            self.replicas.touch_where(
+                |replica| replica.knows(peer),
+                |replica| replica.on_peer_changed(turn.host, peer),
+            );
+        }
+        if self.retry.take_if(|due| *due <= now).is_some() {
+            for chunk in std::mem::take(&mut turn.host.blocked) {
+                self.replicas.touch(chunk);
+            }
+        }
+        self.scrub.advance(turn.host, &self.replicas);
+        let worked = self.replicas.advance(turn);
+
+        // A follower's copy is the longer way to a majority, so the network goes before the disk.
+        turn.net.flush();
+        turn.host.store.flush(now);
+
+        if self.housekeeping.take_if(|due| *due <= now).is_some() {
+            self.keep_house(net);
+        } else if worked {
+            self.housekeeping.get_or_insert(now + HOUSEKEEPING);
+        }
+        if !self.host.blocked.is_empty() || self.inbound.is_holding() {
+            self.retry.get_or_insert(now + BACKLOG_RETRY);
+        }
+        Ok(())
+    }
+
+    /// When to step again if nothing happens before.
+    pub fn deadline(&self) -> Option<Time> {
+        let Self { host, replicas, inbound, scrub, housekeeping, retry, .. } = self;
+        [
+            replicas.deadline(),
+            host.store.deadline(),
+            host.peers.deadline(),
+            inbound.deadline(),
+            scrub.deadline(),
+            *housekeeping,
+            *retry,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    /// Finishes the disk's work and stops. The mark lets the next start vote at once, even after the
+    /// machine has been shut down.
+    pub fn close(self) -> io::Result<CleanMark> {
+        self.host.store.close()
+    }
+
+    /// How many of its groups wait for something. An idle node has none.
+    pub fn busy_groups(&self) -> usize {
+        self.replicas.iter().filter(|replica| replica.is_busy()).count()
+    }
+
+    pub(crate) fn cluster(&self) -> Option<ClusterId> {
+        self.saved.as_ref().map(|saved| saved.cluster)
+    }
+
+    fn keep_house(&mut self, net: &dyn Net) {
+        let is_full = self.host.is_full();
+        let retained = self.replicas.iter().map(|replica| (replica.retained_bytes(), replica.chunk()));
+        let (total, greatest) = retained
+            .fold((0, (0, ChunkId::default())), |(total, greatest), one| (total + one.0, one.max(greatest)));
+        if is_full {
+            self.replicas.touch_where(Replica::can_compact, Replica::compact);
+        } else if total > NODE_RETAIN_BYTES.min(self.host.store.usage().capacity_bytes / 4) {
+            self.replicas.touch_where(
+                |replica| replica.chunk() == greatest.1 && replica.can_compact(),
+                Replica::compact,
+            );
+        }
+
+        let mut changed = std::mem::replace(&mut self.was_full, is_full) != is_full;
+        let links = self.host.peers.links(net);
+        for replica in self.replicas.iter_mut() {
+            changed |= replica.refresh_report(&links);
+        }
+        self.report_version += u64::from(changed);
+    }
+}
+
+fn on_net_event(
+    turn: &mut Turn,
+    replicas: &mut Replicas,
+    inbound: &mut Inbound,
+    cluster: Option<ClusterId>,
+    event: NetEvent,
+) {
+    let now = turn.host.now;
+    match event {
+        NetEvent::Accepted(conn) => inbound.on_accepted(turn, conn),
+        NetEvent::Received(conn) if turn.host.peers.has_dialled(conn) => {
+            let stalled = turn.host.store.oldest_write_age(now) >= turn.host.config.disk_timeout / 2;
+            turn.host.peers.on_received(turn.net, now, conn, stalled);
+        }
+        NetEvent::Received(conn) | NetEvent::Drained(conn) => {
+            inbound.on_received(turn, replicas, cluster, conn)
+        }
+        NetEvent::Closed(conn) => {
+            turn.host.peers.on_closed(turn.net, now, conn);
+            inbound.on_closed(turn, conn);
+        }
+    }
+}
+
+fn on_store_event(
+    turn: &mut Turn,
+    replicas: &mut Replicas,
+    scrub: &mut Scrub,
+    event: Event,
+) -> io::Result<()> {
+    match event {
+        Event::Appended { chunk, id } => {
+            if let Some(replica) = replicas.touch(chunk) {
+                replica.on_appended(id);
+            }
+        }
+        Event::Saved { chunk, ticket } => {
+            if let Some(chunk) =
+                chunk.filter(|&chunk| replicas.get(chunk).is_some_and(|replica| replica.awaits(ticket)))
+            {
+                replicas.touch(chunk).expect("it was just seen").on_saved();
+            }
+        }
+        Event::Read { id, result } => {
+            let reading = turn.host.reads.remove(&id).expect("every read is tracked");
+            turn.host.held_bytes -= reading.bytes;
+            match &reading.purpose {
+                Purpose::Entry { to, .. } => turn.host.peers.unreserve(to.node, reading.bytes),
+                Purpose::Scrub(range) => scrub.on_read(turn.host, *range),
+                _ => {}
+            }
+            if let Some(replica) =
+                replicas.touch(reading.chunk).filter(|replica| replica.id() == reading.replica)
+            {
+                replica.on_read(turn, id, reading.purpose, result);
+            }
+        }
+        Event::Failed(error) => return Err(error),
+    }
+    Ok(())
+}

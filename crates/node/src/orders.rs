@@ -1,0 +1,107 @@
+//! The node's side of the control plane: it obeys orders and writes reports.
+
+use parvol_consensus::State;
+use parvol_types::control::{Assignment, NodeReport, Orders};
+use parvol_types::limits::MAX_CHUNK_BYTES;
+
+use crate::Node;
+use crate::replica::Replica;
+use crate::saved::{self, SavedNode, SavedReplica};
+
+/// Why a node ignored orders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Disobeyed {
+    /// They come from a manager with other metadata.
+    #[error("the manager belongs to another cluster than this node's disk; check the list of managers")]
+    OtherCluster,
+    /// They are for the disk that this one replaced, or later ones have been obeyed.
+    #[error("the orders are out of date")]
+    Stale,
+}
+
+impl Node {
+    /// Makes, steers and destroys replicas as the manager says. The next step carries it out.
+    pub fn obey(&mut self, orders: Orders) -> Result<(), Disobeyed> {
+        if self.cluster().is_some_and(|cluster| cluster != orders.cluster) {
+            return Err(Disobeyed::OtherCluster);
+        }
+        if orders.disk != self.host.disk || orders.revision < self.revision {
+            return Err(Disobeyed::Stale);
+        }
+        self.report_version +=
+            u64::from(std::mem::replace(&mut self.revision, orders.revision) != orders.revision);
+
+        let id = self.host.config.id;
+        let peers = orders.peers.into_iter().filter(|peer| peer.node != id).collect();
+        let saved = SavedNode { id, cluster: orders.cluster, peers };
+        if self.saved.as_ref() != Some(&saved) {
+            self.host.store.save_node(saved::encode(&saved), true);
+            self.saved = Some(saved);
+            self.configure_peers();
+        }
+        for (chunk, id) in orders.removals {
+            if self.replicas.get(chunk).is_some_and(|replica| replica.id() == id) {
+                self.replicas.remove(chunk).expect("it was just seen").destroy(&mut self.host);
+                self.report_version += 1;
+            }
+        }
+        for assignment in orders.assignments {
+            self.assign(assignment);
+        }
+        if orders.trusted == Some(self.host.trust) {
+            self.replicas.touch_where(Replica::is_suspect, Replica::trust);
+        }
+        Ok(())
+    }
+
+    fn assign(&mut self, assignment: Assignment) {
+        let Assignment { chunk, chunk_bytes, replica: id, trust, founding, target, preferred_leader } =
+            assignment;
+        if self.replicas.get(chunk).is_none() {
+            let saved = SavedReplica { id, chunk_bytes, trust, state: State::founding(&founding) };
+            if id.node != self.host.config.id
+                || chunk_bytes > MAX_CHUNK_BYTES
+                || !saved.state.is_well_formed(chunk_bytes)
+            {
+                return tracing::error!(%chunk, "ignoring a malformed assignment");
+            }
+            self.host.store.save(chunk, saved::encode(&saved), false);
+            let mut replica = Replica::open(&mut self.host, chunk, saved, Vec::new());
+            if preferred_leader == Some(id) && target.generation == 0 {
+                replica.wake();
+            }
+            self.replicas.insert(chunk, replica);
+            self.report_version += 1;
+        }
+        // An earlier member on this node stays until the manager names it for removal.
+        if self
+            .replicas
+            .get(chunk)
+            .is_some_and(|replica| replica.id() == id && !replica.is_steered(&target, preferred_leader))
+        {
+            self.replicas.touch(chunk).expect("it was just seen").steer(target, preferred_leader);
+        }
+    }
+
+    /// Changes whenever the report has news other than counters, space used or a copy's progress.
+    pub fn report_version(&self) -> u64 {
+        self.report_version
+    }
+
+    /// What the node has to say of itself, at most a few hundredths of a second old.
+    pub fn report(&self) -> NodeReport {
+        let usage = self.host.store.usage();
+        NodeReport {
+            node: self.host.config.id,
+            cluster: self.cluster(),
+            disk: self.host.disk,
+            trust: self.host.trust,
+            revision: self.revision,
+            capacity_bytes: usage.capacity_bytes,
+            used_bytes: usage.used_bytes,
+            full: self.host.is_full(),
+            replicas: self.replicas.iter().map(Replica::report).collect(),
+            counters: self.host.counters,
+        }
+    }
+}

@@ -1,0 +1,318 @@
+//! The connections to other nodes, and who is alive: once for each pair of nodes, never per group.
+//!
+//! A node sends only on connections that it dialled. It pings a peer often while their groups are
+//! busy and seldom otherwise, and the answer vouches for both directions and for the peer's disk.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use parvol_consensus::Links;
+use parvol_io::{Conn, Net};
+use parvol_types::control::NodeAddress;
+use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_LANE_BYTES};
+use parvol_types::{NodeId, Time};
+use parvol_wire::{Hello, Payload};
+
+use crate::PeerMessage;
+
+const BUSY_PING: Duration = Duration::from_millis(50);
+const IDLE_PING: Duration = Duration::from_secs(2);
+const STAYS_BUSY: Duration = Duration::from_secs(1);
+/// After this long without an answer, TCP has backed off so far that a new connection is quicker.
+const HANG_UP_AFTER: Duration = Duration::from_secs(2);
+const FIRST_REDIAL: Duration = Duration::from_millis(10);
+const LAST_REDIAL: Duration = Duration::from_secs(2);
+/// What a node that was itself held up allows for answers that it has yet to read.
+const GRACE: Duration = Duration::from_millis(100);
+
+/// TCP delivers in order, so each kind of traffic has its own connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// Everything without a payload. The receiver never pushes back on it.
+    Control,
+    Small,
+    Page,
+    Large,
+    Repair,
+}
+
+impl Lane {
+    pub fn for_payload(bytes: u64) -> Self {
+        match bytes {
+            0 => Self::Control,
+            _ if bytes <= SMALL_LANE_BYTES => Self::Small,
+            _ if bytes <= PAGE_LANE_BYTES => Self::Page,
+            _ => Self::Large,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Health {
+    Up,
+    /// It answers, but its disk does not.
+    Stalled,
+    Silent,
+}
+
+struct Peer {
+    address: SocketAddr,
+    lanes: [Option<Conn>; 5],
+    health: Health,
+    /// When the unanswered ping left.
+    asked: Option<Time>,
+    next_ping: Time,
+    busy_until: Time,
+    redial_after: Duration,
+    /// The payload of entries that groups were allowed to send and that is not yet queued, by lane.
+    reserved: [u64; 5],
+}
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    /// Nothing is dialled until the node knows its cluster.
+    hello: Option<Hello>,
+    peers: BTreeMap<NodeId, Peer>,
+    dialled: BTreeMap<Conn, NodeId>,
+    unwanted: Vec<Conn>,
+    next_due: Option<Time>,
+    /// Peers whose health has changed, or to which messages may have been lost.
+    pub changed: Vec<NodeId>,
+}
+
+impl Peers {
+    pub fn configure(&mut self, hello: Hello, addresses: &[NodeAddress], now: Time) {
+        self.hello = Some(hello);
+        let mut before = std::mem::take(&mut self.peers);
+        for &NodeAddress { node, address } in addresses {
+            let peer = if before.get(&node).is_some_and(|peer| peer.address == address) {
+                before.remove(&node).expect("it was just seen")
+            } else {
+                self.changed.push(node);
+                Peer::new(address, now)
+            };
+            self.peers.insert(node, peer);
+        }
+        for (node, peer) in before {
+            self.unwanted.extend(peer.lanes.into_iter().flatten());
+            self.changed.push(node);
+        }
+        self.next_due = Some(now);
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.next_due
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.health == Health::Up)
+    }
+
+    pub fn links<'a>(&'a mut self, net: &'a dyn Net) -> PeerLinks<'a> {
+        PeerLinks { peers: self, net, refused: false }
+    }
+
+    /// Queues a message, or drops it if the peer is silent or far behind with reading.
+    pub fn send(
+        &mut self,
+        net: &mut dyn Net,
+        now: Time,
+        to: NodeId,
+        lane: Lane,
+        message: &PeerMessage,
+        payload: &Payload,
+    ) {
+        let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.health != Health::Silent) else { return };
+        if std::mem::replace(&mut peer.busy_until, now + STAYS_BUSY) <= now {
+            peer.next_ping = now;
+            self.next_due = Some(now);
+        }
+        if let Some(conn) = self.dial(net, to, lane)
+            && (lane != Lane::Control || net.unsent_bytes(conn) as u64 <= PEER_BACKLOG_BYTES)
+        {
+            parvol_wire::send_with(net, conn, message, payload);
+        }
+    }
+
+    /// An entry for which room was [reserved](Links::reserve) is queued, or never will be.
+    pub fn unreserve(&mut self, node: NodeId, payload_bytes: u64) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            let reserved = &mut peer.reserved[Lane::for_payload(payload_bytes) as usize];
+            *reserved = reserved.saturating_sub(payload_bytes);
+        }
+    }
+
+    /// The peer has called, so there is no point in waiting to call it.
+    pub fn on_hello(&mut self, node: NodeId, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.health == Health::Silent) {
+            (peer.next_ping, peer.redial_after) = (now, FIRST_REDIAL);
+            self.next_due = Some(now);
+        }
+    }
+
+    pub fn has_dialled(&self, conn: Conn) -> bool {
+        self.dialled.contains_key(&conn)
+    }
+
+    /// Reads the pongs on a connection that this node dialled. A node whose own disk is stalled
+    /// does not hold that against others: they may share the cause, and an election would not help.
+    pub fn on_received(&mut self, net: &mut dyn Net, now: Time, conn: Conn, self_stalled: bool) {
+        let Some(&from) = self.dialled.get(&conn) else { return };
+        while let Some(frame) = parvol_wire::receive::<PeerMessage>(net, conn).transpose() {
+            let (Ok(PeerMessage::Pong { node, stalled }), Some(peer)) =
+                (frame.map(|frame| frame.header), self.peers.get_mut(&from))
+            else {
+                return self.hang_up(net, now, from);
+            };
+            if node != from {
+                return self.hang_up(net, now, from);
+            }
+            (peer.asked, peer.redial_after) = (None, FIRST_REDIAL);
+            let is_busy = now < peer.busy_until || stalled;
+            peer.next_ping = on_the_beat(now, if is_busy { BUSY_PING } else { IDLE_PING });
+            self.set_health(from, if stalled && !self_stalled { Health::Stalled } else { Health::Up });
+            self.next_due = Some(now);
+        }
+    }
+
+    pub fn on_closed(&mut self, net: &mut dyn Net, now: Time, conn: Conn) {
+        let Some(node) = self.dialled.remove(&conn) else { return };
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        match peer.lanes.iter().position(|&lane| lane == Some(conn)) {
+            Some(lane) if lane == Lane::Control as usize => self.hang_up(net, now, node),
+            Some(lane) => {
+                peer.lanes[lane] = None;
+                self.changed.push(node);
+            }
+            None => {}
+        }
+    }
+
+    /// Pings, and gives up on peers, as is due.
+    pub fn advance(&mut self, net: &mut dyn Net, now: Time, timeout: Duration) {
+        let Some(due) = self.next_due.filter(|&due| due <= now) else { return };
+        for conn in std::mem::take(&mut self.unwanted) {
+            self.dialled.remove(&conn);
+            net.close(conn);
+        }
+        if now - due > GRACE {
+            self.peers.values_mut().filter_map(|peer| peer.asked.as_mut()).for_each(|asked| *asked = now);
+        }
+        let overdue = self.peers.iter().filter(|(_, peer)| peer.due(timeout) <= now);
+        for (node, asked) in overdue.map(|(&node, peer)| (node, peer.asked)).collect::<Vec<_>>() {
+            match asked {
+                None => self.ping(net, now, node),
+                Some(asked) if now - asked < HANG_UP_AFTER.max(timeout) => {
+                    self.set_health(node, Health::Silent)
+                }
+                Some(_) => self.hang_up(net, now, node),
+            }
+        }
+        self.next_due = self.peers.values().map(|peer| peer.due(timeout)).min();
+    }
+
+    fn ping(&mut self, net: &mut dyn Net, now: Time, node: NodeId) {
+        if let Some(conn) = self.dial(net, node, Lane::Control)
+            && let Some(peer) = self.peers.get_mut(&node)
+        {
+            parvol_wire::send(net, conn, &PeerMessage::Ping);
+            peer.asked = Some(now);
+        }
+    }
+
+    fn dial(&mut self, net: &mut dyn Net, node: NodeId, lane: Lane) -> Option<Conn> {
+        let (peer, hello) = (self.peers.get_mut(&node)?, self.hello.as_ref()?);
+        Some(*peer.lanes[lane as usize].get_or_insert_with(|| {
+            let conn = net.connect(peer.address);
+            parvol_wire::send(net, conn, hello);
+            self.dialled.insert(conn, node);
+            conn
+        }))
+    }
+
+    fn hang_up(&mut self, net: &mut dyn Net, now: Time, node: NodeId) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        for conn in std::mem::take(&mut peer.lanes).into_iter().flatten() {
+            self.dialled.remove(&conn);
+            net.close(conn);
+        }
+        let waited = peer.asked.take().map_or(Duration::ZERO, |asked| now - asked);
+        peer.next_ping = now + peer.redial_after.saturating_sub(waited);
+        peer.redial_after = (peer.redial_after * 2).min(LAST_REDIAL);
+        self.set_health(node, Health::Silent);
+        self.next_due = Some(now);
+    }
+
+    fn set_health(&mut self, node: NodeId, health: Health) {
+        if let Some(peer) = self.peers.get_mut(&node)
+            && std::mem::replace(&mut peer.health, health) != health
+        {
+            tracing::info!(peer = %node, ?health, "a peer's health changed");
+            self.changed.push(node);
+        }
+    }
+}
+
+impl Peer {
+    /// A new peer is believed to be up, so that nothing waits for a first ping.
+    fn new(address: SocketAddr, now: Time) -> Self {
+        Self {
+            address,
+            lanes: [None; 5],
+            health: Health::Up,
+            asked: None,
+            next_ping: now,
+            busy_until: now,
+            redial_after: FIRST_REDIAL,
+            reserved: [0; 5],
+        }
+    }
+
+    fn due(&self, timeout: Duration) -> Time {
+        match self.asked {
+            None => self.next_ping,
+            Some(asked) if self.health == Health::Silent => asked + HANG_UP_AFTER.max(timeout),
+            Some(asked) => asked + timeout,
+        }
+    }
+}
+
+/// The next multiple of `period`, so that one wake-up serves all peers.
+fn on_the_beat(now: Time, period: Duration) -> Time {
+    Time { nanos: (now.nanos + 1).next_multiple_of(period.as_nanos() as u64) }
+}
+
+/// The peers as a group sees them.
+pub(crate) struct PeerLinks<'a> {
+    peers: &'a mut Peers,
+    net: &'a dyn Net,
+    /// Whether an entry was turned away for lack of room.
+    pub refused: bool,
+}
+
+impl Links for PeerLinks<'_> {
+    fn is_up(&self, node: NodeId) -> bool {
+        self.peers.is_up(node)
+    }
+
+    fn is_drained(&self, node: NodeId) -> bool {
+        self.peers.peers.get(&node).is_none_or(|peer| {
+            let for_entries = peer.lanes[..Lane::Repair as usize].iter().flatten();
+            peer.reserved == [0; 5]
+                && for_entries.map(|&conn| self.net.unsent_bytes(conn)).sum::<usize>() == 0
+        })
+    }
+
+    fn reserve(&mut self, node: NodeId, payload_bytes: u64) -> bool {
+        let Some(peer) = self.peers.peers.get_mut(&node) else { return false };
+        let lane = Lane::for_payload(payload_bytes) as usize;
+        let unsent = peer.lanes[lane].map_or(0, |conn| self.net.unsent_bytes(conn));
+        let fits = unsent as u64 + peer.reserved[lane] < PEER_BACKLOG_BYTES;
+        if fits {
+            peer.reserved[lane] += payload_bytes;
+        }
+        self.refused |= !fits;
+        fits
+    }
+}

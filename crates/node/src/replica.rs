@@ -1,0 +1,341 @@
+//! One replica: it feeds its group events, and carries out the group's effects.
+
+mod blocks;
+mod copy_in;
+mod copy_out;
+mod mend;
+mod requests;
+mod steering;
+mod timer;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use parvol_consensus::{Body, Effect, Group, Message, Recovered, Settings};
+use parvol_store::{Damage, ReadId, Ticket};
+use parvol_types::{ChunkId, EntryId, Incarnation, NodeId, Range, ReplicaId, Time};
+use parvol_wire::Payload;
+use rand::Rng;
+
+pub(crate) use self::requests::Client;
+use crate::host::{Host, Purpose, Reading, Turn};
+use crate::peers::Lane;
+use crate::saved::{self, SavedReplica};
+use crate::{CopyMessage, PeerMessage, Talk};
+
+pub(crate) struct Replica {
+    chunk: ChunkId,
+    chunk_bytes: u64,
+    group: Group,
+    timer: timer::GroupTimer,
+    /// The payloads of the entries made in this step. Any other is read back from the store.
+    fresh: Vec<(EntryId, Payload)>,
+    urgent_saves: VecDeque<Ticket>,
+    requests: requests::Requests,
+    copies: Vec<copy_out::Outgoing>,
+    incoming: Option<copy_in::Incoming>,
+    mending: Option<Box<mend::Mending>>,
+    steering: steering::Steering,
+}
+
+impl Replica {
+    pub fn open(host: &mut Host, chunk: ChunkId, saved: SavedReplica, entries: Vec<Recovered>) -> Self {
+        let SavedReplica { id, chunk_bytes, trust, mut state } = saved;
+        state.suspect |= trust != host.trust;
+        let retain_bytes = host.config.group.retain_bytes.min(host.store.usage().capacity_bytes / 8);
+        let settings = Settings { chunk_bytes, retain_bytes, ..host.config.group };
+        let group = Group::open(settings, id, Incarnation(host.rng.random()), state, entries);
+        Self {
+            chunk,
+            chunk_bytes,
+            steering: steering::Steering::new(chunk, &group),
+            group,
+            timer: Default::default(),
+            fresh: Vec::new(),
+            urgent_saves: VecDeque::new(),
+            requests: Default::default(),
+            copies: Vec::new(),
+            incoming: None,
+            mending: None,
+        }
+    }
+
+    pub fn destroy(mut self, host: &mut Host) {
+        self.drop_copies(host);
+        self.requests.abandon(host);
+        host.store.remove(self.chunk);
+    }
+
+    /// Does what the events of this step have made possible. Returns when it next needs a turn.
+    pub fn advance(&mut self, turn: &mut Turn) -> Option<Time> {
+        if self.timer.has_run_out(turn.host.now) {
+            self.group.handle_timeout(&turn.links());
+        }
+        self.advance_steering(turn);
+        loop {
+            self.poll(turn);
+            let (admitted, ended) = (self.retry_parked(turn), self.advance_copies(turn));
+            if !admitted && !ended && !self.expire_incoming(turn.host.now) {
+                break;
+            }
+        }
+        self.fresh.clear();
+        self.advance_mend(turn);
+
+        let waits_for = self.group.timer(&turn.links());
+        let due = self.timer.set(turn.host, waits_for, self.group.term());
+        if due.is_none() {
+            self.fresh.shrink_to_fit();
+            self.requests.shrink();
+        }
+        let (host, requests) = (&*turn.host, &self.requests);
+        [
+            due,
+            requests.deadline(host.now),
+            self.copies_deadline(host),
+            self.incoming_deadline(),
+            self.mend_deadline(),
+            self.steering_deadline(host),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    fn poll(&mut self, turn: &mut Turn) {
+        let mut effects = std::mem::take(&mut turn.host.effects);
+        let mut links = turn.links();
+        self.group.poll(&mut links, &mut effects);
+        if links.refused {
+            turn.host.blocked.insert(self.chunk);
+        }
+        effects.drain(..).for_each(|effect| self.carry_out(turn, effect, &Payload::EMPTY));
+        turn.host.effects = effects;
+    }
+
+    /// Carries out the effects of the event that brought `payload`, while the store has room for it.
+    fn store_payload(&mut self, turn: &mut Turn, payload: &Payload) {
+        let mut effects = std::mem::take(&mut turn.host.effects);
+        self.group.take_effects(&mut effects);
+        effects.drain(..).for_each(|effect| self.carry_out(turn, effect, payload));
+        turn.host.effects = effects;
+    }
+
+    fn carry_out(&mut self, turn: &mut Turn, effect: Effect, payload: &Payload) {
+        let (chunk, store) = (self.chunk, &mut turn.host.store);
+        match effect {
+            Effect::Send { to, message } => self.send_message(turn, to, message),
+            Effect::Append(entry) => {
+                assert_eq!(entry.payload_bytes(), payload.len() as u64);
+                store.append(chunk, entry.id, saved::encode(&entry), payload.bytes().clone());
+            }
+            Effect::Store { entry, range, stamp } => {
+                store.apply(chunk, entry, range.offset, stamp);
+                self.note_change(range);
+            }
+            Effect::Zero { range, stamp } => {
+                store.zero(chunk, range, stamp);
+                self.note_change(range);
+            }
+            Effect::Release(id) => store.release(chunk, id),
+            Effect::Save { state, urgent } => {
+                let saved = SavedReplica {
+                    id: self.group.id(),
+                    chunk_bytes: self.chunk_bytes,
+                    trust: turn.host.trust,
+                    state: *state,
+                };
+                let ticket = store.save(chunk, saved::encode(&saved), urgent);
+                self.urgent_saves.extend(urgent.then_some(ticket));
+            }
+            Effect::Answer { asked, outcome } => self.requests.on_answer(turn, asked, outcome),
+            Effect::Confirmed(round) => self.requests.on_confirmed(turn, round),
+            Effect::Copy { to, .. } => self.start_copy(turn.host, to),
+            Effect::Elected { filled, skipped } => {
+                tracing::debug!(%chunk, term = %self.group.term(), filled, skipped, "elected");
+                let counters = &mut turn.host.counters;
+                counters.elections += 1;
+                counters.elections_with_holes += u64::from(filled + skipped > 0);
+                counters.holes_filled += filled;
+                counters.holes_skipped += skipped;
+                self.steering.wait_to_hand_over(turn.host);
+            }
+            Effect::Deposed => {
+                self.requests.on_deposed(turn, self.group.leader().map(|leader| leader.node));
+                self.drop_copies(turn.host);
+            }
+        }
+    }
+
+    fn send_message(&mut self, turn: &mut Turn, to: ReplicaId, message: Message) {
+        let Some((id, bytes)) =
+            message.entry().map(|entry| (entry.id, entry.payload_bytes())).filter(|&(_, bytes)| bytes > 0)
+        else {
+            return self.send(turn, to, Lane::Control, Talk::Consensus(message), &Payload::EMPTY);
+        };
+        if let Ok(at) = self.fresh.binary_search_by_key(&id, |(id, _)| *id) {
+            turn.host.peers.unreserve(to.node, bytes);
+            self.send(turn, to, Lane::for_payload(bytes), Talk::Consensus(message), &self.fresh[at].1);
+        } else {
+            let read =
+                turn.host.store.read_entry(self.chunk, id).expect("a group sends only entries that it holds");
+            self.track(turn.host, read, bytes, Purpose::Entry { to, message });
+        }
+    }
+
+    fn send(&self, turn: &mut Turn, to: ReplicaId, lane: Lane, talk: Talk, payload: &Payload) {
+        let message = PeerMessage::Group { chunk: self.chunk, from: self.id().serial, to, talk };
+        turn.host.peers.send(turn.net, turn.host.now, to.node, lane, &message, payload);
+    }
+
+    fn track(&self, host: &mut Host, read: ReadId, bytes: u64, purpose: Purpose) {
+        host.track(read, Reading { chunk: self.chunk, replica: self.id(), bytes, purpose });
+    }
+
+    /// The blocks of a range have changed.
+    fn note_change(&mut self, range: Range) {
+        self.copies.iter_mut().for_each(|copy| copy.note_change(range));
+        if let Some(mending) = &mut self.mending {
+            mending.note_change(range);
+        }
+    }
+
+    pub fn on_talk(&mut self, turn: &mut Turn, from: ReplicaId, talk: Talk, payload: Payload) {
+        match talk {
+            Talk::Consensus(message) => self.on_message(turn, from, message, &payload),
+            Talk::Copy(id, CopyMessage::Begin { term, through }) => {
+                self.on_copy_begin(turn, from, id, term, through)
+            }
+            Talk::Copy(id, CopyMessage::Piece(piece)) => self.on_piece(turn, from, id, &piece, &payload),
+            Talk::Copy(id, CopyMessage::End(checkpoint)) => {
+                self.on_copy_end(turn, from, id, *checkpoint, &payload)
+            }
+            Talk::Copy(id, reply) => self.on_copy_reply(turn.host, from, id, &reply),
+            Talk::Mend(id, message) => self.on_mend_message(turn, from, id, &message, payload),
+        }
+    }
+
+    fn on_message(&mut self, turn: &mut Turn, from: ReplicaId, message: Message, payload: &Payload) {
+        let host = &mut *turn.host;
+        let bytes = payload.len() as u64;
+        // A leader that cannot hear this node, or whose disk is stuck, must not keep it from electing another.
+        let leads =
+            matches!(message.body, Body::Offer(_) | Body::Append(..) | Body::Settle(_) | Body::Confirm(_));
+        if leads && !host.peers.is_up(from.node)
+            || bytes != message.entry().map_or(0, |entry| entry.payload_bytes())
+        {
+            return;
+        }
+        if let Some(entry) = message.entry() {
+            // A leader turns writes away first, so that those it did take can commit.
+            let spare = if entry.id.term == message.term { host.headroom_bytes() / 2 } else { 0 };
+            if !host.has_room(bytes, spare) {
+                return;
+            }
+            host.pace.note_foreground(host.now);
+        }
+        // Another follower has lost the leader. If all is well, the leader will say so.
+        if matches!(message.body, Body::Poll(_)) && self.group.leader().is_some_and(|leader| leader != from) {
+            self.group.wake();
+        }
+        self.group.handle_message(from, message);
+        self.store_payload(turn, payload);
+    }
+
+    pub fn on_appended(&mut self, id: EntryId) {
+        self.group.handle_appended(id);
+    }
+
+    pub fn awaits(&self, ticket: Ticket) -> bool {
+        self.urgent_saves.front() == Some(&ticket)
+    }
+
+    pub fn on_saved(&mut self) {
+        self.urgent_saves.pop_front();
+        self.group.handle_saved();
+    }
+
+    pub fn on_read(&mut self, turn: &mut Turn, id: ReadId, purpose: Purpose, result: Result<Bytes, Damage>) {
+        if let Err(Damage(ranges)) = &result {
+            tracing::warn!(chunk = %self.chunk, ?ranges, "found damage");
+            turn.host.counters.damage_found += 1;
+            match &purpose {
+                Purpose::Entry { message, .. } => {
+                    self.group.handle_damaged(message.entry().expect("it was read for one").id)
+                }
+                Purpose::Intent { .. } => {}
+                _ => self.mend(turn.host, ranges),
+            }
+        }
+        match (purpose, result.ok()) {
+            (Purpose::Client, bytes) => self.requests.on_read(turn, id, bytes),
+            (Purpose::Entry { to, message }, Some(bytes)) => {
+                turn.host.counters.entries_resent += 1;
+                self.send(
+                    turn,
+                    to,
+                    Lane::for_payload(bytes.len() as u64),
+                    Talk::Consensus(message),
+                    &Payload::new(bytes),
+                );
+            }
+            (Purpose::Piece { copy, piece }, bytes) => self.on_piece_read(turn, copy, piece, bytes),
+            (Purpose::Intent { copy }, bytes) => self.on_intent_read(copy, bytes),
+            (Purpose::Mend { to, mend, stamp }, bytes) => self.on_mend_read(turn, to, mend, stamp, bytes),
+            (Purpose::Entry { .. }, None) | (Purpose::Scrub(_), _) => {}
+        }
+    }
+
+    /// Whether news of a node could matter to this replica.
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.group.peers().any(|peer| peer.node == node)
+    }
+
+    /// A peer has gone or come back, or a connection to it has broken.
+    pub fn on_peer_changed(&mut self, host: &mut Host, node: NodeId) {
+        self.group.handle_disconnect(node);
+        self.timer.forget_failures();
+        self.fail_copies_to(node);
+        self.steering.on_peer_changed(host, node);
+    }
+
+    pub fn chunk(&self) -> ChunkId {
+        self.chunk
+    }
+
+    pub fn chunk_bytes(&self) -> u64 {
+        self.chunk_bytes
+    }
+
+    pub fn id(&self) -> ReplicaId {
+        self.group.id()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.timer.is_set() || !self.copies.is_empty() || self.incoming.is_some() || self.is_mending()
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.group.is_suspect()
+    }
+
+    pub fn trust(&mut self) {
+        self.group.trust();
+    }
+
+    pub fn wake(&mut self) {
+        self.group.wake();
+    }
+
+    pub fn retained_bytes(&self) -> u64 {
+        self.group.retained_bytes()
+    }
+
+    pub fn can_compact(&self) -> bool {
+        self.group.can_compact()
+    }
+
+    pub fn compact(&mut self) {
+        self.group.compact();
+    }
+}

@@ -1,0 +1,54 @@
+//! A set of a chunk's 4 KiB blocks.
+
+use parvol_types::Range;
+
+const BLOCK_BYTES: u64 = 4096;
+
+/// One bit for each block, up to the last that was ever in the set.
+#[derive(Default)]
+pub(super) struct Blocks {
+    words: Vec<u64>,
+    /// No word before this one has a bit set.
+    first_word: usize,
+    count: u64,
+}
+
+impl Blocks {
+    pub fn bytes(&self) -> u64 {
+        self.count * BLOCK_BYTES
+    }
+
+    /// Adds every block that the range touches.
+    pub fn insert(&mut self, range: Range) {
+        self.first_word = self.first_word.min((range.offset / BLOCK_BYTES / 64) as usize);
+        self.change(range, |word, mask| word | mask);
+    }
+
+    pub fn remove(&mut self, range: Range) {
+        self.change(range, |word, mask| word & !mask);
+    }
+
+    /// The first run of blocks, cut off at `most_bytes`.
+    pub fn first_run(&mut self, most_bytes: u64) -> Option<Range> {
+        self.first_word += self.words.get(self.first_word..)?.iter().position(|&word| word != 0)?;
+        let first = self.first_word as u64 * 64 + u64::from(self.words[self.first_word].trailing_zeros());
+        let has = |block: &u64| {
+            self.words.get((block / 64) as usize).is_some_and(|word| word >> (block % 64) & 1 == 1)
+        };
+        let blocks = (first..first + most_bytes / BLOCK_BYTES).take_while(has).count() as u64;
+        Some(Range::new(first * BLOCK_BYTES, blocks * BLOCK_BYTES))
+    }
+
+    fn change(&mut self, range: Range, new_word: impl Fn(u64, u64) -> u64) {
+        let (mut block, end) = (range.offset / BLOCK_BYTES, range.end().div_ceil(BLOCK_BYTES));
+        self.words.resize(self.words.len().max(end.div_ceil(64) as usize), 0);
+        while block < end {
+            let bits = (64 - block % 64).min(end - block);
+            let word = &mut self.words[(block / 64) as usize];
+            self.count -= u64::from(word.count_ones());
+            *word = new_word(*word, u64::MAX >> (64 - bits) << (block % 64));
+            self.count += u64::from(word.count_ones());
+            block += bits;
+        }
+    }
+}

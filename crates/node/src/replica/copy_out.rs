@@ -1,0 +1,345 @@
+//! The leader's side of a streamed copy.
+//!
+//! A pass sends what changed since the follower's applied prefix, then a checkpoint. The first pass
+//! finds those blocks by the store's coarse stamps, and yields to clients. If the log has moved on
+//! by its end, another follows with exactly the blocks written meanwhile, at full speed: they are no
+//! more than a follower would have been sent anyway. So passes shrink, and the log is never pinned.
+
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use parvol_consensus::Checkpoint;
+use parvol_types::limits::{COPY_WINDOW_BYTES, COPY_WINDOW_PIECES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
+use parvol_types::{Index, NodeId, Range, ReplicaId, Time};
+use parvol_wire::Payload;
+use rand::Rng;
+
+use super::Replica;
+use super::blocks::Blocks;
+use crate::host::{Host, Purpose, Turn};
+use crate::peers::Lane;
+use crate::{CopyMessage, Piece, Talk};
+
+/// A pass that gets nowhere for this long has failed.
+pub(super) const STALLED_AFTER: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+const QUEUE_RETRY: Duration = Duration::from_millis(10);
+
+/// The copy to one follower.
+pub(super) struct Outgoing {
+    to: ReplicaId,
+    stage: Stage,
+    /// When the stage ends, if nothing else ends it.
+    due: Time,
+    /// Every block that an entry after this slot has changed here.
+    changed: Option<(Index, Blocks)>,
+}
+
+enum Stage {
+    Queued,
+    Passing(Box<Pass>),
+    /// The group is told after a rest, so that it does not ask again at once.
+    Failed,
+    /// The group has been told, and may yet ask for another pass.
+    Finished,
+}
+
+struct Pass {
+    id: u64,
+    step: Step,
+    checkpoint: Checkpoint,
+    /// Absent until it is read, and empty if there is no intent.
+    intent: Option<Payload>,
+    /// What changed during the pass before.
+    earlier: Option<(Index, Blocks)>,
+    is_first: bool,
+    todo: Blocks,
+    pieces_in_flight: usize,
+    bytes_in_flight: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Offered,
+    Planning { since: Index, offset: u64 },
+    Sending,
+    Ending,
+    Over { done: bool },
+}
+
+impl Outgoing {
+    pub fn note_change(&mut self, range: Range) {
+        if let Some((_, changed)) = &mut self.changed {
+            changed.insert(range);
+        }
+    }
+
+    fn pass(&mut self) -> Option<&mut Pass> {
+        match &mut self.stage {
+            Stage::Passing(pass) => Some(pass),
+            _ => None,
+        }
+    }
+}
+
+impl Pass {
+    fn has_window(&self) -> bool {
+        self.pieces_in_flight < COPY_WINDOW_PIECES && self.bytes_in_flight < COPY_WINDOW_BYTES
+    }
+
+    fn land(&mut self, bytes: u64) {
+        self.pieces_in_flight = self.pieces_in_flight.saturating_sub(1);
+        self.bytes_in_flight = self.bytes_in_flight.saturating_sub(bytes);
+    }
+}
+
+impl Replica {
+    pub(super) fn start_copy(&mut self, host: &Host, to: ReplicaId) {
+        match self.copies.iter_mut().find(|copy| copy.to == to) {
+            Some(copy) if matches!(copy.stage, Stage::Finished) => {
+                (copy.stage, copy.due) = (Stage::Queued, host.now)
+            }
+            Some(_) => {}
+            None => self.copies.push(Outgoing { to, stage: Stage::Queued, due: host.now, changed: None }),
+        }
+    }
+
+    pub(super) fn drop_copies(&mut self, host: &mut Host) {
+        host.pace.active -= std::mem::take(&mut self.copies).iter_mut().filter_map(Outgoing::pass).count();
+    }
+
+    pub(super) fn fail_copies_to(&mut self, node: NodeId) {
+        for pass in self.copies.iter_mut().filter(|copy| copy.to.node == node).filter_map(Outgoing::pass) {
+            pass.step = Step::Over { done: false };
+        }
+    }
+
+    /// Returns whether the group was told that a copy has ended.
+    pub(super) fn advance_copies(&mut self, turn: &mut Turn) -> bool {
+        let mut told = false;
+        let mut copies = std::mem::take(&mut self.copies);
+        copies.retain_mut(|copy| {
+            let (now, is_due) = (turn.host.now, copy.due <= turn.host.now);
+            match &mut copy.stage {
+                Stage::Queued if turn.host.pace.has_vacancy() || copy.changed.is_some() => {
+                    self.begin_pass(turn, copy)
+                }
+                Stage::Queued => copy.due = now + QUEUE_RETRY,
+                Stage::Passing(pass) if pass.step == (Step::Over { done: true }) => {
+                    turn.host.pace.active -= 1;
+                    turn.host.counters.copies += 1;
+                    (copy.stage, copy.due, told) = (Stage::Finished, now + STALLED_AFTER, true);
+                    self.group.handle_copy_ended(copy.to);
+                }
+                Stage::Passing(pass) if pass.step == (Step::Over { done: false }) || is_due => {
+                    tracing::info!(chunk = %self.chunk, to = %copy.to, "a copy failed, and will start again");
+                    turn.host.pace.active -= 1;
+                    (copy.stage, copy.due, copy.changed) = (Stage::Failed, now + RETRY_AFTER, None);
+                }
+                Stage::Passing(pass) => self.advance_pass(turn, copy.to, pass),
+                Stage::Failed if is_due => {
+                    told = true;
+                    self.group.handle_copy_ended(copy.to);
+                    return false;
+                }
+                Stage::Failed | Stage::Finished => return !is_due,
+            }
+            true
+        });
+        self.copies = copies;
+        told
+    }
+
+    fn begin_pass(&mut self, turn: &mut Turn, copy: &mut Outgoing) {
+        let host = &mut *turn.host;
+        let (id, checkpoint) = (host.rng.random(), self.group.checkpoint());
+        let through = checkpoint.index;
+
+        // Entries that were applied past a hole are after the checkpoint too.
+        let mut changed = Blocks::default();
+        let mut offset = (self.group.applied().last() > through).then_some(0);
+        while let Some(from) = offset {
+            offset = self.plan(host, through, from, &mut changed);
+        }
+        let earlier = copy.changed.replace((through, changed));
+
+        if let Some(intent) = checkpoint.ledger.intent {
+            let read = host.store.read_entry(self.chunk, intent.entry).expect("an intent's entry is held");
+            self.track(host, read, intent.range.len, Purpose::Intent { copy: id });
+        }
+        host.pace.active += 1;
+        copy.due = host.now + STALLED_AFTER;
+        copy.stage = Stage::Passing(Box::new(Pass {
+            id,
+            step: Step::Offered,
+            intent: checkpoint.ledger.intent.is_none().then_some(Payload::EMPTY),
+            checkpoint,
+            earlier,
+            is_first: true,
+            todo: Blocks::default(),
+            pieces_in_flight: 0,
+            bytes_in_flight: 0,
+        }));
+        let begin = CopyMessage::Begin { term: self.group.term(), through };
+        self.send(turn, copy.to, Lane::Control, Talk::Copy(id, begin), &Payload::EMPTY);
+    }
+
+    /// Adds one stretch of what changed after `since`, and says where to go on.
+    fn plan(&self, host: &Host, since: Index, offset: u64, blocks: &mut Blocks) -> Option<u64> {
+        let walk = host.store.changed_since(self.chunk, since, offset);
+        walk.found.iter().for_each(|change| blocks.insert(self.within_chunk(change.range)));
+        walk.resume
+    }
+
+    fn within_chunk(&self, range: Range) -> Range {
+        let offset = range.offset.min(self.chunk_bytes);
+        Range::new(offset, range.end().min(self.chunk_bytes) - offset)
+    }
+
+    fn advance_pass(&mut self, turn: &mut Turn, to: ReplicaId, pass: &mut Pass) {
+        if let Step::Planning { since, offset } = pass.step {
+            let resume = self.plan(turn.host, since, offset, &mut pass.todo);
+            pass.step = resume.map_or(Step::Sending, |offset| Step::Planning { since, offset });
+        }
+        while self.next_piece_at(turn.host, pass).is_some_and(|due| due <= turn.host.now) {
+            self.start_piece(turn, to, pass);
+        }
+        if pass.step == Step::Sending
+            && pass.todo.bytes() == 0
+            && pass.pieces_in_flight == 0
+            && let Some(intent) = pass.intent.take()
+        {
+            pass.step = Step::Ending;
+            let end = CopyMessage::End(Box::new(pass.checkpoint.clone()));
+            self.send(turn, to, Lane::Repair, Talk::Copy(pass.id, end), &intent);
+        }
+    }
+
+    fn next_piece_at(&self, host: &Host, pass: &Pass) -> Option<Time> {
+        let may_send =
+            pass.step == Step::Sending && pass.todo.bytes() > 0 && pass.has_window() && !self.is_mending();
+        may_send.then(|| if pass.is_first { host.pace.next_piece() } else { host.now })
+    }
+
+    fn start_piece(&mut self, turn: &mut Turn, to: ReplicaId, pass: &mut Pass) {
+        let host = &mut *turn.host;
+        let mut piece = self.describe(host, &mut pass.todo, REPAIR_PIECE_BYTES);
+        if piece.written.is_empty() {
+            // A large trim goes in few pieces.
+            let longer = self.describe(host, &mut pass.todo, MIN_CHUNK_BYTES);
+            piece = if longer.written.is_empty() { longer } else { piece };
+        }
+        pass.todo.remove(piece.range);
+        pass.pieces_in_flight += 1;
+        if piece.written.is_empty() {
+            return self.send(
+                turn,
+                to,
+                Lane::Repair,
+                Talk::Copy(pass.id, CopyMessage::Piece(piece)),
+                &Payload::EMPTY,
+            );
+        }
+        let bytes = written_bytes(&piece);
+        pass.bytes_in_flight += bytes;
+        if pass.is_first {
+            host.pace.pay(host.now, bytes, host.config.copy_bytes_per_second);
+        }
+        let read = host.store.read(self.chunk, piece.range);
+        self.track(host, read, piece.range.len, Purpose::Piece { copy: pass.id, piece });
+    }
+
+    /// The shape of the first run of `todo`.
+    fn describe(&self, host: &Host, todo: &mut Blocks, most_bytes: u64) -> Piece {
+        let range = self.within_chunk(todo.first_run(most_bytes).expect("there is something to do"));
+        let (mut written, mut offset) = (Vec::new(), Some(range.offset));
+        // A long run is of interest only if it is empty.
+        while let Some(from) = offset.filter(|_| written.is_empty() || range.len <= REPAIR_PIECE_BYTES) {
+            let walk = host.store.extents(self.chunk, Range::new(from, range.end() - from));
+            written.extend(walk.found);
+            offset = walk.resume;
+        }
+        Piece { range, written, stamp: host.store.max_stamp(self.chunk, range) }
+    }
+
+    fn find_pass(&mut self, id: u64) -> Option<(ReplicaId, &mut Time, &mut Pass)> {
+        self.copies.iter_mut().find_map(|copy| match &mut copy.stage {
+            Stage::Passing(pass) if pass.id == id => Some((copy.to, &mut copy.due, &mut **pass)),
+            _ => None,
+        })
+    }
+
+    /// A damaged piece is sent after it has been mended.
+    pub(super) fn on_piece_read(&mut self, turn: &mut Turn, id: u64, piece: Piece, bytes: Option<Bytes>) {
+        let Some((to, _, pass)) = self.find_pass(id) else { return };
+        let Some(bytes) = bytes else {
+            pass.land(written_bytes(&piece));
+            return pass.todo.insert(piece.range);
+        };
+        let part = |part: &Range| {
+            bytes.slice(
+                (part.offset - piece.range.offset) as usize..(part.end() - piece.range.offset) as usize,
+            )
+        };
+        let payload = match &piece.written[..] {
+            [only] => part(only),
+            parts => parts
+                .iter()
+                .map(part)
+                .fold(BytesMut::new(), |mut all, part| {
+                    all.extend_from_slice(&part);
+                    all
+                })
+                .freeze(),
+        };
+        turn.host.counters.copy_bytes += payload.len() as u64;
+        self.send(turn, to, Lane::Repair, Talk::Copy(id, CopyMessage::Piece(piece)), &Payload::new(payload));
+    }
+
+    pub(super) fn on_intent_read(&mut self, id: u64, bytes: Option<Bytes>) {
+        match (self.find_pass(id), bytes) {
+            (Some((_, _, pass)), Some(bytes)) => pass.intent = Some(Payload::new(bytes)),
+            (Some((_, _, pass)), None) => pass.step = Step::Over { done: false },
+            (None, _) => {}
+        }
+    }
+
+    pub(super) fn on_copy_reply(&mut self, host: &Host, from: ReplicaId, id: u64, reply: &CopyMessage) {
+        let Some((_, due, pass)) = self.find_pass(id).filter(|(to, ..)| *to == from) else { return };
+        *due = host.now + STALLED_AFTER;
+        match (reply, pass.step) {
+            (&CopyMessage::Ready(since), Step::Offered) => {
+                match pass.earlier.take().filter(|(after, _)| *after <= since) {
+                    Some((_, changed)) => {
+                        (pass.todo, pass.is_first, pass.step) = (changed, false, Step::Sending)
+                    }
+                    None => pass.step = Step::Planning { since, offset: 0 },
+                }
+            }
+            (&CopyMessage::Got(bytes), Step::Sending) => pass.land(bytes),
+            (CopyMessage::Done, Step::Ending) => pass.step = Step::Over { done: true },
+            _ => pass.step = Step::Over { done: false },
+        }
+    }
+
+    pub(super) fn copies_deadline(&self, host: &Host) -> Option<Time> {
+        let due = |copy: &Outgoing| match &copy.stage {
+            Stage::Passing(pass) if matches!(pass.step, Step::Planning { .. }) => host.now,
+            Stage::Passing(pass) => {
+                self.next_piece_at(host, pass).map_or(copy.due, |next| next.min(copy.due))
+            }
+            _ => copy.due,
+        };
+        self.copies.iter().map(due).min()
+    }
+
+    pub(super) fn copy_bytes_left(&self) -> u64 {
+        let left =
+            |copy: &Outgoing| if let Stage::Passing(pass) = &copy.stage { pass.todo.bytes() } else { 0 };
+        self.copies.iter().map(left).sum()
+    }
+}
+
+fn written_bytes(piece: &Piece) -> u64 {
+    piece.written.iter().map(|part| part.len).sum()
+}

@@ -1,0 +1,170 @@
+//! Damaged blocks are rewritten from another replica.
+//!
+//! That replica's blocks will do if it has applied every entry that this one has applied to the
+//! range. They may be newer: such entries are final, and will be applied here too.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_types::limits::{MAX_COUNTER, MEND_RANGES, NODE_HELD_BYTES, REPAIR_PIECE_BYTES, SECTOR_BYTES};
+use parvol_types::{Index, Range, ReplicaId, Time};
+use parvol_wire::Payload;
+use rand::Rng;
+
+use super::Replica;
+use crate::host::{Host, Purpose, Turn};
+use crate::peers::Lane;
+use crate::{MendMessage, Talk};
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// A follower learns of the last commits about this soon.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(40);
+const ATTEMPTS: usize = 6;
+
+/// The ranges that wait to be mended. One that is dropped is found again by a read or the scrub.
+pub(super) struct Mending {
+    ranges: VecDeque<Range>,
+    /// For the first range: the open request, and how many were made.
+    asked: Option<u64>,
+    attempts: usize,
+    due: Time,
+}
+
+impl Mending {
+    /// An answer that is on its way could be older than the change.
+    pub fn note_change(&mut self, changed: Range) {
+        if self.asked.is_some() && self.ranges.front().is_some_and(|range| range.overlaps(changed)) {
+            (self.asked, self.due) = (None, Time::default());
+        }
+    }
+
+    fn pass_on(&mut self) {
+        self.ranges.pop_front();
+        (self.asked, self.attempts, self.due) = (None, 0, Time::default());
+    }
+}
+
+impl Replica {
+    pub(super) fn mend(&mut self, host: &Host, damaged: &[Range]) {
+        let new = || Box::new(Mending { ranges: VecDeque::new(), asked: None, attempts: 0, due: host.now });
+        let ranges = &mut self.mending.get_or_insert_with(new).ranges;
+        for range in damaged {
+            let end = range.end().min(self.chunk_bytes);
+            for offset in (range.offset..end).step_by(REPAIR_PIECE_BYTES as usize) {
+                let piece = Range::new(offset, REPAIR_PIECE_BYTES.min(end - offset));
+                if ranges.len() < MEND_RANGES && !ranges.iter().any(|known| known.covers(piece)) {
+                    ranges.push_back(piece);
+                }
+            }
+        }
+    }
+
+    pub fn is_mending(&self) -> bool {
+        self.mending.is_some()
+    }
+
+    pub(super) fn is_mending_within(&self, range: Range) -> bool {
+        self.mending
+            .as_ref()
+            .is_some_and(|mending| mending.ranges.iter().any(|damaged| damaged.overlaps(range)))
+    }
+
+    pub(super) fn mend_deadline(&self) -> Option<Time> {
+        self.mending.as_ref().map(|mending| mending.due)
+    }
+
+    pub(super) fn advance_mend(&mut self, turn: &mut Turn) {
+        let host = &mut *turn.host;
+        let Some(mending) = self.mending.as_mut().filter(|mending| mending.due <= host.now) else { return };
+        if let Some(&range) = mending.ranges.front().filter(|_| mending.attempts >= ATTEMPTS) {
+            mending.pass_on();
+            // Every other replica may be damaged too, each in another place.
+            let half = (range.len / 2).next_multiple_of(8 * SECTOR_BYTES);
+            if half < range.len && mending.ranges.len() < MEND_RANGES {
+                mending.ranges.extend([
+                    Range::new(range.offset, half),
+                    Range::new(range.offset + half, range.len - half),
+                ]);
+            } else {
+                tracing::error!(chunk = %self.chunk, ?range, "no replica within reach can mend this range");
+            }
+        }
+        let Some(&range) = mending.ranges.front() else {
+            self.mending = None;
+            return;
+        };
+        mending.attempts += 1;
+        (mending.asked, mending.due) = (None, host.now + ASK_AGAIN_AFTER);
+        let mut sources: Vec<ReplicaId> =
+            self.group.peers().filter(|peer| host.peers.is_up(peer.node)).collect();
+        sources.sort_unstable();
+        sources.dedup();
+        let Some(&source) = sources.get(mending.attempts % sources.len().max(1)) else { return };
+
+        let id = host.rng.random();
+        (mending.asked, mending.due) = (Some(id), host.now + ANSWER_WITHIN);
+        let through = self.group.applied().last().min(host.store.max_stamp(self.chunk, range));
+        self.send(
+            turn,
+            source,
+            Lane::Control,
+            Talk::Mend(id, MendMessage::Ask(range, through)),
+            &Payload::EMPTY,
+        );
+    }
+
+    pub(super) fn on_mend_message(
+        &mut self,
+        turn: &mut Turn,
+        from: ReplicaId,
+        id: u64,
+        message: &MendMessage,
+        payload: Payload,
+    ) {
+        let host = &mut *turn.host;
+        if let &MendMessage::Ask(range, through) = message {
+            let is_fair = range.len <= REPAIR_PIECE_BYTES && range.is_sectors_within(self.chunk_bytes);
+            if !is_fair || self.group.applied().prefix() < through || host.held_bytes >= 2 * NODE_HELD_BYTES {
+                return self.on_mend_read(turn, from, id, through, None);
+            }
+            let (read, stamp) = (host.store.read(self.chunk, range), host.store.max_stamp(self.chunk, range));
+            return self.track(host, read, range.len, Purpose::Mend { to: from, mend: id, stamp });
+        }
+        let Some(mending) = self.mending.as_mut().filter(|mending| mending.asked == Some(id)) else { return };
+        let range = mending.ranges[0];
+        match *message {
+            MendMessage::Data(stamp)
+                if stamp.0 <= MAX_COUNTER
+                    && payload.len() as u64 == range.len
+                    && host.has_room(range.len, 0) =>
+            {
+                tracing::info!(chunk = %self.chunk, ?range, source = %from, "mended");
+                host.store.install(self.chunk, range.offset, payload.into_bytes(), stamp);
+                host.counters.damage_mended += 1;
+                mending.pass_on();
+            }
+            _ => (mending.asked, mending.due) = (None, host.now + ASK_AGAIN_AFTER),
+        }
+    }
+
+    pub(super) fn on_mend_read(
+        &mut self,
+        turn: &mut Turn,
+        to: ReplicaId,
+        id: u64,
+        stamp: Index,
+        bytes: Option<Bytes>,
+    ) {
+        match bytes {
+            Some(bytes) => self.send(
+                turn,
+                to,
+                Lane::Repair,
+                Talk::Mend(id, MendMessage::Data(stamp)),
+                &Payload::new(bytes),
+            ),
+            None => self.send(turn, to, Lane::Control, Talk::Mend(id, MendMessage::Refused), &Payload::EMPTY),
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! What gateways ask of a replica: commands, fences and reads.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use crc_fast::CrcAlgorithm;
+use parvol_consensus::{Admission, Asked, Round};
+use parvol_io::Conn;
+use parvol_store::ReadId;
+use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS};
+use parvol_types::request::{Command, Outcome, Refusal};
+use parvol_types::{Epoch, NodeId, Range, Time};
+use parvol_wire::{Answer, Ask, Payload, Response};
+
+use super::Replica;
+use crate::host::{Host, Purpose, Turn};
+
+/// How long a request waits for an election, a predecessor, room or a mend before it is refused.
+const PARK: Duration = Duration::from_millis(200);
+/// How often it is tried meanwhile, for the causes that do not touch the group.
+const PARK_RETRY: Duration = Duration::from_millis(5);
+
+/// Where an answer goes.
+#[derive(Clone, Copy)]
+pub(crate) struct Client {
+    pub conn: Conn,
+    pub tag: u64,
+}
+
+impl Client {
+    pub fn answer(self, turn: &mut Turn, answer: Result<Answer, Refusal>) {
+        parvol_wire::send(turn.net, self.conn, &Response { tag: self.tag, answer });
+    }
+}
+
+struct Request {
+    client: Client,
+    ask: Ask,
+    payload: Payload,
+    expires: Time,
+}
+
+/// A read whose blocks are chosen, and that waits for them or for its round.
+struct Read {
+    request: Request,
+    round: Round,
+    answer: Answer,
+    /// Absent once the blocks are here, as the request's payload.
+    blocks: Option<ReadId>,
+}
+
+#[derive(Default)]
+pub(super) struct Requests {
+    parked: VecDeque<Request>,
+    admitted: BTreeMap<Asked, Client>,
+    reads: VecDeque<Read>,
+    confirmed: Round,
+}
+
+impl Replica {
+    pub fn on_request(&mut self, turn: &mut Turn, client: Client, ask: Ask, payload: Payload) {
+        turn.host.pace.note_foreground(turn.host.now);
+        self.serve(turn, Request { client, ask, payload, expires: turn.host.now + PARK });
+    }
+
+    /// Tries the parked requests again. Returns whether any got further.
+    pub(super) fn retry_parked(&mut self, turn: &mut Turn) -> bool {
+        let parked = self.requests.parked.len();
+        for _ in 0..parked {
+            let request = self.requests.parked.pop_front().expect("they were counted");
+            turn.host.held_bytes -= request.payload.len() as u64;
+            self.serve(turn, request);
+        }
+        self.requests.parked.len() < parked
+    }
+
+    /// Answers a request, starts on it, or parks it.
+    fn serve(&mut self, turn: &mut Turn, request: Request) {
+        let Request { client, ref ask, ref payload, .. } = request;
+        let started = match *ask {
+            Ask::Command(ref command) => self.submit(turn, client, command, payload).map(|()| None),
+            Ask::Fence(epoch) => {
+                let admission = self.group.fence(epoch);
+                admission
+                    .map(|admission| {
+                        self.admit(turn, client, Asked::Fence(epoch), admission, &Payload::EMPTY)
+                    })
+                    .map(|()| None)
+            }
+            Ask::Read { epoch, range } => self.start_read(turn.host, epoch, range).map(Some),
+            Ask::Extents { epoch, range } => self.start_extents(turn.host, epoch, range).map(Some),
+            Ask::Digest { range } => self.start_digest(turn.host, range).map(Some),
+            Ask::Ping => return client.answer(turn, Ok(Answer::Pong)),
+            Ask::Lead => {
+                self.volunteer(turn.host);
+                return client.answer(turn, Err(Refusal::Busy));
+            }
+        };
+        match started {
+            Ok(None) => {}
+            Ok(Some((round, answer, blocks))) => {
+                let request = Request { payload: Payload::EMPTY, ..request };
+                self.requests.reads.push_back(Read { request, round, answer, blocks });
+            }
+            Err(refusal) => {
+                // A gateway comes to a follower when it has lost the leader. So may the group have.
+                if let Refusal::NotLeader { .. } = refusal {
+                    self.group.wake();
+                }
+                self.requests.park_or_refuse(turn, request, refusal);
+            }
+        }
+    }
+
+    fn submit(
+        &mut self,
+        turn: &mut Turn,
+        client: Client,
+        command: &Command,
+        payload: &Payload,
+    ) -> Result<(), Refusal> {
+        let (bytes, host) = (command.op.payload_bytes(), &*turn.host);
+        if bytes != payload.len() as u64 {
+            return Err(Refusal::Invalid);
+        }
+        if !host.has_room(bytes, host.headroom_bytes()) && self.group.might_append(command) {
+            return Err(Refusal::Busy);
+        }
+        let admission = self.group.submit(command)?;
+        self.admit(turn, client, Asked::Command(command.epoch, command.seq), admission, payload);
+        Ok(())
+    }
+
+    fn admit(
+        &mut self,
+        turn: &mut Turn,
+        client: Client,
+        asked: Asked,
+        admission: Admission,
+        payload: &Payload,
+    ) {
+        match admission {
+            Admission::Answered(outcome) => return client.answer(turn, Ok(Answer::Outcome(outcome))),
+            Admission::Pending => {}
+            Admission::Appended(id) => {
+                turn.host.counters.write_bytes += payload.len() as u64;
+                self.fresh.push((id, payload.clone()));
+                self.store_payload(turn, payload);
+            }
+        }
+        self.requests.admitted.insert(asked, client);
+    }
+
+    fn start_read(&mut self, host: &mut Host, epoch: Epoch, range: Range) -> Result<Started, Refusal> {
+        self.may_read(host, range)?;
+        let round = self.group.read(epoch, range)?;
+        Ok((round, Answer::Data, Some(self.read_blocks(host, range))))
+    }
+
+    fn start_extents(&mut self, host: &Host, epoch: Epoch, range: Range) -> Result<Started, Refusal> {
+        if self.requests.reads.len() >= REPLICA_REQUESTS {
+            return Err(Refusal::Busy);
+        }
+        let round = self.group.read(epoch, range)?;
+        let walk = host.store.extents(self.chunk, range);
+        let mut written = walk.found;
+        let through = written.get(MAX_EXTENTS).map_or(walk.resume.unwrap_or(range.end()), |cut| cut.offset);
+        written.truncate(MAX_EXTENTS);
+        Ok((round, Answer::Extents { written, through }, None))
+    }
+
+    /// A digest is this replica's own word, so it waits for no round.
+    fn start_digest(&mut self, host: &mut Host, range: Range) -> Result<Started, Refusal> {
+        self.may_read(host, range)?;
+        let after = host.store.extents(self.chunk, Range::new(range.end(), self.chunk_bytes - range.end()));
+        let answer = Answer::Digest {
+            digest: 0,
+            applied: self.group.applied().prefix(),
+            stamp: host.store.max_stamp(self.chunk, range),
+            next_written: after.found.first().map(|written| written.offset).or(after.resume),
+        };
+        Ok((Round::default(), answer, Some(self.read_blocks(host, range))))
+    }
+
+    fn may_read(&self, host: &Host, range: Range) -> Result<(), Refusal> {
+        if range.len > MAX_REQUEST_BYTES || !range.is_sectors_within(self.chunk_bytes) {
+            return Err(Refusal::Invalid);
+        }
+        let crowded = self.requests.reads.len() >= REPLICA_REQUESTS || host.held_bytes >= NODE_HELD_BYTES;
+        if crowded || self.is_mending_within(range) { Err(Refusal::Busy) } else { Ok(()) }
+    }
+
+    fn read_blocks(&self, host: &mut Host, range: Range) -> ReadId {
+        let id = host.store.read(self.chunk, range);
+        self.track(host, id, range.len, Purpose::Client);
+        id
+    }
+}
+
+/// A read's round, its answer but for the blocks, and the store's read of those.
+type Started = (Round, Answer, Option<ReadId>);
+
+impl Requests {
+    fn park_or_refuse(&mut self, turn: &mut Turn, request: Request, refusal: Refusal) {
+        let host = &mut *turn.host;
+        let may_pass = matches!(refusal, Refusal::Busy | Refusal::NotLeader { leader: None });
+        if may_pass
+            && host.now < request.expires
+            && self.parked.len() < REPLICA_REQUESTS
+            && host.held_bytes < NODE_HELD_BYTES
+        {
+            host.held_bytes += request.payload.len() as u64;
+            self.parked.push_back(request);
+        } else {
+            request.client.answer(turn, Err(refusal));
+        }
+    }
+
+    pub fn on_answer(&mut self, turn: &mut Turn, asked: Asked, outcome: Outcome) {
+        if let Some(client) = self.admitted.remove(&asked) {
+            turn.host.counters.writes += 1;
+            client.answer(turn, Ok(Answer::Outcome(outcome)));
+        }
+    }
+
+    pub fn on_confirmed(&mut self, turn: &mut Turn, round: Round) {
+        self.confirmed = round;
+        let mut at = 0;
+        while at < self.reads.len() {
+            at += usize::from(!self.finish_read(turn, at));
+        }
+    }
+
+    /// After damage the read starts again, round and all: mended blocks may be newer than its round.
+    pub fn on_read(&mut self, turn: &mut Turn, id: ReadId, bytes: Option<Bytes>) {
+        let Some(at) = self.reads.iter().position(|read| read.blocks == Some(id)) else { return };
+        let Some(bytes) = bytes else {
+            let read = self.reads.remove(at).expect("it was just seen");
+            return self.park_or_refuse(turn, read.request, Refusal::Busy);
+        };
+        let read = &mut self.reads[at];
+        read.blocks = None;
+        if let Answer::Digest { digest, .. } = &mut read.answer {
+            *digest = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &bytes);
+        } else {
+            turn.host.held_bytes += bytes.len() as u64;
+            read.request.payload = Payload::new(bytes);
+        }
+        self.finish_read(turn, at);
+    }
+
+    fn finish_read(&mut self, turn: &mut Turn, at: usize) -> bool {
+        if self.reads[at].blocks.is_some() || self.reads[at].round > self.confirmed {
+            return false;
+        }
+        let Read { request: Request { client, payload, .. }, answer, .. } =
+            self.reads.remove(at).expect("it was just seen");
+        turn.host.held_bytes -= payload.len() as u64;
+        turn.host.counters.reads += u64::from(answer == Answer::Data);
+        turn.host.counters.read_bytes += payload.len() as u64;
+        parvol_wire::send_with(
+            turn.net,
+            client.conn,
+            &Response { tag: client.tag, answer: Ok(answer) },
+            &payload,
+        );
+        true
+    }
+
+    /// Rounds are numbered within a term, so none may outlive it.
+    pub fn on_deposed(&mut self, turn: &mut Turn, leader: Option<NodeId>) {
+        self.confirmed = Round::default();
+        for client in std::mem::take(&mut self.admitted).into_values() {
+            client.answer(turn, Err(Refusal::NotLeader { leader }));
+        }
+        for Read { request, .. } in std::mem::take(&mut self.reads) {
+            turn.host.held_bytes -= request.payload.len() as u64;
+            self.park_or_refuse(turn, Request { payload: Payload::EMPTY, ..request }, Refusal::Busy);
+        }
+    }
+
+    pub fn deadline(&self, now: Time) -> Option<Time> {
+        (!self.parked.is_empty()).then(|| now + PARK_RETRY)
+    }
+
+    pub fn abandon(self, host: &mut Host) {
+        host.abandoned.extend(self.admitted.into_values());
+        for request in self.parked.into_iter().chain(self.reads.into_iter().map(|read| read.request)) {
+            host.held_bytes -= request.payload.len() as u64;
+            host.abandoned.push(request.client);
+        }
+    }
+
+    /// Gives back the memory of a busy time.
+    pub fn shrink(&mut self) {
+        self.parked.shrink_to(1);
+        self.reads.shrink_to(1);
+    }
+}

@@ -1,0 +1,118 @@
+//! What the manager wants of a replica, and what the replica tells it.
+
+use std::time::Duration;
+
+use parvol_consensus::{Group, Links};
+use parvol_types::control::{ReplicaReport, Target};
+use parvol_types::{ChunkId, NodeId, ReplicaId, Time};
+
+use super::Replica;
+use crate::host::{Host, Turn};
+
+/// A node must have been back, and a leader in office, this long before the leadership is evened out.
+const HAND_OVER_AFTER: Duration = Duration::from_secs(2);
+/// A leader that a gateway asked for stays this long: the gateway could not reach the last one.
+const VOLUNTEER_STAYS: Duration = Duration::from_secs(60);
+
+pub(super) struct Steering {
+    generation: Option<u64>,
+    preferred_leader: Option<ReplicaId>,
+    hand_over_at: Time,
+    report: ReplicaReport,
+    /// Whether the replica has been advanced since the report was made.
+    is_stale: bool,
+}
+
+impl Steering {
+    pub fn new(chunk: ChunkId, group: &Group) -> Self {
+        let report = ReplicaReport {
+            chunk,
+            replica: group.id(),
+            term: group.term(),
+            suspect: group.is_suspect(),
+            leading: None,
+        };
+        Self {
+            generation: None,
+            preferred_leader: None,
+            hand_over_at: Time::default(),
+            report,
+            is_stale: false,
+        }
+    }
+
+    pub fn wait_to_hand_over(&mut self, host: &mut Host) {
+        self.hand_over_at = self.hand_over_at.max(host.jittered(HAND_OVER_AFTER));
+    }
+
+    pub fn on_peer_changed(&mut self, host: &mut Host, node: NodeId) {
+        if self.preferred_leader.is_some_and(|preferred| preferred.node == node) {
+            self.wait_to_hand_over(host);
+        }
+    }
+}
+
+impl Replica {
+    pub fn is_steered(&self, target: &Target, preferred_leader: Option<ReplicaId>) -> bool {
+        (self.steering.generation, self.steering.preferred_leader)
+            == (Some(target.generation), preferred_leader)
+    }
+
+    pub fn steer(&mut self, target: Target, preferred_leader: Option<ReplicaId>) {
+        (self.steering.generation, self.steering.preferred_leader) =
+            (Some(target.generation), preferred_leader);
+        self.group.set_target(target);
+    }
+
+    pub(super) fn volunteer(&mut self, host: &Host) {
+        self.steering.hand_over_at = host.now + VOLUNTEER_STAYS;
+        self.group.volunteer();
+    }
+
+    /// The replica that should lead instead of this one.
+    fn successor(&self, host: &Host) -> Option<ReplicaId> {
+        let preferred = self.steering.preferred_leader?;
+        (preferred != self.id() && self.group.is_serving() && host.peers.is_up(preferred.node))
+            .then_some(preferred)
+    }
+
+    pub(super) fn advance_steering(&mut self, turn: &mut Turn) {
+        self.steering.is_stale = true;
+        if self.steering.hand_over_at <= turn.host.now
+            && let Some(successor) = self.successor(turn.host)
+        {
+            self.steering.wait_to_hand_over(turn.host);
+            // A hand-over ends every copy, and would make a long one start again.
+            if self.copies.is_empty() {
+                self.group.transfer(successor);
+            }
+        }
+    }
+
+    pub(super) fn steering_deadline(&self, host: &Host) -> Option<Time> {
+        self.successor(host).map(|_| self.steering.hand_over_at)
+    }
+
+    /// Returns whether the report has changed.
+    pub fn refresh_report(&mut self, links: &impl Links) -> bool {
+        if !std::mem::take(&mut self.steering.is_stale) {
+            return false;
+        }
+        let (group, old) = (&self.group, &mut self.steering.report);
+        let new = ReplicaReport {
+            term: group.term(),
+            suspect: group.is_suspect(),
+            leading: group.report(links),
+            ..*old
+        };
+        std::mem::replace(old, new) != *old
+    }
+
+    pub fn report(&self) -> ReplicaReport {
+        let mut report = self.steering.report.clone();
+        if let Some(leading) = &mut report.leading {
+            leading.copy_bytes_left = self.copy_bytes_left();
+        }
+        report
+    }
+}

@@ -1,0 +1,100 @@
+//! A node's replicas, and which of them need attention. An idle one costs nothing here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parvol_types::{ChunkId, Time};
+
+use crate::host::Turn;
+use crate::replica::Replica;
+
+struct Slot {
+    replica: Replica,
+    is_touched: bool,
+    /// Its place in `wakeups`. It may be earlier than need be, which saves moving it at every step.
+    wakeup: Option<Time>,
+}
+
+#[derive(Default)]
+pub(crate) struct Replicas {
+    slots: BTreeMap<ChunkId, Box<Slot>>,
+    touched: Vec<ChunkId>,
+    wakeups: BTreeSet<(Time, ChunkId)>,
+}
+
+impl Replicas {
+    pub fn insert(&mut self, chunk: ChunkId, replica: Replica) {
+        self.slots.insert(chunk, Box::new(Slot { replica, is_touched: false, wakeup: None }));
+        self.touch(chunk);
+    }
+
+    pub fn remove(&mut self, chunk: ChunkId) -> Option<Replica> {
+        self.slots.remove(&chunk).map(|slot| slot.replica)
+    }
+
+    pub fn get(&self, chunk: ChunkId) -> Option<&Replica> {
+        self.slots.get(&chunk).map(|slot| &slot.replica)
+    }
+
+    /// A replica to change. It is advanced at the end of the step, once however often it is touched.
+    pub fn touch(&mut self, chunk: ChunkId) -> Option<&mut Replica> {
+        let slot = self.slots.get_mut(&chunk)?;
+        if !std::mem::replace(&mut slot.is_touched, true) {
+            self.touched.push(chunk);
+        }
+        Some(&mut slot.replica)
+    }
+
+    /// Touches every replica that `wanted` picks, and applies `change` to it.
+    pub fn touch_where(&mut self, wanted: impl Fn(&Replica) -> bool, mut change: impl FnMut(&mut Replica)) {
+        for chunk in self.iter().filter(|replica| wanted(replica)).map(Replica::chunk).collect::<Vec<_>>() {
+            change(self.touch(chunk).expect("it was just seen"));
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Replica> {
+        self.slots.values().map(|slot| &slot.replica)
+    }
+
+    /// For changes that leave nothing to advance.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.slots.values_mut().map(|slot| &mut slot.replica)
+    }
+
+    /// The first replica from `chunk` on.
+    pub fn first_from(&self, chunk: ChunkId) -> Option<&Replica> {
+        self.slots.range(chunk..).next().map(|(_, slot)| &slot.replica)
+    }
+
+    /// Advances the replicas that were touched or are due. Returns whether there were any.
+    pub fn advance(&mut self, turn: &mut Turn) -> bool {
+        while let Some(&(due, chunk)) = self.wakeups.first().filter(|(due, _)| *due <= turn.host.now) {
+            self.wakeups.pop_first();
+            if let Some(slot) = self.slots.get_mut(&chunk).filter(|slot| slot.wakeup == Some(due)) {
+                slot.wakeup = None;
+                self.touch(chunk);
+            }
+        }
+        let any = !self.touched.is_empty();
+        for chunk in self.touched.drain(..) {
+            let Some(slot) = self.slots.get_mut(&chunk) else { continue };
+            slot.is_touched = false;
+            if let Some(due) =
+                slot.replica.advance(turn).filter(|&due| slot.wakeup.is_none_or(|set| due < set))
+            {
+                if let Some(set) = slot.wakeup.replace(due) {
+                    self.wakeups.remove(&(set, chunk));
+                }
+                self.wakeups.insert((due, chunk));
+            }
+        }
+        any
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        if self.touched.is_empty() {
+            self.wakeups.first().map(|&(due, _)| due)
+        } else {
+            Some(Time::default())
+        }
+    }
+}

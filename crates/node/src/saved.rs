@@ -1,0 +1,38 @@
+//! What the node keeps in the store beside payloads: a version byte, then postcard.
+
+use bytes::Bytes;
+use parvol_consensus::State;
+use parvol_types::control::NodeAddress;
+use parvol_types::{ClusterId, NodeId, ReplicaId, TrustId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const VERSION: u8 = 1;
+
+/// All that a node needs to start without a manager.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SavedNode {
+    pub id: NodeId,
+    pub cluster: ClusterId,
+    pub peers: Vec<NodeAddress>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SavedReplica {
+    pub id: ReplicaId,
+    pub chunk_bytes: u64,
+    /// The disk's trust when this was saved. Under any other the replica is a suspect, so one write
+    /// by the store makes suspects of them all, durably.
+    pub trust: TrustId,
+    pub state: State,
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    let mut bytes = Vec::with_capacity(64);
+    bytes.push(VERSION);
+    postcard::to_extend(value, bytes).expect("saved state is plain data").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+}

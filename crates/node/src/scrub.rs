@@ -1,0 +1,78 @@
+//! Reads every written block in the background, so that damage is found while other copies are sound.
+
+use std::time::Duration;
+
+use parvol_types::limits::REPAIR_PIECE_BYTES;
+use parvol_types::{ChunkId, Range, Time};
+
+use crate::host::{Host, Purpose, Reading};
+use crate::replicas::Replicas;
+
+/// The rest after a step that found nothing to read, or while a mend is under way.
+const BREATH: Duration = Duration::from_millis(2);
+
+pub(crate) struct Scrub {
+    chunk: ChunkId,
+    offset: u64,
+    /// Absent while a read is in flight.
+    due: Option<Time>,
+}
+
+impl Scrub {
+    pub fn new(start: Time) -> Self {
+        Self { chunk: ChunkId::default(), offset: 0, due: Some(start) }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.due
+    }
+
+    pub fn advance(&mut self, host: &mut Host, replicas: &Replicas) {
+        if self.due.is_none_or(|due| host.now < due) {
+            return;
+        }
+        let Some(replica) = replicas.first_from(self.chunk) else {
+            host.store.scrub_metadata();
+            *self = Self::new(host.now + host.config.scrub_pause);
+            return;
+        };
+        let chunk = replica.chunk();
+        if std::mem::replace(&mut self.chunk, chunk) != chunk {
+            self.offset = 0;
+        }
+        self.due = Some(host.now + BREATH);
+        if replica.is_mending() {
+            return;
+        }
+
+        let rest = Range::new(self.offset, replica.chunk_bytes().saturating_sub(self.offset));
+        let walk = host.store.extents(chunk, rest);
+        match (walk.found.first(), walk.resume) {
+            (Some(first), _) => {
+                let range = Range::new(first.offset, REPAIR_PIECE_BYTES.min(rest.end() - first.offset));
+                let id = host.store.read(chunk, range);
+                host.track(
+                    id,
+                    Reading {
+                        chunk,
+                        replica: replica.id(),
+                        bytes: range.len,
+                        purpose: Purpose::Scrub(range),
+                    },
+                );
+                self.due = None;
+            }
+            (None, Some(resume)) => self.offset = resume,
+            (None, None) => (self.chunk.index, self.offset) = (chunk.index + 1, 0),
+        }
+    }
+
+    /// The replica mends what was damaged. If it cannot, the next pass tries again.
+    pub fn on_read(&mut self, host: &Host, range: Range) {
+        self.offset = range.end();
+        self.due = Some(
+            host.now
+                + Duration::from_nanos(range.len * 1_000_000_000 / host.config.scrub_bytes_per_second.max(1)),
+        );
+    }
+}
