@@ -160,6 +160,12 @@ impl<D: Disk, W: Witness> Store<D, W> {
         payload_bytes == 0 || (fits && !self.failed)
     }
 
+    /// How much more payload it could take, if the file grew as far as it may.
+    pub fn room_bytes(&self) -> u64 {
+        let ungrown = self.growth.limit_blocks(&self.space) - self.space.total();
+        (self.free_blocks() + ungrown).saturating_sub(self.reserve_blocks()) * BLOCK_BYTES
+    }
+
     /// How many bytes have been accepted and are not yet durable. The caller bounds this.
     pub fn backlog_bytes(&self) -> u64 {
         self.lanes.backlog_bytes() + self.journal.backlog_bytes()
