@@ -51,6 +51,8 @@ pub struct Group {
     term: Term,
     suspect: bool,
     role: Role,
+    /// Whether it lets others stand until its next timeout.
+    withdrawn: bool,
     log: Log,
     ledger: Ledger,
     target: Option<Target>,
@@ -80,6 +82,7 @@ impl Group {
             term: state.term,
             suspect: state.suspect && !planted!(settings, SuspectVotes),
             role: Role::Follower(Follower::default()),
+            withdrawn: false,
             log: Log::open(state.lineage, state.base, state.checkpoint.index, found),
             ledger: state.checkpoint.ledger,
             target: None,
@@ -149,7 +152,9 @@ impl Group {
 
     /// An entry's payload could not be read back.
     pub fn handle_damaged(&mut self, id: EntryId) {
-        if self.log.damage(id) && !self.log.applied.contains(id.index) {
+        // Past the prefix no copy can stand in for it, so it needs replacing even if it is applied.
+        if self.log.damage(id) && id.index > self.log.applied.prefix() {
+            self.log.rewind();
             self.retract_acks();
         }
     }
@@ -157,6 +162,8 @@ impl Group {
     /// Acks only ever add to what a leader believes. A new incarnation makes it start afresh.
     fn retract_acks(&mut self) {
         self.log.review();
+        // The review takes applied entries for stored, though some may still be on their way to disk.
+        self.save(true);
         self.incarnation.0 = self.incarnation.0.wrapping_add(1);
         match &mut self.role {
             Role::Follower(follower) => follower.owes_ack = true,
@@ -193,9 +200,11 @@ impl Group {
 
     /// The [timer](Self::timer) has run out.
     pub fn handle_timeout(&mut self, links: &impl Links) {
+        self.withdrawn = false;
         match &self.role {
             Role::Follower(follower) if follower.leader.is_some() && !follower.doubting => self.wake(),
             Role::Follower(_) => self.start_poll(),
+            Role::Candidate(candidate) if self.has_votes(candidate) => self.withdraw(),
             Role::Candidate(_) => {
                 self.step_down();
                 self.start_poll();

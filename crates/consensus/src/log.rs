@@ -130,6 +130,12 @@ impl Log {
         if let Some((_, health @ Health::Writing)) = self.entries.get_mut(&id) {
             *health = Health::Stored;
             self.mark(id, Health::Stored);
+        } else if id.index <= self.base {
+            // It was applied and released first, and the lineage may have forgotten its term since.
+            let View { lineage, stored, .. } = &mut self.accepted;
+            if id.index <= lineage.base() || lineage.keeps(id) {
+                View::fill(stored, lineage, id.index);
+            }
         }
     }
 
@@ -140,6 +146,11 @@ impl Log {
         *health = Health::Damaged;
         self.damaged.insert(id);
         true
+    }
+
+    /// Has the entries that were applied past a hole applied again.
+    pub fn rewind(&mut self) {
+        self.applied = Marks::through(self.applied.prefix());
     }
 
     pub fn offer(&mut self, lineage: Lineage) {

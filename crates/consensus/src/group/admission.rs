@@ -66,13 +66,16 @@ impl Group {
     }
 
     fn must_wait(&self, leader: &Leader, command: &Command) -> bool {
+        let preparing = !self.log.applied.contains(leader.last_prepare);
         // Half of what a set can span, so that a replica that applies in another order has room too.
         !leader.admitted.reaches(command.seq, SESSION_COMMANDS)
             || match command.op {
-                Op::Prepare(..) => {
-                    self.ledger.intent.is_some() || !self.log.applied.contains(leader.last_prepare)
-                }
-                op => op.range().is_some_and(|range| self.ledger.is_blocked(range)),
+                Op::Prepare(..) => preparing || self.ledger.intent.is_some(),
+                op => op.range().is_some_and(|range| {
+                    let overlaps = |prepare: &Entry| prepare.action.footprint().overlaps(range);
+                    self.ledger.is_blocked(range)
+                        || preparing && self.log.at(leader.last_prepare).is_some_and(overlaps)
+                }),
             }
     }
 

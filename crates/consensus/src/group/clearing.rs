@@ -51,6 +51,17 @@ impl Group {
         }
     }
 
+    /// A suspect wins only by hearing from every voter, so it has the entries that it forgot. But it
+    /// may also have voted for a candidate outside its members, whom no voter that has joined elects.
+    pub(super) fn clear_leader(&mut self) {
+        if let Role::Leader(leader) = &self.role
+            && self.suspect
+            && leader.voters().all(|peer| peer.stage == Stage::Joined)
+        {
+            self.trust();
+        }
+    }
+
     pub(super) fn advance_clearing(&mut self) {
         let Role::Leader(leader) = &mut self.role else { return };
         for at in 0..leader.followers.len() {

@@ -6,7 +6,7 @@
 use parvol_types::{Index, ReplicaId, Term};
 
 use super::{Group, Role};
-use crate::{Checkpoint, Marks};
+use crate::{Checkpoint, Marks, Stage};
 
 impl Group {
     /// Agrees to take the blocks that changed after `since` from a leader whose checkpoint is at
@@ -19,10 +19,7 @@ impl Group {
         let Some(follower) = self.hear_leader(from) else { return false };
         follower.copy = Some(through);
         // The blocks may be older than an entry that was applied past a hole. Apply it again.
-        self.log.applied = Marks::through(applied);
-        if self.log.damaged_in(&self.log.accepted.lineage).next().is_some() {
-            self.retract_acks();
-        }
+        self.log.rewind();
         true
     }
 
@@ -35,6 +32,15 @@ impl Group {
     pub fn abandon_copy(&mut self) {
         if let Role::Follower(follower) = &mut self.role {
             follower.copy = None;
+        }
+    }
+
+    /// A leader may give a copy up without a word, and then sends the log if that can serve.
+    pub(super) fn abandon_needless_copy(&mut self) {
+        if self.stage() == Stage::Joined
+            && let Role::Follower(follower) = &mut self.role
+        {
+            follower.copy.take_if(|through| *through <= self.log.accepted.stored.prefix());
         }
     }
 

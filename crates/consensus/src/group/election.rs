@@ -79,7 +79,8 @@ impl Group {
     /// Gives up on any leader, and asks who would elect this replica.
     pub(super) fn start_poll(&mut self) {
         let (standing, members) = self.standing();
-        let voters = if members.has_voter(self.me) { members.voters.clone() } else { Vec::new() };
+        let stands = members.has_voter(self.me) && !self.withdrawn;
+        let voters = if stands { members.voters.clone() } else { Vec::new() };
         let Role::Follower(follower) = &mut self.role else { return };
         let poll = Poll {
             backers: vec![(self.me, self.suspect)],
@@ -106,6 +107,10 @@ impl Group {
                 // Whoever polls does not lead.
                 follower.leader.take_if(|leader| *leader == from);
                 if follower.leader.is_some() {
+                    // An idle follower would never find out by itself that its leader is gone.
+                    if self.standing().1.has_voter(from) {
+                        self.wake();
+                    }
                     return;
                 }
                 follower.poll.as_ref().map(|poll| poll.first)

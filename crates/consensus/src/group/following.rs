@@ -63,6 +63,7 @@ impl Group {
         }
         let Role::Follower(follower) = &mut self.role else { return None };
         (follower.leader, follower.doubting, follower.poll) = (Some(from), false, None);
+        self.withdrawn = false;
         Some(follower)
     }
 
@@ -83,6 +84,7 @@ impl Group {
             self.start_poll();
         }
         self.join();
+        self.abandon_needless_copy();
         self.apply();
         if settle {
             self.checkpoint_now();

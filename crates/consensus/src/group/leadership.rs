@@ -123,6 +123,7 @@ impl Group {
         if !self.reaches_quorum(&leader.members, links) {
             return self.step_down();
         }
+        self.clear_leader();
         self.commit();
         self.apply();
         self.start_serving();

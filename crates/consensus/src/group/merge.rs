@@ -8,7 +8,7 @@ use parvol_types::{EntryId, Index, ReplicaId, Term};
 use super::election::is_enough;
 use super::leadership::Leader;
 use super::{Group, Role, send};
-use crate::{Body, Canvass, Effect, Entry, Marks, Members, Vote};
+use crate::{Body, Canvass, Effect, Entry, Marks, Members, Standing, Vote};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Candidate {
@@ -50,13 +50,11 @@ impl Group {
 
     pub(super) fn on_vote(&mut self, from: ReplicaId, vote: Vote) {
         let known = &self.log.accepted.known;
-        let plausible = vote.applied <= known.prefix()
-            || planted!(self.settings, SkipCheckpointed)
-            || planted!(self.settings, NoSeal);
+        let plausible = vote.applied <= known.prefix() || planted!(self.settings, SkipCheckpointed);
         if let Role::Candidate(candidate) = &mut self.role
             && vote.incarnation == self.incarnation
             && candidate.members.has_voter(from)
-            && plausible
+            && (plausible || planted!(self.settings, NoSeal))
         {
             candidate.votes.insert(from, vote);
         }
@@ -85,8 +83,6 @@ impl Group {
         let skipped = verdict.skipped.len() as u64;
         self.effects.push(Effect::Elected { filled: candidate.filled, skipped });
 
-        // A suspect wins only by hearing from every voter, so it now has whatever it forgot.
-        self.suspect = false;
         self.accept(self.log.accepted.lineage.succeeded(self.term, verdict.end, &verdict.skipped));
         let members = self.pending_members().last().unwrap_or(&self.ledger.members).clone();
         self.role = Role::Leader(Box::new(Leader::new(
@@ -110,10 +106,24 @@ impl Group {
         }
     }
 
+    pub(super) fn has_votes(&self, candidate: &Candidate) -> bool {
+        let voters = candidate.votes.iter().map(|(&id, vote)| (id, vote.suspect));
+        is_enough(&candidate.members, voters.chain([(self.me, self.suspect)]))
+    }
+
+    /// Gives up a merge that lacks entries, not votes. Others may be able to do without them, but
+    /// would back this replica again if it stood at once. Asking with no standing makes them stand.
+    pub(super) fn withdraw(&mut self) {
+        let Role::Candidate(candidate) = &self.role else { return };
+        let none = Standing { lineage: Term(0), prefix: Index(0) };
+        self.effects.extend(candidate.votes.keys().map(|&to| send(self.term, to, Body::Poll(none))));
+        self.step_down();
+        self.withdrawn = true;
+    }
+
     /// Decides every slot of the open term, or nothing while a vote or an entry is still needed.
     fn merge(&self, candidate: &Candidate) -> Option<Verdict> {
-        let voters = candidate.votes.iter().map(|(&id, vote)| (id, vote.suspect));
-        if !is_enough(&candidate.members, voters.chain([(self.me, self.suspect)])) {
+        if !self.has_votes(candidate) {
             return None;
         }
         let own = self.vote(self.incarnation);

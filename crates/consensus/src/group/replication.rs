@@ -19,6 +19,11 @@ impl Group {
                 peer.start_over();
                 continue;
             }
+            // A learner on a lineage that is never sealed would refuse every candidate that counts
+            // it as a voter, and could not stand itself.
+            if !leader.serving && !leader.members.has_voter(peer.id) {
+                continue;
+            }
             if !std::mem::replace(&mut peer.asked, true) {
                 let body = match peer.stage {
                     Stage::Joined => Body::Settle(notice()),
@@ -89,7 +94,8 @@ impl Group {
     }
 
     fn counts_itself(&self) -> bool {
-        matches!(&self.role, Role::Leader(leader) if leader.members.has_voter(self.me)) && self.unsaved == 0
+        let votes = matches!(&self.role, Role::Leader(leader) if leader.members.has_voter(self.me));
+        votes && !self.suspect && self.unsaved == 0
     }
 
     pub(super) fn commit(&mut self) {
