@@ -12,8 +12,8 @@ use super::route::Route;
 use crate::RequestId;
 use crate::links::{Lane, Links};
 
-/// How many copies of a small call are sent in quick succession, on alternate connections. A lost
-/// packet would otherwise cost it TCP's timeout of 200 ms.
+/// How often a small call is soon repeated, on alternate connections. A lost packet would otherwise
+/// cost it a timeout of TCP's.
 const QUICK_COPIES: u32 = 3;
 
 /// A node that is alive and keeps its connection owes an answer, however slow it is. But it answers
@@ -44,6 +44,8 @@ pub(super) struct Call {
     pub payload: Payload,
     pub made: Time,
     lane: Lane,
+    /// How often it has been sent, to any node.
+    copies: u32,
     sent: Option<Sent>,
 }
 
@@ -55,7 +57,7 @@ impl Call {
             Ask::Extents { .. } => Lane::Pages,
             _ => Lane::Control,
         };
-        Self { request, message, payload, made: Time::default(), lane, sent: None }
+        Self { request, message, payload, made: Time::default(), lane, copies: 0, sent: None }
     }
 
     pub fn chunk(&self) -> usize {
@@ -88,12 +90,13 @@ impl Call {
     ) -> Time {
         let conn = links.send(now, net, (node, self.lane), &self.message, &self.payload);
         let (first, earlier) = self.sent.map_or((now, 0), |sent| (sent.first, sent.copies));
-        let wait = match self.lane {
-            Lane::Small if earlier < QUICK_COPIES => route.small_patience() * (1 << earlier),
-            Lane::Small => PATIENCE * (1 << (earlier - QUICK_COPIES).min(MOST_DOUBLINGS)),
-            Lane::Control | Lane::Pages => PATIENCE * (1 << earlier.min(MOST_DOUBLINGS)),
-            Lane::Bulk => BULK_PATIENCE * (1 << earlier.min(MOST_DOUBLINGS)),
+        let wait = if self.lane == Lane::Small && self.copies < QUICK_COPIES {
+            route.small_patience() * (1 << self.copies)
+        } else {
+            (if self.lane == Lane::Bulk { BULK_PATIENCE } else { PATIENCE })
+                * (1 << earlier.min(MOST_DOUBLINGS))
         };
+        self.copies += 1;
         self.sent = Some(Sent { node, conn, first, last: now, copies: earlier + 1, again_at: now + wait });
         now + wait
     }
