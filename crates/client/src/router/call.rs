@@ -14,7 +14,7 @@ use crate::links::{Lane, Links};
 
 /// How often a small call is soon repeated, on alternate connections. A lost packet would otherwise
 /// cost it a timeout of TCP's.
-const QUICK_COPIES: u32 = 0;
+const QUICK_COPIES: u32 = 3;
 
 /// A node that is alive and keeps its connection owes an answer, however slow it is. But it answers
 /// only the last copy to arrive, and that can be an old one from a connection that we have closed.

@@ -72,7 +72,6 @@ fn a_slow_leader_is_sent_a_large_write_once_and_keeps_its_place() {
 }
 
 #[test]
-#[ignore = "quick copies are off"]
 fn a_log_append_gets_past_any_one_stalled_connection() {
     let mut copied = 0;
     for seed in 0..20 {
