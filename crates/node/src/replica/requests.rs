@@ -103,13 +103,18 @@ impl Replica {
                 let request = Request { payload: Payload::EMPTY, ..request };
                 self.requests.reads.push_back(Read { request, round, answer, blocks });
             }
-            Err(refusal) => {
+            Err(refusal @ Refusal::NotLeader { leader }) => {
                 // A gateway comes to a follower when it has lost the leader. So may the group have.
-                if let Refusal::NotLeader { .. } = refusal {
-                    self.group.wake();
+                self.group.wake();
+                // Waiting is of use only if an election can be held here.
+                if leader.is_none() && self.group.timer(&turn.links()).is_some() {
+                    self.requests.park_or_refuse(turn, request, refusal);
+                } else {
+                    client.answer(turn, Err(refusal));
                 }
-                self.requests.park_or_refuse(turn, request, refusal);
             }
+            Err(Refusal::Busy) => self.requests.park_or_refuse(turn, request, Refusal::Busy),
+            Err(refusal) => client.answer(turn, Err(refusal)),
         }
     }
 
@@ -204,9 +209,7 @@ type Started = (Round, Answer, Option<ReadId>);
 impl Requests {
     fn park_or_refuse(&mut self, turn: &mut Turn, request: Request, refusal: Refusal) {
         let host = &mut *turn.host;
-        let may_pass = matches!(refusal, Refusal::Busy | Refusal::NotLeader { leader: None });
-        if may_pass
-            && host.now < request.expires
+        if host.now < request.expires
             && self.parked.len() < REPLICA_REQUESTS
             && host.held_bytes < NODE_HELD_BYTES
         {

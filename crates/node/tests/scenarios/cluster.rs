@@ -1,0 +1,276 @@
+//! Three nodes and one volume on virtual hardware, with the orders written by hand.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_client::{Reply, Request, Verifier, Volume};
+use parvol_io::virt::{Drive, DriveConfig, Host, VirtNet, VirtWitness, World};
+use parvol_node::{Config, Node, Ordering, StoreOptions};
+use parvol_types::control::{
+    Assignment, Founding, Layout, NodeAddress, NodeCounters, NodeReport, Orders, Target,
+};
+use parvol_types::limits::{MIB, MIN_CHUNK_BYTES};
+use parvol_types::{ChunkId, ClusterId, Epoch, NodeId, Range, ReplicaId, Time, TrustId, VolumeId};
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub const PAGE: u64 = 16 << 10;
+const PORT: u16 = 7000;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Machine {
+    pub drive: Drive,
+    pub host: Host,
+    pub witness: VirtWitness,
+    pub running: Option<(Node, VirtNet)>,
+    pub is_paused: bool,
+    /// The member that it is in every group, and its trust when it became that.
+    member: ReplicaId,
+    trust: Option<TrustId>,
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub machines: Vec<Machine>,
+    pub config: Config,
+    chunks: u32,
+    generation: u64,
+    volume: Volume,
+    net: VirtNet,
+    rng: ChaCha8Rng,
+    /// The last page written at each offset.
+    pages: BTreeMap<u64, Bytes>,
+}
+
+fn founder(at: usize) -> ReplicaId {
+    ReplicaId { node: NodeId(at as u32 + 1), serial: at as u32 }
+}
+
+impl Cluster {
+    /// Machine 0 is the preferred leader of every chunk.
+    pub fn start(chunks: u32, tune: impl FnOnce(&mut Config)) -> Self {
+        let world = World::new(1);
+        let machine = |at: usize| Machine {
+            drive: world.drive(DriveConfig::default()),
+            host: world.host([10, 0, 0, at as u8 + 1]),
+            witness: VirtWitness::default(),
+            running: None,
+            is_paused: false,
+            member: founder(at),
+            trust: None,
+        };
+        let machines: Vec<Machine> = (0..3).map(machine).collect();
+        let mut config = Config::new(NodeId(0), Ordering::Parallel);
+        tune(&mut config);
+        let mut cluster = Self {
+            volume: Volume::attach(layout(&machines, chunks), Epoch(1), Default::default()).unwrap(),
+            net: world.host([10, 0, 1, 1]).start(),
+            world,
+            machines,
+            config,
+            chunks,
+            generation: 0,
+            rng: ChaCha8Rng::seed_from_u64(2),
+            pages: BTreeMap::new(),
+        };
+        (0..3).for_each(|at| cluster.boot(at));
+        cluster.settle();
+        cluster
+    }
+
+    pub fn boot(&mut self, at: usize) {
+        let machine = &mut self.machines[at];
+        let config = Config { id: machine.member.node, ..self.config };
+        let options =
+            StoreOptions { initial_bytes: 8 * MIB, ..StoreOptions::new(512 * MIB, self.rng.random()) };
+        let node =
+            Node::open(config, machine.drive.open(), machine.witness.clone(), options, self.world.now())
+                .unwrap();
+        machine.trust.get_or_insert(node.report().trust);
+        machine.running = Some((node, machine.host.listen(PORT)));
+        self.give_orders();
+    }
+
+    pub fn kill(&mut self, at: usize) {
+        self.machines[at].running = None;
+    }
+
+    /// Empties a dead machine's disk, and makes it a new member of every group.
+    pub fn wipe(&mut self, at: usize) {
+        self.generation += 1;
+        let machine = &mut self.machines[at];
+        machine.drive.restore(&Default::default());
+        (machine.member.serial, machine.trust) = (2 + self.generation as u32, None);
+    }
+
+    fn give_orders(&mut self) {
+        let peers = layout(&self.machines, 0).nodes;
+        let target = Target {
+            generation: self.generation,
+            voters: self.machines.iter().map(|machine| machine.member).collect(),
+        };
+        for machine in &mut self.machines {
+            let Some((node, _)) = &mut machine.running else { continue };
+            let assignment = |index| Assignment {
+                chunk: ChunkId { volume: VolumeId(1), index },
+                chunk_bytes: MIN_CHUNK_BYTES,
+                replica: machine.member,
+                trust: machine.trust.unwrap(),
+                founding: Founding { voters: (0..3).map(founder).collect(), epoch: Epoch(0) },
+                target: target.clone(),
+                preferred_leader: Some(target.voters[0]),
+            };
+            let orders = Orders {
+                cluster: ClusterId(1),
+                disk: node.report().disk,
+                revision: self.generation,
+                assignments: (0..self.chunks).map(assignment).collect(),
+                removals: Vec::new(),
+                peers: peers.clone(),
+                trusted: None,
+            };
+            node.obey(orders).unwrap();
+        }
+    }
+
+    pub fn report(&self, at: usize) -> NodeReport {
+        self.machines[at].running.as_ref().unwrap().0.report()
+    }
+
+    pub fn counters(&self, at: usize) -> NodeCounters {
+        self.report(at).counters
+    }
+
+    /// Lets time pass until the next event or `deadline`, then steps everything that runs.
+    fn turn(&mut self, deadline: Time) {
+        let nodes = self
+            .machines
+            .iter()
+            .filter(|machine| !machine.is_paused)
+            .filter_map(|machine| machine.running.as_ref());
+        let deadlines = nodes.filter_map(|(node, _)| node.deadline()).chain(self.volume.deadline());
+        self.world.wait(Some(deadlines.fold(deadline, Time::min)));
+        for machine in self.machines.iter_mut().filter(|machine| !machine.is_paused) {
+            if let Some((node, net)) = &mut machine.running {
+                node.step(self.world.now(), net).unwrap();
+            }
+        }
+        self.volume.step(self.world.now(), &mut self.net);
+    }
+
+    /// Whether the condition came true in time.
+    pub fn run_within(&mut self, limit: Duration, mut condition: impl FnMut(&mut Self) -> bool) -> bool {
+        let deadline = self.world.now() + limit;
+        while !condition(self) {
+            if self.world.now() >= deadline {
+                return false;
+            }
+            self.turn(deadline);
+        }
+        true
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl FnMut(&mut Self) -> bool) {
+        assert!(
+            self.run_within(PATIENCE, condition),
+            "it never happened: {:#?}",
+            self.report(0).replicas.first()
+        );
+    }
+
+    /// Whether machine 0 leads every chunk with exactly the present members, all in sync.
+    pub fn is_whole(&self) -> bool {
+        self.report(0).replicas.iter().all(|replica| {
+            replica.leading.as_ref().is_some_and(|leading| {
+                leading.voters.len() == 3
+                    && self.machines.iter().all(|machine| leading.in_sync.contains(&machine.member))
+            })
+        })
+    }
+
+    /// Runs until the cluster is whole and every group is silent.
+    #[track_caller]
+    pub fn settle(&mut self) {
+        self.run_until(|cluster| {
+            let mut nodes = cluster.machines.iter().filter_map(|machine| machine.running.as_ref());
+            cluster.volume.is_idle() && nodes.all(|(node, _)| node.busy_groups() == 0) && cluster.is_whole()
+        });
+    }
+
+    pub fn submit(&mut self, request: Request) {
+        self.volume.submit(self.world.now(), request).unwrap();
+        self.volume.step(self.world.now(), &mut self.net);
+    }
+
+    pub fn reply_within(&mut self, limit: Duration) -> Option<Reply> {
+        let mut reply = None;
+        self.run_within(limit, |cluster| {
+            reply = cluster.volume.poll().map(|completion| completion.result.unwrap());
+            reply.is_some()
+        });
+        reply
+    }
+
+    /// Writes new bytes to these pages, 32 at a time.
+    pub fn write(&mut self, pages: impl IntoIterator<Item = u64>) {
+        let mut in_flight = 0;
+        for page in pages {
+            let mut data = vec![0; PAGE as usize];
+            self.rng.fill_bytes(&mut data);
+            self.pages.insert(page * PAGE, data.into());
+            self.submit(Request::Write { offset: page * PAGE, data: self.pages[&(page * PAGE)].clone() });
+            in_flight += 1;
+            if in_flight == 32 {
+                assert_eq!(self.reply_within(PATIENCE), Some(Reply::Done));
+                in_flight -= 1;
+            }
+        }
+        (0..in_flight).for_each(|_| assert_eq!(self.reply_within(PATIENCE), Some(Reply::Done)));
+    }
+
+    pub fn page(&self, page: u64) -> Bytes {
+        self.pages[&(page * PAGE)].clone()
+    }
+
+    /// Flips a bit in the copy of a page that one machine holds.
+    pub fn damage(&self, at: usize, page: u64) {
+        let (drive, wanted) = (&self.machines[at].drive, self.page(page));
+        let (image, mut sector) = (drive.snapshot(), [0; 512]);
+        let found = (0..image.size_bytes()).step_by(512).find(|&offset| {
+            image.read(offset, &mut sector);
+            sector == wanted[..512]
+        });
+        drive.flip_bit(found.expect("the page is on the disk"), 3);
+    }
+
+    /// Every page reads back right, and the replicas are equal.
+    pub fn check(&mut self) {
+        self.settle();
+        for (offset, data) in self.pages.clone() {
+            self.submit(Request::Read(Range::new(offset, PAGE)));
+            assert!(self.reply_within(PATIENCE) == Some(Reply::Data(data)), "the page at {offset} is wrong");
+        }
+        let mut verifier = Verifier::new(layout(&self.machines, self.chunks)).unwrap();
+        let mut net = self.world.host([10, 0, 1, 2]).start();
+        self.run_until(|cluster| {
+            verifier.step(cluster.world.now(), &mut net);
+            verifier.is_done()
+        });
+        assert_eq!(verifier.findings(), []);
+    }
+}
+
+fn layout(machines: &[Machine], chunks: u32) -> Layout {
+    let address =
+        |machine: &Machine| NodeAddress { node: machine.member.node, address: machine.host.address(PORT) };
+    Layout {
+        cluster: ClusterId(1),
+        volume: VolumeId(1),
+        size_bytes: u64::from(chunks) * MIN_CHUNK_BYTES,
+        chunk_bytes: MIN_CHUNK_BYTES,
+        chunks: vec![machines.iter().map(|machine| machine.member.node).collect(); chunks as usize],
+        nodes: machines.iter().map(address).collect(),
+    }
+}

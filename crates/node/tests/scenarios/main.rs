@@ -1,0 +1,170 @@
+//! Each way in which a node comes back or is mended, and that it takes the cheapest. Times are virtual.
+
+mod cluster;
+
+use std::time::Duration;
+
+use cluster::{Cluster, PAGE};
+use parvol_client::{Reply, Request};
+use parvol_types::Range;
+use parvol_types::limits::MIN_CHUNK_BYTES;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn first_page_of_each(chunks: u64) -> impl Iterator<Item = u64> {
+    (0..chunks).map(|chunk| chunk * MIN_CHUNK_BYTES / PAGE)
+}
+
+#[test]
+fn hundreds_of_idle_groups_wait_for_nothing_and_write_nothing() {
+    let mut cluster = Cluster::start(400, |_| {});
+    cluster.write(first_page_of_each(400));
+    cluster.settle();
+    cluster.run_within(SECOND, |_| false);
+
+    let before = cluster.machines[0].drive.counts();
+    let woke = cluster.run_within(30 * SECOND, |cluster| {
+        cluster.machines.iter().any(|machine| machine.running.as_ref().unwrap().0.busy_groups() > 0)
+    });
+    assert!(!woke);
+    assert_eq!(cluster.machines[0].drive.counts(), before);
+}
+
+#[test]
+fn every_chunk_of_a_failed_leader_writes_again_within_a_second() {
+    let faults: [fn(&mut Cluster); 4] = [
+        |cluster| cluster.kill(0),
+        |cluster| cluster.machines[0].is_paused = true,
+        |cluster| cluster.machines[0].host.isolate(true),
+        |cluster| (1..3).for_each(|at| cluster.machines[0].host.cut_to(&cluster.machines[at].host)),
+    ];
+    for (which, fault) in faults.into_iter().enumerate() {
+        let mut cluster = Cluster::start(130, |_| {});
+        cluster.write(first_page_of_each(130));
+        let start = cluster.world.now();
+        fault(&mut cluster);
+        cluster.write(first_page_of_each(130));
+        let took = cluster.world.now() - start;
+        assert!(took < SECOND, "fault {which} took {took:?}");
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_commits_on_its_followers_and_is_replaced() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write([0]);
+    cluster.settle();
+    cluster.machines[0].drive.stall(true);
+    let start = cluster.world.now();
+    cluster.write([1]);
+    assert!(cluster.world.now() - start < SECOND / 10);
+
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert_eq!(cluster.reply_within(SECOND), Some(Reply::Data(cluster.page(0))));
+    cluster.machines[0].drive.heal();
+    cluster.check();
+}
+
+#[test]
+fn a_short_absence_is_caught_up_from_the_log() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.kill(2);
+    cluster.write(0..200);
+    cluster.boot(2);
+    cluster.check();
+    let leader = cluster.counters(0);
+    assert_eq!((leader.copies, leader.entries_resent, leader.elections), (0, 200, 1));
+}
+
+#[test]
+fn a_long_absence_copies_only_what_changed() {
+    let mut cluster = Cluster::start(1, |config| config.group.retain_entries = 64);
+    cluster.write(0..1000);
+    // Long enough for the last checkpoint to reach the disk, or the copy would rightly start earlier.
+    cluster.run_within(SECOND, |_| false);
+    cluster.kill(2);
+    cluster.write((0..500).map(|write| write % 40));
+    cluster.boot(2);
+    cluster.check();
+    assert_eq!(cluster.counters(0).copy_bytes, 40 * PAGE);
+}
+
+#[test]
+fn an_empty_disk_is_sent_only_the_written_blocks() {
+    let mut cluster = Cluster::start(2, |_| {});
+    cluster.write((0..100).map(|page| page * 77));
+    cluster.settle();
+    cluster.kill(2);
+    cluster.wipe(2);
+    cluster.boot(2);
+    cluster.check();
+    assert_eq!(cluster.counters(0).copy_bytes, 100 * PAGE);
+}
+
+#[test]
+fn a_copy_ends_although_writes_never_stop_and_the_log_is_short() {
+    let mut cluster = Cluster::start(1, |config| {
+        (config.group.retain_entries, config.copy_bytes_per_second) = (256, 32 << 20);
+    });
+    cluster.write(0..1000);
+    cluster.kill(2);
+    cluster.wipe(2);
+    cluster.boot(2);
+    let mut pages = (0..).map(|write| write * 37 % 1000);
+    for _ in 0..1000 {
+        cluster.write(pages.by_ref().take(64));
+        if cluster.is_whole() {
+            assert!(cluster.counters(0).copies > 1);
+            return cluster.check();
+        }
+    }
+    panic!("the new replica never caught up");
+}
+
+#[test]
+fn an_old_disk_stalls_the_chunk_while_the_only_other_holder_is_down() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write([0]);
+    cluster.settle();
+    let image = cluster.machines[1].drive.snapshot();
+    cluster.kill(2);
+    cluster.write([0]);
+    cluster.kill(0);
+    cluster.kill(1);
+    cluster.machines[1].drive.restore(&image);
+    cluster.boot(1);
+    cluster.boot(2);
+
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert_eq!(cluster.reply_within(20 * SECOND), None);
+    cluster.boot(0);
+    assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Data(cluster.page(0))));
+    cluster.check();
+}
+
+#[test]
+fn a_crashed_process_votes_at_once() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write(0..10);
+    cluster.kill(0);
+    cluster.kill(1);
+    cluster.boot(1);
+    cluster.write(0..10);
+    cluster.boot(0);
+    cluster.check();
+}
+
+#[test]
+fn damage_is_mended_by_a_read_and_by_the_scrub() {
+    let mut cluster = Cluster::start(1, |config| config.scrub_pause = 10 * SECOND);
+    cluster.write(0..50);
+    cluster.settle();
+    cluster.damage(0, 7);
+    cluster.damage(2, 9);
+
+    cluster.submit(Request::Read(Range::new(7 * PAGE, PAGE)));
+    assert_eq!(cluster.reply_within(SECOND), Some(Reply::Data(cluster.page(7))));
+    assert_eq!((cluster.counters(0).damage_mended, cluster.counters(2).damage_mended), (1, 0));
+    cluster.run_until(|cluster| cluster.counters(2).damage_mended == 1);
+    cluster.check();
+}
