@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::{Result, anyhow};
+use clap::error::ErrorKind;
 use clap::{ArgGroup, Args, Parser, Subcommand};
 use parvol_types::limits::DEFAULT_CHUNK_BYTES;
 
@@ -96,6 +98,15 @@ pub struct Dev {
     /// Whether healthy replicas move to even out the nodes [default: true]
     #[arg(long, value_name = "BOOL")]
     pub rebalance: Option<bool>,
+    /// How long a node's peers wait for it before they elect new leaders
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    pub peer_timeout: Option<Duration>,
+    /// How long a node rests before each pass of its scrub
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    pub scrub_pause: Option<Duration>,
+    /// Keep the nodes' witnesses in this directory, which must be in memory
+    #[arg(long, value_name = "DIR")]
+    pub witness_dir: Option<PathBuf>,
     /// Keep the metadata in this running etcd, and not in a file
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     pub etcd: Vec<String>,
@@ -177,6 +188,8 @@ pub enum VolumeCommand {
 
 #[derive(Debug, Subcommand)]
 pub enum NodeCommand {
+    /// Run the node that --config describes, in the foreground
+    Run,
     /// List the nodes
     List,
     /// Move all of a node's replicas to other nodes, and give it no more
@@ -212,6 +225,18 @@ pub struct Evacuation {
 pub enum ManagerCommand {
     /// Run the manager that --config describes, in the foreground
     Run,
+}
+
+/// A mistake is one sentence like any other failure. A request for help is answered here, and exits.
+pub fn parse() -> Result<Cli> {
+    Cli::try_parse().map_err(|error| {
+        if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+            error.exit();
+        }
+        let text = error.to_string();
+        let paragraph = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
+        anyhow!("{}; see --help", paragraph.split_whitespace().collect::<Vec<_>>().join(" "))
+    })
 }
 
 /// A bare number is seconds.

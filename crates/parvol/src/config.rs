@@ -40,6 +40,19 @@ pub struct NodeConfig {
     pub rack: Option<String>,
     #[serde(default)]
     pub ordering: Ordering,
+    /// A peer that leaves a ping unanswered this long is taken to be down.
+    #[serde(default, with = "humantime_serde")]
+    pub peer_timeout: Option<Duration>,
+    /// While a write has been in flight this long, the node's peers do without it.
+    #[serde(default, with = "humantime_serde")]
+    pub disk_timeout: Option<Duration>,
+    /// How much it copies in a second while it also serves clients.
+    pub copy_rate: Option<Size>,
+    /// How much the scrub reads in a second.
+    pub scrub_rate: Option<Size>,
+    /// The rest before each pass of the scrub.
+    #[serde(default, with = "humantime_serde")]
+    pub scrub_pause: Option<Duration>,
     /// Where the witness is kept. It must be in memory, so that it goes when the machine does.
     pub witness_dir: Option<PathBuf>,
     pub pid_file: Option<PathBuf>,

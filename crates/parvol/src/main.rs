@@ -12,13 +12,13 @@ mod size;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{CommandFactory, Parser};
+use clap::CommandFactory;
 
 use crate::admin::Admin;
 use crate::cli::{Cli, Command, ManagerCommand, NodeCommand, VolumeCommand};
 
 fn main() -> ExitCode {
-    match run(&Cli::parse()) {
+    match cli::parse().and_then(|cli| run(&cli)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("parvol: {error:#}");
@@ -44,6 +44,7 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::Delete { name, force, yes } => admin()?.delete(name, *force, *yes),
         },
         Command::Node(command) => match command {
+            NodeCommand::Run => roles::node::run(global),
             NodeCommand::List => admin()?.list_nodes(),
             NodeCommand::Drain(evacuation) => admin()?.drain(evacuation),
             NodeCommand::Remove(evacuation) => admin()?.remove(evacuation),

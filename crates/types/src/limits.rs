@@ -143,6 +143,7 @@ pub const INTAKE_SEGMENTS: usize = 160;
 pub const BATCHES_IN_FLIGHT: usize = 20;
 /// The most disk reads in flight for one read of a chunk.
 pub const READ_PARTS_IN_FLIGHT: usize = 32;
+
 // Managers
 
 /// The most chunks in one volume, so that making or growing it is one metadata transaction.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{self, Path};
 
 use anyhow::{Context, Result, ensure};
 use parvol_types::NodeId;
@@ -65,6 +65,11 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
             host: Some(node_name(id)),
             rack: None,
             ordering: nodes.first().map_or(Ordering::Parallel, |first| first.ordering),
+            peer_timeout: None,
+            disk_timeout: None,
+            copy_rate: None,
+            scrub_rate: None,
+            scrub_pause: None,
             witness_dir: None,
             pid_file: Some(format!("{}.pid", node_name(id)).into()),
         });
@@ -86,6 +91,10 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
     for ((position, name), mut node) in (0..).zip(&layout.nodes).zip(nodes) {
         node.managers.clone_from(&layout.manager_addresses);
         node.capacity = options.node_capacity.unwrap_or(node.capacity);
+        node.peer_timeout = options.peer_timeout.or(node.peer_timeout);
+        node.scrub_pause = options.scrub_pause.or(node.scrub_pause);
+        node.witness_dir =
+            options.witness_dir.as_deref().map(path::absolute).transpose()?.or(node.witness_dir);
         node.ordering = options.ordering.unwrap_or(node.ordering);
         node.rack = options.racks.map(|racks| format!("rack-{}", position % racks + 1)).or(node.rack);
         config::write(&dir.join(format!("{name}.toml")), &node)?;

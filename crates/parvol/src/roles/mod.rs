@@ -3,3 +3,4 @@
 pub mod gateway;
 mod mailbox;
 pub mod manager;
+pub mod node;

@@ -1,7 +1,9 @@
 //! A real cluster for a test: `parvol dev` in a directory of its own. Dropping it, also in a panic,
 //! kills every process by its id and deletes the directory.
 
-#![allow(dead_code, reason = "each test file uses a part")]
+#![allow(dead_code, unused_imports, reason = "each test file uses a part")]
+
+mod etcd;
 
 use std::fs::{self, File};
 use std::os::unix::net::UnixStream;
@@ -14,6 +16,8 @@ pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
+
+pub use self::etcd::Etcd;
 
 pub const PARVOL: &str = env!("CARGO_BIN_EXE_parvol");
 /// Far longer than anything takes. It only turns a hang into a failure.
@@ -32,10 +36,29 @@ pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
 /// Runs a program that must succeed, and gives what it printed.
 #[track_caller]
 pub fn succeed(command: &mut Command) -> String {
-    let Output { status, stdout, stderr } = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+    let Output { status, stdout, stderr } =
+        command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
     let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
     assert!(status.success(), "{command:?} ended with {status}:\n{stdout}{stderr}");
     stdout.into_owned()
+}
+
+/// Runs qemu-io's commands, such as `write -P 7 0 4k`, which must all succeed.
+#[track_caller]
+pub fn qemu_io(uri: &str, commands: &[&str]) {
+    succeed(&mut qemu_io_command(uri, commands));
+}
+
+/// Gives whether they all did.
+pub fn try_qemu_io(uri: &str, commands: &[&str]) -> bool {
+    qemu_io_command(uri, commands).output().unwrap().status.success()
+}
+
+fn qemu_io_command(uri: &str, commands: &[&str]) -> Command {
+    let mut command = Command::new("timeout");
+    command.args([&LIMIT.as_secs().to_string(), "qemu-io", "-f", "raw", uri]);
+    command.args(commands.iter().flat_map(|each| ["-c", each]));
+    command
 }
 
 /// A process that is killed when this is dropped.
@@ -113,16 +136,18 @@ pub struct Cluster {
     dev: Option<Process>,
     restarted: Vec<Process>,
     dir: TempDir,
-    /// Unix sockets' paths must be short, and the target directory's may not be.
-    sockets: TempDir,
+    /// For witnesses, which must be in memory, and for Unix sockets, whose paths must be short.
+    memory: TempDir,
 }
 
 impl Cluster {
     /// Starts `parvol dev` with these further arguments, and waits until it is ready.
     pub fn start(arguments: &str) -> Self {
         // Not in /tmp, which may be in memory.
-        let dir = tempfile::Builder::new().prefix("cluster-").tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let mut cluster = Self { dev: None, restarted: Vec::new(), dir, sockets: TempDir::new().unwrap() };
+        let dir =
+            tempfile::Builder::new().prefix("cluster-").tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let memory = tempfile::Builder::new().prefix("parvol-test-").tempdir_in("/dev/shm").unwrap();
+        let mut cluster = Self { dev: None, restarted: Vec::new(), dir, memory };
         cluster.start_again(arguments);
         cluster
     }
@@ -132,6 +157,7 @@ impl Cluster {
         let client = self.path("client.toml");
         fs::remove_file(&client).ok();
         let mut command = self.command(&format!("dev {arguments}"));
+        command.arg("--witness-dir").arg(self.memory.path().join("witnesses"));
         let dev = Process::spawn(command.arg("--dir").arg(self.dir.path()), self.path("dev.log"));
         let dev = self.dev.insert(dev);
         wait_until("the cluster is ready", || {
@@ -211,9 +237,10 @@ impl Cluster {
     /// The same without waiting.
     pub fn begin_attach(&self, volume: &str, arguments: &str) -> Attachment {
         let name = format!("{volume}-{:08x}", rand::random::<u32>());
-        let socket = self.sockets.path().join(&name);
+        let socket = self.memory.path().join(&name);
         let mut command = self.command(&format!("attach {volume} {arguments}"));
-        let process = Process::spawn(command.arg("--socket").arg(&socket), self.path(&format!("attach-{name}.log")));
+        let process =
+            Process::spawn(command.arg("--socket").arg(&socket), self.path(&format!("attach-{name}.log")));
         Attachment { process, uri: format!("nbd+unix:///{volume}?socket={}", socket.display()), socket }
     }
 
@@ -237,7 +264,10 @@ impl Cluster {
     pub fn restart(&mut self, name: &str) {
         let role = name.split('-').next().unwrap();
         let mut command = self.command(&format!("{role} run --config"));
-        let mut process = Process::spawn(command.arg(self.path(&format!("{name}.toml"))), self.path(&format!("{name}.log")));
+        let mut process = Process::spawn(
+            command.arg(self.path(&format!("{name}.toml"))),
+            self.path(&format!("{name}.log")),
+        );
         wait_until("the process has started", || {
             assert!(process.is_running(), "{name} ended:\n{}", process.log());
             self.pid(name) == Some(Pid::from_child(&process.child))
@@ -245,9 +275,18 @@ impl Cluster {
         self.restarted.push(process);
     }
 
+    /// Does to a stopped node's witness what restarting its machine would.
+    pub fn forget_witness(&self, id: u32) {
+        let paths = fs::read_dir(self.memory.path().join("witnesses")).unwrap().map(|entry| entry.unwrap());
+        let mut own =
+            paths.filter(|entry| entry.file_name().to_string_lossy().starts_with(&format!("node-{id}-")));
+        fs::remove_file(own.next().expect("the node has a witness").path()).unwrap();
+    }
+
     fn files(&self, extension: &str) -> Vec<PathBuf> {
         let paths = fs::read_dir(self.dir.path()).unwrap().map(|entry| entry.unwrap().path());
-        let mut paths: Vec<_> = paths.filter(|path| path.extension().is_some_and(|e| e == extension)).collect();
+        let mut paths: Vec<_> =
+            paths.filter(|path| path.extension().is_some_and(|e| e == extension)).collect();
         paths.sort();
         paths
     }

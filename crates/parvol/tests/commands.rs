@@ -1,0 +1,147 @@
+//! The command line, against a real cluster.
+
+mod harness;
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use harness::{Cluster, Signal, qemu_io, try_qemu_io, wait_until};
+use serde_json::json;
+
+#[test]
+fn a_volume_is_made_grown_listed_and_deleted() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 2000G");
+    cluster.wait_healthy();
+    let volume = cluster.json("volume show db");
+    assert_eq!((&volume["name"], &volume["size"]), (&json!("db"), &json!(2000u64 << 30)));
+    assert_eq!(volume["chunks"][199]["index"], 199);
+    assert_eq!(volume["chunks"][199]["replicas"], json!([1, 2, 3]));
+    assert!(volume["chunks"][199]["leader"].is_u64());
+    wait_until("the leaders are even", || {
+        let nodes = cluster.json("node list");
+        let even = |node: &serde_json::Value| node["replicas"] == 200 && node["leaders"].as_u64() >= Some(66);
+        nodes.as_array().unwrap().iter().all(|node| node["state"] == "up" && even(node))
+    });
+
+    let attachment = cluster.attach("db", "");
+    cluster.run("volume resize db --size 2010G");
+    wait_until("the gateway has the new size", || try_qemu_io(&attachment.uri, &["write -P 7 2009G 4k"]));
+    qemu_io(&attachment.uri, &["read -P 7 2009G 4k", "read -P 0 0 4k"]);
+    assert!(cluster.fail("volume resize db --size 1G").contains("can only grow"));
+    assert!(cluster.run("volume list").contains("2010G"));
+
+    assert!(cluster.fail("volume delete db").contains("is attached by process"));
+    cluster.run("volume delete db --force");
+    let mut gateway = attachment.process;
+    assert!(!gateway.wait().success() && gateway.log().contains("has been deleted"));
+    assert_eq!(cluster.json("volume list"), json!([]));
+    assert_eq!(cluster.json("status")["chunks"]["total"], 0);
+}
+
+#[test]
+fn a_volume_has_one_owner() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 1G --chunk-size 64M");
+    let mut first = cluster.attach("db", "");
+    qemu_io(&first.uri, &["write -P 1 63M 2M"]);
+    let owner = cluster.json("volume show db")["owner"].as_str().unwrap().to_owned();
+    assert!(cluster.fail("attach db --listen 127.0.0.1:0").contains(&owner));
+    assert!(cluster.fail("attach db --force --socket /nowhere/db.sock").contains("cannot listen"));
+    qemu_io(&first.uri, &["read -P 1 63M 2M"]);
+
+    let mut second = cluster.attach("db", "--force");
+    assert!(!try_qemu_io(&first.uri, &["write -P 2 63M 2M"]));
+    assert!(!first.process.wait().success() && first.process.log().contains("was fenced"));
+    assert!(cluster.json("volume show db")["owner"].is_string(), "the fenced owner released the volume");
+
+    second.process.stop();
+    assert!(!second.socket.exists());
+    qemu_io(&cluster.attach("db", "").uri, &["read -P 1 63M 2M"]);
+}
+
+#[test]
+fn a_takeover_names_the_chunks_that_it_waits_for() {
+    let mut cluster = Cluster::start("");
+    cluster.run("volume create db --size 20G");
+    cluster.wait_healthy();
+    cluster.signal("node-1", Signal::KILL);
+    cluster.signal("node-2", Signal::KILL);
+    let mut attachment = cluster.begin_attach("db", "");
+    wait_until("it says so", || attachment.process.log().contains("waits for chunks 0,1"));
+    assert!(!attachment.is_ready());
+    cluster.wait_for_status("it says why", |status| {
+        status["health"] == "unavailable"
+            && status["problems"].to_string().contains("waiting for node 1 and node 2")
+    });
+    cluster.restart("node-2");
+    attachment.wait_ready();
+}
+
+#[test]
+fn dev_keeps_its_ports_and_its_data_and_stops_everything() {
+    let mut cluster = Cluster::start("--attach db");
+    let uri = format!("nbd+unix:///db?socket={}", cluster.path("db.sock").display());
+    wait_until("the volume is attached", || try_qemu_io(&uri, &["write -P 9 0 1M"]));
+    let configs =
+        |cluster: &Cluster| ["client.toml", "node-3.toml"].map(|name| fs::read(cluster.path(name)).unwrap());
+    let before = configs(&cluster);
+    cluster.signal("node-1", Signal::KILL);
+    cluster.restart("node-1");
+    cluster.stop();
+    assert!(
+        ["manager", "gateway", "node-1", "node-2", "node-3"].iter().all(|name| cluster.pid(name).is_none())
+    );
+
+    cluster.start_again("");
+    assert_eq!(configs(&cluster), before);
+    qemu_io(&cluster.attach("db", "").uri, &["read -P 9 0 1M"]);
+}
+
+#[test]
+fn mistakes_get_one_sentence() {
+    let cluster = Cluster::start("");
+    let edited = |name: &str, from: &str, to: &str| {
+        let path = cluster.path(&format!("edited-{name}"));
+        fs::write(&path, fs::read_to_string(cluster.path(name)).unwrap().replacen(from, to, 1)).unwrap();
+        format!("--config {}", path.display())
+    };
+    let same = |name: &str| format!("--config {}", cluster.path(name).display());
+    let complains = |command: String, words: &str| {
+        let complaint = cluster.fail(&command);
+        assert!(complaint.contains(words), "{command}: {complaint}");
+    };
+    complains("volume show nothing".into(), "no volume named nothing");
+    complains("volume show a/b".into(), "a name must be");
+    complains("volume create db --size 1G --chunk-size 1M".into(), "from 64M");
+    complains("volume create db --size plenty".into(), "like 512M");
+    complains("volume create db".into(), "--size");
+    complains("node trust 9".into(), "no node 9");
+    complains("status --config /nowhere.toml".into(), "cannot read the configuration");
+    complains("attach db --listen 0.0.0.0:10809".into(), "--insecure");
+    complains(format!("node run {}", edited("node-1.toml", "127.0.0.1", "0.0.0.0")), "--insecure");
+    complains(format!("manager run {}", edited("manager.toml", "127.0.0.1", "0.0.0.0")), "--insecure");
+    complains(
+        format!("node run {}", edited("node-1.toml", "capacity", "capasity")),
+        "unknown field `capasity`",
+    );
+    complains(format!("node run {}", same("node-1.toml")), "still running");
+    assert_eq!(cluster.json("status")["nodes"]["up"], 3);
+}
+
+#[test]
+fn the_dashboard_is_served_to_this_machine_and_not_to_other_sites() {
+    let cluster = Cluster::start("");
+    let url = cluster.json("status")["dashboard"].as_str().unwrap().to_owned();
+    let address = url.strip_prefix("http://").unwrap().trim_end_matches('/');
+    let get = |headers: String| {
+        let (mut stream, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
+        write!(stream, "GET / HTTP/1.1\r\n{headers}\r\nConnection: close\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        answer
+    };
+    assert!(get(format!("Host: {address}")).contains("<title>parvol</title>"));
+    assert!(get(format!("Host: {address}\r\nOrigin: http://example.com")).starts_with("HTTP/1.1 403"));
+    assert!(get("Host: example.com".into()).starts_with("HTTP/1.1 403"));
+}

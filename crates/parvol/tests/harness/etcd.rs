@@ -1,0 +1,55 @@
+//! A real etcd for a test.
+
+use std::net::TcpListener;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use super::Process;
+
+pub struct Etcd {
+    members: Vec<Option<Process>>,
+    /// Each member's for clients and for peers.
+    urls: Vec<[String; 2]>,
+    dir: TempDir,
+}
+
+impl Etcd {
+    pub fn start(members: usize) -> Self {
+        // Below the ports that the kernel hands out and those of `parvol dev`, since members restart.
+        let free = || {
+            let mut ports = std::iter::repeat_with(|| rand::random_range(4000..10_000));
+            let listener = ports.find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
+            listener.unwrap()
+        };
+        let held: Vec<_> = (0..members).map(|_| [free(), free()]).collect();
+        let urls =
+            held.into_iter().map(|pair| pair.map(|held| format!("http://{}", held.local_addr().unwrap())));
+        let members = (0..members).map(|_| None).collect();
+        let mut etcd = Self { members, urls: urls.collect(), dir: TempDir::new().unwrap() };
+        (0..etcd.members.len()).for_each(|member| etcd.restart(member));
+        etcd
+    }
+
+    /// For `parvol dev --etcd`.
+    pub fn urls(&self) -> String {
+        self.urls.iter().map(|[clients, _]| clients.as_str()).collect::<Vec<_>>().join(",")
+    }
+
+    pub fn kill(&mut self, member: usize) {
+        self.members[member] = None;
+    }
+
+    pub fn restart(&mut self, member: usize) {
+        let all: Vec<_> =
+            self.urls.iter().enumerate().map(|(n, [_, peers])| format!("m{n}={peers}")).collect();
+        let ([clients, peers], name) = (&self.urls[member], format!("m{member}"));
+        let mut command = Command::new("etcd");
+        command.args(["--name", &name, "--initial-cluster", &all.join(",")]);
+        command.args(["--listen-client-urls", clients, "--advertise-client-urls", clients]);
+        command.args(["--listen-peer-urls", peers, "--initial-advertise-peer-urls", peers]);
+        command.arg("--data-dir").arg(self.dir.path().join(&name));
+        self.members[member] =
+            Some(Process::spawn(&mut command, self.dir.path().join(format!("{name}.log"))));
+    }
+}

@@ -1,0 +1,185 @@
+//! Repair, drains, growth and the control plane's own failures, on a real cluster with real data.
+
+mod harness;
+
+use std::fs;
+
+use harness::{Attachment, Cluster, Signal, qemu_io, wait_until};
+use serde_json::Value;
+
+const CHUNKS: u64 = 12;
+
+/// A cluster with an attached volume that has something in every chunk and across every border.
+fn with_data(arguments: &str) -> (Cluster, Attachment) {
+    let cluster = Cluster::start(arguments);
+    cluster.run(&format!("volume create db --size {}M --chunk-size 64M", CHUNKS * 64));
+    let attachment = cluster.attach("db", "");
+    sweep(&attachment, "write", 1);
+    cluster.wait_healthy();
+    (cluster, attachment)
+}
+
+#[track_caller]
+fn sweep(attachment: &Attachment, verb: &str, round: u64) {
+    let command =
+        |border: u64| format!("{verb} -P {} {}k 512k", round * CHUNKS + border, (border << 16) - 256);
+    let commands: Vec<_> = (1..CHUNKS).map(command).collect();
+    qemu_io(&attachment.uri, &commands.iter().map(String::as_str).collect::<Vec<_>>());
+}
+
+#[track_caller]
+fn assert_intact(cluster: &Cluster, attachment: &Attachment, round: u64) {
+    cluster.wait_healthy();
+    sweep(attachment, "read", round);
+    let verdict = cluster.json("volume verify db");
+    assert!(verdict["equal_bytes"].as_u64() >= Some((CHUNKS - 1) << 19), "{verdict}");
+}
+
+fn node(cluster: &Cluster, id: u32) -> Value {
+    cluster
+        .json("node list")
+        .as_array()
+        .unwrap()
+        .iter()
+        .find(|node| node["id"] == id)
+        .cloned()
+        .unwrap_or_default()
+}
+
+#[test]
+fn a_dead_node_is_rebuilt_elsewhere_and_gets_a_share_when_it_returns() {
+    let (mut cluster, attachment) = with_data("--nodes 5 --repair-wait 1s");
+    cluster.signal("node-2", Signal::KILL);
+    sweep(&attachment, "write", 2);
+    wait_until("it holds nothing", || node(&cluster, 2)["replicas"] == 0);
+    assert_intact(&cluster, &attachment, 2);
+    cluster.restart("node-2");
+    wait_until("it has its share", || node(&cluster, 2)["replicas"].as_u64() >= Some(7));
+    assert_intact(&cluster, &attachment, 2);
+}
+
+#[test]
+fn every_disk_is_replaced_in_turn_and_an_old_one_comes_back() {
+    let (mut cluster, attachment) = with_data("");
+    let mut swap_disk = |id: u32, old: Option<&str>| {
+        let name = format!("node-{id}");
+        cluster.signal(&name, Signal::KILL);
+        cluster.wait_for_status("it is missed", |status| status["chunks"]["degraded"] == CHUNKS);
+        fs::rename(cluster.path(&name), cluster.path(&format!("shelved-{id}-{}", old.is_some()))).unwrap();
+        old.inspect(|old| fs::rename(cluster.path(old), cluster.path(&name)).unwrap());
+        sweep(&attachment, "write", 1 + u64::from(id));
+        cluster.restart(&name);
+        assert_intact(&cluster, &attachment, 1 + u64::from(id));
+    };
+    (1..=3).for_each(|id| swap_disk(id, None));
+    swap_disk(1, Some("shelved-1-false"));
+}
+
+#[test]
+fn a_volume_moves_to_wholly_new_nodes_while_it_is_attached() {
+    let (cluster, attachment) = with_data("--nodes 6");
+    cluster.run("node drain 1");
+    assert_eq!(node(&cluster, 1)["state"], "drained");
+    sweep(&attachment, "write", 2);
+    cluster.run("node remove 2");
+    cluster.wait_healthy();
+    cluster.signal("node-3", Signal::KILL);
+    cluster.run("node remove 3");
+    assert_eq!(cluster.json("node list").as_array().unwrap().len(), 4);
+    assert!(cluster.fail("node drain 4").contains("add a node first"));
+    assert_intact(&cluster, &attachment, 2);
+
+    cluster.run("node resume 1");
+    cluster.run("node drain 4");
+    assert_intact(&cluster, &attachment, 2);
+}
+
+#[test]
+fn a_drain_survives_the_death_of_the_manager_and_of_a_target() {
+    let (mut cluster, attachment) = with_data("--nodes 5 --repair-wait 1s");
+    cluster.signal("node-5", Signal::STOP);
+    cluster.run("node drain 1 --no-wait");
+    cluster.wait_for_status("copies are under way", |status| status["chunks"]["moving"] != 0);
+    cluster.signal("manager", Signal::KILL);
+    cluster.signal("node-5", Signal::KILL);
+    sweep(&attachment, "write", 2);
+    cluster.restart("manager");
+    wait_until("both hold nothing", || [1, 5].iter().all(|&id| node(&cluster, id)["replicas"] == 0));
+    assert_intact(&cluster, &attachment, 2);
+}
+
+#[test]
+fn new_nodes_take_their_share() {
+    let (mut cluster, mut attachment) = with_data("");
+    attachment.process.stop();
+    cluster.stop();
+    cluster.start_again("--nodes 6");
+    let attachment = cluster.attach("db", "");
+    sweep(&attachment, "write", 2);
+    wait_until("all are even", || (1..=6).all(|id| node(&cluster, id)["replicas"] == CHUNKS / 2));
+    assert_intact(&cluster, &attachment, 2);
+}
+
+#[test]
+fn without_a_manager_nodes_restart_and_fail_over() {
+    let (mut cluster, attachment) = with_data("");
+    cluster.signal("manager", Signal::KILL);
+    for id in 1..=3 {
+        cluster.signal(&format!("node-{id}"), Signal::KILL);
+        sweep(&attachment, "write", 1 + id);
+        cluster.restart(&format!("node-{id}"));
+    }
+    cluster.restart("manager");
+    assert_intact(&cluster, &attachment, 4);
+}
+
+#[test]
+fn after_a_clean_shutdown_a_machine_votes_at_once() {
+    let (mut cluster, attachment) = with_data("");
+    cluster.signal("node-1", Signal::TERM);
+    cluster.forget_witness(1);
+    cluster.signal("node-2", Signal::KILL);
+    cluster.restart("node-1");
+    sweep(&attachment, "write", 2);
+}
+
+#[test]
+fn after_a_power_cut_a_machine_waits_for_the_operator_and_status_says_so() {
+    let (mut cluster, attachment) = with_data("");
+    cluster.signal("node-1", Signal::KILL);
+    cluster.forget_witness(1);
+    cluster.signal("node-2", Signal::KILL);
+    cluster.restart("node-1");
+    cluster.wait_for_status("it says what to do", |status| {
+        let advice = "start node 2, or run `parvol node trust 1`";
+        status["chunks"]["leaderless"] == CHUNKS && status["problems"].to_string().contains(advice)
+    });
+    cluster.run("node trust 1");
+    sweep(&attachment, "read", 1);
+    sweep(&attachment, "write", 2);
+}
+
+#[test]
+fn on_etcd_any_manager_can_die_and_so_can_all_of_etcd() {
+    let mut etcd = harness::Etcd::start(3);
+    let (mut cluster, attachment) = with_data(&format!("--nodes 4 --managers 2 --etcd {}", etcd.urls()));
+    etcd.kill(0);
+    for (round, manager) in [(2, "manager"), (3, "manager-2")] {
+        cluster.signal(manager, Signal::KILL);
+        wait_until("the other one serves", || cluster.command("status").output().unwrap().status.success());
+        cluster.run(&format!("volume create after-{manager} --size 64M"));
+        cluster.run(&format!("node drain {round}"));
+        cluster.run(&format!("node resume {round}"));
+        cluster.restart(manager);
+    }
+    cluster.wait_healthy();
+    (1..3).for_each(|member| etcd.kill(member));
+    cluster.signal("node-1", Signal::KILL);
+    sweep(&attachment, "write", 2);
+    cluster.restart("node-1");
+    (0..3).for_each(|member| etcd.restart(member));
+    wait_until("a manager decides again", || {
+        cluster.command("node resume 1").output().unwrap().status.success()
+    });
+    assert_intact(&cluster, &attachment, 2);
+}
