@@ -48,7 +48,7 @@ from copies.
 
 **6. A write could land between a `Prepare` and its `Resolve` (C3).** Overlapping writes were put off
 only once the `Prepare` was applied. One admitted sooner was overwritten by the earlier border
-write. They are now put off from its admission.
+write. They are now put off from its admission. Our own gateway holds such a write back anyway.
 
 **7. A copy that was given up in silence froze the follower.** It applied nothing for the rest of the
 term, and the leader never went quiet. It now drops a copy that its log has overtaken.
@@ -58,6 +58,11 @@ as when a removed leader is destroyed before it hands over. A voter's poll now m
 
 **9. After damage, a follower acknowledged applied entries that were not synced.** They were already
 committed, but the membership barrier believes acks. It now saves first. No loss was built from this.
+
+**10. A damaged intent could not be mended (C10, C13).** It counts as applied, yet is in no block, and
+every copy must carry it. With its owner gone, a leader could repair no replica until the next
+attach. It now asks the others for that entry. Handing over instead needs no new message, but two
+damaged holders would trade the lead for ever.
 
 ## What held
 

@@ -8,6 +8,7 @@ mod apply;
 mod checkpoint;
 mod clearing;
 mod copy;
+mod damage;
 mod election;
 mod following;
 mod leadership;
@@ -122,7 +123,9 @@ impl Group {
     fn on_message_of_this_term(&mut self, from: ReplicaId, body: Body) {
         match body {
             Body::Vote(vote) => self.on_vote(from, *vote),
+            Body::Supply(entry) if self.wants(entry.id) => self.append(entry),
             Body::Supply(entry) => self.on_supply(entry),
+            Body::Want(id) => self.on_want(from, id),
             Body::Offer(lineage) => self.on_offer(from, lineage),
             Body::Append(entry, notice) => self.on_append(from, entry, &notice),
             Body::Settle(notice) => self.on_settle(from, &notice),
@@ -148,28 +151,6 @@ impl Group {
     /// flight, so a completion that outlives its term does no harm.
     pub fn handle_saved(&mut self) {
         self.unsaved -= 1;
-    }
-
-    /// An entry's payload could not be read back.
-    pub fn handle_damaged(&mut self, id: EntryId) {
-        // Past the prefix no copy can stand in for it, so it needs replacing even if it is applied.
-        if self.log.damage(id) && id.index > self.log.applied.prefix() {
-            self.log.rewind();
-            self.retract_acks();
-        }
-    }
-
-    /// Acks only ever add to what a leader believes. A new incarnation makes it start afresh.
-    fn retract_acks(&mut self) {
-        self.log.review();
-        // The review takes applied entries for stored, though some may still be on their way to disk.
-        self.save(true);
-        self.incarnation.0 = self.incarnation.0.wrapping_add(1);
-        match &mut self.role {
-            Role::Follower(follower) => follower.owes_ack = true,
-            // The next merge finds a sound copy, or proves that the entry can be dropped.
-            Role::Candidate(_) | Role::Leader(_) => self.step_down(),
-        }
     }
 
     /// Messages to or from a node may have been lost, or it has restarted.

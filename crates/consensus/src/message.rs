@@ -29,7 +29,7 @@ pub enum Body {
     Canvass(Box<Canvass>),
     /// I do, and this is what I have.
     Vote(Box<Vote>),
-    /// From a voter: an entry that the candidate lacks.
+    /// An entry that a candidate lacks, or that was wanted.
     Supply(Entry),
     /// From the leader: accept this lineage once you hold what it seals.
     Offer(Lineage),
@@ -56,6 +56,8 @@ pub enum Body {
     TakeOver,
     /// Your term is over.
     Stale,
+    /// My intent's payload is damaged. Supply this entry if you can.
+    Want(EntryId),
 }
 
 /// How good a candidate a replica is. No one votes for a worse one than itself.

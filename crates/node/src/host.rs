@@ -8,7 +8,7 @@ use parvol_io::{Disk, Net, Witness};
 use parvol_store::ReadId;
 use parvol_types::control::NodeCounters;
 use parvol_types::limits::{HEADROOM_BYTES, NODE_COPIES};
-use parvol_types::{ChunkId, DiskId, Index, Range, ReplicaId, Time, TrustId};
+use parvol_types::{ChunkId, DiskId, EntryId, Index, Range, ReplicaId, Time, TrustId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -53,7 +53,7 @@ pub(crate) enum Purpose {
     Client,
     Entry { to: ReplicaId, message: Message },
     Piece { copy: u64, piece: Piece },
-    Intent { copy: u64 },
+    Intent { copy: u64, entry: EntryId },
     Mend { to: ReplicaId, mend: u64, stamp: Index },
     Scrub(Range),
 }

@@ -234,10 +234,6 @@ impl Replica {
             }
             host.pace.note_foreground(host.now);
         }
-        // Another follower has lost the leader. If all is well, the leader will say so.
-        if matches!(message.body, Body::Poll(_)) && self.group.leader().is_some_and(|leader| leader != from) {
-            self.group.wake();
-        }
         self.group.handle_message(from, message);
         self.store_payload(turn, payload);
     }
@@ -263,7 +259,7 @@ impl Replica {
                 Purpose::Entry { message, .. } => {
                     self.group.handle_damaged(message.entry().expect("it was read for one").id)
                 }
-                Purpose::Intent { .. } => {}
+                Purpose::Intent { entry, .. } => self.group.handle_damaged(*entry),
                 _ => self.mend(turn.host, ranges),
             }
         }
@@ -280,7 +276,7 @@ impl Replica {
                 );
             }
             (Purpose::Piece { copy, piece }, bytes) => self.on_piece_read(turn, copy, piece, bytes),
-            (Purpose::Intent { copy }, bytes) => self.on_intent_read(copy, bytes),
+            (Purpose::Intent { copy, .. }, bytes) => self.on_intent_read(copy, bytes),
             (Purpose::Mend { to, mend, stamp }, bytes) => self.on_mend_read(turn, to, mend, stamp, bytes),
             (Purpose::Entry { .. }, None) | (Purpose::Scrub(_), _) => {}
         }

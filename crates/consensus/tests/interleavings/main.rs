@@ -205,3 +205,19 @@ fn one_follower_that_misses_its_leader_is_enough() {
     stage.run_among(&[B, C]);
     assert!(stage.group(B).is_serving() || stage.group(C).is_serving());
 }
+
+#[test]
+fn a_damaged_intent_is_mended() {
+    let mut stage = Stage::new();
+    stage.stop(C);
+    let border = BorderId { epoch: Epoch(1), seq: Seq(1) };
+    let Ok(Admission::Appended(intent)) = stage.submit(A, 1, &[], Op::Prepare(border, sector(7))) else {
+        panic!("the prepare was not appended");
+    };
+    stage.calm();
+    stage.rot(A, intent);
+    stage.restart(C);
+    stage.calm();
+    assert!(!stage.replicas[A].is_rotten(intent), "neither the log nor a copy can bring C the intent");
+    assert!(stage.has_applied(C, 1));
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use parvol_consensus::{
-    Admission, Asked, Effect, Entry, Group, Links, Message, Ordering, Recovered, Settings, State,
+    Admission, Asked, Effect, Group, Links, Message, Ordering, Recovered, Settings, State,
 };
 use parvol_types::control::{Founding, Target};
 use parvol_types::limits::{MIN_CHUNK_BYTES, SECTOR_BYTES};
@@ -221,7 +221,8 @@ impl Stage {
     fn carry_out(&mut self, who: usize, effect: Effect) {
         let replica = &mut self.replicas[who];
         match effect {
-            Effect::Send { to, message } => match message.entry().filter(|entry| replica.is_rotten(entry)) {
+            Effect::Send { to, message } => match message.entry().filter(|entry| replica.is_rotten(entry.id))
+            {
                 Some(entry) => replica.group.handle_damaged(entry.id),
                 None => self.in_flight.push_back(Letter { from: who, to: to.node.0 as usize, message }),
             },
@@ -241,8 +242,8 @@ impl Replica {
         Self { group, disk, slow_disk: false, unsynced: Vec::new() }
     }
 
-    fn is_rotten(&self, entry: &Entry) -> bool {
-        self.disk.entries.get(&entry.id).is_some_and(|found| found.damaged)
+    pub fn is_rotten(&self, entry: EntryId) -> bool {
+        self.disk.entries.get(&entry).is_some_and(|found| found.damaged)
     }
 
     /// Returns whether anything became durable.

@@ -165,7 +165,7 @@ impl Replica {
 
         if let Some(intent) = checkpoint.ledger.intent {
             let read = host.store.read_entry(self.chunk, intent.entry).expect("an intent's entry is held");
-            self.track(host, read, intent.range.len, Purpose::Intent { copy: id });
+            self.track(host, read, intent.range.len, Purpose::Intent { copy: id, entry: intent.entry });
         }
         host.pace.active += 1;
         copy.due = host.now + STALLED_AFTER;

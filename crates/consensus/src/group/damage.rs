@@ -1,0 +1,45 @@
+//! Entries whose payload has gone bad. One that has reached the blocks is the host's to mend.
+
+use parvol_types::{EntryId, ReplicaId};
+
+use super::{Group, Role, send};
+use crate::Body;
+
+impl Group {
+    /// An entry's payload could not be read back.
+    pub fn handle_damaged(&mut self, id: EntryId) {
+        // Past the prefix no copy can stand in for it, so it needs replacing even if it is applied.
+        if self.log.damage(id) && id.index > self.log.applied.prefix() {
+            self.log.rewind();
+            self.retract_acks();
+        }
+        if self.wants(id) {
+            let others = self.ledger.members.all().filter(|&member| member != self.me);
+            self.effects.extend(others.map(|to| send(self.term, to, Body::Want(id))));
+        }
+    }
+
+    /// Acks only ever add to what a leader believes. A new incarnation makes it start afresh.
+    fn retract_acks(&mut self) {
+        self.log.review();
+        // The review takes applied entries for stored, though some may still be on their way to disk.
+        self.save(true);
+        self.incarnation.0 = self.incarnation.0.wrapping_add(1);
+        match &mut self.role {
+            Role::Follower(follower) => follower.owes_ack = true,
+            // The next merge finds a sound copy, or proves that the entry can be dropped.
+            Role::Candidate(_) | Role::Leader(_) => self.step_down(),
+        }
+    }
+
+    /// An intent is applied and yet in no block, and no copy can be sent without it.
+    pub(super) fn wants(&self, id: EntryId) -> bool {
+        self.ledger.intent.is_some_and(|intent| intent.entry == id) && self.log.is_damaged(id)
+    }
+
+    pub(super) fn on_want(&mut self, from: ReplicaId, id: EntryId) {
+        if let Some(entry) = self.log.sound(id) {
+            self.send(from, Body::Supply(entry.clone()));
+        }
+    }
+}
