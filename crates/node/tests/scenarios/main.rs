@@ -82,11 +82,13 @@ fn a_long_absence_copies_only_what_changed() {
     cluster.write(0..1000);
     // Long enough for the last checkpoint to reach the disk, or the copy would rightly start earlier.
     cluster.run_within(SECOND, |_| false);
+    // So short a log may already have cost the slower follower a copy.
+    let before = cluster.counters(0).copy_bytes;
     cluster.kill(2);
     cluster.write((0..500).map(|write| write % 40));
     cluster.boot(2);
     cluster.check();
-    assert_eq!(cluster.counters(0).copy_bytes, 40 * PAGE);
+    assert_eq!(cluster.counters(0).copy_bytes - before, 40 * PAGE);
 }
 
 #[test]
