@@ -6,7 +6,7 @@ run:
 	exec target/release/parvol dev --dir target/demo --attach demo
 
 test: lint
-	scripts/need etcd-server qemu-utils
+	scripts/need etcd-server fio libnbd-bin python3-libnbd qemu-utils
 	cargo test --workspace --locked
 
 lint:

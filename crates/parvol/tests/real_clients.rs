@@ -1,0 +1,131 @@
+//! A running cluster, driven by clients that we did not write.
+
+mod clients;
+mod harness;
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use clients::{fio, program, script};
+use harness::{Attachment, Cluster, succeed};
+use parvol_types::limits::MIB;
+use rand::RngCore;
+use serde_json::{Value, json};
+
+const SIZE: u64 = 192 * MIB;
+
+fn three_chunks() -> (Cluster, Attachment) {
+    let cluster = Cluster::start("");
+    cluster.run("volume create disk --size 192M --chunk-size 64M");
+    let disk = cluster.attach("disk", "");
+    (cluster, disk)
+}
+
+#[test]
+fn fio_reads_back_what_it_wrote() {
+    let (cluster, disk) = three_chunks();
+    fio(&cluster, &disk, "--rw=randwrite --bsrange=512-256k --iodepth=64 --offset=32m --size=64m");
+    fio(&cluster, &disk, "--rw=write --bs=3m --iodepth=4 --offset=110m --size=36m");
+    fio(&cluster, &disk, "--rw=randrw --bs=16k --iodepth=16 --numjobs=4 --size=8m --offset_increment=41m");
+    cluster.run("volume verify disk");
+}
+
+#[test]
+fn nbdinfo_sees_every_feature_and_a_blank_volume_of_two_terabytes() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create disk --size 2000G");
+    let disk = cluster.attach("disk", "");
+    let nbdinfo = |arguments: &str| -> Value {
+        serde_json::from_str(&succeed(program(&format!("nbdinfo --json {arguments}")).arg(&disk.uri)))
+            .unwrap()
+    };
+    let info = nbdinfo("--list");
+    assert_eq!((&info["protocol"], &info["structured"]), (&json!("newstyle-fixed"), &json!(true)));
+    let export = &info["exports"][0];
+    for feature in ["can_flush", "can_fua", "can_trim", "can_zero", "can_fast_zero", "can_multi_conn"] {
+        assert_eq!(export[feature], true, "{feature}");
+    }
+    assert_eq!((&export["export-name"], &export["export-size"]), (&json!("disk"), &json!(2000u64 << 30)));
+    assert_eq!(
+        (&export["block_size_minimum"], &export["block_size_maximum"]),
+        (&json!(512), &json!(32 * MIB))
+    );
+    let map = nbdinfo("--map");
+    assert_eq!(map, json!([{"offset": 0, "length": 2000u64 << 30, "type": 3, "description": "hole,zero"}]));
+}
+
+#[test]
+fn images_go_in_and_come_out_the_same() {
+    let (cluster, disk) = three_chunks();
+    let image = |name: &str, starts: [u64; 3]| {
+        let (path, mut data) = (cluster.path(name), vec![0; 9 * MIB as usize]);
+        let file = File::create(&path).unwrap();
+        file.set_len(SIZE).unwrap();
+        for start in starts {
+            rand::rng().fill_bytes(&mut data);
+            file.write_all_at(&data, start * MIB).unwrap();
+        }
+        path
+    };
+    let (first, second) = (image("first", [0, 60, 183]), image("second", [5, 100, 125]));
+
+    succeed(program("nbdcopy --connections=4 --threads=4").arg(&first).arg(&disk.uri));
+    succeed(program("qemu-img compare -f raw -F raw").arg(&first).arg(&disk.uri));
+
+    // The second image's holes must wipe out the first one's data.
+    succeed(program("qemu-img convert -n -W -f raw -O raw").arg(&second).arg(&disk.uri));
+    succeed(program("nbdcopy").arg(&disk.uri).arg(cluster.path("copy")));
+    assert!(fs::read(cluster.path("copy")).unwrap() == fs::read(second).unwrap());
+    cluster.run("volume verify disk");
+}
+
+#[test]
+fn qemu_io_writes_zeroes_and_discards_across_borders() {
+    let (_cluster, disk) = three_chunks();
+    let mut qemu = program("qemu-io -f raw -d unmap");
+    for line in [
+        "read -P 0 0 1M",
+        "write -P 1 60M 8M",
+        "write -f -P 2 124M 8M",
+        "write -P 3 67108800 100",
+        "flush",
+        "read -P 1 60M 4194240",
+        "read -P 3 67108800 100",
+        "write -z 63M 2M",
+        "discard 127M 2M",
+        "read -P 1 60M 3M",
+        "read -P 0 63M 2M",
+        "read -P 1 65M 3M",
+        "read -P 2 124M 3M",
+        "read -P 0 127M 2M",
+        "read -P 2 129M 3M",
+    ] {
+        qemu.args(["-c", line]);
+    }
+    let said = succeed(qemu.arg(&disk.uri));
+    assert!(!said.contains("failed"), "{said}");
+}
+
+#[test]
+fn libnbd_finds_the_protocols_corners_in_order() {
+    let (cluster, disk) = three_chunks();
+    succeed(script("protocol.py").arg(&disk.socket));
+    cluster.run("volume verify disk");
+}
+
+#[test]
+fn ten_times_a_nodes_capacity_fits_through_a_smaller_volume() {
+    let cluster = Cluster::start("--node-capacity 128M");
+    cluster.run("volume create disk --size 64M --chunk-size 64M");
+    // A store that ran out of room would otherwise stall the test for ever.
+    let disk = cluster.attach("disk", "--io-timeout 60s");
+    let mut written = 0;
+    while written < 10 * 128 * MIB {
+        written += fio(
+            &cluster,
+            &disk,
+            &format!("--rw=randwrite --bsrange=4k-256k --iodepth=32 --randseed={written}"),
+        );
+    }
+    cluster.run("volume verify disk");
+}
