@@ -4,7 +4,7 @@ use parvol_types::{Index, ReplicaId};
 
 use super::election::Poll;
 use super::{Group, Role};
-use crate::{Ack, Body, Canvass, Entry, Lineage, Links, Marks, Notice, Stage, Timer};
+use crate::{Ack, Body, Canvass, Effect, Entry, Lineage, Links, Marks, Notice, Stage, Timer};
 
 /// What a follower knows within one term.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -80,8 +80,10 @@ impl Group {
     pub(super) fn advance_follower(&mut self, links: &impl Links) {
         let Role::Follower(follower) = &mut self.role else { return };
         let settle = std::mem::take(&mut follower.owes_checkpoint);
-        if follower.leader.is_some_and(|leader| !links.is_up(leader.node)) {
+        if let Some(leader) = follower.leader.filter(|leader| !links.is_up(leader.node)) {
             self.start_poll();
+            // If it lives after all it would answer, be given up on again, and so on for ever.
+            self.effects.retain(|effect| !matches!(effect, Effect::Send { to, .. } if *to == leader));
         }
         self.join();
         self.abandon_needless_copy();

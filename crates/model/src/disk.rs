@@ -1,0 +1,178 @@
+//! A disk that keeps the rule on [`Effect`](parvol_consensus::Effect), and nothing more.
+
+use std::collections::BTreeMap;
+
+use parvol_consensus::{Entry, State};
+use parvol_types::limits::SECTOR_BYTES;
+use parvol_types::{EntryId, Index, Range};
+
+use crate::oracle::WriteId;
+use crate::shared::Shared;
+
+/// One sector. The write that made it stands for its bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Block {
+    pub write: WriteId,
+    pub stamp: Index,
+}
+
+/// An entry with its payload.
+#[derive(Clone, Debug, Hash)]
+pub struct Record {
+    pub entry: Entry,
+    pub payload: WriteId,
+    pub damaged: bool,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub enum Change {
+    Append(Record),
+    Put(Range, Block),
+    Release(EntryId),
+    Save { state: Shared<State>, urgent: bool },
+}
+
+/// What the group is told when a change is durable.
+#[derive(Clone, Copy, Debug, Hash)]
+pub enum Completion {
+    Appended(EntryId),
+    Saved,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Image {
+    pub state: Shared<State>,
+    pub records: BTreeMap<EntryId, Shared<Record>>,
+    pub blocks: Vec<Block>,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Queued {
+    change: Change,
+    landed: bool,
+    stalled: bool,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Disk {
+    /// What every change before the queue has made.
+    pub durable: Shared<Image>,
+    /// What every change has made, which is what the host reads.
+    pub live: Shared<Image>,
+    /// The changes from the first that a crash would lose.
+    queue: Vec<Queued>,
+    pub unreported: Vec<Completion>,
+}
+
+/// The numbers of the sectors in a range.
+pub fn span(range: Range) -> std::ops::Range<usize> {
+    (range.offset / SECTOR_BYTES) as usize..(range.end() / SECTOR_BYTES) as usize
+}
+
+impl Image {
+    fn apply(&mut self, change: Change) {
+        match change {
+            Change::Append(record) => drop(self.records.insert(record.entry.id, Shared::new(record))),
+            Change::Put(range, block) => self.blocks[span(range)].fill(block),
+            Change::Release(id) => drop(self.records.remove(&id)),
+            Change::Save { state, .. } => self.state = state,
+        }
+    }
+}
+
+impl Change {
+    fn completion(&self) -> Option<Completion> {
+        match self {
+            Self::Append(record) => Some(Completion::Appended(record.entry.id)),
+            Self::Save { urgent: true, .. } => Some(Completion::Saved),
+            _ => None,
+        }
+    }
+
+    fn is_ordered(&self) -> bool {
+        !matches!(self, Self::Append(_))
+    }
+}
+
+impl Disk {
+    pub fn holding(image: Shared<Image>) -> Self {
+        Self { durable: image.clone(), live: image, queue: Vec::new(), unreported: Vec::new() }
+    }
+
+    pub fn write(&mut self, change: Change) {
+        self.live.apply(change.clone());
+        self.queue.push(Queued { change, landed: false, stalled: false });
+    }
+
+    /// Makes the `n`th queued change durable. An ordered one takes all before it along.
+    pub fn land(&mut self, n: usize) {
+        let first = if self.queue[n].change.is_ordered() { 0 } else { n };
+        for queued in self.queue[first..=n].iter_mut().filter(|queued| !queued.landed) {
+            (queued.landed, queued.stalled) = (true, false);
+            self.unreported.extend(queued.change.completion());
+        }
+        let settled = self.queue.iter().take_while(|queued| queued.landed).count();
+        for queued in self.queue.drain(..settled) {
+            self.durable.apply(queued.change);
+        }
+    }
+
+    /// What a crash would leave.
+    pub fn survivors(&self) -> Shared<Image> {
+        let mut image = self.durable.clone();
+        for queued in self.queue.iter().filter(|queued| queued.landed) {
+            image.apply(queued.change.clone());
+        }
+        image
+    }
+
+    pub fn has_synced(&self, id: EntryId) -> bool {
+        let appends = |queued: &Queued| matches!(&queued.change, Change::Append(new) if new.entry.id == id);
+        self.durable.records.contains_key(&id) || self.queue.iter().any(|new| new.landed && appends(new))
+    }
+
+    /// The entries that are at rest, and so can rot.
+    pub fn resting(&self) -> impl Iterator<Item = EntryId> {
+        let moving = |id| {
+            self.queue.iter().any(|queued| match &queued.change {
+                Change::Append(record) => record.entry.id == id,
+                Change::Release(released) => *released == id,
+                _ => false,
+            })
+        };
+        self.durable.records.keys().copied().filter(move |&id| !moving(id))
+    }
+
+    pub fn damage(&mut self, id: EntryId) {
+        for image in [&mut self.durable, &mut self.live] {
+            image.records.get_mut(&id).expect("only a resting entry rots").damaged = true;
+        }
+    }
+
+    /// The places in the queue of the changes that a crash would lose.
+    pub fn unsynced(&self) -> impl Iterator<Item = usize> {
+        (0..self.queue.len()).filter(|&n| !self.queue[n].landed)
+    }
+
+    /// Those of them that the group waits for.
+    pub fn awaited(&self) -> impl Iterator<Item = usize> {
+        self.unsynced().filter(|&n| self.queue[n].change.completion().is_some())
+    }
+
+    #[allow(dead_code)]
+    pub fn is_ordered(&self, n: usize) -> bool {
+        self.queue[n].change.is_ordered()
+    }
+
+    #[allow(dead_code)]
+    pub fn stall(&mut self, n: usize) {
+        self.queue[n].stalled = true;
+    }
+
+    /// Whether the `n`th change is stalled, or is ordered after one that is.
+    #[allow(dead_code)]
+    pub fn is_stalled(&self, n: usize) -> bool {
+        let first = if self.is_ordered(n) { 0 } else { n };
+        self.queue[first..=n].iter().any(|queued| queued.stalled)
+    }
+}

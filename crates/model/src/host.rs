@@ -1,0 +1,377 @@
+//! The least host that a group needs: it carries out effects, and does what their comments say.
+
+mod copy;
+
+use parvol_consensus::{
+    Admission, Asked, Body, Effect, Group, Links, Marks, Message, Recovered, Round, Settings, State,
+};
+use parvol_types::request::{Outcome, Refusal};
+use parvol_types::{EntryId, Incarnation, Index, NodeId, Range, ReplicaId, Term};
+
+use self::copy::{Incoming, Outgoing, Piece, Stream};
+use crate::disk::{Block, Change, Completion, Disk, Image, Record, span};
+use crate::oracle::{Reading, WriteId};
+use crate::owners::Request;
+use crate::shared::Shared;
+use crate::{Sight, Sights};
+
+/// What one host sends another.
+#[derive(Clone, Debug, Hash)]
+pub enum Packet {
+    /// A message, and the payload of its entry.
+    Message(Message, WriteId),
+    /// The numbered piece of a copy.
+    Piece(Stream, usize, Piece),
+    /// The receiver of a copy asks for this piece, or for no more.
+    Next(Stream, Option<usize>),
+}
+
+/// What a host believes of the way to another, rightly or not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Link {
+    /// It works.
+    Up,
+    /// Its backlog has no room.
+    Full,
+    /// The other seems dead.
+    Down,
+}
+
+/// One bit for each node.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Beliefs {
+    down: u64,
+    full: u64,
+}
+
+impl Beliefs {
+    pub fn set(&mut self, node: NodeId, link: Link) {
+        self.down = self.down & !(1 << node.0) | u64::from(link == Link::Down) << node.0;
+        self.full = self.full & !(1 << node.0) | u64::from(link == Link::Full) << node.0;
+    }
+}
+
+impl Links for Beliefs {
+    fn is_up(&self, node: NodeId) -> bool {
+        self.down.checked_shr(node.0).is_some_and(|bits| bits & 1 == 0)
+    }
+
+    fn is_drained(&self, node: NodeId) -> bool {
+        self.full.checked_shr(node.0).is_none_or(|bits| bits & 1 == 0)
+    }
+
+    fn reserve(&mut self, node: NodeId, _payload_bytes: u64) -> bool {
+        self.is_drained(node)
+    }
+}
+
+/// What the rest of the world learns from a host.
+#[derive(Debug)]
+pub enum Event {
+    Send(ReplicaId, Packet),
+    Answer(Asked, Result<Outcome, Refusal>),
+    Read(Reading, Vec<WriteId>),
+    Elected(Term),
+    /// A slot was applied, as this entry or as a no-op.
+    Applied(Index, Option<EntryId>),
+    /// A serving leader put the first write over the second, which was issued later.
+    Reordered(WriteId, WriteId),
+    /// An effect named an entry that the host had never been given, or had been told to forget.
+    Missing(EntryId),
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    pub events: Vec<Event>,
+    pub sights: Sights,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct PendingRead {
+    reading: Reading,
+    range: Range,
+    round: Round,
+    found: Option<Vec<WriteId>>,
+}
+
+/// All that a crash takes away.
+#[derive(Clone, Debug, Hash)]
+pub struct Process {
+    pub group: Group,
+    pub links: Beliefs,
+    pub waiting: Vec<Asked>,
+    /// The payloads that have come since the last poll.
+    arrived: Vec<(EntryId, WriteId)>,
+    reads: Vec<PendingRead>,
+    outgoing: Vec<Outgoing>,
+    incoming: Option<Incoming>,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Host {
+    pub id: ReplicaId,
+    pub chunk: usize,
+    pub disk: Disk,
+    pub process: Option<Process>,
+    starts: u64,
+    /// Whether its peers have yet to notice that it restarted.
+    pub unannounced: bool,
+    pub backup: Option<Shared<Image>>,
+    /// Whether it was rolled back and is not yet cleared, and the synced entries that it has lost so.
+    pub forgetful: bool,
+    pub forgotten: Vec<EntryId>,
+    pub retired: bool,
+}
+
+impl Host {
+    pub fn new(id: ReplicaId, chunk: usize, state: State, settings: Settings) -> Self {
+        let blocks = vec![Block::default(); span(Range::new(0, settings.chunk_bytes)).len()];
+        let image = Image { state: Shared::new(state), records: Default::default(), blocks };
+        Self {
+            id,
+            chunk,
+            disk: Disk::holding(Shared::new(image)),
+            process: None,
+            starts: 0,
+            unannounced: false,
+            backup: None,
+            forgetful: false,
+            forgotten: Vec::new(),
+            retired: false,
+        }
+    }
+
+    pub fn group(&self) -> Option<&Group> {
+        self.process.as_ref().map(|process| &process.group)
+    }
+
+    pub fn crash(&mut self, out: &mut Outbox) {
+        out.sights.note(Sight::LostInCrash, self.disk.awaited().next().is_some());
+        self.disk = Disk::holding(self.disk.survivors());
+        self.process = None;
+    }
+
+    /// Puts the backup in the place of a stopped host's disk.
+    pub fn restore(&mut self, out: &mut Outbox) {
+        let Some(mut backup) = self.backup.take() else { return };
+        let before = self.forgotten.len();
+        self.forgotten.extend(self.disk.durable.records.keys().filter(|id| !backup.records.contains_key(id)));
+        out.sights.note(Sight::Forgot, self.forgotten.len() > before);
+        backup.state.suspect = true;
+        (self.disk, self.forgetful) = (Disk::holding(backup), true);
+    }
+
+    pub fn start(&mut self, settings: Settings, suspect: bool) {
+        let mut image = self.disk.survivors();
+        image.state.suspect |= suspect;
+        let found = image.records.values();
+        let found = found.map(|record| Recovered { entry: record.entry.clone(), damaged: record.damaged });
+        let incarnation = Incarnation(self.starts << 32);
+        self.process = Some(Process {
+            group: Group::open(settings, self.id, incarnation, (*image.state).clone(), found.collect()),
+            links: Beliefs::default(),
+            waiting: Vec::new(),
+            arrived: Vec::new(),
+            reads: Vec::new(),
+            outgoing: Vec::new(),
+            incoming: None,
+        });
+        self.disk = Disk::holding(image);
+        self.unannounced = self.starts > 0;
+        self.starts += 1;
+    }
+
+    pub fn receive(&mut self, from: ReplicaId, packet: Packet, out: &mut Outbox) {
+        let Some(process) = &mut self.process else { return };
+        match packet {
+            Packet::Message(message, payload) => {
+                process.arrived.extend(message.entry().map(|entry| (entry.id, payload)));
+                let was_suspect = process.group.is_suspect();
+                process.group.handle_message(from, message);
+                out.sights.note(Sight::Cleared, was_suspect && !process.group.is_suspect());
+            }
+            Packet::Piece(stream, n, piece) => process.on_piece(&mut self.disk, from, stream, n, piece, out),
+            Packet::Next(stream, n) => process.on_next(&self.disk, from, stream, n, out),
+        }
+    }
+
+    pub fn report(&mut self, n: usize, out: &mut Outbox) {
+        let (completion, Some(process)) = (self.disk.unreported.remove(n), &mut self.process) else { return };
+        match completion {
+            Completion::Appended(id) => {
+                let term = process.group.term();
+                out.sights.note(Sight::LateCompletion, id.term < term && process.group.leader().is_some());
+                process.group.handle_appended(id);
+            }
+            Completion::Saved => process.group.handle_saved(),
+        }
+    }
+
+    /// Takes a request. The answer, now or later, reaches the owner only if it is `heard`.
+    pub fn submit(&mut self, request: &Request, heard: bool, out: &mut Outbox) {
+        let Some(process) = &mut self.process else { return };
+        let admission = match &request.command {
+            Some(command) => process.group.submit(command),
+            None => process.group.fence(request.epoch),
+        };
+        let (asked, repeated) = (request.asked(), matches!(admission, Ok(Admission::Answered(_))));
+        out.sights.note(Sight::Duplicate, repeated && request.command.is_some());
+        if let Ok(Admission::Appended(id)) = admission {
+            process.arrived.push((id, request.write));
+        }
+        match admission {
+            _ if !heard => {}
+            Ok(Admission::Answered(outcome)) => out.events.push(Event::Answer(asked, Ok(outcome))),
+            Ok(_) => {
+                if let Err(at) = process.waiting.binary_search(&asked) {
+                    process.waiting.insert(at, asked);
+                }
+            }
+            Err(refusal) => out.events.push(Event::Answer(asked, Err(refusal))),
+        }
+    }
+
+    pub fn read(&mut self, reading: Reading, range: Range) {
+        if let Some(process) = &mut self.process
+            && let Ok(round) = process.group.read(reading.epoch, range)
+        {
+            process.reads.push(PendingRead { reading, range, round, found: None });
+        }
+    }
+
+    pub fn poll(&mut self, out: &mut Outbox) {
+        self.forgetful &= self.disk.durable.state.suspect;
+        if let Some(process) = &mut self.process {
+            while process.poll(&mut self.disk, out) {}
+        }
+    }
+}
+
+impl Process {
+    /// Whether it has nothing under way.
+    pub fn is_idle(&self) -> bool {
+        self.group.timer(&self.links).is_none()
+            && self.waiting.is_empty()
+            && self.reads.is_empty()
+            && !self.is_copying()
+    }
+
+    /// Returns whether it found damage, and so has more to do.
+    fn poll(&mut self, disk: &mut Disk, out: &mut Outbox) -> bool {
+        let before = self.group.applied().clone();
+        let (serving, suspect) = (self.group.is_serving(), self.group.is_suspect());
+        let mut effects = Vec::new();
+        self.group.poll(&mut self.links, &mut effects);
+        out.sights.note(Sight::SuspectElected, suspect && !self.group.is_suspect());
+
+        let (mut damaged, mut confirmed) = (Vec::new(), None);
+        for effect in effects {
+            match effect {
+                Effect::Send { to, message } => damaged.extend(send(disk, to, message, out)),
+                Effect::Confirmed(round) => confirmed = Some(round),
+                Effect::Answer { asked, outcome } => {
+                    if let Ok(at) = self.waiting.binary_search(&asked) {
+                        out.events.push(Event::Answer(self.waiting.remove(at), Ok(outcome)));
+                    }
+                }
+                Effect::Copy { to, since } => self.start_copy(disk, to, since, out),
+                Effect::Elected { filled, skipped } => {
+                    out.sights.note(Sight::Filled, filled > 0);
+                    out.sights.note(Sight::Skipped, skipped > 0);
+                    out.events.push(Event::Elected(self.group.term()));
+                }
+                Effect::Deposed => (self.waiting, self.reads, self.outgoing) = Default::default(),
+                effect => match self.change_for(disk, effect, serving, out) {
+                    Ok(change) => disk.write(change),
+                    Err(id) => out.events.push(Event::Missing(id)),
+                },
+            }
+        }
+        self.arrived.clear();
+        self.note_applied(disk, &before, out);
+        self.answer_reads(disk, confirmed, out);
+        damaged.iter().for_each(|&id| self.group.handle_damaged(id));
+        !damaged.is_empty()
+    }
+
+    fn change_for(
+        &self,
+        disk: &Disk,
+        effect: Effect,
+        serving: bool,
+        out: &mut Outbox,
+    ) -> Result<Change, EntryId> {
+        let Image { records, blocks, state: saved } = &*disk.live;
+        // A damaged payload is stored as if sound: mending blocks is the node's work.
+        let mut put = |record: &Record, range, stamp| {
+            let newer = blocks[span(range)].iter().find(|block| serving && block.write > record.payload);
+            out.events.extend(newer.map(|newer| Event::Reordered(record.payload, newer.write)));
+            Change::Put(range, Block { write: record.payload, stamp })
+        };
+        Ok(match effect {
+            Effect::Store { entry, range, stamp } => put(records.get(&entry).ok_or(entry)?, range, stamp),
+            Effect::Zero { range, stamp } => {
+                let in_slot = records.values().find(|record| record.entry.id.index == stamp);
+                put(in_slot.ok_or(EntryId { index: stamp, term: Term(0) })?, range, stamp)
+            }
+            Effect::Append(entry) => {
+                let id = entry.id;
+                out.sights.note(Sight::Mended, records.get(&id).is_some_and(|record| record.damaged));
+                let in_slot = self.arrived.iter().filter(|(other, _)| other.index == id.index);
+                let payload = in_slot.max_by_key(|(other, _)| *other == id).map(|arrived| arrived.1);
+                let payload = payload.or((entry.payload_bytes() == 0).then(WriteId::default)).ok_or(id)?;
+                Change::Append(Record { entry, payload, damaged: false })
+            }
+            Effect::Release(id) => {
+                out.sights.note(Sight::Released, saved.lineage.keeps(id));
+                Change::Release(id)
+            }
+            Effect::Save { state, urgent } => {
+                let dropped = records.iter().any(|(&id, record)| {
+                    let ahead = id.index > state.base && !record.damaged;
+                    ahead && saved.lineage.keeps(id) && !state.lineage.keeps(id)
+                });
+                let leading = self.group.leader() == Some(self.group.id());
+                out.sights.note(if leading { Sight::CascadedSkip } else { Sight::Orphan }, dropped);
+                Change::Save { state: Shared::new(*state), urgent }
+            }
+            _ => unreachable!("{effect:?} is not for the disk"),
+        })
+    }
+
+    fn note_applied(&self, disk: &Disk, before: &Marks<Index>, out: &mut Outbox) {
+        let (applied, lineage) = (self.group.applied(), &disk.live.state.lineage);
+        let mut after = lineage.base();
+        while let Some(index) = applied.next_not_in(before, after) {
+            out.sights.note(Sight::OutOfOrderApply, index > applied.prefix());
+            out.events.push(Event::Applied(index, lineage.entry_at(index)));
+            after = index;
+        }
+    }
+
+    fn answer_reads(&mut self, disk: &Disk, confirmed: Option<Round>, out: &mut Outbox) {
+        for read in self.reads.iter_mut().filter(|read| read.found.is_none()) {
+            read.found = Some(disk.live.blocks[span(read.range)].iter().map(|block| block.write).collect());
+        }
+        let answered = self.reads.extract_if(.., |read| Some(read.round) <= confirmed);
+        out.events.extend(answered.filter_map(|read| Some(Event::Read(read.reading, read.found?))));
+    }
+}
+
+/// Sends a message with its payload, or returns the entry whose payload turns out to be damaged.
+fn send(disk: &Disk, to: ReplicaId, message: Message, out: &mut Outbox) -> Option<EntryId> {
+    let mut payload = WriteId::default();
+    if let Some(entry) = message.entry() {
+        match disk.live.records.get(&entry.id) {
+            Some(record) if record.damaged => return Some(entry.id),
+            Some(record) => payload = record.payload,
+            None => out.events.push(Event::Missing(entry.id)),
+        }
+    }
+    match &message.body {
+        Body::Ack(ack) => out.sights.note(Sight::Hole, ack.stored.last() > ack.stored.prefix()),
+        body => out.sights.note(Sight::HandedOver, *body == Body::TakeOver),
+    }
+    out.events.push(Event::Send(to, Packet::Message(message, payload)));
+    None
+}

@@ -1,0 +1,123 @@
+//! A streamed copy, one block at a time, while the leader goes on applying.
+
+use parvol_consensus::Checkpoint;
+use parvol_types::{Index, ReplicaId, Term};
+
+use super::{Event, Outbox, Packet, Process};
+use crate::disk::{Block, Change, Disk};
+use crate::oracle::WriteId;
+use crate::{Sight, sectors};
+
+/// Names a copy. Two attempts with one name may share pieces, since any piece suits both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Stream {
+    term: Term,
+    since: Index,
+    through: Index,
+}
+
+/// Piece 0 begins a copy, piece `n` follows on from block `n - 1`, and the last ends it.
+#[derive(Clone, Debug, Hash)]
+pub enum Piece {
+    Begin,
+    Block(usize, Block),
+    End(Box<Checkpoint>, WriteId),
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Outgoing {
+    to: ReplicaId,
+    stream: Stream,
+    checkpoint: Checkpoint,
+    intent_payload: WriteId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Incoming {
+    stream: Stream,
+    next: usize,
+}
+
+impl Process {
+    pub fn is_copying(&self) -> bool {
+        !self.outgoing.is_empty() || self.group.is_receiving_copy()
+    }
+
+    /// Gives up on every copy, as when connections break.
+    pub fn break_copies(&mut self) {
+        self.outgoing.drain(..).for_each(|copy| self.group.handle_copy_ended(copy.to));
+        self.incoming = None;
+        self.group.abandon_copy();
+    }
+
+    pub(super) fn start_copy(&mut self, disk: &Disk, to: ReplicaId, since: Index, out: &mut Outbox) {
+        let checkpoint = self.group.checkpoint();
+        let mut intent_payload = WriteId::default();
+        if let Some(intent) = checkpoint.ledger.intent {
+            match disk.live.records.get(&intent.entry) {
+                Some(record) => intent_payload = record.payload,
+                None => out.events.push(Event::Missing(intent.entry)),
+            }
+        }
+        let stream = Stream { term: self.group.term(), since, through: checkpoint.index };
+        self.outgoing.push(Outgoing { to, stream, checkpoint, intent_payload });
+        out.events.push(Event::Send(to, Packet::Piece(stream, 0, Piece::Begin)));
+    }
+
+    pub(super) fn on_next(
+        &mut self,
+        disk: &Disk,
+        from: ReplicaId,
+        stream: Stream,
+        n: Option<usize>,
+        out: &mut Outbox,
+    ) {
+        let Some(at) = self.outgoing.iter().position(|copy| (copy.to, copy.stream) == (from, stream)) else {
+            return;
+        };
+        let Some(n) = n else {
+            self.outgoing.remove(at);
+            return self.group.handle_copy_ended(from);
+        };
+        let (copy, mut blocks) = (&self.outgoing[at], disk.live.blocks.iter().enumerate().skip(n - 1));
+        let piece = match blocks.find(|(_, block)| block.stamp > stream.since) {
+            Some((sector, &block)) => Piece::Block(sector, block),
+            None => Piece::End(Box::new(copy.checkpoint.clone()), copy.intent_payload),
+        };
+        out.events.push(Event::Send(from, Packet::Piece(stream, n, piece)));
+    }
+
+    pub(super) fn on_piece(
+        &mut self,
+        disk: &mut Disk,
+        from: ReplicaId,
+        stream: Stream,
+        n: usize,
+        piece: Piece,
+        out: &mut Outbox,
+    ) {
+        let expected = self.incoming == Some(Incoming { stream, next: n });
+        let next = match piece {
+            Piece::Begin if self.group.begin_copy(from, stream.term, stream.since, stream.through) => Some(1),
+            Piece::Block(..) | Piece::End(..) if !expected => return,
+            Piece::Block(sector, block) if self.group.is_receiving_copy() => {
+                out.sights.note(Sight::FuzzyCopy, block.stamp > stream.through);
+                disk.write(Change::Put(sectors(sector as u64, 1), block));
+                Some(sector + 2)
+            }
+            Piece::End(checkpoint, payload) => {
+                let intent = checkpoint.ledger.intent;
+                self.arrived.extend(intent.map(|intent| (intent.entry, payload)));
+                let taken = self.group.finish_copy(*checkpoint);
+                out.sights.note(Sight::Copied, taken);
+                out.sights.note(Sight::CopiedIntent, taken && intent.is_some());
+                None
+            }
+            Piece::Begin | Piece::Block(..) => None,
+        };
+        if expected || next.is_some() {
+            self.incoming = next.map(|next| Incoming { stream, next });
+        }
+        out.events.push(Event::Send(from, Packet::Next(stream, next)));
+    }
+}

@@ -1,0 +1,22 @@
+//! Tries to break the consensus crate.
+//!
+//! A [`World`] puts the real [`Group`](parvol_consensus::Group) on model disks, joins the replicas
+//! by a model network, lets owners use them, and holds every answer against the promises. It makes
+//! no choice of its own: a [`walk`] draws its steps from a seed, and a test spells them out.
+//!
+//! `docs/proof.md` says what was checked, and within which bounds.
+
+mod disk;
+mod host;
+mod oracle;
+mod owners;
+mod shared;
+mod sight;
+pub mod walk;
+mod world;
+
+pub use host::{Link, Packet};
+pub use oracle::{Promise, Violation};
+pub use owners::{Job, RequestId};
+pub use sight::{Sight, Sights};
+pub use world::{Envelope, HostId, Setup, Step, World, sectors};

@@ -1,0 +1,337 @@
+//! Seeded random walks: every feature and every fault at once, with 64 writes in flight.
+//!
+//! A seed draws the settings too, and switches each kind of trouble off, low or high, because a
+//! bug that needs a long calm hides from a walk in which everything always goes wrong.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parvol_consensus::{Ordering, Settings};
+use parvol_types::Epoch;
+use parvol_types::limits::SECTOR_BYTES;
+use rand::distr::weighted::WeightedIndex;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{HostId, Job, Link, Setup, Sight, Sights, Step, Violation, World, sectors};
+
+const IN_FLIGHT: usize = 64;
+const MAX_HOSTS: usize = 16;
+
+type Act = fn(&mut Walk, HostId) -> Result<(), Violation>;
+
+/// What keeps a volume going, with how often it happens.
+const WORK: &[(u32, Act)] = &[
+    (40_000, Walk::deliver),
+    (30_000, Walk::sync),
+    (10_000, Walk::write),
+    (10_000, Walk::retry),
+    (2_000, Walk::read),
+    (1_000, |walk, at| walk.step(Step::Timeout(at))),
+    (400, Walk::mend),
+    (100, |walk, at| walk.step(Step::BreakCopies(at))),
+];
+
+/// What goes wrong, with how often it does at the low setting.
+const TROUBLE: &[(u32, Act)] = &[
+    (300, |walk, _| walk.on_packet(Step::Lose)),
+    (300, |walk, _| walk.on_packet(Step::Duplicate)),
+    (1_000, |walk, _| walk.on_packet(Step::Deliver)),
+    (100, Walk::replay),
+    (20, Walk::cut),
+    (20, Walk::slow_down),
+    (20, Walk::misjudge),
+    (20, |walk, at| walk.step(Step::Crash(at))),
+    (5, Walk::cut_power),
+    (30, Walk::roll_back),
+    (30, Walk::rot),
+    (20, Walk::stand),
+    (20, Walk::transfer),
+    (20, |walk, at| walk.step(Step::Wake(at))),
+    (50, |walk, at| walk.step(Step::Compact(at))),
+    (10, |walk, at| if walk.world.hosts.len() < MAX_HOSTS { walk.step(Step::Replace(at)) } else { Ok(()) }),
+    (10, |walk, _| walk.step(Step::TakeOver)),
+];
+
+/// How a walk ended.
+#[derive(Clone, Debug)]
+pub struct Walked {
+    /// Its seed.
+    pub seed: u64,
+    /// What it reached.
+    pub sights: Sights,
+    /// How many requests its owners made.
+    pub requests: usize,
+    /// The first check that failed.
+    pub violation: Option<Violation>,
+}
+
+/// One walk.
+pub struct Walk {
+    seed: u64,
+    random: ChaCha8Rng,
+    world: World,
+    /// The share of events after which a host does not poll at once.
+    batching: f64,
+    /// Ways on which packets vanish, and ways on which they wait.
+    cut: Vec<(HostId, HostId)>,
+    slow: Vec<(HostId, HostId)>,
+    slow_disk: Option<HostId>,
+    /// Whether to print every step.
+    pub verbose: bool,
+}
+
+/// Walks the seeds on several threads, and stops early once `wanted` holds for a walk.
+pub fn walk_all(
+    seeds: std::ops::Range<u64>,
+    threads: usize,
+    adjust: impl Fn(&mut Setup) + Sync,
+    wanted: impl Fn(&Walked) -> bool + Sync,
+) -> Vec<Walked> {
+    let (next, end, walks) = (AtomicU64::new(seeds.start), AtomicU64::new(seeds.end), Mutex::new(Vec::new()));
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|&seed| seed < end.load(Relaxed)) {
+            let walked = Walk::new(seed, &adjust).run();
+            if wanted(&walked) {
+                end.fetch_min(seed + 1, Relaxed);
+            }
+            walks.lock().expect("no walk panics").push(walked);
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let mut walks = walks.into_inner().expect("no walk panics");
+    walks.retain(|walked| walked.seed < end.load(Relaxed));
+    walks.sort_by_key(|walked| walked.seed);
+    walks
+}
+
+impl Walk {
+    /// Draws a world from the seed, and lets `adjust` have the last word.
+    pub fn new(seed: u64, adjust: impl Fn(&mut Setup)) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut pick = |values: &[u64]| *values.choose(&mut random).expect("there is a choice");
+        let ordering = if pick(&[0, 1, 1, 1]) == 0 { Ordering::Strict } else { Ordering::Parallel };
+        let settings = Settings {
+            window: pick(&[4, 16, 100, 1024]),
+            checkpoint_entries: pick(&[1, 4, 64]),
+            checkpoint_bytes: pick(&[8, 4096]) * SECTOR_BYTES,
+            retain_entries: pick(&[0, 3, 40, 16_384]),
+            retain_bytes: pick(&[16, 1 << 20, 1 << 20]) * SECTOR_BYTES,
+            patience: pick(&[1, 3]) as u8,
+            ..Settings::new(pick(&[4, 16, 64, 256]) * SECTOR_BYTES, ordering)
+        };
+        let mut setup = Setup { chunks: pick(&[1, 2]) as usize, settings, black_box: false };
+        let batching = pick(&[0, 0, 3, 8]) as f64 / 10.0;
+        adjust(&mut setup);
+        let world = World::new(setup);
+        Self { seed, random, world, batching, cut: vec![], slow: vec![], slow_disk: None, verbose: false }
+    }
+
+    /// Walks, then heals.
+    pub fn run(mut self) -> Walked {
+        let violation = self.wander().and_then(|()| self.world.heal()).err();
+        if self.verbose {
+            (0..self.world.hosts.len()).for_each(|at| println!("host {at}: {:?}", self.world.group(at)));
+        }
+        let requests = self.world.owners.requests.len();
+        Walked { seed: self.seed, sights: self.world.sights, requests, violation }
+    }
+
+    fn wander(&mut self) -> Result<(), Violation> {
+        let mut acts = WORK.to_vec();
+        for &(weight, act) in TROUBLE {
+            acts.push((weight * [0, 0, 1, 1, 1, 8][self.random.random_range(0..6)], act));
+        }
+        let weights = WeightedIndex::new(acts.iter().map(|act| act.0)).expect("work has weight");
+        for _ in 0..self.random.random_range(1_000..30_000) {
+            let at = self.any_host();
+            acts[self.random.sample(&weights)].1(self, at)?;
+            if self.batching > 0.0 && self.random.random_bool(0.3) {
+                self.step(Step::Poll(at))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, step: Step) -> Result<(), Violation> {
+        if self.verbose {
+            println!("{}", self.world.describe(step));
+        }
+        self.world.batching = self.random.random_bool(self.batching);
+        self.world.step(step)
+    }
+
+    fn any_host(&mut self) -> HostId {
+        self.random.random_range(0..self.world.hosts.len())
+    }
+
+    /// Mostly the latest owner.
+    fn any_owner(&mut self) -> Epoch {
+        let latest = self.world.owners.latest().0;
+        Epoch(latest.saturating_sub(*[0, 0, 0, 0, 0, 1, 1, 2].choose(&mut self.random).unwrap_or(&0)).max(1))
+    }
+
+    fn on_packet(&mut self, step: fn(usize) -> Step) -> Result<(), Violation> {
+        (0..self.world.network.len()).choose(&mut self.random).map_or(Ok(()), |n| self.step(step(n)))
+    }
+
+    fn deliver(&mut self, _: HostId) -> Result<(), Violation> {
+        for _ in 0..=self.world.network.len() / 64 {
+            let ways = self.world.network().map(|envelope| (envelope.from, envelope.to)).enumerate();
+            let oldest = ways.filter(|(_, way)| !self.slow.contains(way)).take(4);
+            let Some((n, way)) = oldest.choose(&mut self.random) else { break };
+            self.step(if self.cut.contains(&way) { Step::Lose(n) } else { Step::Deliver(n) })?;
+        }
+        Ok(())
+    }
+
+    fn sync(&mut self, at: HostId) -> Result<(), Violation> {
+        if self.slow_disk == Some(at) {
+            return Ok(());
+        }
+        let disk = &self.world.hosts[at].disk;
+        let lazily = self.random.random_bool(0.9).then(|| disk.awaited().take(8).choose(&mut self.random));
+        if let Some(n) = lazily.unwrap_or_else(|| disk.unsynced().choose(&mut self.random)) {
+            self.step(Step::Land(at, n))?;
+        }
+        while let Some(n) = (0..self.world.hosts[at].disk.unreported.len()).choose(&mut self.random)
+            && self.random.random_bool(0.8)
+        {
+            self.step(Step::Report(at, n))?;
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, _: HostId) -> Result<(), Violation> {
+        let in_flight = self.world.owners.unanswered().len();
+        self.world.sights.note(Sight::FullLoad, in_flight >= IN_FLIGHT);
+        if in_flight >= IN_FLIGHT {
+            return Ok(());
+        }
+        let chunk = self.world.setup.settings.chunk_bytes / SECTOR_BYTES;
+        let volume = chunk * self.world.setup.chunks as u64;
+        // The end of the first chunk is hot, which makes both overlaps and border writes.
+        let first = self.random.random_range(0..volume);
+        let first = if self.random.random_bool(0.2) { chunk - 1 - first % 3 } else { first };
+        let count = self.random.random_range(1..=3).min(volume - first);
+        let zeroes = self.random.random_bool(0.1) && (first >= chunk || first + count <= chunk);
+        let job = if zeroes { Job::Zero } else { Job::Write }(sectors(first, count));
+        let (owner, id) = (self.any_owner(), self.world.owners.requests.len());
+        self.step(Step::Issue(owner, job))?;
+        if id < self.world.owners.requests.len() { self.submit(id) } else { Ok(()) }
+    }
+
+    fn retry(&mut self, _: HostId) -> Result<(), Violation> {
+        let oldest = self.world.owners.unanswered().take(self.random.random_range(1..=IN_FLIGHT));
+        oldest.choose(&mut self.random).map_or(Ok(()), |id| self.submit(id))
+    }
+
+    /// An old request, answered or not, turns up again.
+    fn replay(&mut self, _: HostId) -> Result<(), Violation> {
+        let recent = (0..self.world.owners.requests.len()).rev().take(4 * IN_FLIGHT);
+        recent.choose(&mut self.random).map_or(Ok(()), |id| self.submit(id))
+    }
+
+    fn submit(&mut self, id: usize) -> Result<(), Violation> {
+        let leaders = self.world.leaders(self.world.owners.requests[id].chunk);
+        let Some(at) = leaders.choose(&mut self.random) else { return Ok(()) };
+        let heard = self.random.random_bool(0.95);
+        self.step(if heard { Step::Submit(id, at) } else { Step::SubmitUnheard(id, at) })
+    }
+
+    fn read(&mut self, at: HostId) -> Result<(), Violation> {
+        let chunk = self.world.setup.settings.chunk_bytes / SECTOR_BYTES;
+        let count = self.random.random_range(1..=chunk);
+        let range = sectors(self.random.random_range(0..=chunk - count), count);
+        let owner = self.any_owner();
+        self.step(Step::Read(owner, range, at))
+    }
+
+    /// Undoes whatever is wrong with one host.
+    fn mend(&mut self, at: HostId) -> Result<(), Violation> {
+        if self.world.hosts[at].unannounced {
+            self.step(Step::Announce(at))?;
+        }
+        self.step(Step::Start(at))?;
+        if self.random.random_bool(0.7) {
+            return Ok(());
+        }
+        self.slow_disk.take_if(|slow| *slow == at);
+        self.cut.retain(|way| way.0 != at && way.1 != at);
+        self.slow.retain(|way| way.0 != at && way.1 != at);
+        self.step(Step::Scrub(at))?;
+        self.peers(at).into_iter().try_for_each(|peer| self.step(Step::Link(at, peer, Link::Up)))
+    }
+
+    fn peers(&self, at: HostId) -> Vec<HostId> {
+        self.world.hosts_of(self.world.hosts[at].chunk).into_iter().filter(|&peer| peer != at).collect()
+    }
+
+    /// All ways to and from a host, or some.
+    fn ways(&mut self, at: HostId) -> Vec<(HostId, HostId)> {
+        let share = if self.random.random() { 1.0 } else { 0.5 };
+        let ways = self.peers(at).into_iter().flat_map(|peer| [(at, peer), (peer, at)]);
+        ways.filter(|_| self.random.random_bool(share)).collect()
+    }
+
+    fn cut(&mut self, at: HostId) -> Result<(), Violation> {
+        let ways = self.ways(at);
+        self.cut.extend(&ways);
+        let noticed = self.random.random();
+        ways.into_iter()
+            .filter(|_| noticed)
+            .try_for_each(|(from, to)| self.step(Step::Link(to, from, Link::Down)))
+    }
+
+    fn slow_down(&mut self, at: HostId) -> Result<(), Violation> {
+        if self.random.random() {
+            self.slow_disk = Some(at);
+        } else {
+            self.slow = self.ways(at);
+        }
+        Ok(())
+    }
+
+    fn misjudge(&mut self, at: HostId) -> Result<(), Violation> {
+        let link = if self.random.random() { Link::Down } else { Link::Full };
+        self.peers(at).choose(&mut self.random).map_or(Ok(()), |&peer| self.step(Step::Link(at, peer, link)))
+    }
+
+    /// One host or a whole group stops, and cannot prove afterwards that its disk is current.
+    fn cut_power(&mut self, at: HostId) -> Result<(), Violation> {
+        let others = if self.random.random() { self.peers(at) } else { Vec::new() };
+        others.into_iter().chain([at]).try_for_each(|at| {
+            self.step(Step::Crash(at))?;
+            self.step(Step::StartSuspect(at))
+        })
+    }
+
+    fn roll_back(&mut self, at: HostId) -> Result<(), Violation> {
+        match self.world.hosts[at].backup {
+            None => self.step(Step::Backup(at)),
+            Some(_) if self.world.may_lose_data(at) => self.step(Step::Restore(at)),
+            Some(_) => Ok(()),
+        }
+    }
+
+    fn rot(&mut self, at: HostId) -> Result<(), Violation> {
+        let id = self.world.hosts[at].disk.resting().choose(&mut self.random);
+        let Some(id) = id.filter(|_| self.world.may_lose_data(at)) else { return Ok(()) };
+        self.step(Step::Rot(at, id))?;
+        if self.random.random() { self.step(Step::Scrub(at)) } else { Ok(()) }
+    }
+
+    fn stand(&mut self, at: HostId) -> Result<(), Violation> {
+        self.world
+            .group(at)
+            .map(|group| group.term().next())
+            .map_or(Ok(()), |term| self.step(Step::Stand(at, term)))
+    }
+
+    fn transfer(&mut self, at: HostId) -> Result<(), Violation> {
+        let step =
+            if self.random.random() { Step::Volunteer(at) } else { Step::Transfer(self.any_host(), at) };
+        self.step(step)
+    }
+}

@@ -1,0 +1,337 @@
+//! Hosts, the network between them, the owners, and every step that can happen to them.
+
+mod heal;
+mod watch;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use parvol_consensus::{Body, Group, Message, Settings, State};
+use parvol_types::control::{Founding, Target};
+use parvol_types::limits::{REPLICAS, SECTOR_BYTES};
+use parvol_types::{EntryId, Epoch, NodeId, Range, ReplicaId, Term};
+
+use self::watch::History;
+use crate::host::{Host, Outbox, Process};
+use crate::oracle::Oracle;
+use crate::owners::Owners;
+use crate::shared::Shared;
+use crate::{Job, Link, Packet, Promise, RequestId, Sights, Violation};
+
+/// Numbers the hosts from 0: three founders for each chunk, then those that join. Each is a node
+/// that holds one replica.
+pub type HostId = usize;
+
+/// `count` sectors from the `first`.
+pub const fn sectors(first: u64, count: u64) -> Range {
+    Range::new(first * SECTOR_BYTES, count * SECTOR_BYTES)
+}
+
+/// What stays the same throughout a run.
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct Setup {
+    /// One or two.
+    pub chunks: usize,
+    /// Those of every replica.
+    pub settings: Settings,
+    /// Whether to judge by answers and final disks alone, without looking inside the replicas.
+    pub black_box: bool,
+}
+
+/// A packet in flight.
+#[derive(Clone, Debug, Hash)]
+pub struct Envelope {
+    /// The sender.
+    pub from: HostId,
+    /// The receiver.
+    pub to: HostId,
+    /// The contents.
+    pub packet: Packet,
+}
+
+/// One thing that can happen. Packets, changes and completions are named by their place in line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// A packet arrives.
+    Deliver(usize),
+    /// A packet vanishes.
+    Lose(usize),
+    /// A packet gets a twin.
+    Duplicate(usize),
+    /// A change becomes durable, and the group is not told yet.
+    Land(HostId, usize),
+    /// The group is told of one.
+    Report(HostId, usize),
+    /// A change becomes durable, and the group is told at once.
+    Sync(HostId, usize),
+    /// The group is polled.
+    Poll(HostId),
+    /// Its timer, if it has one, runs out.
+    Timeout(HostId),
+    /// Somebody needs a leader.
+    Wake(HostId),
+    /// It stands in this term, whatever a pre-vote would have said.
+    Stand(HostId, Term),
+    /// The first is told to hand over to the second.
+    Transfer(HostId, HostId),
+    /// It asks to lead.
+    Volunteer(HostId),
+    /// It is short of space.
+    Compact(HostId),
+    /// The first changes its mind about the way to the second.
+    Link(HostId, HostId, Link),
+    /// Its copies fail.
+    BreakCopies(HostId),
+    /// It stops, and what has not landed is lost.
+    Crash(HostId),
+    /// It starts with a disk that is proven current.
+    Start(HostId),
+    /// It starts with one that is not.
+    StartSuspect(HostId),
+    /// Its peers notice that it has restarted.
+    Announce(HostId),
+    /// An image is taken of its disk.
+    Backup(HostId),
+    /// It stops, and its disk goes back to the image.
+    Restore(HostId),
+    /// An entry's payload rots, which shows when it is next read.
+    Rot(HostId, EntryId),
+    /// The host reads all its payloads.
+    Scrub(HostId),
+    /// The manager wants a new replica in the place of this one.
+    Replace(HostId),
+    /// The next owner starts to attach.
+    TakeOver,
+    /// An owner makes a job's first request, unless it has to wait.
+    Issue(Epoch, Job),
+    /// A request reaches a host.
+    Submit(RequestId, HostId),
+    /// The same, but the answer will be lost.
+    SubmitUnheard(RequestId, HostId),
+    /// An owner's read of a range of the host's chunk reaches it.
+    Read(Epoch, Range, HostId),
+}
+
+/// A volume of one or two chunks, and all around it.
+#[derive(Clone, Debug, Hash)]
+pub struct World {
+    pub(crate) setup: Shared<Setup>,
+    pub(crate) hosts: Vec<Shared<Host>>,
+    pub(crate) network: Vec<Shared<Envelope>>,
+    pub(crate) owners: Shared<Owners>,
+    pub(crate) targets: Shared<Vec<Target>>,
+    oracle: Shared<Oracle>,
+    histories: Shared<Vec<History>>,
+    /// Whether events wait for a [`Step::Poll`], and so share one.
+    pub(crate) batching: bool,
+    pub(crate) sights: Sights,
+}
+
+fn replica(host: HostId) -> ReplicaId {
+    ReplicaId { node: NodeId(host as u32), serial: host as u32 }
+}
+
+fn founding(chunk: usize) -> Founding {
+    Founding { voters: (chunk * REPLICAS..(chunk + 1) * REPLICAS).map(replica).collect(), epoch: Epoch(1) }
+}
+
+impl World {
+    /// A new volume that is attached to the owner of epoch 1 and has no leaders yet.
+    pub fn new(setup: Setup) -> Self {
+        let Setup { chunks, settings, .. } = setup;
+        let targets = (0..chunks).map(|chunk| Target { generation: 0, voters: founding(chunk).voters });
+        let mut world = Self {
+            setup: Shared::new(setup),
+            hosts: Vec::new(),
+            network: Vec::new(),
+            owners: Shared::new(Owners::new(chunks, settings.chunk_bytes)),
+            targets: Shared::new(targets.collect()),
+            oracle: Shared::new(Oracle::new(chunks, settings.chunk_bytes, Epoch(1))),
+            histories: Shared::new(vec![History::default(); chunks]),
+            batching: false,
+            sights: Sights::default(),
+        };
+        (0..chunks * REPLICAS).for_each(|host| world.add_host(host / REPLICAS));
+        world
+    }
+
+    /// Takes a step. A panic in a group is a violation too.
+    pub fn step(&mut self, step: Step) -> Result<(), Violation> {
+        catch_unwind(AssertUnwindSafe(|| self.take(step)))
+            .unwrap_or_else(|_| Promise::Invariant.require(false, || format!("{step:?} panicked")))
+    }
+
+    /// A step in words, before it is taken.
+    pub fn describe(&self, step: Step) -> String {
+        match step {
+            Step::Deliver(n) | Step::Lose(n) | Step::Duplicate(n) => {
+                let Envelope { from, to, packet } = &*self.network[n];
+                format!("{step:?} {from} to {to}: {packet:?}")
+            }
+            Step::Submit(id, _) | Step::SubmitUnheard(id, _) => {
+                format!("{step:?} {:?}", self.owners.requests[id])
+            }
+            _ => format!("{step:?}"),
+        }
+    }
+
+    /// A host's group, if it runs.
+    pub fn group(&self, host: HostId) -> Option<&Group> {
+        self.hosts[host].group()
+    }
+
+    /// The packets in flight, oldest first.
+    pub fn network(&self) -> impl Iterator<Item = &Envelope> {
+        self.network.iter().map(|envelope| &**envelope)
+    }
+
+    /// What has been reached so far.
+    pub fn sights(&self) -> Sights {
+        self.sights
+    }
+
+    fn take(&mut self, step: Step) -> Result<(), Violation> {
+        match step {
+            Step::Deliver(n) => {
+                let Envelope { from, to, packet } = (*self.network.remove(n)).clone();
+                return self.on_host(to, |host, out| host.receive(replica(from), packet, out));
+            }
+            Step::Lose(n) => drop(self.network.remove(n)),
+            Step::Duplicate(n) => self.network.push(self.network[n].clone()),
+            Step::Land(at, n) => self.hosts[at].disk.land(n),
+            Step::Report(at, n) => return self.on_host(at, |host, out| host.report(n, out)),
+            Step::Sync(at, n) => {
+                return self.on_host(at, |host, out| {
+                    host.disk.land(n);
+                    (0..host.disk.unreported.len()).for_each(|_| host.report(0, out));
+                });
+            }
+            Step::Crash(at) => return self.on_host(at, Host::crash),
+            Step::Start(at) => return self.start(at, false),
+            Step::StartSuspect(at) => return self.start(at, true),
+            Step::Announce(at) => {
+                self.hosts[at].unannounced = false;
+                for peer in self.hosts_of(self.hosts[at].chunk).into_iter().filter(|&peer| peer != at) {
+                    self.on_process(peer, |process| process.group.handle_disconnect(replica(at).node))?;
+                }
+            }
+            Step::Backup(at) => self.hosts[at].backup = Some(self.hosts[at].disk.survivors()),
+            Step::Restore(at) => {
+                return self.on_host(at, |host, out| {
+                    host.crash(out);
+                    host.restore(out);
+                });
+            }
+            Step::Rot(at, id) => self.hosts[at].disk.damage(id),
+            Step::Replace(at) => return self.replace(at),
+            Step::TakeOver => self.owners.take_over(),
+            Step::Issue(epoch, job) => drop(self.owners.issue(epoch, job, &mut self.oracle)),
+            Step::Submit(id, at) | Step::SubmitUnheard(id, at) => {
+                let (request, heard) = (self.owners.requests[id].clone(), matches!(step, Step::Submit(..)));
+                return self.on_host(at, |host, out| host.submit(&request, heard, out));
+            }
+            Step::Read(epoch, range, at) if self.owners.is_attached(epoch) => {
+                let base = self.hosts[at].chunk as u64 * self.setup.settings.chunk_bytes;
+                let reading = self.oracle.begin_read(epoch, Range::new(base + range.offset, range.len));
+                return self.on_host(at, |host, _| host.read(reading, range));
+            }
+            Step::Read(..) => {}
+            _ => return self.prompt(step),
+        }
+        Ok(())
+    }
+
+    /// The steps that are one call on a running group.
+    fn prompt(&mut self, step: Step) -> Result<(), Violation> {
+        match step {
+            Step::Poll(at) => self.poll(at, Outbox::default()),
+            Step::Timeout(at) => self.on_process(at, |Process { group, links, .. }| {
+                if group.timer(links).is_some() {
+                    group.handle_timeout(links);
+                }
+            }),
+            Step::Wake(at) => self.on_process(at, |process| process.group.wake()),
+            Step::Stand(at, term) => self.on_process(at, |process| {
+                let message = Message { term: Term(term.0 - 1), body: Body::TakeOver };
+                process.group.handle_message(replica(usize::from(at == 0)), message);
+            }),
+            Step::Transfer(at, to) => self.on_process(at, |process| process.group.transfer(replica(to))),
+            Step::Volunteer(at) => self.on_process(at, |process| process.group.volunteer()),
+            Step::Compact(at) => self.on_process(at, |process| process.group.compact()),
+            Step::Link(at, to, link) => {
+                self.on_process(at, |process| process.links.set(replica(to).node, link))
+            }
+            Step::BreakCopies(at) => self.on_process(at, Process::break_copies),
+            Step::Scrub(at) => {
+                let disk = self.hosts[at].disk.live.clone();
+                let damaged = disk.records.iter().filter(|(_, record)| record.damaged);
+                self.on_process(at, |process| damaged.for_each(|(&id, _)| process.group.handle_damaged(id)))
+            }
+            _ => unreachable!("{step:?} is more than a call"),
+        }
+    }
+
+    fn on_host(&mut self, at: HostId, act: impl FnOnce(&mut Host, &mut Outbox)) -> Result<(), Violation> {
+        let mut out = Outbox::default();
+        act(&mut self.hosts[at], &mut out);
+        if self.batching { self.take_outbox(at, out) } else { self.poll(at, out) }
+    }
+
+    pub(crate) fn on_process(&mut self, at: HostId, act: impl FnOnce(&mut Process)) -> Result<(), Violation> {
+        self.on_host(at, |host, _| host.process.iter_mut().next().map_or((), act))
+    }
+
+    fn poll(&mut self, at: HostId, mut out: Outbox) -> Result<(), Violation> {
+        self.hosts[at].poll(&mut out);
+        self.take_outbox(at, out)?;
+        self.watch_leader(at)
+    }
+
+    fn add_host(&mut self, chunk: usize) {
+        let (id, settings) = (replica(self.hosts.len()), self.setup.settings);
+        let mut host = Host::new(id, chunk, State::founding(&founding(chunk)), settings);
+        host.start(settings, false);
+        self.hosts.push(Shared::new(host));
+    }
+
+    fn start(&mut self, at: HostId, suspect: bool) -> Result<(), Violation> {
+        if self.hosts[at].process.is_some() || self.hosts[at].retired {
+            return Ok(());
+        }
+        self.hosts[at].start(self.setup.settings, suspect);
+        self.tell_target(at)
+    }
+
+    fn replace(&mut self, leaving: HostId) -> Result<(), Violation> {
+        let chunk = self.hosts[leaving].chunk;
+        let target = &mut self.targets[chunk];
+        let Some(place) = target.voters.iter().position(|&id| id == replica(leaving)) else { return Ok(()) };
+        target.voters[place] = replica(self.hosts.len());
+        target.generation += 1;
+        self.add_host(chunk);
+        self.hosts_of(chunk).into_iter().try_for_each(|at| self.tell_target(at))
+    }
+
+    fn tell_target(&mut self, at: HostId) -> Result<(), Violation> {
+        let target = self.targets[self.hosts[at].chunk].clone();
+        self.on_process(at, |process| process.group.set_target(target))
+    }
+
+    pub(crate) fn hosts_of(&self, chunk: usize) -> Vec<HostId> {
+        (0..self.hosts.len()).filter(|&at| self.hosts[at].chunk == chunk && !self.hosts[at].retired).collect()
+    }
+
+    /// The hosts that believe that they serve a chunk.
+    pub(crate) fn leaders(&self, chunk: usize) -> impl Iterator<Item = HostId> {
+        (0..self.hosts.len())
+            .filter(move |&at| self.hosts[at].chunk == chunk && self.group(at).is_some_and(Group::is_serving))
+    }
+
+    /// Whether a host may lose synced data now. The promises cover one such loss at a time.
+    pub(crate) fn may_lose_data(&self, at: HostId) -> bool {
+        let has_damage = |image: &crate::disk::Image| image.records.values().any(|record| record.damaged);
+        let is_whole = |host: &Host| !host.forgetful && !has_damage(&host.disk.durable);
+        self.hosts_of(self.hosts[at].chunk)
+            .into_iter()
+            .all(|other| other == at || is_whole(&self.hosts[other]))
+    }
+}

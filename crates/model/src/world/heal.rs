@@ -1,0 +1,184 @@
+//! Ends the faults, and demands that everything comes right by itself.
+
+use parvol_types::Range;
+use parvol_types::limits::REPLICAS;
+
+use super::{HostId, Step, World};
+use crate::{Link, Promise, Violation};
+
+/// How often every timer may run out before the world counts as stuck.
+const PATIENCE: usize = 100;
+/// How many packets may pass without a timeout before it counts as spinning.
+const CHATTER: usize = 100_000;
+
+impl World {
+    /// Starts every host and mends every link. Then every request must be answered, every group
+    /// must reach its target and fall quiet, and the last owner must read what the disks all hold.
+    ///
+    /// Nobody is told which packets were lost.
+    pub fn heal(&mut self) -> Result<(), Violation> {
+        self.batching = false;
+        for at in 0..self.hosts.len() {
+            self.step(Step::Start(at))?;
+            self.on_process(at, |process| process.links = Default::default())?;
+        }
+        for at in 0..self.hosts.len() {
+            if self.hosts[at].unannounced {
+                self.step(Step::Announce(at))?;
+            }
+        }
+        self.come_to_rest()?;
+
+        let whole = Range::new(0, self.setup.settings.chunk_bytes);
+        for chunk in 0..self.setup.chunks {
+            let leader = self.leaders(chunk).next().expect("a group at rest has a leader");
+            let sights = std::mem::take(&mut self.sights);
+            self.step(Step::Read(self.owners.latest(), whole, leader))?;
+            self.drain()?;
+            let answered = std::mem::replace(&mut self.sights, sights).contains(crate::Sight::Read);
+            Promise::Live.require(answered, || format!("chunk {chunk} cannot be read"))?;
+            self.compare_disks(chunk, leader)?;
+        }
+        Promise::Live.require(self.unrest().is_none(), || "a read left a group awake".to_owned())
+    }
+
+    /// Syncs and delivers, oldest first, until nothing is in flight.
+    pub fn drain(&mut self) -> Result<(), Violation> {
+        for _ in 0..CHATTER {
+            let step = (0..self.hosts.len()).find_map(|at| self.next_on_disk(at));
+            let Some(step) = step.or((!self.network.is_empty()).then_some(Step::Deliver(0))) else {
+                return Ok(());
+            };
+            self.step(step)?;
+            if self.network.len() > CHATTER / 10 {
+                break;
+            }
+        }
+        Promise::Live.require(false, || {
+            format!("the packets never end: {:?}", self.network.iter().take(4).collect::<Vec<_>>())
+        })
+    }
+
+    /// The step that finishes the oldest thing that a host's group awaits from its disk.
+    pub fn next_on_disk(&self, at: HostId) -> Option<Step> {
+        let disk = &self.hosts[at].disk;
+        let report = (!disk.unreported.is_empty()).then_some(Step::Report(at, 0));
+        report.or_else(|| disk.awaited().next().map(|n| Step::Sync(at, n)))
+    }
+
+    fn come_to_rest(&mut self) -> Result<(), Violation> {
+        for round in 0..PATIENCE {
+            self.drain()?;
+            self.retry()?;
+            self.retire()?;
+            if self.unrest().is_none() {
+                return Ok(());
+            }
+            if round == PATIENCE / 2 {
+                self.call_operator()?;
+            }
+            // Real timers are drawn at random, so no host is always the first.
+            for turn in 0..self.hosts.len() {
+                let at = (turn + round) % self.hosts.len();
+                let Some(process) = &self.hosts[at].process else { continue };
+                if process.is_copying() {
+                    self.step(Step::BreakCopies(at))?;
+                } else if !process.is_idle() {
+                    self.step(Step::Timeout(at))?;
+                }
+                self.drain()?;
+            }
+        }
+        Promise::Live.require(false, || self.unrest().unwrap_or("rest came too late".to_owned()))
+    }
+
+    /// Puts every unanswered request to whoever claims to lead, for as long as that gets answers.
+    fn retry(&mut self) -> Result<(), Violation> {
+        loop {
+            let before: Vec<_> = self.owners.unanswered().collect();
+            for &id in &before {
+                for at in self.leaders(self.owners.requests[id].chunk).collect::<Vec<_>>() {
+                    self.step(Step::Submit(id, at))?;
+                }
+            }
+            self.drain()?;
+            if self.owners.unanswered().eq(before) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// One stall is right: an entry's only copy is damaged, and a suspect might have had another.
+    /// Then the operator vouches for the disks that are in fact current.
+    fn call_operator(&mut self) -> Result<(), Violation> {
+        for chunk in 0..self.setup.chunks {
+            let hosts = self.hosts_of(chunk);
+            let records = || hosts.iter().flat_map(|&at| self.hosts[at].disk.live.records.values());
+            let is_beyond_repair = |id| records().all(|record| record.entry.id != id || record.damaged);
+            if self.leaders(chunk).count() == 0 && records().any(|record| is_beyond_repair(record.entry.id)) {
+                for at in hosts {
+                    if !self.hosts[at].forgetful {
+                        self.on_process(at, |process| process.group.trust())?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the replicas that a group has left behind, once its leader says so.
+    fn retire(&mut self) -> Result<(), Violation> {
+        for chunk in 0..self.setup.chunks {
+            if self.leaders(chunk).any(|at| self.is_on_target(at)) {
+                let target = self.targets[chunk].clone();
+                for at in self.hosts_of(chunk) {
+                    if !target.voters.contains(&self.hosts[at].id) {
+                        self.step(Step::Crash(at))?;
+                        self.hosts[at].retired = true;
+                        self.hosts_of(chunk)
+                            .into_iter()
+                            .try_for_each(|peer| self.step(Step::Link(peer, at, Link::Down)))?;
+                    }
+                }
+            }
+        }
+        self.drain()
+    }
+
+    fn is_on_target(&self, at: HostId) -> bool {
+        let target = &self.targets[self.hosts[at].chunk];
+        self.group(at).map(|group| &group.ledger().members).is_some_and(|members| {
+            members.all().count() == REPLICAS && target.voters.iter().all(|&id| members.has_voter(id))
+        })
+    }
+
+    /// The first reason why the world is not at rest.
+    fn unrest(&self) -> Option<String> {
+        if let Some(chunk) = (0..self.setup.chunks).find(|&chunk| self.leaders(chunk).count() != 1) {
+            return Some(format!("chunk {chunk} does not have one leader"));
+        }
+        if let Some(id) = self.owners.unanswered().next() {
+            return Some(format!("request {id} is unanswered"));
+        }
+        self.hosts.iter().enumerate().find_map(|(at, host)| {
+            let process = host.process.as_ref()?;
+            let reasons = [
+                (!self.is_on_target(at), "is off target"),
+                (process.group.is_suspect(), "is still a suspect"),
+                (!process.is_idle(), "is still waiting"),
+                (!host.disk.live.records.is_empty(), "still holds entries"),
+            ];
+            reasons.iter().find(|reason| reason.0).map(|reason| format!("host {at} {}", reason.1))
+        })
+    }
+
+    fn compare_disks(&self, chunk: usize, leader: HostId) -> Result<(), Violation> {
+        let contents =
+            |at: HostId| (&self.hosts[at].disk.live.blocks, &self.hosts[at].disk.live.state.checkpoint);
+        self.hosts_of(chunk).into_iter().try_for_each(|at| {
+            Promise::Final.require(contents(at) == contents(leader), || {
+                format!("the disks of hosts {at} and {leader} differ at rest")
+            })
+        })
+    }
+}

@@ -1,0 +1,99 @@
+//! Takes what a host has done to the network, the owners and the checks.
+
+use std::collections::BTreeMap;
+
+use parvol_consensus::Asked;
+use parvol_types::limits::REPLICAS;
+use parvol_types::{EntryId, Index, Range, Term};
+
+use super::{Envelope, HostId, World};
+use crate::disk::span;
+use crate::host::{Event, Outbox};
+use crate::shared::Shared;
+use crate::{Promise, Sight, Violation};
+
+/// What has been decided in one group, as no replica could know it.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct History {
+    /// The terms that have had a leader, in rising order.
+    terms: Vec<Term>,
+    slots: BTreeMap<Index, Option<EntryId>>,
+}
+
+impl World {
+    pub(super) fn take_outbox(&mut self, at: HostId, out: Outbox) -> Result<(), Violation> {
+        self.sights |= out.sights;
+        let chunk = self.hosts[at].chunk;
+        for event in out.events {
+            match event {
+                Event::Send(to, packet) => {
+                    self.network.push(Shared::new(Envelope { from: at, to: to.node.0 as usize, packet }));
+                }
+                Event::Answer(asked, answer) => {
+                    let third = self.histories[chunk].terms.get(2).copied();
+                    let late = third.is_some_and(|third| self.group(at).is_some_and(|it| it.term() >= third));
+                    self.sights.note(
+                        Sight::ThirdTerm,
+                        late && answer.is_ok() && matches!(asked, Asked::Command(..)),
+                    );
+                    self.owners.answer(chunk, asked, answer, &mut self.oracle, &mut self.sights)?;
+                }
+                Event::Read(reading, found) => {
+                    self.sights.note(Sight::Read, true);
+                    self.oracle.end_read(&reading, &found)?;
+                }
+                Event::Missing(id) => {
+                    Promise::Invariant.require(false, || format!("host {at} lacks {id:?}"))?
+                }
+                _ if self.setup.black_box => {}
+                Event::Elected(term) => {
+                    let terms = &mut self.histories[chunk].terms;
+                    Promise::Invariant
+                        .require(!terms.contains(&term), || format!("{term:?} has two leaders"))?;
+                    terms.insert(terms.partition_point(|&other| other < term), term);
+                }
+                Event::Applied(index, entry) => self.watch_slot(at, index, entry)?,
+                Event::Reordered(earlier, later) => {
+                    Promise::Ordered
+                        .require(false, || format!("leader {at} put {earlier:?} over {later:?}"))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A slot is first applied, and so answered, only with enough synced copies. It never changes.
+    fn watch_slot(&mut self, at: HostId, index: Index, entry: Option<EntryId>) -> Result<(), Violation> {
+        let chunk = self.hosts[at].chunk;
+        if let Some(&first) = self.histories[chunk].slots.get(&index) {
+            return Promise::Final
+                .require(first == entry, || format!("host {at} applied {entry:?} for {first:?}"));
+        }
+        self.histories[chunk].slots.insert(index, entry);
+        let Some(id) = entry else { return Ok(()) };
+        let hosts = self.hosts.iter().filter(|host| host.chunk == chunk);
+        let copies = hosts.filter(|host| host.disk.has_synced(id) || host.forgotten.contains(&id)).count();
+        Promise::Durable.require(copies > REPLICAS / 2, || format!("{id:?} was applied with {copies} synced"))
+    }
+
+    /// The latest leader could be read at any moment, so its blocks must always be good enough.
+    pub(super) fn watch_leader(&mut self, at: HostId) -> Result<(), Violation> {
+        let host = &self.hosts[at];
+        let Some(group) = host.group().filter(|group| group.is_serving()) else { return Ok(()) };
+        let voters = &group.ledger().members.voters;
+        let replaced = voters.len() == REPLICAS && *voters != super::founding(host.chunk).voters;
+        self.sights.note(Sight::Replaced, replaced);
+        if self.histories[host.chunk].terms.last() != Some(&group.term()) {
+            return Ok(());
+        }
+        let blocks = &host.disk.live.blocks;
+        let unreadable = span(group.ledger().intent.map_or(Range::default(), |intent| intent.range));
+        let floors = &self.oracle.floors[host.chunk * blocks.len()..];
+        for (sector, (block, &(least, promise))) in blocks.iter().zip(floors).enumerate() {
+            promise.require(block.write >= least || unreadable.contains(&sector), || {
+                format!("leader {at} would read sector {sector} as {:?} after {least:?}", block.write)
+            })?;
+        }
+        Ok(())
+    }
+}
