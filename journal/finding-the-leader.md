@@ -32,6 +32,15 @@ client to these bounds, and to sending each payload to the new leader exactly on
 | is paused, or answers only pings | under 260 ms |
 | is cut off from the gateway alone, so that a follower is asked to lead | under 750 ms |
 
+On real processes: three nodes on one machine, 390 chunks, one 4 KiB write in flight to each through
+libnbd, about 25,000 a second. A node that led 130 of them was struck, each node once in each way. The
+machine was overloaded with other work (load 30 to 44 on 32 cores), and I did not count holes.
+
+| The node | The longest wait of any write, in three runs |
+|---|---|
+| is killed | 0.027, 0.029 and 0.203 s |
+| is paused | 0.38, 0.43 and 0.43 s |
+
 ## What remains
 
 A node answers only the last copy of a command that reached it, and that can be an old copy from a
