@@ -1,4 +1,4 @@
-.PHONY: run test lint
+.PHONY: bench run test lint
 
 run:
 	scripts/need qemu-utils
@@ -8,6 +8,12 @@ run:
 test: lint
 	scripts/need etcd-server fio libnbd-bin python3-libnbd qemu-utils
 	cargo test --workspace --locked
+
+# For example: make bench ARGS="--chunk-size 64M --rounds 5 --seconds 30 steady"
+bench:
+	scripts/need fio libnbd-bin
+	cargo build --release --locked --package parvol --package parvol-bench
+	exec target/release/parvol-bench $(ARGS)
 
 lint:
 	cargo fmt --all --check

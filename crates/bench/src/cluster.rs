@@ -1,0 +1,93 @@
+//! A three-node cluster with one volume attached, started as a user would.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use crate::options::Options;
+use crate::process::{Child, cpu_seconds};
+
+const VOLUME: &str = "bench";
+
+/// Processor time.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Cpu {
+    /// Of all three together.
+    pub nodes: f64,
+    pub gateway: f64,
+}
+
+impl Cpu {
+    /// From two readings in seconds to microseconds for each request.
+    pub fn per_request_since(self, earlier: Self, requests: u64) -> Self {
+        let each = |seconds: f64| seconds * 1e6 / requests as f64;
+        Self { nodes: each(self.nodes - earlier.nodes), gateway: each(self.gateway - earlier.gateway) }
+    }
+}
+
+pub struct Cluster {
+    pub uri: String,
+    parvol: Parvol,
+    // Stopped in this order.
+    gateway: Child,
+    _dev: Child,
+}
+
+struct Parvol {
+    binary: PathBuf,
+    data: PathBuf,
+    scratch: PathBuf,
+}
+
+impl Parvol {
+    fn start(&self, arguments: &[&str]) -> Result<Child> {
+        let mut command = Command::new(&self.binary);
+        command.args(arguments).env("PARVOL_CONFIG", self.data.join("client.toml"));
+        Child::start(&mut command, &self.scratch.join(format!("{}.log", arguments[0])))
+    }
+}
+
+impl Cluster {
+    pub fn start(options: &Options, binary: PathBuf, data: PathBuf, scratch: PathBuf) -> Result<Self> {
+        fs::create_dir(&scratch)?;
+        let (socket, witnesses) = (scratch.join("nbd.sock"), scratch.join("witnesses"));
+        let parvol = Parvol { binary, data, scratch };
+        let mut dev = parvol.start(&[
+            "dev",
+            &format!("--dir={}", parvol.data.display()),
+            &format!("--node-capacity={}", options.node_capacity()),
+            &format!("--ordering={}", options.ordering),
+            &format!("--witness-dir={}", witnesses.display()),
+        ])?;
+        dev.await_file(&parvol.data.join("client.toml"))?;
+
+        let (size, chunk) =
+            (format!("--size={}", options.size), format!("--chunk-size={}", options.chunk_size));
+        parvol.start(&["volume", "create", VOLUME, &size, &chunk])?.finish(Duration::from_secs(60))?;
+        let mut gateway = parvol.start(&["attach", VOLUME, &format!("--socket={}", socket.display())])?;
+        gateway.await_file(&socket)?;
+        Ok(Self {
+            uri: format!("nbd+unix:///{VOLUME}?socket={}", socket.display()),
+            parvol,
+            gateway,
+            _dev: dev,
+        })
+    }
+
+    /// In seconds. An error if a process has died, since two nodes would flatter the figures.
+    pub fn cpu(&self) -> Result<Cpu> {
+        let node = |id| -> Result<f64> {
+            cpu_seconds(fs::read_to_string(self.parvol.data.join(format!("node-{id}.pid")))?.trim().parse()?)
+        };
+        let nodes = (1..=3).map(|id| node(id).with_context(|| format!("node {id} is not running")));
+        Ok(Cpu { nodes: nodes.sum::<Result<_>>()?, gateway: cpu_seconds(self.gateway.pid())? })
+    }
+
+    pub fn compare_replicas(&self) -> Result<()> {
+        self.parvol.start(&["volume", "verify", VOLUME])?.finish(Duration::from_secs(3600)).map(drop)
+    }
+}

@@ -1,0 +1,76 @@
+//! The command line. Its comments are the help text.
+
+use std::path::PathBuf;
+
+use clap::Parser;
+
+use crate::workload::Workload;
+
+/// Runs database workloads through fio on a three-node volume and on a local file, in turn
+#[derive(Debug, Parser)]
+pub struct Options {
+    /// Which workloads
+    #[arg(default_values = ["commit", "steady", "busy", "pages", "read"])]
+    pub workloads: Vec<Workload>,
+    /// A directory on the disk to measure; what is put there is removed afterwards
+    #[arg(long, default_value = "target")]
+    pub dir: PathBuf,
+    /// How often each workload runs on each target
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rounds: u32,
+    /// How long each run lasts
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..))]
+    pub seconds: u64,
+    /// The size of the volume and of the file: three quarters for pages, the rest for the log
+    #[arg(long, default_value = "4G", value_parser = size)]
+    pub size: u64,
+    /// The volume's chunk size: 10G puts all the load on one group, 64M spreads it over many
+    #[arg(long, default_value = "10G", value_parser = size, value_name = "SIZE")]
+    pub chunk_size: u64,
+    /// The most that each node may store [default: twice --size]
+    #[arg(long, value_parser = size, value_name = "SIZE")]
+    node_capacity: Option<u64>,
+    /// Whether replicas acknowledge out of order
+    #[arg(long, default_value = "parallel", value_parser = ["parallel", "strict"])]
+    pub ordering: String,
+    /// The binary to measure; give several to compare them [default: the one beside this program]
+    #[arg(long, value_name = "PATH")]
+    parvol: Vec<PathBuf>,
+    /// Measure this NBD export, OVERWRITING its first --size bytes; starts no cluster without --parvol
+    #[arg(long)]
+    pub uri: Vec<String>,
+    /// Print every run's figures as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Options {
+    pub fn node_capacity(&self) -> u64 {
+        self.node_capacity.unwrap_or(2 * self.size)
+    }
+
+    pub fn binaries(&self) -> Vec<PathBuf> {
+        if self.parvol.is_empty() && self.uri.is_empty() {
+            return vec![std::env::current_exe().unwrap_or_default().with_file_name("parvol")];
+        }
+        self.parvol.clone()
+    }
+
+    pub fn describe(&self) -> String {
+        let Self { rounds, seconds, size, chunk_size, ordering, .. } = self;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let mut text = format!("{rounds} rounds of {seconds} s on {} MiB, {cores} cores", size >> 20);
+        if !self.binaries().is_empty() {
+            let (chunk, capacity) = (chunk_size >> 20, self.node_capacity() >> 20);
+            text += &format!("; chunks of {chunk} MiB, nodes of {capacity} MiB, {ordering} ordering");
+        }
+        text
+    }
+}
+
+fn size(text: &str) -> Result<u64, &'static str> {
+    let in_units =
+        |suffix, shift| text.strip_suffix(suffix)?.parse().ok().map(|count: u32| u64::from(count) << shift);
+    let bytes = in_units('M', 20).or_else(|| in_units('G', 30));
+    bytes.filter(|&bytes| bytes > 0).ok_or("write a size like 64M or 4G")
+}

@@ -1,0 +1,39 @@
+use super::*;
+
+fn steady(target: &str, p99_us: f64, pages_per_second: f64) -> Run {
+    let figures = |stream, offered, per_second| Figures {
+        stream,
+        requests: 1,
+        offered_per_second: Some(offered),
+        per_second,
+        p50_us: 1.0,
+        p99_us,
+        p999_us: 1.0,
+        max_us: 1.0,
+    };
+    let streams = vec![figures(Stream::Log, 1000, 1000.0), figures(Stream::Pages, 12_000, pages_per_second)];
+    Run { workload: Workload::Steady, target: target.into(), streams, cpu_us: None }
+}
+
+fn p99_cells(worst_pages_per_second: f64) -> Vec<String> {
+    let runs = vec![
+        steady(LOCAL, 100.0, 12_000.0),
+        steady(LOCAL, 300.0, 12_000.0),
+        steady("parvol", 900.0, 12_000.0),
+        steady("parvol", 400.0, worst_pages_per_second),
+        steady("parvol", 500.0, 12_000.0),
+    ];
+    let text = Report { settings: String::new(), durable: true, runs }.to_string();
+    let line = text.lines().find(|line| line.contains("log p99,")).unwrap();
+    line.split('|').skip(3).take(3).map(|cell| cell.trim().to_owned()).collect()
+}
+
+#[test]
+fn a_row_has_medians_ranges_and_their_ratio() {
+    assert_eq!(p99_cells(11_800.0), ["200 (100-300)", "500 (400-900)", "2.50"]);
+}
+
+#[test]
+fn one_round_short_of_the_page_rate_disqualifies_the_logs_ratio() {
+    assert_eq!(p99_cells(11_700.0)[2], "2.50!");
+}

@@ -1,0 +1,108 @@
+//! Checks that every block holds the last write issued to it.
+//!
+//! fio cannot: after a timed run it accepts any intact block, so a lost write, or two overlapping
+//! writes in the wrong order, would pass. Its log of writes and its blocks' headers say enough.
+
+use std::collections::HashMap;
+use std::io::{BufReader, Read};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use crc_fast::CrcAlgorithm;
+use zerocopy::{FromBytes, Immutable, KnownLayout};
+
+use crate::process::Child;
+
+const BLOCK_BYTES: usize = 4096;
+
+/// What `--verify=crc32c` puts at the start of a block.
+#[derive(FromBytes, Immutable, KnownLayout)]
+#[repr(C, packed)]
+struct Header {
+    magic: u16,
+    kind: u16,
+    _len: u32,
+    seed: u64,
+    offset: u64,
+    _time: [u32; 2],
+    _thread: u16,
+    /// The write's place among its job's writes, wrapping.
+    number: u16,
+    _header_crc: u32,
+    /// Of the rest of the block, without the final inversion.
+    crc: u32,
+}
+
+/// The number of the last write to each block that was written.
+#[derive(Default)]
+pub struct Issued(HashMap<u64, u16>);
+
+impl Issued {
+    /// Reads one job's `--write_iolog`, whose lines of interest end in `write OFFSET LENGTH`.
+    pub fn add_job(&mut self, log: &str) -> Result<()> {
+        let writes = log.lines().filter_map(|line| line.rsplit_once(" write ")?.1.split_once(' '));
+        ensure!(writes.clone().next().is_some(), "fio logged no write");
+        for (number, (offset, len)) in writes.enumerate() {
+            let (offset, len): (u64, u64) = (offset.parse()?, len.parse()?);
+            self.0.extend((offset..offset + len).step_by(BLOCK_BYTES).map(|block| (block, number as u16)));
+        }
+        Ok(())
+    }
+}
+
+/// Tells one write's data from another's: its seed and its checksum.
+type Fingerprint = (u64, u32);
+
+/// What each block of an export held when it was last checked.
+#[derive(Clone)]
+pub struct Contents(Vec<Option<Fingerprint>>);
+
+impl Contents {
+    pub fn unknown(size_bytes: u64) -> Self {
+        Self(vec![None; size_bytes as usize / BLOCK_BYTES])
+    }
+
+    /// Reads the export back with `nbdcopy`, given all the writes since the last check.
+    pub fn check(&mut self, uri: &str, issued: &Issued) -> Result<()> {
+        let mut nbdcopy = Command::new("nbdcopy");
+        let (_copier, stream) = Child::read_from(nbdcopy.args(["--request-size=4194304", uri, "-"]))?;
+        self.check_stream(BufReader::with_capacity(1 << 20, stream), issued)
+    }
+
+    fn check_stream(&mut self, mut stream: impl Read, issued: &Issued) -> Result<()> {
+        let mut block = [0; BLOCK_BYTES];
+        for (offset, known) in (0..).step_by(BLOCK_BYTES).zip(&mut self.0) {
+            stream.read_exact(&mut block).context("cannot read the data back")?;
+            let found = check_block(&block, offset, *known, issued.0.get(&offset).copied());
+            *known = Some(found.with_context(|| format!("WRONG DATA at byte {offset}"))?);
+        }
+        Ok(())
+    }
+}
+
+fn check_block(
+    block: &[u8],
+    offset: u64,
+    before: Option<Fingerprint>,
+    last_write: Option<u16>,
+) -> Result<Fingerprint> {
+    let (&Header { magic, kind, seed, offset: place, number, crc, .. }, rest) =
+        Header::ref_from_prefix(block).expect("a block is longer than its header");
+    ensure!(magic == 0xacca, "fio did not write this block");
+    ensure!(kind < 0x100, "or this fio writes headers of a form that is not known here; 3.33's is");
+    ensure!(crc == !(crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, rest) as u32), "the block is damaged");
+    ensure!(place == offset, "the block belongs at byte {place}");
+    let unchanged = before == Some((seed, crc));
+    if let Some(last) = last_write {
+        ensure!(number == last, "it holds write {number}, and the last one issued was {last}");
+        // The number is not enough, since every run's appends have the same numbers.
+        ensure!(!unchanged, "it still holds an earlier run's write");
+    } else {
+        ensure!(unchanged || before.is_none(), "it changed without being written");
+    }
+    Ok((seed, crc))
+}
+
+#[cfg(test)]
+#[path = "verify_tests.rs"]
+mod tests;

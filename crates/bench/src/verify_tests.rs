@@ -1,0 +1,55 @@
+use super::*;
+
+/// Has fio overwrite a small file many times, and gives its contents and the log of those writes.
+fn written() -> (Vec<u8>, String) {
+    let directory = tempfile::tempdir().unwrap();
+    let job = "--name=data --filename=data --size=256k --io_size=16M --bs=16k --rw=randwrite --norandommap --randrepeat=0 \
+               --verify=crc32c --verify_interval=4k --do_verify=0 --write_iolog=log";
+    let fio = Command::new("fio").args(job.split_whitespace()).current_dir(&directory).output().unwrap();
+    assert!(fio.status.success());
+    let read = |name| std::fs::read(directory.path().join(name)).unwrap();
+    (read("data"), String::from_utf8(read("log")).unwrap())
+}
+
+fn verdict(data: &[u8], log: &str) -> String {
+    verdict_after(&mut Contents::unknown(256 << 10), data, Some(log))
+}
+
+fn verdict_after(contents: &mut Contents, data: &[u8], log: Option<&str>) -> String {
+    let mut issued = Issued::default();
+    log.into_iter().for_each(|log| issued.add_job(log).unwrap());
+    contents.check_stream(data, &issued).map_or_else(|error| format!("{error:#}"), |()| "right".into())
+}
+
+#[test]
+fn it_accepts_what_fio_wrote_and_nothing_else() {
+    let (data, log) = written();
+    assert_eq!(verdict(&data, &log), "right");
+
+    let lost_write = format!("{log}9 data write 16384 16384\n");
+    assert!(verdict(&data, &lost_write).contains("at byte 16384: it holds write"));
+
+    let mut flipped = data.clone();
+    flipped[5000] ^= 1;
+    assert!(verdict(&flipped, &log).contains("damaged"));
+
+    let mut misplaced = data.clone();
+    misplaced.copy_within(..BLOCK_BYTES, BLOCK_BYTES);
+    assert!(verdict(&misplaced, &log).contains("belongs at byte 0"));
+
+    let mut zeroed = data.clone();
+    zeroed[..BLOCK_BYTES].fill(0);
+    assert!(verdict(&zeroed, &log).contains("did not write"));
+
+    assert!(verdict(&data[..BLOCK_BYTES], &log).contains("cannot read"));
+}
+
+#[test]
+fn blocks_change_when_they_are_written_and_only_then() {
+    let ((first, first_log), (second, second_log)) = (written(), written());
+    let mut contents = Contents::unknown(256 << 10);
+    assert_eq!(verdict_after(&mut contents, &first, None), "right");
+    assert!(verdict_after(&mut contents.clone(), &first, Some(&first_log)).contains("earlier run"));
+    assert!(verdict_after(&mut contents.clone(), &second, None).contains("without being written"));
+    assert_eq!(verdict_after(&mut contents, &second, Some(&second_log)), "right");
+}
