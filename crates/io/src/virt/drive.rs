@@ -190,6 +190,11 @@ impl Drive {
         self.0.borrow().medium.size_bytes()
     }
 
+    /// Whether a finished operation waits to be polled.
+    pub fn has_news(&self) -> bool {
+        !self.0.borrow().done.is_empty()
+    }
+
     /// How many operations are in flight.
     pub fn in_flight(&self) -> usize {
         self.0.borrow().flying.len()

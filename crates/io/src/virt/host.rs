@@ -118,6 +118,12 @@ pub struct VirtNet {
 }
 
 impl VirtNet {
+    /// Whether a real event loop would wake for the network.
+    pub fn has_news(&mut self) -> bool {
+        self.give_back();
+        self.network.borrow().processes.get(&self.pid).is_some_and(|process| !process.events.is_empty())
+    }
+
     /// Acts on a connection of this process that is still open.
     fn with<T>(&self, conn: Conn, act: impl FnOnce(&mut End) -> T) -> Option<T> {
         let network = &mut *self.network.borrow_mut();

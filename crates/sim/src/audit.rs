@@ -1,0 +1,221 @@
+//! After the faults: every request is answered, redundancy returns, replicas agree, and all is quiet.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::time::Duration;
+
+use parvol_client::Request;
+use parvol_types::control::ReplicaReport;
+use parvol_types::limits::REPLICAS;
+use parvol_types::{ChunkId, NodeId, Range};
+use parvol_wire::{Answer, Ask};
+
+use crate::recorder::{act_as, count};
+use crate::workload::CHUNK_BYTES;
+use crate::{Fault, Probe, Simulation, Violation};
+
+/// How long anything that is promised may take. Speed is the benchmarks' business.
+const PATIENCE: Duration = Duration::from_secs(60);
+const GLANCE: Duration = Duration::from_millis(10);
+/// Longer than any wait that a group keeps no timer for.
+const QUIET_FOR: Duration = Duration::from_secs(6);
+/// How long the operator waits before vouching for a disk.
+const TRUST_AFTER: Duration = Duration::from_secs(15);
+
+impl Simulation {
+    /// Runs until a condition holds, or for so long. Returns whether it holds.
+    pub fn run_until(&mut self, most: Duration, mut holds: impl FnMut(&mut Self) -> bool) -> Result<bool, Violation> {
+        let start = self.now();
+        while !holds(self) {
+            let waited = self.now() - start;
+            if waited >= most {
+                return Ok(false);
+            }
+            self.run_for(GLANCE.max(waited / 50))?;
+        }
+        Ok(true)
+    }
+
+    /// Runs until a condition holds, which it must.
+    pub fn demand(&mut self, awaited: &'static str, holds: impl FnMut(&mut Self) -> bool) -> Result<(), Violation> {
+        act_as("audit", 0);
+        tracing::trace!(awaited, "waits");
+        if self.run_until(PATIENCE, holds)? { Ok(()) } else { Err(Violation::Stuck { awaited, state: self.describe() }) }
+    }
+
+    /// Runs until every request is answered.
+    pub fn demand_answers(&mut self) -> Result<(), Violation> {
+        self.demand("answers", |simulation| simulation.is_idle())
+    }
+
+    /// Ends every fault.
+    pub fn heal(&mut self) -> Result<(), Violation> {
+        self.heal_all_but(None)
+    }
+
+    pub(crate) fn heal_all_but(&mut self, spared: Option<NodeId>) -> Result<(), Violation> {
+        self.world.heal_net();
+        self.cure(Fault::StopManager, NodeId(1));
+        self.cure(Fault::TakeOverFromPaused, NodeId(1));
+        for node in (1..=self.plan.nodes as u32).map(NodeId) {
+            self.cure(Fault::Drain, node);
+            if Some(node) != spared {
+                self.heal_machine(node);
+            }
+        }
+        self.run_for(Duration::ZERO)
+    }
+
+    pub(crate) fn heal_machine(&mut self, node: NodeId) {
+        let machine = self.machine(node);
+        machine.drive.lose_power_after(None);
+        if machine.cramped_bytes.take().is_some() {
+            machine.kill();
+        }
+        for fault in [Fault::FailWrites, Fault::SlowDisk, Fault::FillFileSystem, Fault::Isolate, Fault::Pause, Fault::Kill] {
+            self.cure(fault, node);
+        }
+    }
+
+    /// A disk that lost power waits for all its peers, so if one of them has lost data for good, only
+    /// the operator can tell that it is current (C9). Nobody ever vouches for that `victim`.
+    pub(crate) fn recover(&mut self, victim: Option<NodeId>) -> Result<(), Violation> {
+        let Some(victim) = victim else { return Ok(()) };
+        if self.run_until(TRUST_AFTER, |simulation| simulation.is_whole())? {
+            return Ok(());
+        }
+        let now = self.now();
+        for machine in self.machines.iter().filter(|machine| machine.id != victim && machine.is_doubted) {
+            count("disks that the operator vouched for", 1);
+            self.control.decide(|cluster| cluster.trust(now, machine.id));
+        }
+        Ok(())
+    }
+
+    /// Demands all that a healed cluster owes.
+    pub fn audit(&mut self) -> Result<(), Violation> {
+        self.demand_answers()?;
+        self.burst(20);
+        self.demand_answers()?;
+        self.read_everything()?;
+        self.demand("three cleared voters for every chunk", |simulation| simulation.is_whole())?;
+        let mut stirred = self.now();
+        self.demand("silence", |simulation| {
+            if !simulation.is_quiet() {
+                stirred = simulation.now();
+            }
+            simulation.now() - stirred >= QUIET_FOR
+        })?;
+        self.compare_replicas()?;
+        for machine in &mut self.machines {
+            machine.is_doubted &= machine.running.is_none();
+        }
+        count("audits", 1);
+        Ok(())
+    }
+
+    /// Has a new owner read all that may have been written, which settles every outcome.
+    pub fn read_everything(&mut self) -> Result<(), Violation> {
+        for volume in self.volumes() {
+            self.attach(volume, None).expect("the manager is up");
+            let owner = self.gateways.last_mut().expect("it was just attached");
+            owner.script.extend(self.plan.workload.arenas(owner.size_bytes()).map(Request::Read));
+        }
+        self.demand_answers()?;
+        // The earlier owners do not know yet, and must find that they are shut out.
+        self.burst(10);
+        self.demand_answers()
+    }
+
+    fn groups(&self) -> BTreeMap<ChunkId, Vec<ReplicaReport>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for running in self.machines.iter().filter_map(|machine| machine.running.as_ref()) {
+            for replica in running.node.report().replicas {
+                groups.entry(replica.chunk).or_default().push(replica);
+            }
+        }
+        groups
+    }
+
+    /// Whether every chunk has three cleared voters in sync, and no other replica is left anywhere (C13).
+    pub fn is_whole(&self) -> bool {
+        let layouts = self.histories.keys().filter_map(|&volume| self.control.attachment(self.now(), volume));
+        let chunks: usize = layouts.map(|attachment| attachment.layout.chunks.len()).sum();
+        let groups = self.groups();
+        groups.len() == chunks && groups.iter().all(|(chunk, group)| self.histories.contains_key(&chunk.volume) && is_whole(group))
+    }
+
+    fn is_quiet(&self) -> bool {
+        let mut nodes = self.machines.iter().filter_map(|machine| machine.running.as_ref());
+        nodes.all(|running| running.node.busy_groups() == 0) && self.is_whole()
+    }
+
+    /// The leaders' bytes have been read and judged, so equal replicas are right ones.
+    fn compare_replicas(&mut self) -> Result<(), Violation> {
+        let groups = self.groups();
+        for volume in self.volumes() {
+            let mut probe = Probe::new(self, volume);
+            for (&chunk, group) in groups.iter().filter(|(chunk, _)| chunk.volume == volume) {
+                let reach_bytes = self.plan.workload.reach_bytes;
+                for range in [0, CHUNK_BYTES - reach_bytes].map(|offset| Range::new(offset, reach_bytes)) {
+                    let mut digests = Vec::new();
+                    for report in group {
+                        digests.push((report.replica, self.digest(&mut probe, report.replica.node, chunk, range)?));
+                    }
+                    if digests.iter().any(|(_, digest)| *digest != digests[0].1) {
+                        return Err(Violation::Diverged(format!("chunk {chunk}, {range:?}: {digests:?}")));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A replica that finds damage on the way mends it, and is asked again.
+    fn digest(&mut self, probe: &mut Probe, node: NodeId, chunk: ChunkId, range: Range) -> Result<u64, Violation> {
+        let start = self.now();
+        while self.now() - start < PATIENCE {
+            if let Some(Ok(Answer::Digest { digest, .. })) = probe.ask(self, node, chunk, Ask::Digest { range })? {
+                return Ok(digest);
+            }
+            self.run_for(GLANCE)?;
+        }
+        let state = format!("node {node}, chunk {chunk}, {range:?}\n{}", self.describe());
+        Err(Violation::Stuck { awaited: "a replica to be mended", state })
+    }
+
+    fn describe(&self) -> String {
+        let mut text = String::new();
+        for gateway in self.gateways.iter().filter(|gateway| !gateway.is_idle()) {
+            _ = writeln!(text, "  {}", gateway.describe(self.now()));
+        }
+        for machine in &self.machines {
+            let state = machine.running.as_ref().map(|running| {
+                let (report, busy) = (running.node.report(), running.node.busy_groups());
+                format!("{busy} busy groups, {} of {} bytes, full: {}", report.used_bytes, report.capacity_bytes, report.full)
+            });
+            _ = writeln!(text, "  node {}: {}", machine.id, state.as_deref().unwrap_or("down"));
+        }
+        for (chunk, group) in self.groups().iter().filter(|(_, group)| !is_whole(group)) {
+            for ReplicaReport { replica, term, suspect, leading, .. } in group {
+                let leading = leading.as_ref().map(|it| format!("leads {} learners {} in sync {}", list(&it.voters), list(&it.learners), list(&it.in_sync)));
+                _ = writeln!(text, "  chunk {chunk}: {replica}, term {term}, suspect: {suspect} {}", leading.unwrap_or_default());
+            }
+        }
+        text
+    }
+}
+
+fn is_whole(group: &[ReplicaReport]) -> bool {
+    let mut leaders = group.iter().filter_map(|replica| replica.leading.as_ref());
+    let is_led = leaders.next().is_some_and(|leader| {
+        leader.voters.len() == REPLICAS
+            && leader.learners.is_empty()
+            && group.iter().all(|report| leader.in_sync.contains(&report.replica) && !report.suspect)
+    });
+    group.len() == REPLICAS && is_led && leaders.next().is_none()
+}
+
+fn list(items: &[impl ToString]) -> String {
+    format!("[{}]", items.iter().map(ToString::to_string).collect::<Vec<_>>().join(" "))
+}

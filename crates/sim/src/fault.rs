@@ -1,0 +1,289 @@
+//! Every fault, and its cure.
+
+use std::time::Duration;
+
+use parvol_io::virt::{Failure, Host, Image, Latency};
+use parvol_manager::api::{Duty, Farewell};
+use parvol_types::{NodeId, VolumeId};
+use rand::Rng as _;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::machine::Machine;
+use crate::recorder::{act_as, count};
+use crate::workload::CHUNK_BYTES;
+use crate::{Simulation, sectors};
+
+const MOST_GATEWAYS: usize = 8;
+const MOST_CHUNKS: u64 = 12;
+
+macro_rules! faults {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// Something that goes wrong, or that an operator does. It is done to a node, or else to a
+        /// volume drawn at random.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Fault {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Fault {
+            /// Every fault.
+            pub const ALL: [Self; [$(Self::$name),*].len()] = [$(Self::$name),*];
+        }
+    };
+}
+
+faults! {
+    /// The process dies. Writes in flight land in part.
+    Kill,
+    /// The process stops running.
+    Pause,
+    /// The machine loses its witness and what its drive had not synced.
+    PowerLoss,
+    /// So does every machine, at one instant.
+    Blackout,
+    /// The process dies, and power is lost while the next one recovers.
+    PowerLossInRecovery,
+    /// The node stops in good order, and the machine is rebooted.
+    Shutdown,
+    /// Nothing gets in or out.
+    Isolate,
+    /// Nothing gets in.
+    Deafen,
+    /// Nothing gets out.
+    Mute,
+    /// One other host is lost to it, one way or both.
+    Cut,
+    /// Some of its connections break.
+    Reset,
+    /// Some of its connections wait, as after a lost packet.
+    HoldUp,
+    /// Its disk finishes nothing.
+    StallDisk,
+    /// Its disk takes a hundred times as long.
+    SlowDisk,
+    /// Writes get EIO.
+    FailWrites,
+    /// Syncs get EIO, and lose what they should have kept.
+    FailSyncs,
+    /// Its file cannot grow.
+    FillFileSystem,
+    /// Reads get EIO.
+    FailReads,
+    /// Some blocks cannot be read until they are written.
+    BadSectors,
+    /// Bits flip in clients' data.
+    FlipData,
+    /// Bits flip in anything else.
+    FlipMetadata,
+    /// Its disk is replaced by an empty one.
+    Wipe,
+    /// An image of its disk is taken.
+    BackUp,
+    /// Its disk is replaced by the last image.
+    RollBack,
+    /// It is gone until its replicas have been rebuilt elsewhere.
+    Lose,
+    /// The operator drains it.
+    Drain,
+    /// The manager is down.
+    StopManager,
+    /// A gateway dies, and another takes over.
+    KillGateway,
+    /// Another gateway takes over from one that runs on.
+    TakeOver,
+    /// The same from one that is paused.
+    TakeOverFromPaused,
+    /// The same from one that is cut off.
+    TakeOverFromIsolated,
+    /// A volume gains a chunk.
+    Grow,
+    /// A volume is deleted and another is made.
+    ReplaceVolume,
+}
+
+impl Fault {
+    /// Whether it can cost a disk something that was acknowledged. The contract covers that for one
+    /// replica of a chunk at a time.
+    pub fn loses_data(self) -> bool {
+        self.damages() || matches!(self, Self::Wipe | Self::BackUp | Self::RollBack | Self::Lose)
+    }
+
+    fn damages(self) -> bool {
+        matches!(self, Self::FailReads | Self::BadSectors | Self::FlipData | Self::FlipMetadata)
+    }
+}
+
+impl Simulation {
+    /// Starts a fault.
+    pub fn inflict(&mut self, fault: Fault, node: NodeId) {
+        act_as("fault", node.0.into());
+        tracing::trace!(?fault, "begins");
+        count("faults", 1);
+        let (others, gap) = (self.other_hosts(node), self.rng.random_range(1..400));
+        let (machine, rng) = (&mut self.machines[node.0 as usize - 1], &mut self.rng);
+        machine.is_damaged |= fault.damages();
+        match fault {
+            Fault::Kill | Fault::Lose => machine.kill(),
+            Fault::Pause => machine.pause(true),
+            Fault::PowerLoss => machine.lose_power(),
+            Fault::Blackout => self.machines.iter_mut().for_each(Machine::lose_power),
+            Fault::PowerLossInRecovery => {
+                machine.kill();
+                machine.drive.lose_power_after(Some(rng.random_range(0..40)));
+            }
+            Fault::Shutdown => self.shut_down(node),
+            Fault::Isolate => {
+                machine.host.isolate(true);
+                machine.is_isolated = true;
+            }
+            Fault::Deafen => others.iter().for_each(|other| other.cut_to(&machine.host)),
+            Fault::Mute => others.iter().for_each(|other| machine.host.cut_to(other)),
+            Fault::Cut => {
+                let (other, ways) = (others.choose(rng).expect("there are others"), rng.random_range(1..=3));
+                (ways & 1 != 0).then(|| machine.host.cut_to(other));
+                (ways & 2 != 0).then(|| other.cut_to(&machine.host));
+            }
+            Fault::Reset => (0..rng.random_range(1..6)).for_each(|_| _ = machine.host.reset_one()),
+            Fault::HoldUp => (0..rng.random_range(1..12)).for_each(|_| _ = machine.host.stall_one(Duration::from_millis(gap))),
+            Fault::StallDisk => machine.drive.stall(true),
+            Fault::SlowDisk => machine.drive.set_latency(Latency::micros(1000, 60_000)),
+            Fault::FailWrites => machine.drive.fail(Failure::Writes),
+            Fault::FailSyncs => machine.drive.fail(Failure::Syncs),
+            Fault::FailReads => machine.drive.fail(Failure::Reads),
+            Fault::FillFileSystem => machine.drive.set_room_bytes(0),
+            Fault::BadSectors | Fault::FlipData | Fault::FlipMetadata => self.damage(fault, node),
+            Fault::Wipe => replace_disk(machine, &Image::default(), rng.random()),
+            Fault::BackUp => machine.backup = machine.drive.snapshot(),
+            Fault::RollBack => replace_disk(machine, &machine.backup.clone(), rng.random()),
+            Fault::Drain => _ = self.control.decide(|cluster| cluster.set_duty(node, Duty::Drain)),
+            Fault::StopManager => self.control.cluster = None,
+            Fault::KillGateway | Fault::TakeOver | Fault::TakeOverFromPaused | Fault::TakeOverFromIsolated => {
+                self.take_over(fault);
+            }
+            Fault::Grow => _ = self.grow(),
+            Fault::ReplaceVolume => _ = self.replace_volume(),
+        }
+    }
+
+    /// Ends a fault, and any other that has the same cure.
+    pub fn cure(&mut self, fault: Fault, node: NodeId) {
+        act_as("fault", node.0.into());
+        tracing::trace!(?fault, "ends");
+        let (now, others) = (self.now(), self.other_hosts(node));
+        let machine = &mut self.machines[node.0 as usize - 1];
+        match fault {
+            Fault::Kill | Fault::PowerLoss | Fault::PowerLossInRecovery | Fault::Shutdown => machine.revive(now),
+            Fault::Wipe | Fault::RollBack | Fault::Lose => machine.revive(now),
+            Fault::Blackout => {
+                for machine in &mut self.machines {
+                    machine.revive(now + Duration::from_millis(self.rng.random_range(0..300)));
+                }
+            }
+            Fault::Pause => machine.pause(false),
+            Fault::Isolate => {
+                machine.host.isolate(false);
+                machine.is_isolated = false;
+            }
+            Fault::Deafen | Fault::Mute | Fault::Cut => others.iter().for_each(|other| {
+                other.mend_to(&machine.host);
+                machine.host.mend_to(other);
+            }),
+            Fault::StallDisk => machine.drive.stall(false),
+            Fault::SlowDisk => machine.drive.set_latency(self.plan.drive.latency),
+            Fault::FailWrites | Fault::FailSyncs | Fault::FailReads => machine.drive.heal(),
+            Fault::FillFileSystem => machine.drive.set_room_bytes(u64::MAX),
+            Fault::Drain => _ = self.control.decide(|cluster| cluster.set_duty(node, Duty::Serve)),
+            Fault::StopManager => self.control.restart(now),
+            Fault::TakeOverFromPaused | Fault::TakeOverFromIsolated => {
+                for gateway in &mut self.gateways {
+                    gateway.process.is_paused = false;
+                    gateway.host.isolate(false);
+                }
+            }
+            Fault::Reset | Fault::HoldUp | Fault::BadSectors | Fault::FlipData | Fault::FlipMetadata => {}
+            Fault::BackUp | Fault::KillGateway | Fault::TakeOver | Fault::Grow | Fault::ReplaceVolume => {}
+        }
+    }
+
+    fn other_hosts(&self, node: NodeId) -> Vec<Host> {
+        let machines = self.machines.iter().filter(|machine| machine.id != node).map(|machine| &machine.host);
+        machines.chain(self.gateways.iter().map(|gateway| &gateway.host)).cloned().collect()
+    }
+
+    pub(crate) fn shut_down(&mut self, id: NodeId) {
+        let machine = self.machine(id);
+        let Some(incarnation) = machine.running.as_ref().map(|running| running.incarnation) else { return };
+        let (node, is_isolated) = (machine.take_node().expect("it runs"), machine.is_isolated);
+        let disk = node.report().disk;
+        if let Ok(mark) = node.close()
+            && !is_isolated
+            && self.control.keep_farewell(id, Farewell { disk, incarnation, mark: mark.0.to_vec() })
+        {
+            count("clean shutdowns", 1);
+        }
+        self.machine(id).witness.clear();
+    }
+
+    /// Most of a store is stale, so it takes several hits to find something that matters.
+    fn damage(&mut self, fault: Fault, node: NodeId) {
+        let drive = self.drive(node);
+        let image = drive.snapshot();
+        let blocks = image.written().filter(|block| {
+            let mut head = [0; 8];
+            image.read(block.start, &mut head);
+            fault == Fault::BadSectors || sectors::is_data(&head) == (fault == Fault::FlipData)
+        });
+        let hits = self.rng.random_range(1..if fault == Fault::FlipData { 60 } else { 12 });
+        for block in blocks.choose_multiple(&mut self.rng, hits) {
+            if fault == Fault::BadSectors {
+                drive.fail(Failure::BadSectors(block));
+            } else {
+                drive.flip_bit(self.rng.random_range(block), self.rng.random_range(0..8));
+            }
+        }
+    }
+
+    fn take_over(&mut self, fault: Fault) {
+        let volume = self.any_volume();
+        let old = self.gateways.iter().rposition(|gateway| gateway.id == volume);
+        let io_timeout = self.plan.io_timeout.filter(|_| self.rng.random());
+        if self.attach(volume, io_timeout).is_none() {
+            return;
+        }
+        let Some(old) = old else { return };
+        self.gateways.last_mut().expect("it was just attached").appetite = self.gateways[old].appetite;
+        match fault {
+            _ if fault == Fault::KillGateway || self.gateways.len() > MOST_GATEWAYS => drop(self.gateways.remove(old)),
+            Fault::TakeOverFromPaused => self.gateways[old].process.is_paused = true,
+            Fault::TakeOverFromIsolated => self.gateways[old].host.isolate(true),
+            _ => {}
+        }
+    }
+
+    fn grow(&mut self) -> Option<()> {
+        let (now, volume) = (self.now(), self.any_volume());
+        let size_bytes = self.control.attachment(now, volume)?.layout.size_bytes + CHUNK_BYTES;
+        let most_chunks = MOST_CHUNKS.min(self.plan.volumes.iter().max()? + 2);
+        (size_bytes <= most_chunks * CHUNK_BYTES).then_some(())?;
+        self.control.decide(|cluster| cluster.resize(now, &volume.to_string(), size_bytes)).map(drop)
+    }
+
+    fn replace_volume(&mut self) -> Option<()> {
+        let (old, chunks) = (self.any_volume(), *self.plan.volumes.choose(&mut self.rng)?);
+        self.create_volume(chunks)?;
+        self.control.decide(|cluster| cluster.delete(&old.to_string(), true)).expect("the manager is up");
+        self.gateways.retain(|gateway| gateway.id != old);
+        self.histories.remove(&old).map(drop)
+    }
+
+    fn any_volume(&mut self) -> VolumeId {
+        *self.volumes().choose(&mut self.rng).expect("there is a volume")
+    }
+}
+
+/// The witness survives if only the file is replaced, and not if the machine is.
+fn replace_disk(machine: &mut Machine, image: &Image, keeps_witness: bool) {
+    if keeps_witness { machine.kill() } else { machine.lose_power() }
+    machine.drive.restore(image);
+    machine.is_doubted = true;
+}

@@ -1,0 +1,36 @@
+//! A whole cluster under one seed: the client, node, store and manager code that ships, on a virtual
+//! network, clock and drives.
+//!
+//! A seed draws a [`Plan`]. Each round of it is a storm of [`Fault`]s, then a spell with one node
+//! broken, in which every request must be answered, then healing and an audit. All along, the
+//! [`History`] of each volume judges every answer. Scenarios drive a [`Simulation`] by hand.
+
+mod audit;
+mod control;
+mod fault;
+mod gateway;
+mod history;
+mod machine;
+mod plan;
+mod probe;
+mod process;
+mod recorder;
+mod sectors;
+mod simulation;
+mod soak;
+mod storm;
+mod violation;
+mod workload;
+
+pub use fault::Fault;
+pub use history::{History, Turn};
+pub use plan::Plan;
+pub use probe::Probe;
+pub use recorder::{Reached, record};
+pub use sectors::{WriteId, fill};
+pub use simulation::Simulation;
+pub use soak::{Failed, Run, Soak, run, soak};
+pub use violation::Violation;
+pub use workload::Workload;
+
+type Rng = rand_chacha::ChaCha8Rng;

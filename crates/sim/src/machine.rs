@@ -1,0 +1,183 @@
+//! A storage server: its hardware, and the node that a supervisor keeps running on it.
+
+use std::time::Duration;
+
+use parvol_io::Witness;
+use parvol_io::virt::{Drive, Host, Image, VirtNet, VirtWitness, World};
+use parvol_node::{CleanMark, Config, Node, OpenError, StoreOptions};
+use parvol_types::control::{NodeCounters, Orders};
+use parvol_types::limits::{MIB, MIN_STORE_BYTES};
+use parvol_types::{Incarnation, NodeId, Time};
+use rand::Rng as _;
+
+use crate::process::Process;
+use crate::recorder::{act_as, count};
+use crate::{Plan, Rng, Violation};
+
+pub(crate) const PORT: u16 = 7000;
+const AMPLE_BYTES: u64 = 96 * MIB;
+const RESTART_AFTER: Duration = Duration::from_millis(300);
+
+pub(crate) struct Machine {
+    pub id: NodeId,
+    pub host: Host,
+    pub drive: Drive,
+    pub witness: VirtWitness,
+    pub running: Option<Running>,
+    /// Absent while the node runs, and while a fault keeps it down.
+    pub start_at: Option<Time>,
+    pub cramped_bytes: Option<u64>,
+    /// An image to roll back to.
+    pub backup: Image,
+    /// Cut off from the manager.
+    pub is_isolated: bool,
+    /// Whether its disk may be unable to prove itself, since the last audit.
+    pub is_doubted: bool,
+    /// Whether its disk has ever been damaged, which may keep it from opening.
+    pub is_damaged: bool,
+}
+
+/// One run of a node's process.
+pub(crate) struct Running {
+    pub node: Node,
+    net: VirtNet,
+    pub process: Process,
+    pub incarnation: Incarnation,
+    /// The version and the time of its last report.
+    pub reported: Option<(u64, Time)>,
+    pub wants_orders: bool,
+    /// Orders that are on their way.
+    pub orders: Option<Orders>,
+}
+
+impl Machine {
+    pub fn new(id: NodeId, world: &World, plan: &Plan, rng: &mut Rng) -> Self {
+        Self {
+            id,
+            host: world.host([10, 0, 0, id.0 as u8]),
+            drive: world.drive(plan.drive),
+            witness: VirtWitness::default(),
+            running: None,
+            start_at: Some(Time::default()),
+            cramped_bytes: plan.cramped_bytes.filter(|_| rng.random_ratio(2, 3)),
+            backup: Image::default(),
+            is_isolated: false,
+            is_doubted: false,
+            is_damaged: false,
+        }
+    }
+
+    pub fn start(&mut self, now: Time, plan: &Plan, rng: &mut Rng, clean_mark: Option<CleanMark>) -> Result<(), Violation> {
+        act_as("node", self.id.0.into());
+        let process = Process::start(plan, rng);
+        let capacity_bytes = self.cramped_bytes.unwrap_or(AMPLE_BYTES);
+        let options = StoreOptions { initial_bytes: MIN_STORE_BYTES, clean_mark, ..StoreOptions::new(capacity_bytes, rng.random()) };
+        let config = Config { id: self.id, ..plan.node };
+        let errors = self.drive.counts().errors;
+        let opened = Node::open(config, self.drive.open(), self.witness.clone(), options, process.clock(now));
+        self.drive.lose_power_after(None);
+        self.start_at = Some(now + RESTART_AFTER);
+        match opened {
+            _ if !self.drive.is_powered() => {
+                count("power was lost during a start", 1);
+                self.forget_witness();
+            }
+            Ok(node) => {
+                self.start_at = None;
+                self.running = Some(Running {
+                    node,
+                    net: self.host.listen(PORT),
+                    process,
+                    incarnation: Incarnation(rng.random()),
+                    reported: None,
+                    wants_orders: true,
+                    orders: None,
+                });
+            }
+            Err(OpenError::Store(parvol_store::OpenError::Io(_))) if self.drive.counts().errors > errors => {
+                count("a start failed with its disk", 1);
+            }
+            Err(error @ OpenError::Store(parvol_store::OpenError::Damaged(_))) if self.is_damaged => {
+                tracing::warn!(%error, "a store was too damaged to open");
+                self.drive.restore(&Image::default());
+            }
+            Err(error) => return Err(Violation::Unstartable(self.id, error.to_string())),
+        }
+        Ok(())
+    }
+
+    /// Ends the process at once, and keeps it down.
+    pub fn kill(&mut self) {
+        self.take_node();
+    }
+
+    pub fn lose_power(&mut self) {
+        self.host.lose_power();
+        self.drive.lose_power();
+        self.kill();
+        self.forget_witness();
+    }
+
+    pub fn forget_witness(&mut self) {
+        self.witness.clear();
+        self.is_doubted = true;
+    }
+
+    pub fn has_lost_witness(&self) -> bool {
+        self.witness.get().is_none() && self.drive.size_bytes() > 0
+    }
+
+    /// Takes the node out of its process, which is gone.
+    pub fn take_node(&mut self) -> Option<Node> {
+        self.start_at = None;
+        let node = self.running.take()?.node;
+        tally(node.report().counters);
+        Some(node)
+    }
+
+    /// Starts the node soon, if it is down.
+    pub fn revive(&mut self, now: Time) {
+        if self.running.is_none() {
+            self.start_at = Some(now);
+        }
+    }
+
+    pub fn pause(&mut self, is_paused: bool) {
+        if let Some(running) = &mut self.running {
+            running.process.is_paused = is_paused;
+        }
+    }
+
+    pub fn next_step(&mut self) -> Option<Time> {
+        let Some(running) = &mut self.running else { return self.start_at };
+        running.process.next_step(running.net.has_news() || self.drive.has_news())
+    }
+
+    pub fn step(&mut self, now: Time) -> Result<(), Violation> {
+        let Some(Running { node, net, process, .. }) = &mut self.running else { return Ok(()) };
+        act_as("node", self.id.0.into());
+        let result = node.step(process.clock(now), net);
+        process.stepped(now, node.deadline());
+        if process.is_spinning() {
+            return Err(Violation::Spinning(format!("node {}", self.id)));
+        }
+        if let Err(error) = result {
+            assert!(self.drive.counts().errors > 0, "node {} retired a sound disk: {error}", self.id);
+            tracing::warn!(%error, "a node retired its disk");
+            self.kill();
+            self.start_at = Some(now + RESTART_AFTER);
+        }
+        Ok(())
+    }
+}
+
+fn tally(counters: NodeCounters) {
+    count("elections", counters.elections);
+    count("elections that met holes", counters.elections_with_holes);
+    count("holes filled", counters.holes_filled);
+    count("holes skipped", counters.holes_skipped);
+    count("entries sent again from the log", counters.entries_resent);
+    count("passes of copies", counters.copies);
+    count("damage found", counters.damage_found);
+    count("damage mended", counters.damage_mended);
+}

@@ -1,0 +1,79 @@
+//! Soaks the cluster in new seeds, or replays one.
+
+use std::num::NonZero;
+use std::process::ExitCode;
+use std::thread::available_parallelism;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use parvol_sim::{Plan, Reached, Soak};
+
+const PROGRESS_EVERY: Duration = Duration::from_secs(30);
+
+/// Runs a whole cluster, its clients and its faults, under one seed.
+#[derive(Parser)]
+enum Command {
+    /// Plays many seeds, and reports those that break a promise.
+    Soak {
+        /// How many seeds to play.
+        #[arg(long, default_value_t = 10_000)]
+        seeds: u64,
+        /// The first seed. New ones are drawn otherwise.
+        #[arg(long)]
+        from: Option<u64>,
+        /// How many seeds to play at once. All cores are used otherwise.
+        #[arg(long)]
+        threads: Option<NonZero<usize>>,
+        /// Stop after this many have failed.
+        #[arg(long, default_value_t = 10)]
+        most_failures: usize,
+    },
+    /// Plays one seed again, exactly, and tells all that happens.
+    Replay {
+        /// The seed.
+        seed: u64,
+    },
+}
+
+fn main() -> ExitCode {
+    let passed = match Command::parse() {
+        Command::Soak { seeds, from, threads, most_failures } => {
+            let from = from.unwrap_or_else(|| rand::random_range(1..1_000_000) * 1_000_000);
+            let threads = threads.or(available_parallelism().ok()).map_or(1, NonZero::get);
+            soak(from..from + seeds, threads, most_failures)
+        }
+        Command::Replay { seed } => {
+            let plan = Plan::draw(seed);
+            println!("{plan:?}");
+            let run = parvol_sim::run(plan, true);
+            print_reached(&run.reached);
+            run.result.inspect_err(|violation| println!("{violation}")).is_ok()
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn soak(seeds: std::ops::Range<u64>, threads: usize, most_failures: usize) -> bool {
+    println!("playing seeds {seeds:?} on {threads} threads");
+    let (began, mut told, mut shown) = (Instant::now(), Instant::now(), 0);
+    let summary = |soak: &Soak| {
+        let (passed, failed, hours) = (soak.passed, soak.failed.len(), soak.simulated.as_secs_f64() / 3600.0);
+        println!("{passed} seeds passed and {failed} failed: {hours:.1} virtual hours in {:.0?}", began.elapsed());
+    };
+    let soak = parvol_sim::soak(seeds.map(Plan::draw), threads, |soak| {
+        soak.failed[shown..].iter().for_each(|failed| println!("{failed}"));
+        shown = soak.failed.len();
+        if told.elapsed() >= PROGRESS_EVERY {
+            summary(soak);
+            told = Instant::now();
+        }
+        soak.failed.len() < most_failures
+    });
+    print_reached(&soak.reached);
+    summary(&soak);
+    soak.failed.is_empty()
+}
+
+fn print_reached(reached: &Reached) {
+    reached.iter().for_each(|(what, times)| println!("{times:>12}  {what}"));
+}

@@ -1,0 +1,152 @@
+//! The settings of one run. The seed draws them too, since many bugs need a corner of them.
+
+use std::time::Duration;
+
+use parvol_io::virt::{DriveConfig, Latency, NetConfig};
+use parvol_manager::cluster::Policy;
+use parvol_node::{Config, Ordering};
+use parvol_types::NodeId;
+use parvol_types::limits::{KIB, MIB, MIN_STORE_BYTES};
+use rand::{Rng as _, SeedableRng};
+
+use crate::{Fault, Rng, Workload};
+
+/// The settings of one run.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Decides all that is left open here.
+    pub seed: u64,
+    /// How many nodes there are.
+    pub nodes: usize,
+    /// How many chunks each volume begins with.
+    pub volumes: Vec<u64>,
+    /// Every node's settings, but for its id.
+    pub node: Config,
+    /// The capacity that a node has until the first healing, if it is not ample.
+    pub cramped_bytes: Option<u64>,
+    /// The manager's settings.
+    pub policy: Policy,
+    /// The longest time between two of the manager's dealings with its nodes.
+    pub control_pause: Duration,
+    /// The network.
+    pub net: NetConfig,
+    /// Every drive.
+    pub drive: DriveConfig,
+    /// The most that one step of a process takes. News gathers meanwhile, and is handled together.
+    pub step_time: Duration,
+    /// By how many thousandths a process's clock may run fast or slow.
+    pub drift: u64,
+    /// What clients ask for.
+    pub workload: Workload,
+    /// The I/O timeout, for the gateways that have one.
+    pub io_timeout: Option<Duration>,
+    /// The faults that are switched on. With all of them at once, each would hide the others' bugs.
+    pub faults: Vec<Fault>,
+    /// How many storms there are.
+    pub rounds: u32,
+    /// How many faults each has.
+    pub faults_per_round: u32,
+    /// The longest time between two of them.
+    pub fault_gap: Duration,
+}
+
+impl Plan {
+    /// What a seed draws.
+    pub fn draw(seed: u64) -> Self {
+        let rng = &mut Rng::seed_from_u64(seed);
+        let most_chunks = one_of(rng, [2, 2, 4, 10]);
+        let volumes: Vec<u64> = (0..one_of(rng, [1, 1, 2, 3])).map(|_| rng.random_range(1..=most_chunks)).collect();
+        let share = one_of(rng, [0.1, 0.25, 0.5, 1.0]);
+        let mut faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| rng.random_bool(share)).collect();
+        faults.push(one_of(rng, Fault::ALL));
+        let rounds = rng.random_range(1..=3);
+        Self {
+            seed,
+            nodes: one_of(rng, [3, 3, 4, 4, 5, 6, 7]),
+            node: node_config(rng),
+            cramped_bytes: rng.random_ratio(1, 5).then(|| MIN_STORE_BYTES + rng.random_range(0..8) * MIB),
+            policy: Policy {
+                repair_wait: Duration::from_secs(rng.random_range(4..=8)),
+                copies_per_node: one_of(rng, [1, 4]),
+                rebalance: rng.random(),
+            },
+            control_pause: Duration::from_millis(one_of(rng, [20, 100, 400])),
+            net: NetConfig {
+                latency: latency(rng),
+                socket_bytes: one_of(rng, [32 << 10, 256 << 10, 4 << 20]),
+                split_chance: one_of(rng, [0.0, 0.1, 0.4]),
+            },
+            drive: DriveConfig {
+                sector_bytes: one_of(rng, [512, 4096]),
+                latency: latency(rng),
+                ..DriveConfig::default()
+            },
+            step_time: Duration::from_micros(one_of(rng, [5, 50, 500])),
+            drift: one_of(rng, [0, 50, 400]),
+            workload: Workload::draw(rng, volumes.iter().sum()),
+            io_timeout: rng.random_ratio(1, 3).then(|| Duration::from_millis(one_of(rng, [5, 100, 1000]))),
+            volumes,
+            faults,
+            rounds,
+            faults_per_round: 36 / rounds,
+            fault_gap: Duration::from_millis(one_of(rng, [60, 400, 1500])),
+        }
+    }
+
+    /// The settings that ship, on three nodes with one volume of two chunks. Scenarios begin here.
+    pub fn plain(seed: u64) -> Self {
+        Self {
+            seed,
+            nodes: 3,
+            volumes: vec![2],
+            node: Config::new(NodeId(0), Ordering::Parallel),
+            cramped_bytes: None,
+            policy: Policy { repair_wait: Duration::from_secs(5), ..Policy::default() },
+            control_pause: Duration::from_millis(20),
+            net: NetConfig::default(),
+            drive: DriveConfig::default(),
+            step_time: Duration::from_micros(20),
+            drift: 0,
+            workload: Workload {
+                reach_bytes: 256 * KIB,
+                depth: 64,
+                kinds: [100, 30, 3, 2],
+                sizes: [100, 100, 5, 0],
+                skew: 0.0,
+                heat: 0.2,
+                crossing: 0.02,
+            },
+            io_timeout: None,
+            faults: Vec::new(),
+            rounds: 0,
+            faults_per_round: 0,
+            fault_gap: Duration::ZERO,
+        }
+    }
+}
+
+fn node_config(rng: &mut Rng) -> Config {
+    let mut config = Config::new(NodeId(0), one_of(rng, [Ordering::Parallel, Ordering::Parallel, Ordering::Strict]));
+    let group = &mut config.group;
+    group.window = one_of(rng, [4, 16, group.window, group.window]);
+    group.checkpoint_entries = one_of(rng, [1, 8, group.checkpoint_entries]);
+    group.checkpoint_bytes = one_of(rng, [64 * KIB, group.checkpoint_bytes]);
+    group.retain_entries = one_of(rng, [2, 32, group.retain_entries]);
+    group.retain_bytes = one_of(rng, [128 * KIB, group.retain_bytes, group.retain_bytes]);
+    config.copy_bytes_per_second = one_of(rng, [2 * MIB, config.copy_bytes_per_second]);
+    if rng.random_ratio(1, 3) {
+        config.scrub_pause = Duration::from_millis(rng.random_range(200..5000));
+        config.scrub_bytes_per_second = one_of(rng, [256 * KIB, MIB]);
+    }
+    config
+}
+
+fn latency(rng: &mut Rng) -> Latency {
+    let (least, most) = one_of(rng, [(10, 40), (30, 300), (200, 2000)]);
+    let (chance, millis) = one_of(rng, [(0.0, 0), (0.02, 3), (0.1, 10), (0.003, 250)]);
+    Latency::micros(least, most).with_tail(chance, Duration::from_millis(millis))
+}
+
+pub(crate) fn one_of<T: Copy, const N: usize>(rng: &mut Rng, choices: [T; N]) -> T {
+    choices[rng.random_range(0..N)]
+}

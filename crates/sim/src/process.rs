@@ -1,0 +1,68 @@
+//! When a process runs, and what its clock says.
+//!
+//! As on a real event loop, it runs only when it has news or its deadline has come, so a forgotten
+//! wake-up shows as a stall.
+
+use std::time::Duration;
+
+use parvol_types::Time;
+use rand::{Rng as _, SeedableRng};
+
+use crate::{Plan, Rng};
+
+/// How many steps in a row may ask for another at once.
+const MOST_SPINS: u32 = 20_000;
+
+pub(crate) struct Process {
+    rng: Rng,
+    offset_nanos: u64,
+    /// Its nanoseconds in a thousand of the world's.
+    rate: u64,
+    step_time: Duration,
+    busy_until: Time,
+    deadline: Option<Time>,
+    spins: u32,
+    pub is_paused: bool,
+}
+
+impl Process {
+    pub fn start(plan: &Plan, rng: &mut Rng) -> Self {
+        Self {
+            offset_nanos: rng.random_range(0..1 << 50),
+            rate: rng.random_range(1000 - plan.drift..=1000 + plan.drift),
+            rng: Rng::from_rng(rng),
+            step_time: plan.step_time,
+            busy_until: Time::default(),
+            deadline: Some(Time::default()),
+            spins: 0,
+            is_paused: false,
+        }
+    }
+
+    pub fn clock(&self, now: Time) -> Time {
+        Time { nanos: self.offset_nanos + now.nanos * self.rate / 1000 }
+    }
+
+    /// When it next runs, by the world's clock.
+    pub fn next_step(&self, has_news: bool) -> Option<Time> {
+        let due = if has_news { Some(Time::default()) } else { self.deadline };
+        due.filter(|_| !self.is_paused).map(|due| due.max(self.busy_until))
+    }
+
+    /// Something other than its disk or its network wakes it.
+    pub fn wake(&mut self) {
+        self.deadline = Some(Time::default());
+    }
+
+    /// It has made a step, and named a deadline by its own clock.
+    pub fn stepped(&mut self, now: Time, deadline: Option<Time>) {
+        let by_world = |due: Time| due.nanos.saturating_sub(self.offset_nanos).saturating_mul(1000).div_ceil(self.rate);
+        self.deadline = deadline.map(|due| Time { nanos: by_world(due) });
+        self.spins = if self.deadline.is_some_and(|due| due <= now) { self.spins + 1 } else { 0 };
+        self.busy_until = now + self.rng.random_range(Duration::from_micros(1)..=self.step_time);
+    }
+
+    pub fn is_spinning(&self) -> bool {
+        self.spins > MOST_SPINS
+    }
+}

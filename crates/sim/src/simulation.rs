@@ -1,0 +1,187 @@
+//! The world, everyone in it, and the loop that lets time pass.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use parvol_client::Request;
+use parvol_io::virt::{Drive, Host, World};
+use parvol_types::control::NodeReport;
+use parvol_types::{NodeId, Range, Time, VolumeId};
+use rand::{Rng as _, SeedableRng};
+
+use crate::control::Control;
+use crate::gateway::Gateway;
+use crate::machine::Machine;
+use crate::recorder::set_time;
+use crate::{History, Plan, Rng, Violation, fill, workload};
+
+/// A cluster and its clients.
+pub struct Simulation {
+    pub(crate) plan: Plan,
+    pub(crate) rng: Rng,
+    pub(crate) world: World,
+    pub(crate) machines: Vec<Machine>,
+    /// Every gateway that still runs, the latest owners last.
+    pub(crate) gateways: Vec<Gateway>,
+    pub(crate) histories: BTreeMap<VolumeId, History>,
+    pub(crate) control: Control,
+    next_control: Time,
+    hosts: u16,
+    fingerprint: DefaultHasher,
+}
+
+impl Simulation {
+    /// Starts the nodes, makes the volumes and attaches them. Nothing waits for the first elections.
+    pub fn start(plan: Plan) -> Result<Self, Violation> {
+        let mut rng = Rng::seed_from_u64(!plan.seed);
+        let world = World::new(rng.random());
+        world.configure_net(plan.net);
+        let mut simulation = Self {
+            machines: (1..=plan.nodes as u32).map(|id| Machine::new(NodeId(id), &world, &plan, &mut rng)).collect(),
+            gateways: Vec::new(),
+            histories: BTreeMap::new(),
+            control: Control::new(plan.policy),
+            next_control: Time::default(),
+            hosts: 0,
+            fingerprint: DefaultHasher::new(),
+            plan,
+            rng,
+            world,
+        };
+        simulation.demand("the nodes to register", |simulation| {
+            simulation.machines.iter().all(|machine| machine.running.as_ref().is_some_and(|it| it.reported.is_some()))
+        })?;
+        for chunks in simulation.plan.volumes.clone() {
+            simulation.create_volume(chunks).expect("there are three nodes");
+        }
+        Ok(simulation)
+    }
+
+    /// The world's time.
+    pub fn now(&self) -> Time {
+        self.world.now()
+    }
+
+    /// Sums up who has made a step when. Equal for equal plans.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint.finish()
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        let end = self.now() + duration;
+        loop {
+            let now = self.now();
+            set_time(now);
+            self.step_everyone(now)?;
+            if now >= end {
+                return Ok(());
+            }
+            // Sending may itself make news, so it comes before asking who has any.
+            self.world.next_event();
+            let nodes = self.machines.iter_mut().filter_map(Machine::next_step);
+            let steps = nodes.chain(self.gateways.iter_mut().filter_map(Gateway::next_step));
+            self.world.wait(Some(steps.fold(end.min(self.next_control), Time::min)));
+        }
+    }
+
+    fn step_everyone(&mut self, now: Time) -> Result<(), Violation> {
+        if self.next_control <= now {
+            self.control.tick(now, &mut self.machines, &mut self.gateways, &mut self.rng);
+            self.next_control = now + self.rng.random_range(Duration::from_millis(1)..=self.plan.control_pause);
+            self.gateways.retain(|gateway| !(gateway.is_fenced() && gateway.is_idle()));
+        }
+        for machine in &mut self.machines {
+            if machine.next_step().is_some_and(|due| due <= now) {
+                (now, machine.id).hash(&mut self.fingerprint);
+                if machine.running.is_none() {
+                    let mark = if machine.is_isolated { None } else { self.control.take_farewell(machine.id) };
+                    // Without its witness, it depends on the mark.
+                    machine.is_doubted |= mark.is_none() && machine.has_lost_witness();
+                    machine.start(now, &self.plan, &mut self.rng, mark)?;
+                }
+                machine.step(now)?;
+            }
+        }
+        for gateway in &mut self.gateways {
+            if gateway.next_step().is_some_and(|due| due <= now) {
+                (now, gateway.id, gateway.epoch).hash(&mut self.fingerprint);
+                gateway.step(now, self.histories.get_mut(&gateway.id).expect("a volume has a history"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives every gateway, fenced or not, about this many small requests' worth of work.
+    pub fn burst(&mut self, requests: u64) {
+        self.gateways.iter_mut().for_each(|gateway| gateway.appetite = gateway.appetite.max(requests));
+    }
+
+    /// Has a volume's owner write a range, which must be in an arena for the audit to see it.
+    pub fn write(&mut self, volume: VolumeId, range: Range) -> Result<(), Violation> {
+        let data = fill(volume, self.histories[&volume].next_write(), range);
+        self.submit(volume, Request::Write { offset: range.offset, data })
+    }
+
+    /// Has a volume's owner issue a request, and does not wait for the answer.
+    pub fn submit(&mut self, volume: VolumeId, request: Request) -> Result<(), Violation> {
+        let now = self.now();
+        let owner = self.gateways.iter_mut().rfind(|gateway| gateway.id == volume).expect("it has an owner");
+        owner.script.push_back(request);
+        owner.step(now, self.histories.get_mut(&volume).expect("a volume has a history"))
+    }
+
+    /// Whether every request has been answered.
+    pub fn is_idle(&self) -> bool {
+        self.gateways.iter().all(Gateway::is_idle)
+    }
+
+    /// What a node says of itself, if it runs.
+    pub fn report(&self, node: NodeId) -> Option<NodeReport> {
+        self.machines[node.0 as usize - 1].running.as_ref().map(|running| running.node.report())
+    }
+
+    /// A node's drive.
+    pub fn drive(&self, node: NodeId) -> Drive {
+        self.machines[node.0 as usize - 1].drive.clone()
+    }
+
+    /// Starts one more gateway for a volume, unless the manager is down. Earlier ones run on.
+    pub fn attach(&mut self, volume: VolumeId, io_timeout: Option<Duration>) -> Option<()> {
+        let attachment = self.control.attach(self.now(), volume)?;
+        let host = self.new_host();
+        self.gateways.push(Gateway::attach(attachment, io_timeout, host, &self.plan, &mut self.rng));
+        Some(())
+    }
+
+    pub(crate) fn create_volume(&mut self, chunks: u64) -> Option<()> {
+        let volume = VolumeId(self.histories.last_key_value().map_or(1, |(last, _)| last.0 + 1));
+        self.control.create(self.now(), volume, chunks)?;
+        self.histories.insert(volume, History::new(volume, workload::CHUNK_BYTES));
+        self.attach(volume, self.plan.io_timeout)
+    }
+
+    pub(crate) fn volumes(&self) -> Vec<VolumeId> {
+        self.histories.keys().copied().collect()
+    }
+
+    pub(crate) fn machine(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.machines[node.0 as usize - 1]
+    }
+
+    pub(crate) fn new_host(&mut self) -> Host {
+        self.hosts += 1;
+        let [high, low] = self.hosts.to_be_bytes();
+        self.world.host([10, 1, high, low])
+    }
+}
+
+impl Drop for Simulation {
+    /// Nodes give up their counters as they end.
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.machines.iter_mut().for_each(Machine::kill);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! One round of a run: faults in bursts of traffic, a lasting outage, healing, an audit.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parvol_types::{NodeId, Time};
+use rand::Rng as _;
+use rand::seq::IndexedRandom;
+
+use crate::plan::one_of;
+use crate::recorder::count;
+use crate::{Fault, Simulation, Violation};
+
+/// Each of these leaves a majority of every chunk healthy.
+const OUTAGES: [Fault; 8] = [
+    Fault::Kill,
+    Fault::Pause,
+    Fault::PowerLoss,
+    Fault::Isolate,
+    Fault::Deafen,
+    Fault::Mute,
+    Fault::Cut,
+    Fault::StallDisk,
+];
+
+struct Storm {
+    /// The only node that may lose data.
+    victim: NodeId,
+    /// The victim's replicas are gone for good, which may happen once between two audits.
+    is_written_off: bool,
+    is_lost: bool,
+    cures: BTreeMap<(Time, u32), (Fault, NodeId)>,
+}
+
+impl Simulation {
+    /// Plays every round of the plan.
+    pub fn play(&mut self) -> Result<(), Violation> {
+        for _ in 0..self.plan.rounds {
+            // No audit finds all damage, so only one disk ever has any.
+            let damaged = self.machines.iter().find(|machine| machine.is_damaged).map(|machine| machine.id);
+            let victim = damaged.unwrap_or_else(|| self.any_node());
+            let mut storm = Storm { victim, is_written_off: false, is_lost: false, cures: BTreeMap::new() };
+            self.inflict(Fault::BackUp, victim);
+            self.rage(&mut storm)?;
+            self.heal_all_but(Some(victim))?;
+            self.outlast(&storm)?;
+            self.heal_all_but(storm.is_lost.then_some(victim))?;
+            let may_need_trust = storm.is_written_off || self.machine(victim).is_damaged;
+            self.recover(may_need_trust.then_some(victim))?;
+            self.audit()?;
+            if storm.is_lost {
+                self.heal()?;
+                self.audit()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn rage(&mut self, storm: &mut Storm) -> Result<(), Violation> {
+        for number in 0..self.plan.faults_per_round {
+            // A fault in a quiet cluster finds little, and steady traffic would take too long.
+            let requests = one_of(&mut self.rng, [8, 60, 60, 200]) / self.histories.len() as u64;
+            self.burst(requests);
+            let fuse = self.plan.net.latency.most + self.plan.drive.latency.most + self.plan.step_time;
+            let fuse = self.rng.random_range(Duration::ZERO..=4 * fuse);
+            self.run_with_cures(storm, fuse)?;
+
+            let fault = *self.plan.faults.choose(&mut self.rng).expect("some fault is on");
+            let node = if fault.loses_data() { storm.victim } else { self.any_node() };
+            if self.admits(storm, fault, node) {
+                self.inflict(fault, node);
+                let lasts = one_of(&mut self.rng, [20, 500, 500, 2500, 9000]);
+                let ends = self.now() + Duration::from_millis(self.rng.random_range(0..lasts));
+                storm.cures.extend((fault != Fault::Lose).then_some(((ends, number), (fault, node))));
+            }
+            if fault == Fault::RollBack && self.rng.random() {
+                self.inflict(Fault::BackUp, node);
+            }
+            if self.rng.random_ratio(3, 4) {
+                let gap = self.rng.random_range(Duration::ZERO..=self.plan.fault_gap);
+                self.run_with_cures(storm, gap)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn admits(&mut self, storm: &mut Storm, fault: Fault, node: NodeId) -> bool {
+        if !matches!(fault, Fault::Wipe | Fault::Lose) {
+            return fault != Fault::RollBack || !storm.is_written_off && self.machine(node).backup.size_bytes() > 0;
+        }
+        if storm.is_written_off || fault == Fault::Lose && self.plan.nodes == 3 {
+            return false;
+        }
+        (storm.is_written_off, storm.is_lost) = (true, fault == Fault::Lose);
+        true
+    }
+
+    fn run_with_cures(&mut self, storm: &mut Storm, duration: Duration) -> Result<(), Violation> {
+        let end = self.now() + duration;
+        while let Some(entry) = storm.cures.first_entry().filter(|entry| entry.key().0 <= end) {
+            let ((due, _), (fault, node)) = entry.remove_entry();
+            self.run_for(due - self.now())?;
+            self.cure(fault, node);
+            if storm.is_lost {
+                self.machine(storm.victim).kill();
+            }
+        }
+        self.run_for(end - self.now())
+    }
+
+    /// With one node broken and the others able to vote, all must work, manager or no manager (C7, C12).
+    fn outlast(&mut self, storm: &Storm) -> Result<(), Violation> {
+        let victim = storm.victim;
+        if !storm.is_lost {
+            self.heal_machine(victim);
+            let outage = one_of(&mut self.rng, OUTAGES);
+            self.run_for(Duration::ZERO)?;
+            self.inflict(outage, victim);
+        }
+        if self.machines.iter().any(|machine| machine.id != victim && machine.is_doubted) {
+            return Ok(());
+        }
+        self.demand_answers()?;
+        if self.rng.random() {
+            self.inflict(Fault::StopManager, victim);
+        }
+        self.burst(100);
+        self.demand_answers()?;
+        count("outages that were outlasted", 1);
+        Ok(())
+    }
+
+    fn any_node(&mut self) -> NodeId {
+        NodeId(self.rng.random_range(1..=self.plan.nodes as u32))
+    }
+}

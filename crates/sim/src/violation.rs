@@ -1,0 +1,33 @@
+//! The ways in which a run can fail.
+
+use parvol_types::NodeId;
+
+use crate::{Turn, WriteId};
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Violation {
+    #[error("C10: {read} found bytes at {offset} that nobody wrote there")]
+    Garbage { read: Turn, offset: u64 },
+    #[error("C3: {read} found {found:?} at {offset}, which was issued after it")]
+    Premature { read: Turn, offset: u64, found: WriteId },
+    #[error("C1 to C5: {read} missed {missed} at {offset} and found {found:?}, though {known}")]
+    Missed { read: Turn, offset: u64, missed: Turn, found: Option<WriteId>, known: String },
+    #[error("C4 to C6: the outcome of {change} flipped: {before}, and then {after}")]
+    Flipped { change: Turn, before: String, after: String },
+    #[error("C6: {0} was served, though it was issued after a takeover had returned")]
+    Unfenced(Turn),
+    #[error("C15: {0} was refused as invalid")]
+    Refused(Turn),
+    #[error("C7: waited in vain for {awaited}\n{state}")]
+    Stuck { awaited: &'static str, state: String },
+    #[error("C5: the replicas differ: {0}")]
+    Diverged(String),
+    #[error("node {0} does not start: {1}")]
+    Unstartable(NodeId, String),
+    #[error("{0} keeps asking for a step, and no time passes")]
+    Spinning(String),
+    #[error("a process crashed: {0}")]
+    Panic(String),
+}
