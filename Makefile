@@ -1,4 +1,4 @@
-.PHONY: bench run test lint
+.PHONY: bench run soak test lint
 
 run:
 	scripts/need qemu-utils
@@ -14,6 +14,11 @@ bench:
 	scripts/need fio libnbd-bin
 	cargo build --release --locked --package parvol --package parvol-bench
 	exec target/release/parvol-bench $(ARGS)
+
+# New seeds for the simulator, on all cores: make soak SEEDS=1000
+SEEDS ?= 10000
+soak:
+	cargo run --locked --package parvol-sim -- soak --seeds $(SEEDS)
 
 lint:
 	cargo fmt --all --check

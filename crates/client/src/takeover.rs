@@ -1,7 +1,8 @@
 //! Becoming the owner of every chunk (C6), and settling the border writes that earlier owners left.
 
-use parvol_types::request::{BorderId, Op, Outcome};
+use parvol_types::request::{BorderId, Decision, Op, Outcome};
 use parvol_wire::{Ask, Payload};
+use tracing::debug;
 
 use crate::overlap::Predecessors;
 use crate::session::Sessions;
@@ -65,6 +66,10 @@ impl Takeover {
             }
             (Ask::Command(command), Outcome::Decided(decision)) => {
                 let Op::Abort(border) = command.op else { unreachable!("a takeover only aborts") };
+                match decision {
+                    Decision::Commit => debug!(chunk, "an earlier owner's border write stands"),
+                    Decision::Abort => debug!(chunk, "an earlier owner's border write is aborted"),
+                }
                 self.stages[chunk - 1] = Stage::Resolving;
                 let resolve = Op::Resolve(border, decision);
                 sessions.command(chunk - 1, None, resolve, Predecessors::new(), Payload::EMPTY);

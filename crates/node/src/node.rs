@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use parvol_consensus::Recovered;
+use parvol_consensus::{Group, Recovered};
 use parvol_io::{Disk, Net, NetEvent, Witness};
 use parvol_store::{CleanMark, Event, RecoveredChunk};
 use parvol_types::control::NodeCounters;
@@ -206,6 +206,11 @@ impl Node {
     /// How many of its groups wait for something. An idle node has none.
     pub fn busy_groups(&self) -> usize {
         self.replicas.iter().filter(|replica| replica.is_busy()).count()
+    }
+
+    /// The state of one group, for finding out why it is stuck.
+    pub fn group(&self, chunk: ChunkId) -> Option<&Group> {
+        self.replicas.get(chunk).map(Replica::group)
     }
 
     pub(crate) fn cluster(&self) -> Option<ClusterId> {

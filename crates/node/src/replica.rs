@@ -307,6 +307,10 @@ impl Replica {
         self.group.id()
     }
 
+    pub fn group(&self) -> &Group {
+        &self.group
+    }
+
     pub fn is_busy(&self) -> bool {
         self.timer.is_set() || !self.copies.is_empty() || self.incoming.is_some() || self.is_mending()
     }

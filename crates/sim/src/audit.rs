@@ -24,7 +24,11 @@ const TRUST_AFTER: Duration = Duration::from_secs(15);
 
 impl Simulation {
     /// Runs until a condition holds, or for so long. Returns whether it holds.
-    pub fn run_until(&mut self, most: Duration, mut holds: impl FnMut(&mut Self) -> bool) -> Result<bool, Violation> {
+    pub fn run_until(
+        &mut self,
+        most: Duration,
+        mut holds: impl FnMut(&mut Self) -> bool,
+    ) -> Result<bool, Violation> {
         let start = self.now();
         while !holds(self) {
             let waited = self.now() - start;
@@ -37,10 +41,18 @@ impl Simulation {
     }
 
     /// Runs until a condition holds, which it must.
-    pub fn demand(&mut self, awaited: &'static str, holds: impl FnMut(&mut Self) -> bool) -> Result<(), Violation> {
+    pub fn demand(
+        &mut self,
+        awaited: &'static str,
+        holds: impl FnMut(&mut Self) -> bool,
+    ) -> Result<(), Violation> {
         act_as("audit", 0);
         tracing::trace!(awaited, "waits");
-        if self.run_until(PATIENCE, holds)? { Ok(()) } else { Err(Violation::Stuck { awaited, state: self.describe() }) }
+        if self.run_until(PATIENCE, holds)? {
+            Ok(())
+        } else {
+            Err(Violation::Stuck { awaited, state: self.describe() })
+        }
     }
 
     /// Runs until every request is answered.
@@ -72,7 +84,14 @@ impl Simulation {
         if machine.cramped_bytes.take().is_some() {
             machine.kill();
         }
-        for fault in [Fault::FailWrites, Fault::SlowDisk, Fault::FillFileSystem, Fault::Isolate, Fault::Pause, Fault::Kill] {
+        for fault in [
+            Fault::FailWrites,
+            Fault::SlowDisk,
+            Fault::FillFileSystem,
+            Fault::Isolate,
+            Fault::Pause,
+            Fault::Kill,
+        ] {
             self.cure(fault, node);
         }
     }
@@ -142,7 +161,10 @@ impl Simulation {
         let layouts = self.histories.keys().filter_map(|&volume| self.control.attachment(self.now(), volume));
         let chunks: usize = layouts.map(|attachment| attachment.layout.chunks.len()).sum();
         let groups = self.groups();
-        groups.len() == chunks && groups.iter().all(|(chunk, group)| self.histories.contains_key(&chunk.volume) && is_whole(group))
+        groups.len() == chunks
+            && groups
+                .iter()
+                .all(|(chunk, group)| self.histories.contains_key(&chunk.volume) && is_whole(group))
     }
 
     fn is_quiet(&self) -> bool {
@@ -160,7 +182,10 @@ impl Simulation {
                 for range in [0, CHUNK_BYTES - reach_bytes].map(|offset| Range::new(offset, reach_bytes)) {
                     let mut digests = Vec::new();
                     for report in group {
-                        digests.push((report.replica, self.digest(&mut probe, report.replica.node, chunk, range)?));
+                        digests.push((
+                            report.replica,
+                            self.digest(&mut probe, report.replica.node, chunk, range)?,
+                        ));
                     }
                     if digests.iter().any(|(_, digest)| *digest != digests[0].1) {
                         return Err(Violation::Diverged(format!("chunk {chunk}, {range:?}: {digests:?}")));
@@ -172,10 +197,18 @@ impl Simulation {
     }
 
     /// A replica that finds damage on the way mends it, and is asked again.
-    fn digest(&mut self, probe: &mut Probe, node: NodeId, chunk: ChunkId, range: Range) -> Result<u64, Violation> {
+    fn digest(
+        &mut self,
+        probe: &mut Probe,
+        node: NodeId,
+        chunk: ChunkId,
+        range: Range,
+    ) -> Result<u64, Violation> {
         let start = self.now();
         while self.now() - start < PATIENCE {
-            if let Some(Ok(Answer::Digest { digest, .. })) = probe.ask(self, node, chunk, Ask::Digest { range })? {
+            if let Some(Ok(Answer::Digest { digest, .. })) =
+                probe.ask(self, node, chunk, Ask::Digest { range })?
+            {
                 return Ok(digest);
             }
             self.run_for(GLANCE)?;
@@ -192,14 +225,31 @@ impl Simulation {
         for machine in &self.machines {
             let state = machine.running.as_ref().map(|running| {
                 let (report, busy) = (running.node.report(), running.node.busy_groups());
-                format!("{busy} busy groups, {} of {} bytes, full: {}", report.used_bytes, report.capacity_bytes, report.full)
+                format!(
+                    "{busy} busy groups, {} of {} bytes, full: {}",
+                    report.used_bytes, report.capacity_bytes, report.full
+                )
             });
             _ = writeln!(text, "  node {}: {}", machine.id, state.as_deref().unwrap_or("down"));
         }
         for (chunk, group) in self.groups().iter().filter(|(_, group)| !is_whole(group)) {
             for ReplicaReport { replica, term, suspect, leading, .. } in group {
-                let leading = leading.as_ref().map(|it| format!("leads {} learners {} in sync {}", list(&it.voters), list(&it.learners), list(&it.in_sync)));
-                _ = writeln!(text, "  chunk {chunk}: {replica}, term {term}, suspect: {suspect} {}", leading.unwrap_or_default());
+                let node =
+                    &self.machines[replica.node.0 as usize - 1].running.as_ref().expect("it reported").node;
+                tracing::trace!(%chunk, group = ?node.group(*chunk), "is stuck");
+                let leading = leading.as_ref().map(|it| {
+                    format!(
+                        "leads {} learners {} in sync {}",
+                        list(&it.voters),
+                        list(&it.learners),
+                        list(&it.in_sync)
+                    )
+                });
+                _ = writeln!(
+                    text,
+                    "  chunk {chunk}: {replica}, term {term}, suspect: {suspect} {}",
+                    leading.unwrap_or_default()
+                );
             }
         }
         text

@@ -1,7 +1,9 @@
 //! The control plane: the manager's own decisions, with a list for a metadata store and late
 //! deliveries for HTTP.
 
-use parvol_manager::api::{Attach, Attachment, Create, Farewell, HEARTBEAT, Heard, Heartbeat, Location, Owner};
+use parvol_manager::api::{
+    Attach, Attachment, Create, Farewell, HEARTBEAT, Heard, Heartbeat, Location, Owner,
+};
 use parvol_manager::cluster::{Change, Cluster, Policy, Rejection, Topic};
 use parvol_node::CleanMark;
 use parvol_types::{ClusterId, NodeId, Time, VolumeId};
@@ -39,7 +41,10 @@ impl Control {
     }
 
     /// Makes a decision and stores it, unless it is rejected or the manager is down.
-    pub fn decide(&mut self, decide: impl FnOnce(&Cluster) -> Result<Vec<Change>, Rejection>) -> Option<&mut Cluster> {
+    pub fn decide(
+        &mut self,
+        decide: impl FnOnce(&Cluster) -> Result<Vec<Change>, Rejection>,
+    ) -> Option<&mut Cluster> {
         let cluster = self.cluster.as_mut()?;
         let changes = decide(cluster).ok()?;
         if !changes.is_empty() {
@@ -53,14 +58,20 @@ impl Control {
 
     /// Volumes are named by their numbers, which the manager hands out in order.
     pub fn create(&mut self, now: Time, volume: VolumeId, chunks: u64) -> Option<()> {
-        let request = Create { name: volume.to_string(), size: chunks * CHUNK_BYTES, chunk_size: CHUNK_BYTES, token: 0 };
+        let request = Create {
+            name: volume.to_string(),
+            size: chunks * CHUNK_BYTES,
+            chunk_size: CHUNK_BYTES,
+            token: 0,
+        };
         let cluster = self.decide(|cluster| cluster.create(now, &request))?;
         assert_eq!(cluster.lookup(&request.name), Ok(volume));
         Some(())
     }
 
     pub fn attach(&mut self, now: Time, volume: VolumeId) -> Option<Attachment> {
-        let request = Attach { owner: Owner { name: "gateway".into(), token: self.stored.len() as u64 }, force: true };
+        let request =
+            Attach { owner: Owner { name: "gateway".into(), token: self.stored.len() as u64 }, force: true };
         self.decide(|cluster| cluster.attach(&volume.to_string(), &request))?.attachment(now, volume).ok()
     }
 
@@ -70,7 +81,9 @@ impl Control {
 
     /// Returns whether the manager took the mark.
     pub fn keep_farewell(&mut self, node: NodeId, farewell: Farewell) -> bool {
-        self.decide(|cluster| cluster.keep_farewell(node, farewell)).map(|cluster| cluster.see_off(node)).is_some()
+        self.decide(|cluster| cluster.keep_farewell(node, farewell))
+            .map(|cluster| cluster.see_off(node))
+            .is_some()
     }
 
     pub fn take_farewell(&mut self, node: NodeId) -> Option<CleanMark> {
@@ -92,7 +105,9 @@ impl Control {
                 running.wants_orders = true;
             }
         }
-        for gateway in gateways.iter_mut().filter(|gateway| !gateway.process.is_paused && rng.random_ratio(1, 4)) {
+        for gateway in
+            gateways.iter_mut().filter(|gateway| !gateway.process.is_paused && rng.random_ratio(1, 4))
+        {
             if let Some(attachment) = self.attachment(now, gateway.id) {
                 gateway.follow(attachment);
             }
@@ -100,7 +115,9 @@ impl Control {
     }
 
     fn visit(&mut self, now: Time, machine: &mut Machine) {
-        let Some(running) = machine.running.as_mut().filter(|running| !running.process.is_paused) else { return };
+        let Some(running) = machine.running.as_mut().filter(|running| !running.process.is_paused) else {
+            return;
+        };
         act_as("node", machine.id.0.into());
         if let Some(orders) = running.orders.take() {
             running.node.obey(orders).ok();
@@ -109,18 +126,33 @@ impl Control {
         let version = running.node.report_version();
         let complete = running.reported.is_none_or(|(reported, _)| reported != version);
         if complete || running.reported.is_some_and(|(_, at)| now - at >= HEARTBEAT) {
-            let location = Location { address: machine.host.address(PORT), host: format!("host-{}", machine.id), rack: None };
-            let beat = Heartbeat { location, incarnation: running.incarnation, version, complete, report: running.node.report() };
-            let heard = self.decide(|cluster| cluster.admit(now, &beat)).map(|cluster| cluster.hear(now, beat));
+            let location = Location {
+                address: machine.host.address(PORT),
+                host: format!("host-{}", machine.id),
+                rack: None,
+            };
+            let beat = Heartbeat {
+                location,
+                incarnation: running.incarnation,
+                version,
+                complete,
+                report: running.node.report(),
+            };
+            let heard =
+                self.decide(|cluster| cluster.admit(now, &beat)).map(|cluster| cluster.hear(now, beat));
             running.reported = (heard == Some(Heard::Current)).then_some((version, now));
         }
-        if let Some(cluster) = self.cluster.as_ref().filter(|_| running.wants_orders && running.reported.is_some()) {
+        if let Some(cluster) =
+            self.cluster.as_ref().filter(|_| running.wants_orders && running.reported.is_some())
+        {
             (running.orders, running.wants_orders) = (cluster.orders(machine.id), false);
         }
     }
 
     fn plan(&mut self, now: Time) {
-        let Some(cluster) = self.cluster.as_ref().filter(|cluster| !cluster.is_warming_up(now)) else { return };
+        let Some(cluster) = self.cluster.as_ref().filter(|cluster| !cluster.is_warming_up(now)) else {
+            return;
+        };
         let mut changes = cluster.repair(now);
         count("steps of repair", changes.len() as u64);
         if changes.is_empty() && self.balanced_at.replace(cluster.stirs()) != Some(cluster.stirs()) {

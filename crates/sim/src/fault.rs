@@ -144,7 +144,8 @@ impl Simulation {
                 (ways & 2 != 0).then(|| other.cut_to(&machine.host));
             }
             Fault::Reset => (0..rng.random_range(1..6)).for_each(|_| _ = machine.host.reset_one()),
-            Fault::HoldUp => (0..rng.random_range(1..12)).for_each(|_| _ = machine.host.stall_one(Duration::from_millis(gap))),
+            Fault::HoldUp => (0..rng.random_range(1..12))
+                .for_each(|_| _ = machine.host.stall_one(Duration::from_millis(gap))),
             Fault::StallDisk => machine.drive.stall(true),
             Fault::SlowDisk => machine.drive.set_latency(Latency::micros(1000, 60_000)),
             Fault::FailWrites => machine.drive.fail(Failure::Writes),
@@ -157,7 +158,10 @@ impl Simulation {
             Fault::RollBack => replace_disk(machine, &machine.backup.clone(), rng.random()),
             Fault::Drain => _ = self.control.decide(|cluster| cluster.set_duty(node, Duty::Drain)),
             Fault::StopManager => self.control.cluster = None,
-            Fault::KillGateway | Fault::TakeOver | Fault::TakeOverFromPaused | Fault::TakeOverFromIsolated => {
+            Fault::KillGateway
+            | Fault::TakeOver
+            | Fault::TakeOverFromPaused
+            | Fault::TakeOverFromIsolated => {
                 self.take_over(fault);
             }
             Fault::Grow => _ = self.grow(),
@@ -172,7 +176,9 @@ impl Simulation {
         let (now, others) = (self.now(), self.other_hosts(node));
         let machine = &mut self.machines[node.0 as usize - 1];
         match fault {
-            Fault::Kill | Fault::PowerLoss | Fault::PowerLossInRecovery | Fault::Shutdown => machine.revive(now),
+            Fault::Kill | Fault::PowerLoss | Fault::PowerLossInRecovery | Fault::Shutdown => {
+                machine.revive(now)
+            }
             Fault::Wipe | Fault::RollBack | Fault::Lose => machine.revive(now),
             Fault::Blackout => {
                 for machine in &mut self.machines {
@@ -253,7 +259,9 @@ impl Simulation {
         let Some(old) = old else { return };
         self.gateways.last_mut().expect("it was just attached").appetite = self.gateways[old].appetite;
         match fault {
-            _ if fault == Fault::KillGateway || self.gateways.len() > MOST_GATEWAYS => drop(self.gateways.remove(old)),
+            _ if fault == Fault::KillGateway || self.gateways.len() > MOST_GATEWAYS => {
+                drop(self.gateways.remove(old))
+            }
             Fault::TakeOverFromPaused => self.gateways[old].process.is_paused = true,
             Fault::TakeOverFromIsolated => self.gateways[old].host.isolate(true),
             _ => {}
@@ -283,7 +291,11 @@ impl Simulation {
 
 /// The witness survives if only the file is replaced, and not if the machine is.
 fn replace_disk(machine: &mut Machine, image: &Image, keeps_witness: bool) {
-    if keeps_witness { machine.kill() } else { machine.lose_power() }
+    if keeps_witness {
+        machine.kill()
+    } else {
+        machine.lose_power()
+    }
     machine.drive.restore(image);
     machine.is_doubted = true;
 }

@@ -33,7 +33,13 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub fn attach(attachment: Attachment, io_timeout: Option<Duration>, host: Host, plan: &Plan, rng: &mut Rng) -> Self {
+    pub fn attach(
+        attachment: Attachment,
+        io_timeout: Option<Duration>,
+        host: Host,
+        plan: &Plan,
+        rng: &mut Rng,
+    ) -> Self {
         let Attachment { epoch, layout, .. } = attachment;
         Self {
             id: layout.volume,
@@ -41,7 +47,8 @@ impl Gateway {
             process: Process::start(plan, rng),
             appetite: 0,
             script: VecDeque::new(),
-            volume: Volume::attach(layout, epoch, Options { io_timeout }).expect("the manager's layouts are sound"),
+            volume: Volume::attach(layout, epoch, Options { io_timeout })
+                .expect("the manager's layouts are sound"),
             net: host.start(),
             host,
             rng: Rng::from_rng(rng),
@@ -79,7 +86,9 @@ impl Gateway {
         let (volume, epoch, state) = (self.id, self.epoch, self.volume.state());
         let stalled = self.volume.stalled_chunks(self.process.clock(now), Duration::from_secs(1));
         let (requests, chunks) = (self.in_flight.len(), &self.volume.layout().chunks);
-        format!("gateway {volume}@{epoch}: {state:?}, {requests} requests, stalled chunks {stalled:?} of {chunks:?}")
+        format!(
+            "gateway {volume}@{epoch}: {state:?}, {requests} requests, stalled chunks {stalled:?} of {chunks:?}"
+        )
     }
 
     pub fn next_step(&mut self) -> Option<Time> {
@@ -92,7 +101,12 @@ impl Gateway {
         let clock = self.process.clock(now);
         while self.is_hungry() && self.in_flight.len() < self.workload.depth {
             let request = self.script.pop_front().unwrap_or_else(|| {
-                let request = self.workload.request(&mut self.rng, self.id, self.volume.layout().size_bytes, history.next_write());
+                let request = self.workload.request(
+                    &mut self.rng,
+                    self.id,
+                    self.volume.layout().size_bytes,
+                    history.next_write(),
+                );
                 self.appetite = self.appetite.saturating_sub(cost(&request));
                 request
             });

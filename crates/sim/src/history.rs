@@ -117,7 +117,8 @@ impl History {
     pub fn issue(&mut self, epoch: Epoch, request: &Request) -> Turn {
         let turn = Turn { epoch, number: self.issued, range: request.range(), is_late: epoch < self.owner };
         self.issued += 1;
-        let change = |range, content| Change { turn, range, content, outcome: turn.is_late.then_some(Outcome::Late) };
+        let change =
+            |range, content| Change { turn, range, content, outcome: turn.is_late.then_some(Outcome::Late) };
         let at = self.place_of(turn);
         match *request {
             Request::Write { .. } => {
@@ -125,7 +126,8 @@ impl History {
             }
             Request::Zero(range) => {
                 let chunks = range.offset / self.chunk_bytes..range.end().div_ceil(self.chunk_bytes);
-                let parts = chunks.map(|chunk| common(range, Range::new(chunk * self.chunk_bytes, self.chunk_bytes)));
+                let parts =
+                    chunks.map(|chunk| common(range, Range::new(chunk * self.chunk_bytes, self.chunk_bytes)));
                 self.changes.splice(at..at, parts.map(|part| change(part, Content::Zeroes)));
             }
             Request::Read(_) | Request::Extents(_) => {}
@@ -141,7 +143,8 @@ impl History {
             Ok(Reply::Data(data)) => {
                 assert_eq!(data.len() as u64, turn.range.len, "{turn} has an answer of another length");
                 let sectors = offsets(turn.range).zip(data.chunks(SECTOR_BYTES as usize));
-                let shown = sectors.map(|(offset, bytes)| Sector::Shows(sectors::identify(self.volume, offset, bytes)));
+                let shown = sectors
+                    .map(|(offset, bytes)| Sector::Shows(sectors::identify(self.volume, offset, bytes)));
                 self.explain(turn, shown.collect())
             }
             Ok(Reply::Extents { written, through }) => {
@@ -172,7 +175,9 @@ impl History {
     fn explain(&mut self, read: Turn, mut sectors: Vec<Sector>) -> Result<(), Violation> {
         let span = Range::new(read.range.offset, sectors.len() as u64 * SECTOR_BYTES);
         let offset_of = |place: usize| span.offset + place as u64 * SECTOR_BYTES;
-        if let Some(place) = sectors.iter().position(|sector| matches!(sector, Sector::Shows(Content::Garbage))) {
+        if let Some(place) =
+            sectors.iter().position(|sector| matches!(sector, Sector::Shows(Content::Garbage)))
+        {
             return Err(Violation::Garbage { read, offset: offset_of(place) });
         }
         let mut open = sectors.iter().filter(|sector| !matches!(sector, Sector::Explained)).count();
@@ -188,7 +193,9 @@ impl History {
             }
         }
         sectors.iter().enumerate().try_for_each(|(place, sector)| match *sector {
-            Sector::Shows(Content::Written(found)) => Err(Violation::Premature { read, offset: offset_of(place), found }),
+            Sector::Shows(Content::Written(found)) => {
+                Err(Violation::Premature { read, offset: offset_of(place), found })
+            }
             _ => Ok(()),
         })
     }
@@ -202,7 +209,9 @@ impl History {
                 change.settle(Outcome::SeenBy(read)).map(|()| Sector::Explained)
             }
             (_, Some(outcome)) if !outcome.is_in() => Ok(sector),
-            (Sector::Shows(Content::Zeroes) | Sector::Trimmed(_), Some(_)) if is_trim => Ok(Sector::Explained),
+            (Sector::Shows(Content::Zeroes) | Sector::Trimmed(_), Some(_)) if is_trim => {
+                Ok(Sector::Explained)
+            }
             (Sector::Shows(Content::Zeroes), None) if is_trim => Ok(Sector::Trimmed(Some(at))),
             (Sector::Trimmed(_), None) if is_trim => Ok(Sector::Trimmed(None)),
             (Sector::Trimmed(Some(trim)), Some(_)) => {

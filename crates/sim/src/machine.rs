@@ -67,11 +67,21 @@ impl Machine {
         }
     }
 
-    pub fn start(&mut self, now: Time, plan: &Plan, rng: &mut Rng, clean_mark: Option<CleanMark>) -> Result<(), Violation> {
+    pub fn start(
+        &mut self,
+        now: Time,
+        plan: &Plan,
+        rng: &mut Rng,
+        clean_mark: Option<CleanMark>,
+    ) -> Result<(), Violation> {
         act_as("node", self.id.0.into());
         let process = Process::start(plan, rng);
         let capacity_bytes = self.cramped_bytes.unwrap_or(AMPLE_BYTES);
-        let options = StoreOptions { initial_bytes: MIN_STORE_BYTES, clean_mark, ..StoreOptions::new(capacity_bytes, rng.random()) };
+        let options = StoreOptions {
+            initial_bytes: MIN_STORE_BYTES,
+            clean_mark,
+            ..StoreOptions::new(capacity_bytes, rng.random())
+        };
         let config = Config { id: self.id, ..plan.node };
         let errors = self.drive.counts().errors;
         let opened = Node::open(config, self.drive.open(), self.witness.clone(), options, process.clock(now));

@@ -58,7 +58,10 @@ fn soak(seeds: std::ops::Range<u64>, threads: usize, most_failures: usize) -> bo
     let (began, mut told, mut shown) = (Instant::now(), Instant::now(), 0);
     let summary = |soak: &Soak| {
         let (passed, failed, hours) = (soak.passed, soak.failed.len(), soak.simulated.as_secs_f64() / 3600.0);
-        println!("{passed} seeds passed and {failed} failed: {hours:.1} virtual hours in {:.0?}", began.elapsed());
+        println!(
+            "{passed} seeds passed and {failed} failed: {hours:.1} virtual hours in {:.0?}",
+            began.elapsed()
+        );
     };
     let soak = parvol_sim::soak(seeds.map(Plan::draw), threads, |soak| {
         soak.failed[shown..].iter().for_each(|failed| println!("{failed}"));

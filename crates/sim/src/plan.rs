@@ -55,7 +55,8 @@ impl Plan {
     pub fn draw(seed: u64) -> Self {
         let rng = &mut Rng::seed_from_u64(seed);
         let most_chunks = one_of(rng, [2, 2, 4, 10]);
-        let volumes: Vec<u64> = (0..one_of(rng, [1, 1, 2, 3])).map(|_| rng.random_range(1..=most_chunks)).collect();
+        let volumes: Vec<u64> =
+            (0..one_of(rng, [1, 1, 2, 3])).map(|_| rng.random_range(1..=most_chunks)).collect();
         let share = one_of(rng, [0.1, 0.25, 0.5, 1.0]);
         let mut faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| rng.random_bool(share)).collect();
         faults.push(one_of(rng, Fault::ALL));
@@ -126,7 +127,8 @@ impl Plan {
 }
 
 fn node_config(rng: &mut Rng) -> Config {
-    let mut config = Config::new(NodeId(0), one_of(rng, [Ordering::Parallel, Ordering::Parallel, Ordering::Strict]));
+    let mut config =
+        Config::new(NodeId(0), one_of(rng, [Ordering::Parallel, Ordering::Parallel, Ordering::Strict]));
     let group = &mut config.group;
     group.window = one_of(rng, [4, 16, group.window, group.window]);
     group.checkpoint_entries = one_of(rng, [1, 8, group.checkpoint_entries]);

@@ -49,14 +49,17 @@ impl Probe {
         ask: Ask,
     ) -> Result<Option<Result<Answer, Refusal>>, Violation> {
         let caller = Caller::Client { volume: self.volume };
-        let conn = self.conns.get(&node).copied().unwrap_or_else(|| self.connect(simulation, node, Some(caller)));
+        let conn =
+            self.conns.get(&node).copied().unwrap_or_else(|| self.connect(simulation, node, Some(caller)));
         self.conns.insert(node, conn);
         self.tag += 1;
         parvol_wire::send(&mut self.net, conn, &Request { tag: self.tag, chunk, ask });
         let start = simulation.now();
         while simulation.now() - start < PATIENCE {
             simulation.run_for(GLANCE)?;
-            while let Some(frame) = parvol_wire::receive::<Response>(&mut self.net, conn).expect("a node sends frames") {
+            while let Some(frame) =
+                parvol_wire::receive::<Response>(&mut self.net, conn).expect("a node sends frames")
+            {
                 if frame.header.tag == self.tag {
                     return Ok(Some(frame.header.answer));
                 }

@@ -56,7 +56,8 @@ impl Process {
 
     /// It has made a step, and named a deadline by its own clock.
     pub fn stepped(&mut self, now: Time, deadline: Option<Time>) {
-        let by_world = |due: Time| due.nanos.saturating_sub(self.offset_nanos).saturating_mul(1000).div_ceil(self.rate);
+        let by_world =
+            |due: Time| due.nanos.saturating_sub(self.offset_nanos).saturating_mul(1000).div_ceil(self.rate);
         self.deadline = deadline.map(|due| Time { nanos: by_world(due) });
         self.spins = if self.deadline.is_some_and(|due| due <= now) { self.spins + 1 } else { 0 };
         self.busy_until = now + self.rng.random_range(Duration::from_micros(1)..=self.step_time);

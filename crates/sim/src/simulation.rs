@@ -38,7 +38,9 @@ impl Simulation {
         let world = World::new(rng.random());
         world.configure_net(plan.net);
         let mut simulation = Self {
-            machines: (1..=plan.nodes as u32).map(|id| Machine::new(NodeId(id), &world, &plan, &mut rng)).collect(),
+            machines: (1..=plan.nodes as u32)
+                .map(|id| Machine::new(NodeId(id), &world, &plan, &mut rng))
+                .collect(),
             gateways: Vec::new(),
             histories: BTreeMap::new(),
             control: Control::new(plan.policy),
@@ -50,7 +52,10 @@ impl Simulation {
             world,
         };
         simulation.demand("the nodes to register", |simulation| {
-            simulation.machines.iter().all(|machine| machine.running.as_ref().is_some_and(|it| it.reported.is_some()))
+            simulation
+                .machines
+                .iter()
+                .all(|machine| machine.running.as_ref().is_some_and(|it| it.reported.is_some()))
         })?;
         for chunks in simulation.plan.volumes.clone() {
             simulation.create_volume(chunks).expect("there are three nodes");
@@ -89,14 +94,16 @@ impl Simulation {
     fn step_everyone(&mut self, now: Time) -> Result<(), Violation> {
         if self.next_control <= now {
             self.control.tick(now, &mut self.machines, &mut self.gateways, &mut self.rng);
-            self.next_control = now + self.rng.random_range(Duration::from_millis(1)..=self.plan.control_pause);
+            self.next_control =
+                now + self.rng.random_range(Duration::from_millis(1)..=self.plan.control_pause);
             self.gateways.retain(|gateway| !(gateway.is_fenced() && gateway.is_idle()));
         }
         for machine in &mut self.machines {
             if machine.next_step().is_some_and(|due| due <= now) {
                 (now, machine.id).hash(&mut self.fingerprint);
                 if machine.running.is_none() {
-                    let mark = if machine.is_isolated { None } else { self.control.take_farewell(machine.id) };
+                    let mark =
+                        if machine.is_isolated { None } else { self.control.take_farewell(machine.id) };
                     // Without its witness, it depends on the mark.
                     machine.is_doubted |= mark.is_none() && machine.has_lost_witness();
                     machine.start(now, &self.plan, &mut self.rng, mark)?;

@@ -70,7 +70,9 @@ pub fn soak(
             let (plans, soak, goes_on) = &mut *lock();
             reached.into_iter().for_each(|(what, times)| *soak.reached.entry(what).or_default() += times);
             match result {
-                Ok((_, simulated)) => (soak.passed, soak.simulated) = (soak.passed + 1, soak.simulated + simulated),
+                Ok((_, simulated)) => {
+                    (soak.passed, soak.simulated) = (soak.passed + 1, soak.simulated + simulated)
+                }
                 Err(violation) => soak.failed.push(Failed(seed, violation)),
             }
             if !goes_on(soak) {

@@ -86,7 +86,8 @@ impl Simulation {
 
     fn admits(&mut self, storm: &mut Storm, fault: Fault, node: NodeId) -> bool {
         if !matches!(fault, Fault::Wipe | Fault::Lose) {
-            return fault != Fault::RollBack || !storm.is_written_off && self.machine(node).backup.size_bytes() > 0;
+            return fault != Fault::RollBack
+                || !storm.is_written_off && self.machine(node).backup.size_bytes() > 0;
         }
         if storm.is_written_off || fault == Fault::Lose && self.plan.nodes == 3 {
             return false;
@@ -122,12 +123,28 @@ impl Simulation {
         }
         self.demand_answers()?;
         if self.rng.random() {
+            self.demand("the manager's last word to arrive", |simulation| simulation.has_obeyed(victim))?;
             self.inflict(Fault::StopManager, victim);
         }
         self.burst(100);
         self.demand_answers()?;
         count("outages that were outlasted", 1);
         Ok(())
+    }
+
+    /// A replica that was never made, or that no gateway was told of, is no part of a majority.
+    fn has_obeyed(&mut self, but: NodeId) -> bool {
+        let now = self.now();
+        for gateway in &mut self.gateways {
+            gateway.follow(self.control.attachment(now, gateway.id).expect("the manager is up"));
+        }
+        let mut nodes =
+            self.machines.iter().filter(|machine| machine.id != but).map(|machine| &machine.running);
+        nodes.all(|running| {
+            running
+                .as_ref()
+                .is_some_and(|it| it.reported.is_some() && !it.wants_orders && it.orders.is_none())
+        })
     }
 
     fn any_node(&mut self) -> NodeId {

@@ -42,7 +42,12 @@ impl Workload {
             reach_bytes: one_of(rng, [64 * KIB, 256 * KIB, widest, widest]),
             depth: one_of(rng, [4, 16, 64, 64, 64, 200]),
             kinds: [100, one_of(rng, [5, 30, 100]), one_of(rng, [0, 3, 20]), one_of(rng, [0, 2, 10])],
-            sizes: [one_of(rng, [20, 400]), one_of(rng, [20, 400]), one_of(rng, [0, 10, 60]), one_of(rng, [0, 1, 4])],
+            sizes: [
+                one_of(rng, [20, 400]),
+                one_of(rng, [20, 400]),
+                one_of(rng, [0, 10, 60]),
+                one_of(rng, [0, 1, 4]),
+            ],
             skew: one_of(rng, [0.0, 0.5, 0.9]),
             heat: one_of(rng, [0.0, 0.2, 0.7]),
             crossing: one_of(rng, [0.0, 0.02, 0.2]),
@@ -60,7 +65,13 @@ impl Workload {
         Range::new(start, size_bytes.min(border * CHUNK_BYTES + self.reach_bytes) - start)
     }
 
-    pub(crate) fn request(&self, rng: &mut Rng, volume: VolumeId, size_bytes: u64, write: WriteId) -> Request {
+    pub(crate) fn request(
+        &self,
+        rng: &mut Rng,
+        volume: VolumeId,
+        size_bytes: u64,
+        write: WriteId,
+    ) -> Request {
         let range = self.range(rng, size_bytes);
         match weighted(rng, self.kinds) {
             0 => Request::Write { offset: range.offset, data: fill(volume, write, range) },
@@ -71,7 +82,8 @@ impl Workload {
     }
 
     fn range(&self, rng: &mut Rng, size_bytes: u64) -> Range {
-        let border = if rng.random_bool(self.skew) { 1 } else { rng.random_range(0..=size_bytes / CHUNK_BYTES) };
+        let border =
+            if rng.random_bool(self.skew) { 1 } else { rng.random_range(0..=size_bytes / CHUNK_BYTES) };
         let arena = self.arena(border, size_bytes);
         let (len, grain) = match weighted(rng, self.sizes) {
             0 => (rng.random_range(1..=8 * KIB), SECTOR_BYTES),

@@ -105,6 +105,9 @@ impl Replica {
             leading: group.report(links),
             ..*old
         };
+        if old.suspect && !new.suspect {
+            tracing::debug!(chunk = %self.chunk, "cleared to vote again");
+        }
         std::mem::replace(old, new) != *old
     }
 
