@@ -74,7 +74,11 @@ impl Change {
         if before.is_in() == outcome.is_in() {
             return Ok(());
         }
-        Err(Violation::Flipped { change: self.turn, before: before.to_string(), after: outcome.to_string() })
+        Err(Violation::Flipped {
+            change: self.turn,
+            before: before.to_string().into(),
+            after: outcome.to_string().into(),
+        })
     }
 }
 
@@ -222,7 +226,13 @@ impl History {
             (Sector::Shows(_), None) => change.settle(Outcome::MissedBy(read)).map(|()| sector),
             (Sector::Shows(content), Some(known)) => {
                 let found = if let Content::Written(write) = content { Some(write) } else { None };
-                Err(Violation::Missed { read, offset, missed: change.turn, found, known: known.to_string() })
+                Err(Violation::Missed {
+                    read,
+                    offset,
+                    missed: change.turn,
+                    found,
+                    known: known.to_string().into(),
+                })
             }
         }
     }

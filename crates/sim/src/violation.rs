@@ -13,9 +13,9 @@ pub enum Violation {
     #[error("C3: {read} found {found:?} at {offset}, which was issued after it")]
     Premature { read: Turn, offset: u64, found: WriteId },
     #[error("C1 to C5: {read} missed {missed} at {offset} and found {found:?}, though {known}")]
-    Missed { read: Turn, offset: u64, missed: Turn, found: Option<WriteId>, known: String },
+    Missed { read: Turn, offset: u64, missed: Turn, found: Option<WriteId>, known: Box<str> },
     #[error("C4 to C6: the outcome of {change} flipped: {before}, and then {after}")]
-    Flipped { change: Turn, before: String, after: String },
+    Flipped { change: Turn, before: Box<str>, after: Box<str> },
     #[error("C6: {0} was served, though it was issued after a takeover had returned")]
     Unfenced(Turn),
     #[error("C15: {0} was refused as invalid")]
