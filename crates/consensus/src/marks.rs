@@ -70,16 +70,12 @@ impl<T: Copy + From<u64> + Into<u64>> Marks<T> {
         self.tidy();
     }
 
-    /// Adds every number that at least `quorum` of the sets contain, for a quorum of 1 to 3. The
+    /// Adds every number that a [majority](crate::Members::majority) of the seats' sets contains. The
     /// work follows the distance from this set's prefix to their last member.
-    pub(crate) fn extend_by_quorum(&mut self, sets: &[&Self], quorum: usize) {
-        for at in self.full..sets.iter().map(|set| set.end_word()).max().unwrap_or(0) {
-            let mut at_least = [0; 3];
-            for word in sets.iter().map(|set| set.word(at)) {
-                at_least =
-                    [at_least[0] | word, at_least[1] | at_least[0] & word, at_least[2] | at_least[1] & word];
-            }
-            self.add_word(at, at_least[quorum - 1]);
+    pub(crate) fn extend_by_majority(&mut self, seats: [&Self; 4]) {
+        for at in self.full..seats.iter().map(|set| set.end_word()).fold(0, u64::max) {
+            let [first, second, old, new] = seats.map(|set| set.word(at));
+            self.add_word(at, first & second | (first | second) & old & new);
         }
         self.tidy();
     }

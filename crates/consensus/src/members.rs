@@ -11,7 +11,8 @@ pub struct Members {
     pub index: Index,
     /// The generation of the target that they are a step towards.
     pub generation: u64,
-    /// Three or four. Of two equally good candidates, the earlier one wins.
+    /// Three, or four while the last takes the place of the third. Of two equally good candidates,
+    /// the earlier one wins.
     pub voters: Vec<ReplicaId>,
     /// They are sent the log, and count for nothing.
     pub learners: Vec<ReplicaId>,
@@ -28,9 +29,19 @@ impl Members {
         self.voters.contains(&replica)
     }
 
-    /// The least majority of the voters.
-    pub fn quorum(&self) -> usize {
-        self.voters.len() / 2 + 1
+    /// The two voters that stay, then the third seat's holder and its successor, who are the same
+    /// voter unless one is being replaced.
+    pub(crate) fn seats(&self) -> [ReplicaId; 4] {
+        [0, 1, 2, self.voters.len() - 1].map(|seat| self.voters[seat])
+    }
+
+    /// The most that a majority has reached. With `bool`, whether a majority says yes.
+    ///
+    /// While a voter is replaced, that is a majority of the old three and of the new three. So the
+    /// two that stay are always enough, which three out of four would not be.
+    pub(crate) fn majority<T: Copy + Ord>(&self, reached: impl FnMut(ReplicaId) -> T) -> T {
+        let [first, second, old, new] = self.seats().map(reached);
+        first.min(second).max(first.max(second).min(old.min(new)))
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {

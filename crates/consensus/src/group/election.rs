@@ -15,14 +15,10 @@ pub(super) struct Poll {
     first: bool,
 }
 
-/// Whether these voters suffice: a majority that cannot have forgotten anything, or all of them.
-pub(super) fn is_enough(members: &Members, voters: impl Iterator<Item = (ReplicaId, bool)>) -> bool {
-    let (mut all, mut cleared) = (0, 0);
-    for (_, suspect) in voters.filter(|&(id, _)| members.has_voter(id)) {
-        all += 1;
-        cleared += usize::from(!suspect);
-    }
-    cleared >= members.quorum() || all == members.voters.len()
+/// Whether the voters that have answered suffice: a majority that cannot have forgotten anything, or all of them.
+pub(super) fn is_enough(members: &Members, is_suspect: impl Fn(ReplicaId) -> Option<bool>) -> bool {
+    members.majority(|id| is_suspect(id) == Some(false))
+        || members.voters.iter().all(|&id| is_suspect(id).is_some())
 }
 
 impl Group {
@@ -72,8 +68,7 @@ impl Group {
     }
 
     pub(super) fn reaches_quorum(&self, members: &Members, links: &impl Links) -> bool {
-        let up = members.voters.iter().filter(|&&id| id == self.me || links.is_up(id.node));
-        up.count() >= members.quorum()
+        members.majority(|id| id == self.me || links.is_up(id.node))
     }
 
     /// Gives up on any leader, and asks who would elect this replica.
@@ -136,7 +131,8 @@ impl Group {
         poll.backers.push((from, suspect));
         poll.backers.sort_unstable();
         poll.highest_term = poll.highest_term.max(term);
-        if is_enough(&members, poll.backers.iter().copied()) {
+        if is_enough(&members, |id| poll.backers.iter().find(|backer| backer.0 == id).map(|backer| backer.1))
+        {
             let term = poll.highest_term.next();
             self.campaign(term);
         }

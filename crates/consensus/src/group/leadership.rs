@@ -110,6 +110,11 @@ impl Leader {
         self.followers.iter_mut().find(|peer| peer.id == id)
     }
 
+    /// What is known of a member. The leader itself is the only one without.
+    pub fn progress(&self, id: ReplicaId) -> Option<&Progress> {
+        self.followers.iter().find(|peer| peer.id == id)
+    }
+
     /// The followers that are voters.
     pub fn voters(&self) -> impl Iterator<Item = &Progress> {
         self.followers.iter().filter(|peer| self.members.has_voter(peer.id))

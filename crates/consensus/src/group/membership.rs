@@ -52,8 +52,7 @@ impl Group {
     fn next_step(&self, leader: &Leader, links: &impl Links) -> Option<Step> {
         let members = &leader.members;
         let is_ready = |id: ReplicaId| {
-            let peer = leader.followers.iter().find(|peer| peer.id == id);
-            peer.is_some_and(|peer| {
+            leader.progress(id).is_some_and(|peer| {
                 peer.is_in_sync(links, self.log.base)
                     && peer.stored.reaches(leader.last, self.settings.window / 4)
             })
@@ -71,17 +70,25 @@ impl Group {
                 ..members.clone()
             }));
         }
+        // The leader goes last, and a voter that is of no use goes first.
+        let first_to_go = |voters: &[ReplicaId]| {
+            let unwanted = voters.iter().copied().filter(|id| !target.voters.contains(id));
+            unwanted.min_by_key(|&id| (id == self.me, is_ready(id)))
+        };
+        let mut next = members.clone();
         if members.voters.len() == REPLICAS {
             let promoted = members.learners.iter().copied().find(|&id| is_ready(id))?;
-            let mut next = members.clone();
+            let replaced = first_to_go(&members.voters)?;
             next.learners.retain(|&id| id != promoted);
-            next.voters.push(promoted);
+            next.voters.retain(|&id| id != replaced);
+            next.voters.extend([replaced, promoted]);
             return Some(Step::Change(next));
         }
-        let unwanted =
-            members.voters.iter().copied().filter(|id| *id != self.me && !target.voters.contains(id));
-        let Some(removed) = unwanted.min_by_key(|&id| is_ready(id)) else { return hand_over() };
-        let mut next = members.clone();
+        // Without either of the two that stay, majorities of the next voters would not meet these.
+        let removed = first_to_go(&members.seats()[2..])?;
+        if removed == self.me {
+            return hand_over();
+        }
         next.voters.retain(|&id| id != removed);
         next.voters.iter().any(|&id| is_ready(id)).then_some(Step::Change(next))
     }

@@ -107,8 +107,8 @@ impl Group {
     }
 
     pub(super) fn has_votes(&self, candidate: &Candidate) -> bool {
-        let voters = candidate.votes.iter().map(|(&id, vote)| (id, vote.suspect));
-        is_enough(&candidate.members, voters.chain([(self.me, self.suspect)]))
+        let vote = |id| candidate.votes.get(&id).map(|vote| vote.suspect);
+        is_enough(&candidate.members, |id| if id == self.me { Some(self.suspect) } else { vote(id) })
     }
 
     /// Gives up a merge that lacks entries, not votes. Others may be able to do without them, but
@@ -127,16 +127,17 @@ impl Group {
             return None;
         }
         let own = self.vote(self.incarnation);
-        let votes: Vec<&Vote> = candidate.votes.values().chain([&own]).collect();
+        let votes: BTreeMap<ReplicaId, &Vote> =
+            candidate.votes.iter().map(|(&id, vote)| (id, vote)).chain([(self.me, &own)]).collect();
         let applied =
-            votes.iter().map(|vote| vote.applied).filter(|&index| index <= own.known.prefix()).max()?;
+            votes.values().map(|vote| vote.applied).filter(|&index| index <= own.known.prefix()).max()?;
         let sealed = self.log.accepted.lineage.sealed().max(applied);
         // An earlier merge kept these. They cannot be dropped, so they wait for a sound copy.
         if own.damaged.iter().any(|id| applied < id.index && id.index <= sealed) {
             return None;
         }
         let last =
-            votes.iter().filter(|vote| vote.lineage == own.lineage).map(|vote| vote.known.last()).max()?;
+            votes.values().filter(|vote| vote.lineage == own.lineage).map(|vote| vote.known.last()).max()?;
         if !own.known.reaches(last, MAX_MARKS_SPAN) {
             return None;
         }
@@ -153,7 +154,13 @@ impl Group {
         Some(verdict)
     }
 
-    fn fate(&self, id: EntryId, votes: &[&Vote], members: &Members, skipped: &[Index]) -> Fate {
+    fn fate(
+        &self,
+        id: EntryId,
+        votes: &BTreeMap<ReplicaId, &Vote>,
+        members: &Members,
+        skipped: &[Index],
+    ) -> Fate {
         // An entry that waits for a no-op was never applied or answered, even if a majority has it.
         // Keeping it would let the retry of its predecessor land on top of it.
         if let Some(entry) = self.log.at(id.index)
@@ -174,13 +181,13 @@ impl Group {
                 && vote.known.contains(id.index)
                 && !(planted!(self.settings, SkipCheckpointed) && id.index <= vote.applied)
         };
-        if !votes.iter().any(|vote| has(vote)) {
+        if !votes.values().any(|vote| has(vote)) {
             return Fate::Skip;
         }
         // A sound copy is on its way, or there are only damaged ones. Damage is not absence, and
         // neither is the word of a suspect.
-        let sound_elsewhere = votes.iter().any(|vote| has(vote) && !vote.damaged.contains(&id));
-        let never_had = votes.iter().filter(|vote| !has(vote) && !vote.suspect).count();
-        if !sound_elsewhere && never_had >= members.quorum() { Fate::Skip } else { Fate::Unknown }
+        let sound_elsewhere = votes.values().any(|vote| has(vote) && !vote.damaged.contains(&id));
+        let never_had = |voter| votes.get(&voter).is_some_and(|vote| !has(vote) && !vote.suspect);
+        if !sound_elsewhere && members.majority(never_had) { Fate::Skip } else { Fate::Unknown }
     }
 }

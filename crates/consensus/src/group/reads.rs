@@ -86,12 +86,10 @@ impl Group {
         if leader.rounds.confirmed == round {
             return;
         }
-        let needed = leader.members.quorum() - usize::from(leader.members.has_voter(self.me));
-        let is_confirmed =
-            |round: &Round| leader.voters().filter(|peer| peer.vouched >= *round).count() >= needed;
-        let confirmed = leader.voters().map(|peer| peer.vouched).filter(is_confirmed).max();
-        let confirmed = if planted!(self.settings, ReadUnconfirmed) { Some(round) } else { confirmed };
-        if let Some(round) = confirmed.filter(|&round| round > leader.rounds.confirmed) {
+        let vouched = |id| leader.progress(id).map_or(round, |peer| peer.vouched);
+        let round =
+            if planted!(self.settings, ReadUnconfirmed) { round } else { leader.members.majority(vouched) };
+        if round > leader.rounds.confirmed {
             leader.rounds.confirmed = round;
             self.effects.push(Effect::Confirmed(round));
         }

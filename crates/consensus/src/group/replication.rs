@@ -1,7 +1,6 @@
 //! The leader sends entries, counts acks, and commits each entry by itself.
 
 use parvol_types::{Index, ReplicaId};
-use smallvec::SmallVec;
 
 use super::leadership::Progress;
 use super::{Group, Role, send};
@@ -88,14 +87,12 @@ impl Group {
     /// Whether a majority has accepted this leader's lineage.
     pub(super) fn is_sealed(&self) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
-        let counted =
-            || leader.voters().filter(|peer| peer.counts()).count() + usize::from(self.counts_itself());
-        leader.serving || counted() >= leader.members.quorum() || planted!(self.settings, NoSeal)
+        let counts = |id| leader.progress(id).map_or(self.counts_itself(), Progress::counts);
+        leader.serving || leader.members.majority(counts) || planted!(self.settings, NoSeal)
     }
 
     fn counts_itself(&self) -> bool {
-        let votes = matches!(&self.role, Role::Leader(leader) if leader.members.has_voter(self.me));
-        votes && !self.suspect && self.unsaved == 0
+        !self.suspect && self.unsaved == 0
     }
 
     pub(super) fn commit(&mut self) {
@@ -108,18 +105,18 @@ impl Group {
             return;
         }
         let (members, committed) = (&leader.members, &mut leader.committed);
-        let counted = leader.followers.iter().filter(|peer| peer.counts() && members.has_voter(peer.id));
-        let own = counts_itself.then_some(&self.log.accepted.stored);
-        let mut copies: SmallVec<[&Marks<Index>; 4]> = counted.map(|peer| &peer.stored).chain(own).collect();
+        let nothing = Marks::default();
+        let stored = |id| match leader.followers.iter().find(|peer| peer.id == id) {
+            Some(peer) if peer.counts() => &peer.stored,
+            None if counts_itself => &self.log.accepted.stored,
+            _ => &nothing,
+        };
 
         // A change of members commits only when a majority of the new ones holds all before it.
         if self.settings.ordering == Ordering::Strict || !committed.contains(members.index) {
-            copies.sort_unstable_by_key(|stored| std::cmp::Reverse(stored.prefix()));
-            if let Some(stored) = copies.get(members.quorum() - 1) {
-                committed.extend(&Marks::through(stored.prefix()));
-            }
+            committed.extend(&Marks::through(members.majority(|id| stored(id).prefix())));
         } else {
-            committed.extend_by_quorum(&copies, members.quorum());
+            committed.extend_by_majority(members.seats().map(stored));
         }
     }
 }

@@ -221,3 +221,19 @@ fn a_damaged_intent_is_mended() {
     assert!(!stage.replicas[A].is_rotten(intent), "neither the log nor a copy can bring C the intent");
     assert!(stage.has_applied(C, 1));
 }
+
+#[test]
+fn a_replacement_that_dies_as_it_is_promoted_does_not_stall_the_two_that_stay() {
+    let mut stage = Stage::new();
+    stage.stop(C);
+    stage.replace_c(A);
+    let promotion = stage.run_if(|letter| !is_promotion(letter));
+    assert!(!promotion.is_empty());
+    stage.stop(D);
+    stage.calm();
+
+    let leader = stage.leader().expect("A and B are a majority with C, and with D");
+    stage.write(leader, 1);
+    stage.calm();
+    assert_eq!(stage.answered, [1]);
+}
