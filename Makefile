@@ -7,6 +7,8 @@ run:
 
 test: lint
 	scripts/need etcd-server fio libnbd-bin python3-libnbd qemu-utils
+	scripts/need busybox-static e2fsprogs qemu-system-x86
+	scripts/unpack guest linux-image-cloud-amd64 nbd-client
 	cargo test --workspace --locked
 
 # For example: make bench ARGS="--chunk-size 64M --rounds 5 --seconds 30 steady"

@@ -221,7 +221,11 @@ impl Connection {
                 );
             }
             Some(Verb::Read) => Request::Read(range),
-            Some(Verb::Write) => Request::Write { offset: command.offset, data },
+            Some(Verb::Write) => {
+                // Shows an operator how a database's pages are cut up on their way here.
+                tracing::trace!(offset = command.offset, bytes = data.len(), "write");
+                Request::Write { offset: command.offset, data }
+            }
             Some(Verb::Trim | Verb::WriteZeroes) => Request::Zero(range),
             Some(Verb::BlockStatus { .. }) if self.terms.block_status => Request::Extents(range),
             Some(Verb::BlockStatus { .. }) | None => return self.reply(net, &command, Err(Error::Unknown)),

@@ -1,12 +1,12 @@
 //! The command line. Its comments are the help text.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use clap::error::ErrorKind;
-use clap::{ArgGroup, Args, Parser, Subcommand};
+use clap::{ArgGroup, Args, Parser, Subcommand, ValueEnum};
 use parvol_types::limits::DEFAULT_CHUNK_BYTES;
 
 use crate::config::Ordering;
@@ -61,6 +61,8 @@ pub enum Command {
     Volume(VolumeCommand),
     /// Own a volume and serve it over NBD, in the foreground
     Attach(Attach),
+    /// Own a volume and mount its file system, in the foreground; a signal unmounts it
+    Mount(Mount),
     /// Run and operate storage nodes
     #[command(subcommand)]
     Node(NodeCommand),
@@ -118,7 +120,7 @@ pub struct Dev {
     pub attach: Option<String>,
 }
 
-#[derive(Debug, Args)]
+#[derive(Debug, Default, Args)]
 #[command(group(ArgGroup::new("endpoint").required(true)))]
 pub struct Attach {
     /// The volume, which is also the name of the NBD export
@@ -138,6 +140,59 @@ pub struct Attach {
     /// Write this process's id to a file
     #[arg(long, value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
+}
+
+#[derive(Debug, Args)]
+pub struct Mount {
+    /// The volume
+    pub name: String,
+    /// Where to mount it
+    pub mountpoint: PathBuf,
+    /// Make ext4 first if the volume is blank; one that holds anything is never formatted
+    #[arg(long)]
+    pub format: bool,
+    /// Take the volume from its present owner, whose reads and writes are refused from then on
+    #[arg(long)]
+    pub force: bool,
+    /// Options for the file system, as for `mount -o`
+    #[arg(long, short, value_name = "LIST")]
+    pub options: Option<String>,
+    /// How the kernel reaches the volume [default: nbd if the kernel has it]
+    #[arg(long)]
+    pub driver: Option<Driver>,
+    /// Write this process's id to a file
+    #[arg(long, value_name = "FILE")]
+    pub pid_file: Option<PathBuf>,
+}
+
+impl Mount {
+    /// The attachment under the file system.
+    pub fn attach(&self, socket: &Path) -> Attach {
+        Attach {
+            name: self.name.clone(),
+            socket: Some(socket.to_owned()),
+            force: self.force,
+            pid_file: self.pid_file.clone(),
+            ..Attach::default()
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Driver {
+    /// The kernel's NBD driver
+    Nbd,
+    /// FUSE and a loop device with direct I/O, which is slower
+    Fuse,
+}
+
+impl From<Driver> for parvol_mount::Driver {
+    fn from(driver: Driver) -> Self {
+        match driver {
+            Driver::Nbd => Self::Nbd,
+            Driver::Fuse => Self::Fuse,
+        }
+    }
 }
 
 #[derive(Debug, Subcommand)]

@@ -4,6 +4,7 @@ mod admin;
 mod cli;
 mod config;
 mod dev;
+mod mount;
 mod output;
 mod process;
 mod roles;
@@ -34,6 +35,7 @@ fn run(cli: &Cli) -> Result<()> {
     match &cli.command {
         Command::Dev(options) => dev::run(options),
         Command::Attach(options) => roles::gateway::run(global, options),
+        Command::Mount(options) => mount::run(global, options),
         Command::Status => admin()?.status(),
         Command::Volume(command) => match command {
             VolumeCommand::Create { name, size, chunk_size } => admin()?.create(name, *size, *chunk_size),

@@ -18,7 +18,9 @@ use crate::cli::Global;
 const HANDOVER: Duration = Duration::from_secs(3);
 
 pub fn prepare(global: &Global) -> Result<()> {
-    tracing_subscriber::fmt().with_max_level(global.log).with_target(false).with_writer(io::stderr).init();
+    // Reporting that a line could not be logged, to a full disk or a closed terminal, would be a panic.
+    let log = tracing_subscriber::fmt().log_internal_errors(false).with_writer(io::stderr);
+    log.with_max_level(global.log).with_target(false).init();
     // A manager has two connections for each node, and the usual soft limit is 1,024.
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();

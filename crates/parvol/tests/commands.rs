@@ -145,3 +145,18 @@ fn the_dashboard_is_served_to_this_machine_and_not_to_other_sites() {
     assert!(get(format!("Host: {address}\r\nOrigin: http://example.com")).starts_with("HTTP/1.1 403"));
     assert!(get("Host: example.com".into()).starts_with("HTTP/1.1 403"));
 }
+
+#[test]
+fn a_gateway_outlives_a_log_that_cannot_be_written() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 64M");
+    let short = tempfile::tempdir_in("/dev/shm").unwrap();
+    let socket = short.path().join("db");
+    let mut command = std::process::Command::new("sh");
+    command.args(["-c", "exec \"$@\" 2>/dev/full", "sh", harness::PARVOL, "attach", "db", "--log=trace"]);
+    command.arg("--socket").arg(&socket).env("PARVOL_CONFIG", cluster.path("client.toml"));
+    let mut gateway = harness::Process::spawn(&mut command, cluster.path("attach.log"));
+    harness::wait_until("the socket is there", || socket.exists() || !gateway.is_running());
+    harness::qemu_io(&format!("nbd+unix:///db?socket={}", socket.display()), &["write 0 4k"]);
+    gateway.stop();
+}

@@ -39,9 +39,18 @@ enum News {
     Stop,
 }
 
+/// What becomes of an attachment.
+pub enum Event {
+    Ready {
+        uri: String,
+    },
+    /// The volume can no longer be used, for this reason, and clients are still connected.
+    Lost(String),
+}
+
 struct Session<'a> {
     options: &'a Attach,
-    json: bool,
+    tell: &'a dyn Fn(Event),
     reactor: Reactor,
     gateway: Gateway,
     news: Receiver<News>,
@@ -52,12 +61,31 @@ struct Session<'a> {
 }
 
 pub fn run(global: &Global, options: &Attach) -> Result<()> {
+    let (name, mut signals) = (&options.name, process::stop_signals(global.supervised)?);
+    let stops = std::iter::from_fn(move || signals.forever().next().map(drop));
+    serve(global, options, stops, &|event| match event {
+        Event::Ready { uri } => {
+            let ready = json!({ "name": name, "uri": uri });
+            report(global.json, &ready, |_| format!("{name} is ready at {uri}")).ok();
+        }
+        Event::Lost(reason) => error!("{reason}"),
+    })
+}
+
+/// Serves until the first of `stops` and the requests then in progress, or until the second.
+pub fn serve(
+    global: &Global,
+    options: &Attach,
+    stops: impl Iterator<Item = ()> + Send + 'static,
+    tell: &dyn Fn(Event),
+) -> Result<()> {
     options.listen.map(|address| global.check_exposure(address)).transpose()?;
     let managers = Admin::connect(global)?.managers;
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
     let reactor = Reactor::new().context("cannot start the event loop")?;
     let (mailbox, news) = Mailbox::of(&reactor);
-    mailbox.forward(process::stop_signals(global.supervised)?, || News::Stop)?;
+    let stopper = mailbox.clone();
+    mailbox::spawn("stops", move || stops.for_each(|()| _ = stopper.send(News::Stop)))?;
     if options.force {
         check_endpoint(options)?;
     }
@@ -71,7 +99,7 @@ pub fn run(global: &Global, options: &Attach) -> Result<()> {
         let volume = Volume::attach(layout, epoch, Options { io_timeout: options.io_timeout })?;
         let (gateway, state) = (Gateway::new(&options.name, volume), State::Attaching);
         let awaited = (Vec::new(), now() + COMPLAIN_AFTER);
-        Session { options, json: global.json, reactor, gateway, news, state, awaited, stop_by: None }.serve()
+        Session { options, tell, reactor, gateway, news, state, awaited, stop_by: None }.serve()
     });
     if let Err(error) = managers.with_patience(Duration::from_secs(2)).release(id, epoch) {
         warn!("the volume was not released, so the next attach will need --force: {error}");
@@ -130,11 +158,11 @@ impl Session<'_> {
         if let Some(loss) = self.loss() {
             self.reactor.net().stop_listening();
             if self.gateway.clients() > 0 {
-                error!("{loss}");
+                (self.tell)(Event::Lost(loss));
             }
         } else if self.state == State::Ready && self.stop_by.is_none() {
-            let (name, uri) = (&self.options.name, self.listen()?);
-            report(self.json, &json!({ "name": name, "uri": uri }), |_| format!("{name} is ready at {uri}"))?;
+            let uri = self.listen()?;
+            (self.tell)(Event::Ready { uri });
         }
         Ok(())
     }

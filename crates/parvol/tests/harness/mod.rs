@@ -21,7 +21,7 @@ pub use self::etcd::Etcd;
 
 pub const PARVOL: &str = env!("CARGO_BIN_EXE_parvol");
 /// Far longer than anything takes. It only turns a hang into a failure.
-const LIMIT: Duration = Duration::from_secs(90);
+pub const LIMIT: Duration = Duration::from_secs(90);
 
 /// Waits for a condition.
 #[track_caller]

@@ -1,0 +1,62 @@
+//! A block device that is backed by an NBD socket.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+
+use crate::tool::{BLKID, MOUNT, UMOUNT};
+use crate::{fuse, kernel};
+
+/// How the kernel reaches the socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Driver {
+    /// Its own NBD driver.
+    Nbd,
+    /// A loop device with direct I/O, on a file that nbdfuse serves.
+    Fuse,
+}
+
+impl Driver {
+    /// The better one of those that this kernel has.
+    pub fn best() -> Self {
+        if kernel::is_present() { Self::Nbd } else { Self::Fuse }
+    }
+
+    /// Says what is missing for a mount through this driver.
+    pub fn check(self) -> Result<()> {
+        ensure!(rustix::process::geteuid().is_root(), "only root may mount; run this with sudo");
+        [BLKID, MOUNT, UMOUNT].iter().try_for_each(|tool| tool.find().map(drop))?;
+        match self {
+            Self::Nbd => kernel::check(),
+            Self::Fuse => fuse::check(),
+        }
+    }
+
+    /// Makes a device of the socket's default export. Afterwards the socket's name is not needed.
+    pub fn connect(self, socket: &Path) -> Result<Box<dyn Device>> {
+        Ok(match self {
+            Self::Nbd => Box::new(kernel::Nbd::connect(socket)?),
+            Self::Fuse => Box::new(fuse::Loop::connect(socket)?),
+        })
+    }
+}
+
+/// Its requests wait for as long as the socket takes to answer (C7). Dropping it gives it back.
+pub trait Device {
+    /// Its name in `/dev`.
+    fn path(&self) -> &Path;
+
+    /// Tells it that a file system now holds it, so that it may go when that does.
+    fn mounted(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Whether the file system has let go. It can outlive its mount, in a container for example.
+    fn is_unused(&mut self) -> bool;
+
+    /// Fails if it has stopped working. That means nothing once the file system has let go: nbdfuse
+    /// then ends, now and then with an error.
+    fn check(&mut self) -> Result<()> {
+        Ok(())
+    }
+}

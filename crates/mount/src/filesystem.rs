@@ -1,0 +1,102 @@
+//! Recognising, making and mounting the file system on a device.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+
+use crate::Device;
+use crate::tool::{self, BLKID, MKFS, MOUNT, NBDINFO, UMOUNT, run};
+
+/// The type of the device's file system. Anything else that is recognised, such as a partition table,
+/// is an error.
+pub fn probe(device: &dyn Device) -> Result<Option<String>> {
+    const NOTHING_FOUND: i32 = 2;
+    let mut command = BLKID.command()?;
+    let output = tool::output(command.args(["--probe", "--output", "export"]).arg(device.path()))?;
+    if output.status.code() == Some(NOTHING_FOUND) {
+        return Ok(None);
+    }
+    let found = tool::expect_success(&command, &output)?;
+    let field = |name| found.lines().find_map(|line| line.strip_prefix(name));
+    match (field("USAGE="), field("TYPE=")) {
+        (Some("filesystem"), Some(kind)) => Ok(Some(kind.to_owned())),
+        (_, kind) => bail!(
+            "the volume holds {} and not a file system; use it through `parvol attach`",
+            kind.unwrap_or("a partition table")
+        ),
+    }
+}
+
+/// Says what is missing for [`is_blank`] and [`format`].
+pub fn check_formatter() -> Result<()> {
+    NBDINFO.find().and(MKFS.find()).map(drop)
+}
+
+/// Whether every byte of the export is known to be zero. That no signature was found proves nothing:
+/// a raw database, or a file system that has lost its first block, has none.
+pub fn is_blank(socket: &Path) -> Result<bool> {
+    const READS_AS_ZERO: u32 = 2;
+    let uri = format!("nbd+unix:///?socket={}", socket.display());
+    let totals = run(NBDINFO.command()?.args(["--map", "--totals", &uri]))?;
+    // Each line gives bytes, a percentage and their flags.
+    let flags = |line: &str| line.split_whitespace().nth(2)?.parse::<u32>().ok();
+    let is_zero = |line| flags(line).is_some_and(|flags| flags & READS_AS_ZERO != 0);
+    Ok(!totals.is_empty() && totals.lines().all(is_zero))
+}
+
+/// Makes ext4 on a device that is blank.
+pub fn format(device: &dyn Device) -> Result<()> {
+    // Unless it is told that they are zero already, ext4 writes out its inode tables behind the
+    // database's back: 32 GiB for a volume of 2 TiB.
+    let blank = ["-E", "nodiscard,assume_storage_prezeroed=1"];
+    run(MKFS.command()?.args(["-q", "-b", "4096", "-e", "remount-ro"]).args(blank).arg(device.path()))
+        .map(drop)
+}
+
+/// A mounted file system. Dropping it takes it out of sight, even if it is busy.
+pub struct Mount {
+    point: PathBuf,
+    /// How its line in the mount table begins. That tells it from a later mount in the same place.
+    identity: String,
+}
+
+impl Mount {
+    /// `options` are those of `mount -o`.
+    pub fn new(device: &mut dyn Device, kind: &str, point: &Path, options: Option<&str>) -> Result<Self> {
+        let options = options.into_iter().flat_map(|options| ["-o", options]);
+        run(MOUNT.command()?.args(["-t", kind]).args(options).arg(device.path()).arg(point))?;
+        let (table, source) = (mount_table(), format!(" {} ", device.path().display()));
+        let line = table.lines().rfind(|line| line.contains(&source)).context("it was unmounted at once")?;
+        let mount = Self { point: point.to_owned(), identity: line.split_inclusive(' ').take(5).collect() };
+        device.mounted()?;
+        Ok(mount)
+    }
+
+    /// Somebody else may have unmounted it.
+    pub fn is_mounted(&self) -> bool {
+        mount_table().lines().any(|line| line.starts_with(&self.identity))
+    }
+
+    /// Writes everything out and unmounts. It fails, and nothing changes, while the mount is busy.
+    pub fn unmount(&self) -> Result<()> {
+        self.umount(&[])
+    }
+
+    fn umount(&self, options: &[&str]) -> Result<()> {
+        if self.is_mounted() {
+            run(UMOUNT.command()?.arg("--no-canonicalize").args(options).arg(&self.point))?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        self.umount(&["--lazy"]).ok();
+    }
+}
+
+fn mount_table() -> String {
+    String::from_utf8_lossy(&fs::read("/proc/self/mountinfo").unwrap_or_default()).into_owned()
+}

@@ -1,0 +1,14 @@
+//! From an NBD socket to a mounted file system: socket, [`Device`], [`Mount`].
+//!
+//! Whatever waits for the device's I/O runs as another process. If a thread of the process that serves
+//! the socket waited in the kernel, that process could not be killed: it would keep the socket open
+//! and never answer.
+
+mod device;
+mod filesystem;
+mod fuse;
+mod kernel;
+mod tool;
+
+pub use crate::device::{Device, Driver};
+pub use crate::filesystem::{Mount, check_formatter, format, is_blank, probe};

@@ -1,0 +1,62 @@
+//! The programs that do the work, and where to get them.
+
+use std::env;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, Output, Stdio};
+
+use anyhow::{Context, Result, ensure};
+
+#[derive(Clone, Copy)]
+pub struct Tool {
+    name: &'static str,
+    package: &'static str,
+}
+
+pub const BLKID: Tool = Tool { name: "blkid", package: "util-linux" };
+pub const LOSETUP: Tool = Tool { name: "losetup", package: "mount" };
+pub const MKFS: Tool = Tool { name: "mkfs.ext4", package: "e2fsprogs" };
+pub const MODPROBE: Tool = Tool { name: "modprobe", package: "kmod" };
+pub const MOUNT: Tool = Tool { name: "mount", package: "mount" };
+pub const NBD_CLIENT: Tool = Tool { name: "nbd-client", package: "nbd-client" };
+pub const NBDFUSE: Tool = Tool { name: "nbdfuse", package: "libnbd-bin" };
+pub const NBDINFO: Tool = Tool { name: "nbdinfo", package: "libnbd-bin" };
+pub const UMOUNT: Tool = Tool { name: "umount", package: "mount" };
+
+impl Tool {
+    /// Looks in `PATH`, and where `su` leaves out of it.
+    pub fn find(self) -> Result<PathBuf> {
+        let Self { name, package } = self;
+        let path = env::var_os("PATH").unwrap_or_default();
+        let directories = env::split_paths(&path).chain(["/usr/sbin".into(), "/sbin".into()]);
+        let found = directories.map(|directory| directory.join(name)).find(|file| file.is_file());
+        found.with_context(|| format!("{name} is missing; install it (on Debian: apt install {package})"))
+    }
+
+    /// It has a process group of its own, so that Ctrl-C does not take it from under the file system.
+    pub fn command(self) -> Result<Command> {
+        let mut command = Command::new(self.find()?);
+        command.process_group(0).stdin(Stdio::null()).env("LC_ALL", "C");
+        Ok(command)
+    }
+}
+
+/// Runs a program that must succeed, and gives what it printed.
+pub fn run(command: &mut Command) -> Result<String> {
+    let output = output(command)?;
+    expect_success(command, &output)
+}
+
+pub fn output(command: &mut Command) -> Result<Output> {
+    command.output().with_context(|| format!("cannot run {}", command.get_program().display()))
+}
+
+pub fn expect_success(command: &Command, output: &Output) -> Result<String> {
+    ensure!(output.status.success(), "{} failed: {}", command.get_program().display(), line(&output.stderr));
+    Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
+}
+
+/// A program's complaint, on one line.
+pub fn line(text: &[u8]) -> String {
+    String::from_utf8_lossy(text).split_whitespace().take(60).collect::<Vec<_>>().join(" ")
+}

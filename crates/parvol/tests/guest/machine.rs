@@ -1,0 +1,95 @@
+//! A QEMU guest with Debian's kernel, `parvol` and a shell on its serial port.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::process::Command;
+
+use crate::harness::{Cluster, LIMIT, PARVOL, Process, succeed, wait_until};
+
+const HERE: &str = env!("CARGO_MANIFEST_DIR");
+
+/// Dropping it cuts its power.
+pub struct Guest {
+    serial: BufReader<UnixStream>,
+    _qemu: Process,
+}
+
+impl Guest {
+    /// `disk` is an NBD URI, which becomes `/dev/vda`.
+    pub fn boot(cluster: &Cluster, disk: Option<&str>) -> Self {
+        let packages = Path::new(HERE).join("../../target/debian/guest");
+        let packages = packages.canonicalize().expect("`make test` unpacks the guest's kernel");
+        let mut boot = fs::read_dir(packages.join("boot")).unwrap().map(|entry| entry.unwrap().path());
+        let kernel = boot.find(|path| path.to_string_lossy().contains("vmlinuz")).unwrap();
+        let initramfs = cluster.path("initramfs");
+        if !initramfs.exists() {
+            let mut make = Command::new(Path::new(HERE).join("tests/guest/make-initramfs"));
+            make.arg(&packages).arg(PARVOL).arg(cluster.path("client.toml"));
+            succeed(make.stdout(File::create(&initramfs).unwrap()));
+        }
+
+        let short = tempfile::tempdir_in("/dev/shm").unwrap();
+        let socket = short.path().join("serial");
+        let mut qemu = Command::new("qemu-system-x86_64");
+        qemu.args("-accel tcg -cpu max -m 512 -nodefaults -display none -no-reboot".split(' '));
+        qemu.args(["-nic", "user,model=virtio-net-pci,ipv6=off", "-append", "panic=-1 no_timer_check"]);
+        qemu.args(["-serial", &format!("unix:{},server", socket.display())]);
+        qemu.arg("-kernel").arg(kernel).arg("-initrd").arg(initramfs);
+        if let Some(uri) = disk {
+            qemu.args(["-drive", &format!("file={uri},format=raw,if=virtio,cache=none")]);
+        }
+        let mut qemu = Process::spawn(&mut qemu, cluster.path("qemu.log"));
+        let mut serial = None;
+        wait_until("QEMU listens", || {
+            assert!(qemu.is_running(), "QEMU ended:\n{}", qemu.log());
+            serial = UnixStream::connect(&socket).ok();
+            serial.is_some()
+        });
+        let serial = serial.unwrap();
+        serial.set_read_timeout(Some(LIMIT)).unwrap();
+        let mut guest = Self { serial: BufReader::new(serial), _qemu: qemu };
+        guest.answer();
+        guest
+    }
+
+    /// Runs a line of shell that must succeed, and gives what it printed.
+    #[track_caller]
+    pub fn run(&mut self, line: &str) -> String {
+        let (succeeded, output) = self.attempt(line);
+        assert!(succeeded, "`{line}` failed:\n{output}\n{}", self.attempt("tail /tmp/*; dmesg | tail").1);
+        output
+    }
+
+    /// Gives what a line of shell printed, which must fail.
+    #[track_caller]
+    pub fn fail(&mut self, line: &str) -> String {
+        let (succeeded, output) = self.attempt(line);
+        assert!(!succeeded, "`{line}` succeeded:\n{output}");
+        output
+    }
+
+    /// Repeats a line of shell until it succeeds.
+    #[track_caller]
+    pub fn await_that(&mut self, line: &str) {
+        let tries = LIMIT.as_secs() * 3;
+        self.run(&format!("for try in $(seq {tries}); do {line} && break; sleep 0.2; done; {line}"));
+    }
+
+    fn attempt(&mut self, line: &str) -> (bool, String) {
+        writeln!(self.serial.get_mut(), "{line}").unwrap();
+        self.answer()
+    }
+
+    fn answer(&mut self) -> (bool, String) {
+        let mut output = String::new();
+        for line in (&mut self.serial).lines().map_while(Result::ok) {
+            match line.strip_prefix("status ") {
+                Some(status) => return (status == "0", output.trim().to_owned()),
+                None => output += &format!("{line}\n"),
+            }
+        }
+        panic!("the guest fell silent after:\n{output}")
+    }
+}

@@ -1,0 +1,92 @@
+//! Debian's kernel, in QEMU, on a volume: through its own NBD driver, and as its virtual disk.
+
+#![cfg(target_arch = "x86_64")]
+
+#[path = "../harness/mod.rs"]
+mod harness;
+mod machine;
+
+use harness::{Cluster, Signal};
+use machine::Guest;
+
+fn cluster() -> Cluster {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 256M --chunk-size 64M");
+    cluster
+}
+
+/// Starts `parvol mount` as `$mount`, with its output in `/tmp/log`.
+fn mount(guest: &mut Guest, arguments: &str) {
+    guest.run(&format!(": >/tmp/log; parvol mount db /mnt {arguments} >>/tmp/log 2>&1 & mount=$!"));
+    guest.await_that("grep -q 'is mounted at /mnt from /dev/nbd' /tmp/log");
+}
+
+fn assert_nothing_is_left(guest: &mut Guest) {
+    guest.fail("grep /dev/nbd /proc/mounts");
+    guest.await_that("! ls /sys/block/nbd*/pid");
+    assert_eq!(guest.run("ls /run | grep parvol; true"), "");
+}
+
+#[test]
+fn the_kernels_nbd_driver_carries_a_mount_through_a_stall_and_a_takeover() {
+    let cluster = cluster();
+    let mut guest = Guest::boot(&cluster, None);
+    let complaint = guest.fail("mv /usr/bin/nbd-client /; parvol mount db /mnt");
+    assert!(complaint.contains("apt install nbd-client"), "{complaint}");
+    assert!(guest.fail("mv /nbd-client /usr/bin; parvol mount db /mnt").contains("add --format"));
+    assert_nothing_is_left(&mut guest);
+
+    mount(&mut guest, "--format");
+    guest.run("head -c 2000000 /dev/urandom >/data");
+    // The kernel's timer is wound down from 30 s, so that a short stall outlasts it several times.
+    guest.run("for timer in /sys/block/nbd*/queue/io_timeout; do echo 300 >$timer; done");
+    let majority = |signal| ["node-1", "node-2"].map(|node| cluster.signal(node, signal));
+    majority(Signal::STOP);
+    guest.run("dd if=/data of=/mnt/stalled bs=16k conv=fsync 2>/tmp/dd & writer=$!");
+    guest.await_that("grep -q 'I/O is stalled' /tmp/log && [ $(dmesg | grep -c 'stuck request') -gt 3 ]");
+    majority(Signal::CONT);
+    guest.run("wait $writer");
+    guest.run("cp /data /mnt/unsynced; kill $mount; wait $mount");
+    guest.fail("dmesg | grep -i 'I/O error'");
+    assert_nothing_is_left(&mut guest);
+
+    mount(&mut guest, "--format");
+    guest.run("cmp /data /mnt/stalled && cmp /data /mnt/unsynced && cd /mnt");
+    let _usurper = cluster.attach("db", "--force");
+    guest.await_that("grep -q 'was fenced' /tmp/log");
+    guest.fail("dd if=/data of=refused bs=16k conv=fsync");
+    guest.fail("cd /; wait $mount");
+    assert_nothing_is_left(&mut guest);
+}
+
+/// What docs/databases.md says of direct writes through this driver.
+#[test]
+fn a_direct_write_of_a_contiguous_page_reaches_the_gateway_whole() {
+    let cluster = cluster();
+    let mut guest = Guest::boot(&cluster, None);
+    mount(&mut guest, "--format --log trace");
+    guest.run("dd if=/dev/urandom of=/mnt/pages bs=1M count=1 conv=fsync; sync; : >/tmp/log");
+    guest.run("dd if=/dev/urandom of=/mnt/pages bs=16k count=64 oflag=direct conv=notrunc");
+    assert_eq!(guest.run("grep -c 'write offset=.* bytes=16384' /tmp/log"), "64");
+}
+
+#[test]
+fn a_guest_keeps_what_it_synced_to_its_disk_when_a_node_and_then_the_guest_die() {
+    let cluster = cluster();
+    let attachment = cluster.attach("db", "");
+    let mut guest = Guest::boot(&cluster, Some(&attachment.uri));
+    guest.run("mkfs.ext4 -q /dev/vda && mount /dev/vda /mnt && cd /mnt");
+    guest.run("while dd if=/dev/urandom of=churn bs=64k count=16 conv=fsync; do :; done 2>/dev/null &");
+    let save = |name| format!("dd if=/dev/urandom of={name} bs=64k count=32 conv=fsync && sync .");
+    guest.run(&save("before"));
+    let leader = &cluster.json("volume show db")["chunks"][0]["leader"];
+    cluster.signal(&format!("node-{leader}"), Signal::KILL);
+    guest.run(&save("after"));
+    let sums = guest.run("kill -0 $! && md5sum before after");
+    drop((guest, attachment));
+
+    let attachment = cluster.attach("db", "--force");
+    let mut guest = Guest::boot(&cluster, Some(&attachment.uri));
+    assert_eq!(guest.run("mount /dev/vda /mnt && cd /mnt && md5sum before after"), sums);
+    guest.run("cd / && umount /mnt && e2fsck -fn /dev/vda");
+}

@@ -1,0 +1,202 @@
+//! `parvol mount` on this machine, through FUSE. It needs root, or sudo without a password.
+
+mod harness;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread;
+
+use harness::{Cluster, PARVOL, Process, Signal, qemu_io, succeed, wait_until};
+
+fn as_root(program: &str) -> Command {
+    let mut command = Command::new(if rustix::process::geteuid().is_root() { "env" } else { "sudo" });
+    command.arg(program);
+    command
+}
+
+/// A running `parvol mount db`.
+struct Mount {
+    process: Process,
+    point: PathBuf,
+    pid_file: PathBuf,
+}
+
+impl Mount {
+    fn begin(cluster: &Cluster, arguments: &str) -> Self {
+        let name = format!("mount {:08x}", rand::random::<u32>());
+        let (point, pid_file) = (cluster.path(&name), cluster.path(&format!("{name}.id")));
+        let mut command = as_root(PARVOL);
+        command.args(["mount", "db", "--driver=fuse"]).arg(&point).args(arguments.split_whitespace());
+        command.arg("--config").arg(cluster.path("client.toml")).arg("--pid-file").arg(&pid_file);
+        Self { process: Process::spawn(&mut command, cluster.path(&format!("{name}.log"))), point, pid_file }
+    }
+
+    #[track_caller]
+    fn start(cluster: &Cluster, arguments: &str) -> Self {
+        let mut mount = Self::begin(cluster, arguments);
+        mount.await_words("is mounted at");
+        succeed(as_root("chmod").arg("777").arg(&mount.point));
+        mount
+    }
+
+    #[track_caller]
+    fn await_words(&mut self, words: &str) {
+        wait_until(words, || {
+            let running = self.process.is_running();
+            let said = self.process.log().contains(words);
+            assert!(said || running, "it ended without saying {words}:\n{}", self.process.log());
+            said
+        });
+    }
+
+    fn signal(&self, signal: &str) {
+        let pid = fs::read_to_string(&self.pid_file).unwrap_or_default();
+        as_root("sh").args(["-c", &format!("kill -{signal} {}", pid.trim())]).status().unwrap();
+    }
+
+    /// The nbdfuse under it.
+    fn server(&self) -> PathBuf {
+        let pid = fs::read_to_string(&self.pid_file).unwrap();
+        let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", pid.trim())).unwrap();
+        Path::new("/proc").join(children.split_whitespace().next().unwrap())
+    }
+
+    fn save(&self, name: &str, data: &[u8]) -> std::io::Result<File> {
+        let mut file = File::create(self.point.join(name))?;
+        file.write_all(data)?;
+        file.sync_all().map(|()| file)
+    }
+
+    fn load(&self, name: &str) -> Vec<u8> {
+        fs::read(self.point.join(name)).unwrap()
+    }
+
+    /// Waits for it to end as expected, with nothing left mounted.
+    #[track_caller]
+    fn ends(&mut self, well: bool, words: &str) {
+        let (status, log) = (self.process.wait(), self.process.log());
+        assert_eq!(status.success(), well, "{log}");
+        assert!(log.lines().last().unwrap().contains(words), "{log}");
+        assert!(!self.point.exists(), "the mount point that it made is still there");
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        if self.process.is_running() {
+            self.signal("KILL");
+        }
+        as_root("umount").arg("--lazy").arg(&self.point).output().unwrap();
+    }
+}
+
+fn cluster() -> Cluster {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 256M --chunk-size 64M");
+    cluster
+}
+
+fn noise() -> Vec<u8> {
+    (0..1 << 20).map(|_| rand::random()).collect()
+}
+
+/// nbdfuse ends only when the file system and the loop device have both let go of it.
+#[track_caller]
+fn await_end(server: &Path) {
+    wait_until("nbdfuse has ended", || fs::read(server.join("cmdline")).unwrap_or_default().is_empty());
+}
+
+#[test]
+fn only_a_blank_volume_is_formatted_and_only_when_asked() {
+    let cluster = cluster();
+    let with_raw = |command: &str| {
+        let mut attachment = cluster.attach("db", "");
+        qemu_io(&attachment.uri, &[command]);
+        attachment.process.stop();
+    };
+    Mount::begin(&cluster, "").ends(false, "add --format");
+    with_raw("write -P 7 200M 512");
+    Mount::begin(&cluster, "--format").ends(false, "is not blank");
+    with_raw("read -P 7 200M 512");
+    with_raw("discard 0 256M");
+
+    let (mut mount, data) = (Mount::start(&cluster, "--format"), noise());
+    // Not synced: the unmount must do that.
+    fs::write(mount.point.join("kept"), &data).unwrap();
+    let server = mount.server();
+    mount.signal("INT");
+    mount.ends(true, "is mounted at");
+    await_end(&server);
+
+    Mount::begin(&cluster, "--options nonsense").ends(false, "mount failed");
+    let mut mount = Mount::start(&cluster, "--format");
+    assert!(mount.load("kept") == data);
+    Mount::begin(&cluster, "").ends(false, "--force");
+    succeed(as_root("umount").arg(&mount.point));
+    mount.ends(true, "is mounted at");
+}
+
+#[test]
+fn a_busy_mount_is_served_until_it_is_free_and_through_a_stall() {
+    let (cluster, data) = (cluster(), noise());
+    let mut mount = Mount::start(&cluster, "--format");
+    let open = mount.save("open", b"").unwrap();
+    mount.signal("HUP");
+    mount.signal("TERM");
+    mount.await_words("is busy");
+
+    let majority = |signal| ["node-1", "node-2"].map(|node| cluster.signal(node, signal));
+    majority(Signal::STOP);
+    thread::scope(|scope| {
+        let saving = scope.spawn(|| mount.save("late", &data).map(drop));
+        wait_until("it reports the stall", || mount.process.log().contains("I/O is stalled"));
+        assert!(!saving.is_finished());
+        majority(Signal::CONT);
+        saving.join().unwrap().unwrap();
+    });
+    drop(open);
+    mount.ends(true, "");
+    assert!(Mount::start(&cluster, "").load("late") == data);
+}
+
+#[test]
+fn a_second_signal_ends_a_mount_that_is_busy_and_stalled() {
+    let cluster = cluster();
+    let mut mount = Mount::start(&cluster, "--format");
+    let (mut open, server) = (mount.save("open", b"").unwrap(), mount.server());
+    for node in ["node-1", "node-2"] {
+        cluster.signal(node, Signal::KILL);
+    }
+    let saving = thread::spawn(move || open.write_all(b"never").and_then(|()| open.sync_all()));
+    mount.signal("TERM");
+    mount.await_words("is busy");
+    mount.signal("TERM");
+    mount.ends(false, "was cut off");
+    saving.join().unwrap().unwrap_err();
+    await_end(&server);
+}
+
+#[test]
+fn a_mount_that_is_taken_over_or_killed_loses_nothing_that_was_synced() {
+    let (cluster, data) = (cluster(), noise());
+    let mut first = Mount::start(&cluster, "--format");
+    let open = first.save("first", &data).unwrap();
+    let mut second = Mount::start(&cluster, "--force");
+    first.await_words("was fenced");
+    first.save("refused", &data).unwrap_err();
+    drop(open);
+    first.ends(false, "was fenced");
+
+    second.save("second", &data).unwrap();
+    let server = second.server();
+    second.signal("KILL");
+    second.process.wait();
+    succeed(as_root("umount").arg(&second.point));
+    await_end(&server);
+
+    let third = Mount::start(&cluster, "--force");
+    assert!(third.load("first") == data && third.load("second") == data);
+    assert!(!third.point.join("refused").exists());
+}
