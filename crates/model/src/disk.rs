@@ -159,18 +159,15 @@ impl Disk {
         self.unsynced().filter(|&n| self.queue[n].change.completion().is_some())
     }
 
-    #[allow(dead_code)]
     pub fn is_ordered(&self, n: usize) -> bool {
         self.queue[n].change.is_ordered()
     }
 
-    #[allow(dead_code)]
     pub fn stall(&mut self, n: usize) {
         self.queue[n].stalled = true;
     }
 
     /// Whether the `n`th change is stalled, or is ordered after one that is.
-    #[allow(dead_code)]
     pub fn is_stalled(&self, n: usize) -> bool {
         let first = if self.is_ordered(n) { 0 } else { n };
         self.queue[first..=n].iter().any(|queued| queued.stalled)

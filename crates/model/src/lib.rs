@@ -2,7 +2,8 @@
 //!
 //! A [`World`] puts the real [`Group`](parvol_consensus::Group) on model disks, joins the replicas
 //! by a model network, lets owners use them, and holds every answer against the promises. It makes
-//! no choice of its own: a [`walk`] draws its steps from a seed, and a test spells them out.
+//! no choice of its own: a [`search`] takes every step within its bounds, a [`walk`] draws its steps
+//! from a seed, and a test spells them out.
 //!
 //! `docs/proof.md` says what was checked, and within which bounds.
 
@@ -10,6 +11,7 @@ mod disk;
 mod host;
 mod oracle;
 mod owners;
+pub mod search;
 mod shared;
 mod sight;
 pub mod walk;

@@ -103,10 +103,7 @@ impl Group {
                 follower.leader.take_if(|leader| *leader == from);
                 if follower.leader.is_some() {
                     // An idle follower would never find out by itself that its leader is gone.
-                    if self.standing().1.has_voter(from) {
-                        self.wake();
-                    }
-                    return;
+                    return self.wake();
                 }
                 follower.poll.as_ref().map(|poll| poll.first)
             }

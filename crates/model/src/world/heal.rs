@@ -113,9 +113,7 @@ impl World {
     fn call_operator(&mut self) -> Result<(), Violation> {
         for chunk in 0..self.setup.chunks {
             let hosts = self.hosts_of(chunk);
-            let records = || hosts.iter().flat_map(|&at| self.hosts[at].disk.live.records.values());
-            let is_beyond_repair = |id| records().all(|record| record.entry.id != id || record.damaged);
-            if self.leaders(chunk).count() == 0 && records().any(|record| is_beyond_repair(record.entry.id)) {
+            if self.leaders(chunk).count() == 0 && hosts.iter().any(|&at| self.is_beyond_repair(at)) {
                 for at in hosts {
                     if !self.hosts[at].forgetful {
                         self.on_process(at, |process| process.group.trust())?;
@@ -124,6 +122,15 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Whether a host has an entry of which none of its voters has a sound copy.
+    fn is_beyond_repair(&self, at: HostId) -> bool {
+        let image = &self.hosts[at].disk.live;
+        let voters = self.hosts.iter().filter(|host| image.state.checkpoint.ledger.members.has_voter(host.id));
+        image.records.iter().filter(|(_, record)| record.damaged).any(|(id, _)| {
+            voters.clone().all(|host| host.disk.live.records.get(id).is_none_or(|record| record.damaged))
+        })
     }
 
     /// Deletes the replicas that a group has left behind, once its leader says so.

@@ -1,0 +1,330 @@
+//! The choices that a search has, and what each costs.
+
+use parvol_consensus::{Body, Timer};
+use parvol_types::limits::REPLICAS;
+use parvol_types::{EntryId, Epoch, Range, Term};
+
+use super::{ANY, Budget, Deed, Search};
+use crate::shared::Shared;
+use crate::{Envelope, HostId, Job, Packet, RequestId, Sights, Step, Violation, World};
+
+#[derive(Clone, Debug, Hash)]
+pub enum Position {
+    Open(Box<Game>),
+    /// The faults are over. Games that differ only in what they had left meet here.
+    Healing(Box<World>),
+    Healed,
+    Broken(Violation),
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Game {
+    pub world: World,
+    left: Budget,
+    /// How much of the script is done.
+    played: usize,
+    delayed: Vec<Shared<Envelope>>,
+    cut: Option<HostId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Move {
+    /// A packet arrives or a sync finishes.
+    Take(Step),
+    Lose(usize),
+    Delay(usize),
+    Repeat(usize),
+    Stall(HostId, usize),
+    /// Something happens from outside, perhaps with a host cut off.
+    Prod(Prod, Option<HostId>),
+    Heal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Prod {
+    /// The next deed, and the host that gets its request.
+    Play(Option<HostId>),
+    Submit(RequestId, HostId),
+    Read(Epoch, HostId),
+    Stand(HostId, Term),
+    Timeout(HostId),
+    /// With one bit for each queued change that lands first.
+    Crash(HostId, u64),
+    Backup(HostId),
+    Restore(HostId),
+    Rot(HostId, EntryId),
+    /// A delayed packet arrives.
+    Release(usize),
+    /// A stalled sync finishes.
+    Resume(HostId, usize),
+}
+
+/// As for stateright itself, positions with one hash are one position.
+impl PartialEq for Position {
+    fn eq(&self, other: &Self) -> bool {
+        Shared::new(self).digest() == Shared::new(other).digest()
+    }
+}
+
+fn spend(left: &mut u8) {
+    *left -= u8::from(*left != ANY);
+}
+
+impl Search {
+    pub(super) fn start(&self) -> Position {
+        let mut world = World::new(self.setup);
+        let opened = (0..self.setup.chunks)
+            .try_for_each(|chunk| world.step(Step::Stand(chunk * REPLICAS, Term(1))))
+            .and_then(|()| world.drain())
+            .and_then(|()| (self.opening)(&mut world));
+        world.sights = Sights::default();
+        let game = Game { world, left: self.budget, played: 0, delayed: Vec::new(), cut: None };
+        opened.map_or_else(Position::Broken, |()| Position::Open(Box::new(game)))
+    }
+
+    pub(super) fn list_moves(&self, game: &Game, moves: &mut Vec<Move>) {
+        let Budget { losses, delays, duplicates, interruptions, .. } = game.left;
+        for step in game.due().take(if self.any_order { usize::MAX } else { 1 }) {
+            moves.push(Move::Take(step));
+            let others = match step {
+                Step::Deliver(n) => {
+                    vec![(losses, Move::Lose(n)), (delays, Move::Delay(n)), (duplicates, Move::Repeat(n))]
+                }
+                Step::Sync(at, n) => vec![(delays, Move::Stall(at, n))],
+                _ => Vec::new(),
+            };
+            moves.extend(others.into_iter().filter(|other| other.0 > 0).map(|other| other.1));
+        }
+        let calm = moves.is_empty();
+        if calm || interruptions > 0 || self.any_order {
+            for (prod, chunk) in self.prods(game) {
+                moves.push(Move::Prod(prod, None));
+                let hosts = chunk.filter(|_| calm && game.left.cuts > 0).map(|chunk| game.world.hosts_of(chunk));
+                moves.extend(hosts.into_iter().flatten().map(|cut| Move::Prod(prod, Some(cut))));
+            }
+        }
+        if calm && game.played == self.script.len() {
+            moves.push(Move::Heal);
+        }
+    }
+
+    /// Each with the chunk in which it may cause packets.
+    fn prods(&self, game: &Game) -> Vec<(Prod, Option<usize>)> {
+        let (world, mut prods) = (&game.world, Vec::new());
+        match self.script.get(game.played) {
+            Some(&Deed::Issue(_, Job::Write(range) | Job::Zero(range))) => {
+                let chunk = (range.offset / self.setup.settings.chunk_bytes) as usize;
+                prods.extend(world.leaders(chunk).map(|at| (Prod::Play(Some(at)), Some(chunk))));
+            }
+            Some(&Deed::Replace(at)) => prods.push((Prod::Play(None), Some(world.hosts[at].chunk))),
+            Some(Deed::TakeOver) => prods.push((Prod::Play(None), None)),
+            None => {}
+        }
+        for (id, request) in world.owners.requests.iter().enumerate() {
+            prods.extend(world.leaders(request.chunk).map(|at| (Prod::Submit(id, at), Some(request.chunk))));
+        }
+        for (n, envelope) in game.delayed.iter().enumerate() {
+            prods.push((Prod::Release(n), Some(world.hosts[envelope.to].chunk)));
+        }
+        for (at, host) in world.hosts.iter().enumerate() {
+            prods.extend(game.prods_at(at).into_iter().map(|prod| (prod, Some(host.chunk))));
+        }
+        prods
+    }
+
+    /// Makes a move, and every later one for which there is no choice.
+    pub(super) fn make(&self, from: &Position, next: Move, transcript: Option<&mut Vec<String>>) -> Option<Position> {
+        let game = match from {
+            Position::Open(game) => game,
+            Position::Healing(world) => {
+                return Some(world.clone().heal().map_or_else(Position::Broken, |()| Position::Healed));
+            }
+            Position::Healed | Position::Broken(_) => return None,
+        };
+        if next == Move::Heal {
+            let mut world = Box::new(game.world.clone());
+            world.network.extend_from_slice(&game.delayed);
+            world.sights = Sights::default();
+            return Some(Position::Healing(world));
+        }
+        let mut turn = Turn { search: self, game: game.clone(), transcript };
+        turn.game.world.sights = Sights::default();
+        Some(match turn.make(next).and_then(|()| turn.run_on()) {
+            Err(violation) => Position::Broken(violation),
+            Ok(()) => Position::Open(turn.game),
+        })
+    }
+}
+
+impl Game {
+    /// What is ready to happen by itself, in the order of the plain schedule.
+    fn due(&self) -> impl Iterator<Item = Step> {
+        let syncs = self.world.hosts.iter().enumerate().flat_map(|(at, host)| {
+            host.disk.awaited().filter(|&n| !host.disk.is_stalled(n)).map(move |n| Step::Sync(at, n))
+        });
+        syncs.chain((0..self.world.network.len()).map(Step::Deliver))
+    }
+
+    fn prods_at(&self, at: HostId) -> Vec<Prod> {
+        let (world, left, mut prods) = (&self.world, self.left, Vec::new());
+        let (host, disk) = (&world.hosts[at], &world.hosts[at].disk);
+        let Some(process) = &host.process else { return prods };
+        let group = &process.group;
+        if left.reads > 0 && group.is_serving() {
+            let owners = (1..=world.owners.latest().0).map(Epoch).filter(|&it| world.owners.is_attached(it));
+            prods.extend(owners.map(|epoch| Prod::Read(epoch, at)));
+        }
+        if left.elections > 0 && !group.is_serving() {
+            let terms = world.hosts_of(host.chunk).into_iter().filter_map(|peer| Some(world.group(peer)?.term()));
+            prods.push(Prod::Stand(at, group.term().next()));
+            prods.extend(terms.max().filter(|&max| max > group.term()).map(|max| Prod::Stand(at, max.next())));
+        }
+        if left.timeouts > 0 && group.timer(&process.links) == Some(Timer::Lead) {
+            prods.push(Prod::Timeout(at));
+        }
+        if left.crashes > 0 {
+            let bit = |n: usize| 1u64 << n;
+            let appends: u64 = disk.unsynced().filter(|&n| !disk.is_ordered(n)).map(bit).sum();
+            for ordered in disk.unsynced().filter(|&n| disk.is_ordered(n)).map(bit).chain([0]) {
+                let free = appends & !ordered.saturating_sub(1);
+                let subsets = std::iter::successors(Some(free), |&subset| Some(subset.checked_sub(1)? & free));
+                prods.extend(subsets.map(|subset| Prod::Crash(at, ordered | subset)));
+            }
+        }
+        if host.backup.is_some() {
+            prods.push(Prod::Restore(at));
+        } else if left.rollbacks > 0 {
+            prods.push(Prod::Backup(at));
+        }
+        if left.damages > 0 && world.may_lose_data(at) {
+            prods.extend(disk.resting().map(|id| Prod::Rot(at, id)));
+        }
+        prods.extend(disk.awaited().filter(|&n| disk.is_stalled(n)).map(|n| Prod::Resume(at, n)));
+        prods
+    }
+}
+
+/// A move being made.
+struct Turn<'a> {
+    search: &'a Search,
+    game: Box<Game>,
+    transcript: Option<&'a mut Vec<String>>,
+}
+
+impl Turn<'_> {
+    fn make(&mut self, next: Move) -> Result<(), Violation> {
+        let game = &mut *self.game;
+        match next {
+            Move::Take(step) => return self.step(step),
+            Move::Lose(n) => {
+                spend(&mut game.left.losses);
+                return self.step(Step::Lose(n));
+            }
+            Move::Delay(n) => {
+                spend(&mut game.left.delays);
+                game.delayed.push(game.world.network.remove(n));
+            }
+            Move::Repeat(n) => {
+                spend(&mut game.left.duplicates);
+                game.delayed.push(game.world.network[n].clone());
+                return self.step(Step::Deliver(n));
+            }
+            Move::Stall(at, n) => {
+                spend(&mut game.left.delays);
+                game.world.hosts[at].disk.stall(n);
+            }
+            Move::Prod(prod, cut) => {
+                if game.due().next().is_some() && !self.search.any_order {
+                    spend(&mut game.left.interruptions);
+                }
+                if cut.is_some() {
+                    spend(&mut game.left.cuts);
+                    game.cut = cut;
+                }
+                return self.prod(prod);
+            }
+            Move::Heal => unreachable!("healing ends the game"),
+        }
+        Ok(())
+    }
+
+    fn prod(&mut self, prod: Prod) -> Result<(), Violation> {
+        let Game { world, left, played, delayed, .. } = &mut *self.game;
+        let whole = Range::new(0, world.setup.settings.chunk_bytes);
+        let (cost, steps) = match prod {
+            Prod::Play(to) => {
+                *played += 1;
+                let step = match self.search.script[*played - 1] {
+                    Deed::Issue(epoch, job) => Step::Issue(epoch, job),
+                    Deed::TakeOver => Step::TakeOver,
+                    Deed::Replace(at) => Step::Replace(at),
+                };
+                let id = world.owners.requests.len();
+                self.step(step)?;
+                let issued = id < self.game.world.owners.requests.len();
+                self.game.played -= usize::from(to.is_some() && !issued);
+                return to.filter(|_| issued).map_or(Ok(()), |at| self.step(Step::Submit(id, at)));
+            }
+            Prod::Submit(id, at) => (None, vec![Step::Submit(id, at)]),
+            Prod::Read(epoch, at) => (Some(&mut left.reads), vec![Step::Read(epoch, whole, at)]),
+            Prod::Stand(at, term) => (Some(&mut left.elections), vec![Step::Stand(at, term)]),
+            Prod::Timeout(at) => (Some(&mut left.timeouts), vec![Step::Timeout(at)]),
+            Prod::Crash(at, landed) => {
+                let lands = (0..64).rev().filter(|n| landed >> n & 1 == 1).map(|n| Step::Land(at, n));
+                let restart = [Step::Crash(at), Step::Start(at), Step::Announce(at)];
+                (Some(&mut left.crashes), lands.chain(restart).collect())
+            }
+            Prod::Backup(at) => (Some(&mut left.rollbacks), vec![Step::Backup(at)]),
+            Prod::Restore(at) => (None, vec![Step::Restore(at), Step::Start(at), Step::Announce(at)]),
+            Prod::Rot(at, id) => (Some(&mut left.damages), vec![Step::Rot(at, id), Step::Scrub(at)]),
+            Prod::Release(n) => {
+                world.network.insert(0, delayed.remove(n));
+                (None, vec![Step::Deliver(0)])
+            }
+            Prod::Resume(at, n) => (None, vec![Step::Sync(at, n)]),
+        };
+        cost.map(spend);
+        steps.into_iter().try_for_each(|step| self.step(step))
+    }
+
+    fn step(&mut self, step: Step) -> Result<(), Violation> {
+        let Game { world, cut, .. } = &mut *self.game;
+        if let Some(transcript) = &mut self.transcript {
+            transcript.push(format!("    {}", world.describe(step)));
+        }
+        world.step(step)?;
+        // Anyone may stand at any time, so a pre-vote could add no election.
+        let is_poll = |packet: &Packet| matches!(packet, Packet::Message(it, _) if matches!(it.body, Body::Poll(_)));
+        world.network.retain(|it| !is_poll(&it.packet) && *cut != Some(it.from) && *cut != Some(it.to));
+        Ok(())
+    }
+
+    /// Runs up to the next choice, and then removes differences that make none.
+    fn run_on(&mut self) -> Result<(), Violation> {
+        let Budget { losses, delays, duplicates, interruptions, crashes, rollbacks, .. } = self.game.left;
+        while !self.search.any_order && (delays, interruptions) == (0, 0) {
+            let Some(step) = self.game.due().next() else { break };
+            if matches!(step, Step::Deliver(_)) && (losses, duplicates) != (0, 0) {
+                break;
+            }
+            self.step(step)?;
+        }
+        let game = &mut *self.game;
+        if game.due().next().is_none() {
+            game.cut = None;
+        }
+        if self.search.any_order {
+            game.world.network.sort_by_key(Shared::digest);
+        }
+        game.delayed.sort_by_key(Shared::digest);
+        // Only a crash or an image can tell whether a change that nobody awaits has landed.
+        for host in game.world.hosts.iter_mut().filter(|_| (crashes, rollbacks) == (0, 0)) {
+            let awaited = host.disk.awaited().next().unwrap_or(usize::MAX);
+            if let Some(n) = host.disk.unsynced().take_while(|&n| n < awaited).last() {
+                host.disk.land(n);
+            }
+        }
+        game.world.sights = game.world.sights & self.search.sights.iter().copied().collect();
+        Ok(())
+    }
+}
