@@ -87,3 +87,6 @@ impl Lineage {
         self.terms[self.terms.len() - 1]
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -21,8 +21,9 @@ impl LookBehind {
     /// Describes the slots whose footprints `earlier` gives, nearest first, to an entry on `range`.
     pub fn scan(range: Range, earlier: impl ExactSizeIterator<Item = Range>) -> Self {
         let mut seen = Self { depth: u16::try_from(earlier.len()).unwrap_or(u16::MAX), overlaps: [0; 3] };
-        let overlapping = (1..=seen.depth).zip(earlier).filter(|(_, other)| other.overlaps(range));
-        for (found, (distance, other)) in overlapping.enumerate() {
+        let overlapping = earlier.enumerate().filter(|(_, other)| other.overlaps(range));
+        for (found, (between, other)) in overlapping.enumerate() {
+            let Ok(distance) = u16::try_from(between + 1) else { break };
             let Some(free) = seen.overlaps.get_mut(found) else {
                 seen.depth = distance - 1;
                 break;
@@ -41,6 +42,11 @@ impl LookBehind {
         Index(index.0.saturating_sub(u64::from(self.depth) + 1))
     }
 
+    /// Whether it may have stopped looking for want of room.
+    pub(crate) fn is_full(&self) -> bool {
+        !self.overlaps.contains(&0)
+    }
+
     /// The slots within sight that the entry at `index` waits for.
     pub fn overlaps(&self, index: Index) -> impl Iterator<Item = Index> {
         let distances = self.overlaps.into_iter().filter(|&distance| distance != 0);
@@ -52,3 +58,6 @@ impl LookBehind {
         earlier <= self.horizon(index) || self.overlaps(index).any(|slot| slot == earlier)
     }
 }
+
+#[cfg(test)]
+mod tests;

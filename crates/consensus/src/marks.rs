@@ -152,3 +152,6 @@ impl<T: Copy + From<u64> + Into<u64>> fmt::Debug for Marks<T> {
             .try_for_each(|number| write!(f, ",{number}"))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -7,7 +7,7 @@ compile_error!("planted faults must never be part of a release build");
 #[cfg(feature = "planted-faults")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fault {
-    /// A leader serves without sealing the last term, and elections ignore seals.
+    /// Old terms are not closed: a merge fills a hole with an entry from any of them.
     NoSeal,
     /// Committed entries are applied as they come.
     IgnoreLookBehind,

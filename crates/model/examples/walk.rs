@@ -8,7 +8,7 @@ use parvol_model::walk::{Walk, walk_all};
 fn main() -> ExitCode {
     let seeds: Result<Vec<u64>, _> = std::env::args().skip(1).map(|seed| seed.parse()).collect();
     let walks = match seeds.as_deref() {
-        Ok(&[first, end]) => walk_all(first..end, 8, |_| {}, |_| false),
+        Ok(&[first, end]) => walk_all(first..end, parvol_model::threads(), |_| {}, |_| false),
         Ok(&[seed]) => {
             let mut walk = Walk::new(seed, |setup| println!("{setup:?}"));
             walk.verbose = true;

@@ -22,3 +22,8 @@ pub use oracle::{Promise, Violation};
 pub use owners::{Job, RequestId};
 pub use sight::{Sight, Sights};
 pub use world::{Envelope, HostId, Setup, Step, World, sectors};
+
+/// How many threads a check should use: those that there are, up to eight.
+pub fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8))
+}

@@ -58,7 +58,7 @@ impl fmt::Display for Violation {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteId {
     epoch: Epoch,
-    number: usize,
+    pub number: usize,
 }
 
 impl fmt::Debug for WriteId {

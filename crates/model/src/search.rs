@@ -8,6 +8,7 @@
 mod catalogue;
 mod moves;
 
+use std::fmt;
 use std::time::{Duration, Instant};
 
 use parvol_types::Epoch;
@@ -25,7 +26,7 @@ pub const ANY: u8 = u8::MAX;
 pub struct Budget {
     /// Any replica stands, in a new term or in the one after its own.
     pub elections: u8,
-    /// Any one host is cut off until all is calm again.
+    /// A group is split in two, in any way, until all is calm again.
     pub cuts: u8,
     /// A packet is lost.
     pub losses: u8,
@@ -76,15 +77,17 @@ pub struct Search {
     pub any_order: bool,
     /// What it must reach to be worth anything.
     pub sights: Vec<Sight>,
+    /// If so, only this promise counts, and a run that breaks another merely ends.
+    pub quarry: Option<Promise>,
 }
 
-/// How a search ended. It is exhaustive unless it found a violation.
+/// How a search ended.
 #[derive(Debug)]
 pub struct Searched {
     /// Distinct states at which there was a choice.
     pub states: usize,
-    /// The most choices in a run.
-    pub depth: usize,
+    /// Whether it gave up on a run that seemed to have no end.
+    pub cut_short: bool,
     /// How long it took.
     pub time: Duration,
     /// The sights that it was meant to reach, and did not.
@@ -93,6 +96,9 @@ pub struct Searched {
     pub violation: Option<(Violation, Vec<String>)>,
 }
 
+/// The budgets end every run long before it has made this many choices.
+const ENDLESS: usize = 300;
+
 const KEPT: &str = "every promise is kept";
 
 impl Search {
@@ -100,11 +106,11 @@ impl Search {
     pub fn run(&self, threads: usize) -> Searched {
         let start = Instant::now();
         let checker = self.clone().checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
-        let checker = checker.spawn_dfs().join();
+        let checker = checker.target_max_depth(ENDLESS).spawn_dfs().join();
         let mut found = checker.discoveries();
         Searched {
             states: checker.unique_state_count(),
-            depth: checker.max_depth(),
+            cut_short: checker.max_depth() >= ENDLESS,
             time: start.elapsed(),
             missed: self.sights.iter().copied().filter(|sight| !found.contains_key(sight.text())).collect(),
             violation: found.remove(KEPT).map(|path| self.replay(&path.into_actions())),
@@ -119,6 +125,24 @@ impl Search {
         }
         let Position::Broken(violation) = position else { unreachable!("the path ends in a violation") };
         (violation, transcript)
+    }
+}
+
+impl Searched {
+    /// Whether it visited every state, found nothing wrong, and reached all that it was meant to.
+    pub fn passed(&self) -> bool {
+        self.violation.is_none() && !self.cut_short && self.missed.is_empty()
+    }
+}
+
+impl fmt::Display for Searched {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} states in {:.0?}", self.states, self.time)?;
+        if let Some((violation, transcript)) = &self.violation {
+            return write!(f, "\n{}\n{violation}", transcript.join("\n"));
+        }
+        f.write_str(if self.cut_short { ", cut short" } else { ", exhaustive" })?;
+        self.missed.iter().try_for_each(|sight| write!(f, "\nnever reached: {}", sight.text()))
     }
 }
 
@@ -144,13 +168,11 @@ impl Model for Search {
 
     fn properties(&self) -> Vec<Property<Self>> {
         let kept = Property::always(KEPT, |search: &Self, position| match position {
-            // A planted fault counts as caught only when it breaks a numbered promise.
-            Position::Broken(violation) => {
-                search.setup.black_box && matches!(violation.promise, Promise::Live | Promise::Invariant)
-            }
+            Position::Broken(violation) => search.quarry.is_some_and(|quarry| quarry != violation.promise),
             _ => true,
         });
-        let conditions = [saw::<0>, saw::<1>, saw::<2>, saw::<3>, saw::<4>, saw::<5>, saw::<6>, saw::<7>, saw::<8>];
+        let conditions =
+            [saw::<0>, saw::<1>, saw::<2>, saw::<3>, saw::<4>, saw::<5>, saw::<6>, saw::<7>, saw::<8>];
         let sights = self.sights.iter().enumerate();
         sights.map(|(n, sight)| Property::sometimes(sight.text(), conditions[n])).chain([kept]).collect()
     }

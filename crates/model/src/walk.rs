@@ -71,7 +71,8 @@ pub struct Walked {
 pub struct Walk {
     seed: u64,
     random: ChaCha8Rng,
-    world: World,
+    /// Where it is.
+    pub world: World,
     /// The share of events after which a host does not poll at once.
     batching: f64,
     /// Ways on which packets vanish, and ways on which they wait.
@@ -138,7 +139,8 @@ impl Walk {
         Walked { seed: self.seed, sights: self.world.sights, requests, violation }
     }
 
-    fn wander(&mut self) -> Result<(), Violation> {
+    /// Takes the walk's steps and leaves its faults unhealed.
+    pub fn wander(&mut self) -> Result<(), Violation> {
         let mut acts = WORK.to_vec();
         for &(weight, act) in TROUBLE {
             acts.push((weight * [0, 0, 1, 1, 1, 8][self.random.random_range(0..6)], act));

@@ -1,6 +1,7 @@
 //! Hosts, the network between them, the owners, and every step that can happen to them.
 
 mod heal;
+mod play;
 mod watch;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -177,6 +178,11 @@ impl World {
     /// A host's group, if it runs.
     pub fn group(&self, host: HostId) -> Option<&Group> {
         self.hosts[host].group()
+    }
+
+    /// Every group that runs.
+    pub fn groups(&self) -> impl Iterator<Item = &Group> {
+        self.hosts.iter().filter_map(|host| host.group())
     }
 
     /// The packets in flight, oldest first.

@@ -1,6 +1,6 @@
 //! The leader turns commands and fences into entries: each once, and after its predecessors.
 
-use parvol_types::limits::{MAX_PREDECESSORS, SESSION_COMMANDS};
+use parvol_types::limits::{MAX_COUNTER, MAX_PREDECESSORS, SESSION_COMMANDS};
 use parvol_types::request::{Command, Decision, Op, Outcome, Refusal};
 use parvol_types::{EntryId, Epoch};
 
@@ -84,7 +84,7 @@ impl Group {
         let Role::Leader(leader) = &mut self.role else { unreachable!("only a leader proposes") };
         let id = EntryId { index: leader.last.next(), term: self.term };
         let leaving = leader.transfer.is_some() || !leader.members.has_voter(self.me);
-        if leaving || !self.log.applied.reaches(id.index, self.settings.window) {
+        if leaving || id.index.0 > MAX_COUNTER || !self.log.applied.reaches(id.index, self.settings.window) {
             return Err(Refusal::Busy);
         }
 

@@ -24,6 +24,9 @@ impl Group {
                 // A follower is sent a sound copy. A leader holds a damaged entry only if it is
                 // already applied elsewhere, from where its blocks are then mended.
                 let ready = is_unblocked(entry, &log.applied) || planted!(self.settings, IgnoreLookBehind);
+                if !ready && holds_up_the_rest(entry, &log.applied) {
+                    break;
+                }
                 if !ready || !leading && log.is_damaged(entry.id) {
                     continue;
                 }
@@ -44,4 +47,12 @@ fn is_unblocked(entry: &Entry, applied: &Marks<Index>) -> bool {
     let index = entry.id.index;
     entry.look_behind.horizon(index) <= applied.prefix()
         && entry.look_behind.overlaps(index).all(|earlier| applied.contains(earlier))
+}
+
+/// Horizons follow the leader's applied prefix, which only rises. So once one is out of reach, all
+/// later ones are, and a follower with an old hole need not go through its window at every poll.
+fn holds_up_the_rest(entry: &Entry, applied: &Marks<Index>) -> bool {
+    entry.action.may_pass_holes()
+        && !entry.look_behind.is_full()
+        && entry.look_behind.horizon(entry.id.index) > applied.prefix()
 }

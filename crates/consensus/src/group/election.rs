@@ -137,9 +137,7 @@ impl Group {
 
     fn would_elect(&self, theirs: Standing) -> bool {
         let mine = self.standing().0;
-        theirs >= mine
-            || planted!(self.settings, NoSeal) && theirs.prefix >= mine.prefix
-            || planted!(self.settings, SkipCheckpointed) && theirs.lineage >= mine.lineage
+        theirs >= mine || planted!(self.settings, SkipCheckpointed) && theirs.lineage >= mine.lineage
     }
 
     /// A vote is given only on entering a term, so there is at most one for each, and none to save.
@@ -159,7 +157,10 @@ impl Group {
     pub(super) fn cast_vote(&mut self) {
         let Role::Follower(follower) = &mut self.role else { return };
         let Some((to, canvass)) = follower.owes_vote.take() else { return };
-        let vote = self.vote(canvass.incarnation);
+        let mut vote = self.vote(canvass.incarnation);
+        if planted!(self.settings, NoSeal) {
+            vote.lineage = canvass.standing.lineage;
+        }
         let same_lineage = vote.lineage == canvass.standing.lineage;
         self.send(to, Body::Vote(Box::new(vote)));
 

@@ -128,9 +128,13 @@ impl Group {
         if !self.reaches_quorum(&leader.members, links) {
             return self.step_down();
         }
+        let before = leader.committed.clone();
         self.clear_leader();
         self.commit();
-        self.apply();
+        // It holds every entry, so only a commit can let it apply more.
+        if !matches!(&self.role, Role::Leader(leader) if leader.serving && leader.committed == before) {
+            self.apply();
+        }
         self.start_serving();
         self.advance_membership(links);
         self.advance_transfer();

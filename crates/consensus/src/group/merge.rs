@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use parvol_types::limits::MAX_MARKS_SPAN;
+use parvol_types::limits::{MAX_COUNTER, MAX_MARKS_SPAN};
 use parvol_types::{EntryId, Index, ReplicaId, Term};
 
 use super::election::is_enough;
@@ -36,7 +36,7 @@ enum Fate {
 impl Group {
     pub(super) fn campaign(&mut self, term: Term) {
         let members = self.standing().1.clone();
-        if members.has_voter(self.me) {
+        if members.has_voter(self.me) && term.0 <= MAX_COUNTER {
             self.enter_term(term);
             self.save(true);
             self.role = Role::Candidate(Box::new(Candidate {
@@ -54,14 +54,17 @@ impl Group {
         if let Role::Candidate(candidate) = &mut self.role
             && vote.incarnation == self.incarnation
             && candidate.members.has_voter(from)
-            && (plausible || planted!(self.settings, NoSeal))
+            && plausible
         {
             candidate.votes.insert(from, vote);
         }
     }
 
     /// Any entry of the accepted lineage is welcome, whoever sends it and however late.
-    pub(super) fn on_supply(&mut self, entry: Entry) {
+    pub(super) fn on_supply(&mut self, mut entry: Entry) {
+        if planted!(self.settings, NoSeal) && self.log.at(entry.id.index).is_none() {
+            entry.id = self.log.accepted.lineage.entry_at(entry.id.index).unwrap_or(entry.id);
+        }
         let (view, id) = (&self.log.accepted, entry.id);
         if let Role::Candidate(candidate) = &mut self.role
             && view.lineage.keeps(id)

@@ -88,7 +88,7 @@ impl Group {
     pub(super) fn is_sealed(&self) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
         let counts = |id| leader.progress(id).map_or(self.counts_itself(), Progress::counts);
-        leader.serving || leader.members.majority(counts) || planted!(self.settings, NoSeal)
+        leader.serving || leader.members.majority(counts)
     }
 
     fn counts_itself(&self) -> bool {

@@ -1,20 +1,79 @@
-//! The configurations.
+//! The configurations. `docs/proof.md` lists them with their sizes.
 
-use parvol_consensus::{Ordering, Settings};
+use parvol_consensus::{Body, Ordering, Settings};
 use parvol_types::Epoch;
 use parvol_types::limits::SECTOR_BYTES;
 
 use super::{ANY, Budget, Deed, Search};
-use crate::Sight::*;
-use crate::{Job, Setup, Sight, sectors};
+use crate::{Job, Packet, Setup, Sight, Step, Violation, World, sectors};
+
+const NONE: Budget = Budget {
+    elections: 0,
+    cuts: 0,
+    losses: 0,
+    delays: 0,
+    duplicates: 0,
+    crashes: 0,
+    rollbacks: 0,
+    damages: 0,
+    timeouts: 0,
+    reads: 0,
+    interruptions: 0,
+};
 
 const fn write(epoch: u64, first: u64, count: u64) -> Deed {
     Deed::Issue(Epoch(epoch), Job::Write(sectors(first, count)))
 }
 
+/// The second is disjoint from the first, and the third overlaps it.
+const WRITES: [Deed; 3] = [write(1, 0, 1), write(1, 1, 1), write(1, 0, 1)];
+
+/// The searches of `make test`.
+pub fn quick() -> Vec<Search> {
+    vec![
+        terms("terms", Budget { elections: 2, cuts: 2, losses: 1, ..NONE }),
+        terms("terms-lossy", Budget { elections: 2, losses: 3, ..NONE }),
+        unruly("unruly", Budget { elections: 1, losses: 1, delays: 1, duplicates: 1, ..NONE }),
+        crashes("crashes", Budget { elections: 1, cuts: 1, delays: 1, crashes: 1, ..NONE }),
+        strict("strict", Budget { elections: 2, cuts: 1, losses: 1, ..NONE }),
+        owners("owners", Budget { elections: 1, cuts: 2, reads: 1, ..NONE }),
+        checkpoints("checkpoints", Budget { elections: 1, cuts: 1, crashes: 1, interruptions: 1, ..NONE }),
+        members("members", Budget { elections: 1, cuts: 2, losses: 1, ..NONE }),
+        rollback("rollback", Budget { elections: 1, cuts: ANY, rollbacks: 1, ..NONE }),
+        damage("damage", Budget { elections: 2, cuts: 2, damages: 1, ..NONE }),
+        border("border", Budget { elections: 1, cuts: 2, ..NONE }),
+        any_writes("any-order-writes", 2, Budget { duplicates: 1, ..NONE }),
+        any_merge("any-order-merge", Budget { elections: 1, ..NONE }),
+    ]
+}
+
+/// The searches of `make prove`.
+pub fn large() -> Vec<Search> {
+    vec![
+        terms("terms-cuts", Budget { elections: 2, cuts: ANY, losses: 1, ..NONE }),
+        terms("terms-any-loss", Budget { elections: 2, losses: ANY, ..NONE }),
+        terms("four-terms", Budget { elections: 3, cuts: 2, losses: 1, ..NONE }),
+        terms("terms-everything", Budget { elections: 2, losses: 2, delays: 1, crashes: 1, ..NONE }),
+        unruly("unruly-large", Budget { elections: 2, losses: 1, delays: 1, duplicates: 1, ..NONE }),
+        crashes("crashes-large", Budget { elections: 2, delays: 1, crashes: 2, interruptions: 1, ..NONE }),
+        owners("owners-large", Budget { elections: 2, cuts: 2, losses: 1, reads: 1, ..NONE }),
+        checkpoints(
+            "checkpoints-large",
+            Budget { elections: 2, cuts: 2, crashes: 1, interruptions: 1, ..NONE },
+        ),
+        members("members-large", Budget { elections: 2, cuts: 2, losses: 1, crashes: 1, ..NONE }),
+        members("members-rollback", Budget { elections: 2, cuts: 2, rollbacks: 1, ..NONE }),
+        rollback("rollback-large", Budget { elections: 2, cuts: 1, delays: 1, rollbacks: 1, ..NONE }),
+        border("border-large", Budget { elections: 2, cuts: 2, reads: 1, ..NONE }),
+        border("border-crash", Budget { elections: 1, cuts: 2, crashes: 1, ..NONE }),
+        any_writes("any-order-writes-large", 3, NONE),
+        any_writes("any-order-crash", 2, Budget { crashes: 1, ..NONE }),
+    ]
+}
+
 /// One chunk of two sectors, with the settings that ship.
-fn search(name: &'static str, script: &[Deed], sights: &[Sight], budget: Budget) -> Search {
-    let settings = Settings { patience: 0, ..Settings::new(2 * SECTOR_BYTES, Ordering::Parallel) };
+fn search(name: &'static str, script: &[Deed], budget: Budget, sights: &[Sight]) -> Search {
+    let settings = Settings::new(2 * SECTOR_BYTES, Ordering::Parallel);
     Search {
         name,
         setup: Setup { chunks: 1, settings, black_box: false },
@@ -23,29 +82,92 @@ fn search(name: &'static str, script: &[Deed], sights: &[Sight], budget: Budget)
         budget,
         any_order: false,
         sights: sights.to_vec(),
+        quarry: None,
     }
 }
 
-/// The searches of `make test`.
-pub fn quick() -> Vec<Search> {
-    let none = Budget::default();
-    let www = [write(1, 0, 1), write(1, 1, 1), write(1, 0, 1)];
-    let mut v = vec![
-        search("terms", &www, &[Hole, OutOfOrderApply, Filled, Skipped, CascadedSkip, Orphan, ThirdTerm, Duplicate], Budget { elections: 2, cuts: ANY, ..none }),
-        Search { any_order: true, ..search("orders", &www[..2], &[Hole, OutOfOrderApply], none) },
-        search("owners", &[www[0], Deed::TakeOver, write(1,0,2), write(2,1,1)], &[TakenOver, Refused, Read], none),
-        search("members", &[www[0], Deed::Replace(2), www[1]], &[Replaced], none),
-        search("rollback", &www[..2], &[Forgot, Cleared, SuspectElected], Budget{rollbacks: 1, ..none}),
-        search("checkpoints", &www, &[Released, Copied, FuzzyCopy], none),
-        search("border", &[write(1,1,2), Deed::TakeOver], &[BorderCommitted, BorderAborted, Refused], none),
-    ];
-    v[5].setup.settings.checkpoint_entries = 1;
-    v[5].setup.settings.retain_entries = 0;
-    v[6].setup.chunks = 2;
-    v
+fn terms(name: &'static str, budget: Budget) -> Search {
+    use Sight::{CascadedSkip, Duplicate, Filled, Hole, Orphan, OutOfOrderApply, Skipped, ThirdTerm};
+    let sights = [Hole, OutOfOrderApply, Filled, Skipped, CascadedSkip, Orphan, ThirdTerm, Duplicate];
+    search(name, &WRITES, budget, &sights)
 }
 
-/// The searches of `make prove`.
-pub fn large() -> Vec<Search> {
-    vec![]
+fn unruly(name: &'static str, budget: Budget) -> Search {
+    search(
+        name,
+        &WRITES,
+        budget,
+        &[Sight::Hole, Sight::OutOfOrderApply, Sight::Filled, Sight::LateCompletion],
+    )
+}
+
+fn crashes(name: &'static str, budget: Budget) -> Search {
+    search(name, &WRITES[..2], budget, &[Sight::LostInCrash, Sight::LateCompletion, Sight::Hole])
+}
+
+fn strict(name: &'static str, budget: Budget) -> Search {
+    let mut search = search(name, &WRITES, budget, &[Sight::Hole, Sight::Skipped, Sight::ThirdTerm]);
+    search.setup.settings.ordering = Ordering::Strict;
+    search
+}
+
+/// The old owner goes on writing while the new one attaches.
+fn owners(name: &'static str, budget: Budget) -> Search {
+    let script = [write(1, 0, 1), Deed::TakeOver, write(1, 0, 2), write(2, 1, 1)];
+    search(name, &script, budget, &[Sight::TakenOver, Sight::Refused, Sight::Read, Sight::Orphan])
+}
+
+/// Every entry is released as soon as it is applied.
+fn checkpoints(name: &'static str, budget: Budget) -> Search {
+    let mut search = search(name, &WRITES, budget, &[Sight::Released, Sight::Copied, Sight::FuzzyCopy]);
+    (search.setup.settings.checkpoint_entries, search.setup.settings.retain_entries) = (1, 0);
+    search
+}
+
+fn members(name: &'static str, budget: Budget) -> Search {
+    let script = [WRITES[0], Deed::Replace(2), WRITES[1]];
+    search(name, &script, budget, &[Sight::Replaced, Sight::Hole, Sight::HandedOver, Sight::Orphan])
+}
+
+fn rollback(name: &'static str, budget: Budget) -> Search {
+    search(name, &WRITES[..2], budget, &[Sight::Forgot, Sight::Cleared, Sight::SuspectElected])
+}
+
+fn damage(name: &'static str, budget: Budget) -> Search {
+    search(name, &WRITES[..2], budget, &[Sight::Mended, Sight::Skipped, Sight::ThirdTerm])
+}
+
+/// Two groups, and a write across their border that races a takeover.
+fn border(name: &'static str, budget: Budget) -> Search {
+    let sights = [Sight::BorderCommitted, Sight::BorderAborted, Sight::Refused, Sight::TakenOver];
+    let mut search = search(name, &[write(1, 1, 2), Deed::TakeOver], budget, &sights);
+    search.setup.chunks = 2;
+    search
+}
+
+fn any_writes(name: &'static str, writes: usize, budget: Budget) -> Search {
+    Search {
+        any_order: true,
+        ..search(name, &WRITES[..writes], budget, &[Sight::Hole, Sight::OutOfOrderApply])
+    }
+}
+
+/// An election among logs with holes.
+fn any_merge(name: &'static str, budget: Budget) -> Search {
+    let sights = [Sight::Filled, Sight::Skipped, Sight::CascadedSkip, Sight::Orphan];
+    Search { any_order: true, opening: make_holes, ..search(name, &[], budget, &sights) }
+}
+
+/// Leaves the first write on no follower, the second on host 1 and the third on host 2. Then their
+/// leader dies.
+fn make_holes(world: &mut World) -> Result<(), Violation> {
+    for (sector, holder) in [(0, 0), (1, 1), (0, 2)] {
+        world.write(0, sectors(sector, 1))?;
+        world.run_if(|envelope| {
+            let appends =
+                matches!(&envelope.packet, Packet::Message(it, _) if matches!(it.body, Body::Append(..)));
+            envelope.to == holder || !appends
+        })?;
+    }
+    world.step(Step::Crash(0))
 }

@@ -24,7 +24,8 @@ pub struct Game {
     /// How much of the script is done.
     played: usize,
     delayed: Vec<Shared<Envelope>>,
-    cut: Option<HostId>,
+    /// One bit for each host on the far side of a partition.
+    cut: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,8 +36,8 @@ pub enum Move {
     Delay(usize),
     Repeat(usize),
     Stall(HostId, usize),
-    /// Something happens from outside, perhaps with a host cut off.
-    Prod(Prod, Option<HostId>),
+    /// Something happens from outside, perhaps during a partition.
+    Prod(Prod, u64),
     Heal,
 }
 
@@ -66,6 +67,14 @@ impl PartialEq for Position {
     }
 }
 
+fn bit(n: usize) -> u64 {
+    1 << n
+}
+
+fn subsets(bits: u64) -> impl Iterator<Item = u64> {
+    std::iter::successors(Some(bits), move |&subset| Some(subset.checked_sub(1)? & bits))
+}
+
 fn spend(left: &mut u8) {
     *left -= u8::from(*left != ANY);
 }
@@ -78,7 +87,7 @@ impl Search {
             .and_then(|()| world.drain())
             .and_then(|()| (self.opening)(&mut world));
         world.sights = Sights::default();
-        let game = Game { world, left: self.budget, played: 0, delayed: Vec::new(), cut: None };
+        let game = Game { world, left: self.budget, played: 0, delayed: Vec::new(), cut: 0 };
         opened.map_or_else(Position::Broken, |()| Position::Open(Box::new(game)))
     }
 
@@ -98,9 +107,13 @@ impl Search {
         let calm = moves.is_empty();
         if calm || interruptions > 0 || self.any_order {
             for (prod, chunk) in self.prods(game) {
-                moves.push(Move::Prod(prod, None));
-                let hosts = chunk.filter(|_| calm && game.left.cuts > 0).map(|chunk| game.world.hosts_of(chunk));
-                moves.extend(hosts.into_iter().flatten().map(|cut| Move::Prod(prod, Some(cut))));
+                let mut hosts =
+                    chunk.filter(|_| calm && game.left.cuts > 0).map_or(vec![], |it| game.world.hosts_of(it));
+                // The last host, which may be the one that is about to join, stays on the near side.
+                if prod != Prod::Play(None) {
+                    hosts.pop();
+                }
+                moves.extend(subsets(hosts.into_iter().map(bit).sum()).map(|cut| Move::Prod(prod, cut)));
             }
         }
         if calm && game.played == self.script.len() {
@@ -133,7 +146,12 @@ impl Search {
     }
 
     /// Makes a move, and every later one for which there is no choice.
-    pub(super) fn make(&self, from: &Position, next: Move, transcript: Option<&mut Vec<String>>) -> Option<Position> {
+    pub(super) fn make(
+        &self,
+        from: &Position,
+        next: Move,
+        transcript: Option<&mut Vec<String>>,
+    ) -> Option<Position> {
         let game = match from {
             Position::Open(game) => game,
             Position::Healing(world) => {
@@ -175,20 +193,20 @@ impl Game {
             prods.extend(owners.map(|epoch| Prod::Read(epoch, at)));
         }
         if left.elections > 0 && !group.is_serving() {
-            let terms = world.hosts_of(host.chunk).into_iter().filter_map(|peer| Some(world.group(peer)?.term()));
+            let terms =
+                world.hosts_of(host.chunk).into_iter().filter_map(|peer| Some(world.group(peer)?.term()));
             prods.push(Prod::Stand(at, group.term().next()));
-            prods.extend(terms.max().filter(|&max| max > group.term()).map(|max| Prod::Stand(at, max.next())));
+            prods
+                .extend(terms.max().filter(|&max| max > group.term()).map(|max| Prod::Stand(at, max.next())));
         }
         if left.timeouts > 0 && group.timer(&process.links) == Some(Timer::Lead) {
             prods.push(Prod::Timeout(at));
         }
         if left.crashes > 0 {
-            let bit = |n: usize| 1u64 << n;
             let appends: u64 = disk.unsynced().filter(|&n| !disk.is_ordered(n)).map(bit).sum();
             for ordered in disk.unsynced().filter(|&n| disk.is_ordered(n)).map(bit).chain([0]) {
                 let free = appends & !ordered.saturating_sub(1);
-                let subsets = std::iter::successors(Some(free), |&subset| Some(subset.checked_sub(1)? & free));
-                prods.extend(subsets.map(|subset| Prod::Crash(at, ordered | subset)));
+                prods.extend(subsets(free).map(|subset| Prod::Crash(at, ordered | subset)));
             }
         }
         if host.backup.is_some() {
@@ -237,7 +255,7 @@ impl Turn<'_> {
                 if game.due().next().is_some() && !self.search.any_order {
                     spend(&mut game.left.interruptions);
                 }
-                if cut.is_some() {
+                if cut != 0 {
                     spend(&mut game.left.cuts);
                     game.cut = cut;
                 }
@@ -294,8 +312,9 @@ impl Turn<'_> {
         }
         world.step(step)?;
         // Anyone may stand at any time, so a pre-vote could add no election.
-        let is_poll = |packet: &Packet| matches!(packet, Packet::Message(it, _) if matches!(it.body, Body::Poll(_)));
-        world.network.retain(|it| !is_poll(&it.packet) && *cut != Some(it.from) && *cut != Some(it.to));
+        let is_poll =
+            |packet: &Packet| matches!(packet, Packet::Message(it, _) if matches!(it.body, Body::Poll(_)));
+        world.network.retain(|it| !is_poll(&it.packet) && *cut >> it.from & 1 == *cut >> it.to & 1);
         Ok(())
     }
 
@@ -311,7 +330,7 @@ impl Turn<'_> {
         }
         let game = &mut *self.game;
         if game.due().next().is_none() {
-            game.cut = None;
+            game.cut = 0;
         }
         if self.search.any_order {
             game.world.network.sort_by_key(Shared::digest);

@@ -44,7 +44,12 @@ impl World {
 
     /// Syncs and delivers, oldest first, until nothing is in flight.
     pub fn drain(&mut self) -> Result<(), Violation> {
+        self.run(|_| {})
+    }
+
+    pub(super) fn run(&mut self, mut before_each_step: impl FnMut(&mut Self)) -> Result<(), Violation> {
         for _ in 0..CHATTER {
+            before_each_step(self);
             let step = (0..self.hosts.len()).find_map(|at| self.next_on_disk(at));
             let Some(step) = step.or((!self.network.is_empty()).then_some(Step::Deliver(0))) else {
                 return Ok(());
@@ -127,7 +132,8 @@ impl World {
     /// Whether a host has an entry of which none of its voters has a sound copy.
     fn is_beyond_repair(&self, at: HostId) -> bool {
         let image = &self.hosts[at].disk.live;
-        let voters = self.hosts.iter().filter(|host| image.state.checkpoint.ledger.members.has_voter(host.id));
+        let voters =
+            self.hosts.iter().filter(|host| image.state.checkpoint.ledger.members.has_voter(host.id));
         image.records.iter().filter(|(_, record)| record.damaged).any(|(id, _)| {
             voters.clone().all(|host| host.disk.live.records.get(id).is_none_or(|record| record.damaged))
         })

@@ -1,0 +1,51 @@
+//! Shorthand for runs that are spelt out by hand.
+
+use parvol_types::{Range, Term};
+
+use super::{Envelope, HostId, Step, World};
+use crate::shared::Shared;
+use crate::{Job, RequestId, Violation};
+
+impl World {
+    /// The latest owner issues a write and puts it to a host.
+    pub fn write(&mut self, at: HostId, range: Range) -> Result<RequestId, Violation> {
+        let id = self.owners.requests.len();
+        self.step(Step::Issue(self.owners.latest(), Job::Write(range)))?;
+        self.step(Step::Submit(id, at)).map(|()| id)
+    }
+
+    /// A host stands in a term, and only `among` hear of it.
+    pub fn elect(&mut self, at: HostId, term: u64, among: &[HostId]) -> Result<(), Violation> {
+        self.step(Step::Stand(at, Term(term)))?;
+        self.run_among(among)
+    }
+
+    /// Runs until all is calm. What is not between two of these hosts is lost.
+    pub fn run_among(&mut self, hosts: &[HostId]) -> Result<(), Violation> {
+        self.run_if(|envelope| hosts.contains(&envelope.from) && hosts.contains(&envelope.to)).map(drop)
+    }
+
+    /// Runs until all is calm, and returns the packets that did not pass.
+    pub fn run_if(&mut self, passes: impl Fn(&Envelope) -> bool) -> Result<Vec<Envelope>, Violation> {
+        let mut stopped = Vec::new();
+        self.run(|world| {
+            stopped.extend(world.network.extract_if(.., |it| !passes(it)).map(|it| (*it).clone()));
+        })?;
+        Ok(stopped)
+    }
+
+    /// Puts a packet in flight, ahead of the others.
+    pub fn post(&mut self, envelope: Envelope) {
+        self.network.insert(0, Shared::new(envelope));
+    }
+
+    /// Whether the owner has had its answer.
+    pub fn is_answered(&self, id: RequestId) -> bool {
+        self.owners.unanswered().all(|open| open != id)
+    }
+
+    /// The write that each of a host's sectors holds. They are numbered from 1 as they are issued.
+    pub fn blocks(&self, at: HostId) -> Vec<usize> {
+        self.hosts[at].disk.live.blocks.iter().map(|block| block.write.number).collect()
+    }
+}

@@ -1,0 +1,26 @@
+//! The model check and the random walks, at the size that every change can afford.
+
+use parvol_model::search::quick;
+use parvol_model::walk::walk_all;
+use parvol_model::{Sight, threads};
+
+#[test]
+fn no_run_within_the_bounds_breaks_a_promise() {
+    for search in quick() {
+        let searched = search.run(threads());
+        println!("{}: {searched}", search.name);
+        assert!(searched.passed(), "see above for {}", search.name);
+    }
+}
+
+#[test]
+fn no_random_walk_breaks_a_promise() {
+    let walks = walk_all(0..3_000, threads(), |_| {}, |walk| walk.violation.is_some());
+    for walk in &walks {
+        let replay = format!("cargo run --package parvol-model --example walk {}", walk.seed);
+        assert_eq!(walk.violation, None, "`{replay}` prints every step");
+    }
+    for &sight in Sight::ALL {
+        assert!(walks.iter().any(|walk| walk.sights.contains(sight)), "never reached: {}", sight.text());
+    }
+}
