@@ -1,11 +1,11 @@
-.PHONY: bench run soak test lint
+.PHONY: bench run soak test lint planted prove
 
 run:
 	scripts/need qemu-utils
 	cargo build --release --locked --package parvol
 	exec target/release/parvol dev --dir target/demo --attach demo
 
-test: lint
+test: lint planted
 	scripts/need etcd-server fio libnbd-bin python3-libnbd qemu-utils
 	scripts/need busybox-static e2fsprogs qemu-system-x86
 	scripts/unpack guest linux-image-cloud-amd64 nbd-client
@@ -25,3 +25,11 @@ soak:
 lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo clippy --package parvol-model --all-targets --features planted-faults --locked -- -D warnings
+
+planted:
+	cargo test --package parvol-model --features planted-faults --test planted --locked -- --nocapture --test-threads 1
+
+prove:
+	cargo run --release --package parvol-model --example prove --locked
+	cargo run --release --package parvol-model --example walk --locked 0 200000

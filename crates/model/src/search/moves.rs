@@ -9,6 +9,7 @@ use crate::shared::Shared;
 use crate::{Envelope, HostId, Job, Packet, RequestId, Sights, Step, Violation, World};
 
 #[derive(Clone, Debug, Hash)]
+#[allow(clippy::derived_hash_with_manual_eq, reason = "equality is by that hash")]
 pub enum Position {
     Open(Box<Game>),
     /// The faults are over. Games that differ only in what they had left meet here.
