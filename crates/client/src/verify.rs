@@ -93,6 +93,22 @@ impl Verifier {
         Ok(Self { layout, next_chunk: 0, scans: Vec::new(), shared, step_at: Time::default() })
     }
 
+    /// Follows replicas that move. A chunk that is being compared begins again if its nodes are others.
+    /// Space that the volume has gained is left out.
+    pub fn set_layout(&mut self, now: Time, layout: Layout) -> Result<(), LayoutError> {
+        layout::check_successor(&self.layout, &layout)?;
+        self.shared.links.set_layout(&layout);
+        for (index, (nodes, new)) in self.layout.chunks.iter_mut().zip(layout.chunks).enumerate() {
+            let moved = BTreeSet::from_iter(&*nodes) != BTreeSet::from_iter(&new);
+            *nodes = new;
+            if let Some(scan) = self.scans.iter_mut().find(|scan| moved && scan.index() == index) {
+                scan.begin_again(nodes.iter().copied().collect(), now, &mut self.shared);
+            }
+        }
+        self.step_at = now;
+        Ok(())
+    }
+
     /// Takes all the network's news, and asks for the next digests.
     pub fn step(&mut self, now: Time, net: &mut impl Net) {
         while let Some(event) = net.poll() {

@@ -4,6 +4,7 @@ mod admin;
 mod cli;
 mod config;
 mod dev;
+mod mailbox;
 mod mount;
 mod output;
 mod process;

@@ -50,13 +50,29 @@ pub(super) struct Scan {
     parts: Vec<Range>,
     /// All before this has been compared, is unwritten, or is in `range` or `parts`.
     cursor: u64,
+    equal_bytes: u64,
 }
 
 impl Scan {
     pub fn new(chunk: ChunkId, extent: Range, nodes: BTreeSet<NodeId>, now: Time) -> Self {
         let replicas = nodes.into_iter().map(|node| (node, Replica::ToAsk { at: now })).collect();
         let range = Range::new(0, extent.len.min(MAX_REQUEST_BYTES));
-        Self { chunk, extent, replicas, range, since: now, parts: Vec::new(), cursor: 0 }
+        Self { chunk, extent, replicas, range, since: now, parts: Vec::new(), cursor: 0, equal_bytes: 0 }
+    }
+
+    pub fn index(&self) -> usize {
+        self.chunk.index as usize
+    }
+
+    pub fn begin_again(&mut self, nodes: BTreeSet<NodeId>, now: Time, shared: &mut Shared) {
+        shared.progress.done_bytes -= self.cursor;
+        shared.progress.equal_bytes -= self.equal_bytes;
+        // A difference stands, whoever has left since.
+        let index = self.chunk.index;
+        shared
+            .findings
+            .retain(|finding| !matches!(finding, Finding::Unreachable { chunk, .. } if *chunk == index));
+        *self = Self::new(self.chunk, self.extent, nodes, now);
     }
 
     pub fn response(&mut self, now: Time, node: NodeId, response: &Response) {
@@ -132,6 +148,7 @@ impl Scan {
         let last_touch = accounts.iter().map(|account| account.stamp).max().unwrap_or_default();
         if accounts.iter().all(|account| account.digest == accounts[0].digest) {
             shared.progress.equal_bytes += range.len;
+            self.equal_bytes += range.len;
         } else if accounts.iter().all(|account| account.applied >= last_touch) {
             let digests = self.replicas.keys().copied().zip(accounts.iter().map(|it| it.digest)).collect();
             shared.findings.push(Finding::Difference { chunk, range, digests });

@@ -2,6 +2,7 @@
 
 use parvol_client::{Finding, Verifier};
 use parvol_types::limits::MIB;
+use parvol_types::request::Refusal;
 use parvol_types::{Index, NodeId, Range};
 use parvol_wire::{Answer, Ask};
 
@@ -85,4 +86,28 @@ fn dead_and_silent_nodes_are_reported_and_waited_for_once() {
     }
     assert_eq!(verifier.findings().len(), 100);
     assert!(script.world.now().nanos < 5_000_000_000);
+}
+
+#[test]
+fn a_replica_that_moves_away_is_not_waited_for() {
+    let mut script = Script::new(1, 9);
+    script.set_rule(|node, _| {
+        let digest = Answer::Digest { digest: 5, applied: Index(5), stamp: Index(5), next_written: None };
+        Some(Twist::Answer(if node == NODES[2] { Err(Refusal::Busy) } else { Ok(digest) }))
+    });
+    let mut layout = script.layout(9);
+    let mut verifier = Verifier::new(layout.clone()).unwrap();
+    let mut net = script.world.host([10, 0, 1, 1]).start();
+    layout.chunks.iter_mut().for_each(|nodes| nodes.retain(|&node| node != NODES[2]));
+    while !verifier.is_done() {
+        script.world.wait(verifier.deadline());
+        script.step();
+        if script.world.now().nanos > 1_000_000_000 {
+            verifier.set_layout(script.world.now(), layout.clone()).unwrap();
+        }
+        verifier.step(script.world.now(), &mut net);
+    }
+    assert_eq!(verifier.findings(), []);
+    assert_eq!((verifier.progress().done_bytes, verifier.progress().equal_bytes), (9 * CHUNK, 9 * 32 * MIB));
+    assert!((1..3).contains(&(script.world.now().nanos / 1_000_000_000)));
 }

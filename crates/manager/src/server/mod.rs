@@ -83,7 +83,7 @@ impl Manager {
         while !self.stopping.load(Ordering::SeqCst) {
             let reason = self.take_a_turn().unwrap_or_else(|error| error.to_string());
             let mut state = lock(&self.state);
-            if state.as_ref().err() != Some(&reason) {
+            if state.as_ref().err() != Some(&reason) && !self.stopping.load(Ordering::SeqCst) {
                 tracing::info!("standing by: {reason}");
             }
             *state = Err(reason);

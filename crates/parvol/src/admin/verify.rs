@@ -1,36 +1,29 @@
 //! `parvol volume verify`.
 
+use std::thread;
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use parvol_client::{Finding, Verifier};
 use parvol_io::{Reactor, now};
 use parvol_manager::api::Tag;
+use parvol_manager::remote::Managers;
 use parvol_types::control::Layout;
 use serde_json::{Value, json};
 
 use super::Admin;
+use crate::mailbox::{self, Mailbox};
 use crate::output::{list, report};
 use crate::size::Size;
 
-/// How often to begin again because replicas moved away during the comparison.
-const RESTARTS: usize = 5;
+/// How often the comparison asks whether replicas have moved.
+const REFRESH: Duration = Duration::from_millis(250);
 
 impl Admin {
     pub fn verify(&self, name: &str) -> Result<()> {
         let differs = |finding: &Finding| matches!(finding, Finding::Difference { .. });
-        let mut layout = self.whole_replicas(name)?;
-        let mut verifier = compare(&layout)?;
-        for _ in 0..RESTARTS {
-            if verifier.findings().is_empty() || verifier.findings().iter().any(differs) {
-                break;
-            }
-            let before = std::mem::replace(&mut layout, self.whole_replicas(name)?);
-            if before == layout {
-                break;
-            }
-            verifier = compare(&layout)?;
-        }
-
+        let verifier = compare(&self.managers, name)?;
         let (findings, equal_bytes) = (verifier.findings(), verifier.progress().equal_bytes);
         let details: Vec<_> = findings.iter().map(detail).collect();
         let verdict = json!({ "name": name, "ok": findings.is_empty(), "equal_bytes": equal_bytes, "findings": details });
@@ -47,28 +40,22 @@ impl Admin {
         }
         Ok(())
     }
-
-    /// The layout, without the replicas that are still being copied or are about to be destroyed.
-    fn whole_replicas(&self, name: &str) -> Result<Layout> {
-        let volume = self.managers.volume(name)?;
-        let answer = self.managers.layout(volume.summary.id, Tag::default())?;
-        let mut layout = answer.context("the manager sent no layout")?.1.layout;
-        for (nodes, chunk) in layout.chunks.iter_mut().zip(&volume.chunks) {
-            if !chunk.leaving.is_empty() && chunk.in_sync.iter().any(|node| nodes.contains(node)) {
-                nodes.retain(|node| chunk.in_sync.contains(node));
-            }
-            nodes.sort();
-        }
-        Ok(layout)
-    }
 }
 
-fn compare(layout: &Layout) -> Result<Verifier> {
+fn compare(managers: &Managers, name: &str) -> Result<Verifier> {
     let mut reactor = Reactor::new().context("cannot start the event loop")?;
-    let mut verifier = Verifier::new(layout.clone())?;
+    let mut verifier = Verifier::new(whole_replicas(managers, name)?)?;
+    let (mailbox, layouts) = Mailbox::of(&reactor);
+    let (managers, name) = (managers.clone(), name.to_owned());
+    mailbox::spawn("layout", move || {
+        while whole_replicas(&managers, &name).map_or(true, |layout| mailbox.send(layout)) {
+            thread::sleep(REFRESH);
+        }
+    })?;
     let style = ProgressStyle::with_template("{bar:40} {binary_bytes} of {binary_total_bytes}")?;
-    let bar = ProgressBar::new(layout.size_bytes).with_style(style);
+    let bar = ProgressBar::new(verifier.progress().total_bytes).with_style(style);
     loop {
+        layouts.try_iter().try_for_each(|layout| verifier.set_layout(now(), layout))?;
         verifier.step(now(), reactor.net());
         bar.set_position(verifier.progress().done_bytes);
         if verifier.is_done() {
@@ -77,6 +64,18 @@ fn compare(layout: &Layout) -> Result<Verifier> {
         }
         reactor.wait(verifier.deadline());
     }
+}
+
+/// The layout, without the replicas that are still being copied or are about to be destroyed.
+fn whole_replicas(managers: &Managers, name: &str) -> Result<Layout> {
+    let id = managers.volume(name)?.summary.id;
+    let mut layout = managers.layout(id, Tag::default())?.context("the manager sent no layout")?.1.layout;
+    for (nodes, chunk) in layout.chunks.iter_mut().zip(managers.volume(name)?.chunks) {
+        if !chunk.leaving.is_empty() && chunk.in_sync.iter().any(|node| nodes.contains(node)) {
+            nodes.retain(|node| chunk.in_sync.contains(node));
+        }
+    }
+    Ok(layout)
 }
 
 fn describe(finding: &Finding) -> String {

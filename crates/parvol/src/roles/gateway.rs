@@ -21,9 +21,9 @@ use rustix::net::{AddressFamily, SocketType};
 use serde_json::json;
 use tracing::{error, info, warn};
 
-use super::mailbox::{self, Mailbox};
 use crate::admin::Admin;
 use crate::cli::{Attach, Global};
+use crate::mailbox::{self, Mailbox};
 use crate::output::{list, report};
 use crate::process::{self, PidFile};
 

@@ -13,7 +13,7 @@ use parvol_types::control::{NodeReport, Orders, ReplicaReport};
 use parvol_types::{Incarnation, NodeId};
 use tracing::{info, warn};
 
-use crate::roles::mailbox::{self, Mailbox};
+use crate::mailbox::{self, Mailbox};
 
 /// The least pause between two reports, in which changes gather.
 const PAUSE: Duration = Duration::from_millis(5);

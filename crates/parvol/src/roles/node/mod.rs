@@ -18,9 +18,9 @@ use parvol_types::{Incarnation, NodeId};
 use tracing::{error, info, warn};
 
 use self::control::{Control, Request};
-use super::mailbox::Mailbox;
 use crate::cli::Global;
 use crate::config::{self, NodeConfig, Ordering};
+use crate::mailbox::Mailbox;
 use crate::process::{self, PidFile};
 
 /// How long a node waits for a manager to hand over its mark, when it has nothing else to prove its disk
