@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_types::control::{Layout, NodeCounters, NodeReport};
-use parvol_types::{ClusterId, DiskId, Epoch, Incarnation, NodeId, VolumeId};
+use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 /// How often a node reports when nothing changes.
@@ -32,8 +32,10 @@ pub struct Heartbeat {
     pub incarnation: Incarnation,
     /// Changes whenever its replicas' reports do.
     pub version: u64,
-    /// Whether `report.replicas` is filled in. If not, they are as last sent with this version.
-    pub complete: bool,
+    /// An earlier version, if `report.replicas` holds only those that are new or different since.
+    pub since: Option<u64>,
+    /// The replicas that it has destroyed since that version.
+    pub gone: Vec<(ChunkId, ReplicaId)>,
     /// What it says of itself.
     pub report: NodeReport,
 }
@@ -43,7 +45,7 @@ pub struct Heartbeat {
 pub enum Heard {
     /// The manager knows this version of the replicas.
     Current,
-    /// It does not: send a complete report.
+    /// It does not know the version that the changes are from: send a complete report.
     Resend,
 }
 
@@ -67,6 +69,9 @@ pub struct Tag {
     /// Counts changes within that tenure.
     #[serde(default)]
     pub edition: u64,
+    /// The revision of the orders that it came with.
+    #[serde(default)]
+    pub revision: u64,
 }
 
 /// Makes a volume.

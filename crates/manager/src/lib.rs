@@ -8,4 +8,5 @@ pub mod api;
 pub mod cluster;
 pub mod metadata;
 pub mod remote;
+pub mod reporter;
 pub mod server;

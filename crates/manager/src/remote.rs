@@ -175,7 +175,8 @@ impl Managers {
     }
 
     fn long_poll(&self, path: &str, seen: Tag) -> Result<Vec<u8>, CallError> {
-        let path = format!("{path}?tenure={}&edition={}", seen.tenure, seen.edition);
+        let Tag { tenure, edition, revision } = seen;
+        let path = format!("{path}?tenure={tenure}&edition={edition}&revision={revision}");
         self.with_timeout(self.timeout + LONG_POLL).call(&Method::GET, &path, None)
     }
 

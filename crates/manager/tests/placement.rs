@@ -34,7 +34,8 @@ fn most_sharing(world: &World, place: fn(&Location) -> Option<&String>) -> usize
 #[track_caller]
 fn assert_well_placed(world: &World, stage: &str) {
     let (replicas, leaders) = (excess(world, |node| node.replicas), excess(world, |node| node.leaders));
-    let peers: Vec<_> = world.nodes.keys().map(|&id| world.cluster.orders(id).unwrap().peers.len()).collect();
+    let peers: Vec<_> =
+        world.nodes.keys().map(|&id| world.cluster.orders(id, 0).unwrap().peers.len()).collect();
     let (most, mean) =
         (*peers.iter().max().unwrap(), peers.iter().sum::<usize>() as f64 / peers.len() as f64);
     println!(

@@ -144,10 +144,10 @@ fn a_chunk_without_a_majority_is_left_alone_and_explained() {
     assert_says(&world, &format!("start node {a}, or run `parvol node trust {b}`"));
     assert_eq!(world.cluster.trust(world.now, a), Err(Rejection::NodeDown(a)));
     world.decide(|cluster, now| cluster.trust(now, b)).unwrap();
-    assert_eq!(world.cluster.orders(b).unwrap().trusted, Some(TrustId(99)));
+    assert_eq!(world.cluster.orders(b, 0).unwrap().trusted, Some(TrustId(99)));
     world.node(b.0).trust = TrustId(100);
     world.settle();
-    assert_eq!(world.cluster.orders(b).unwrap().trusted, None);
+    assert_eq!(world.cluster.orders(b, 0).unwrap().trusted, None);
 }
 
 #[test]

@@ -38,7 +38,7 @@ fn chunks_added_by_a_resize_begin_in_the_present_epoch() {
     attach(&mut world, "ann", false).unwrap();
     attach(&mut world, "bob", true).unwrap();
     world.decide(|cluster, now| cluster.resize(now, "db", 25 * GIB)).unwrap();
-    let orders = world.cluster.orders(NodeId(1)).unwrap();
+    let orders = world.cluster.orders(NodeId(1), 0).unwrap();
     assert_eq!(orders.assignments.iter().map(|a| a.founding.epoch.0).collect::<Vec<_>>(), [0, 2, 2]);
     assert_eq!(
         world.decide(|cluster, now| cluster.resize(now, "db", 24 * GIB)),
@@ -71,7 +71,7 @@ fn a_gap_in_the_metadata_destroys_nothing() {
     let mut forgetful = World::new(3);
     forgetful.cluster.hear(world.now, world.heartbeat(NodeId(1)));
     assert_eq!(forgetful.cluster.node_views(world.now).len(), 3);
-    assert_eq!(forgetful.cluster.orders(NodeId(1)).unwrap().removals, []);
+    assert_eq!(forgetful.cluster.orders(NodeId(1), 0).unwrap().removals, []);
 }
 
 #[test]

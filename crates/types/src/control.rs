@@ -41,7 +41,8 @@ pub struct Orders {
     pub disk: DiskId,
     /// Never falls. A node ignores orders older than the last that it obeyed.
     pub revision: u64,
-    /// The replicas that the node should hold.
+    /// Replicas that the node should hold: all of them in its first orders, and from then on at least
+    /// those that have changed. Leaving one out says nothing about it.
     pub assignments: Vec<Assignment>,
     /// Replicas to destroy. They are named, so that no gap in the metadata can destroy data.
     pub removals: Vec<(ChunkId, ReplicaId)>,

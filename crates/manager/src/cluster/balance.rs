@@ -169,7 +169,7 @@ impl Balancer<'_> {
         if takers.is_empty() || self.moves.len() == TRANSACTION_OPS {
             return None;
         }
-        self.cluster.nodes[&giver.id].chunks.iter().find_map(|&chunk| {
+        self.cluster.nodes[&giver.id].chunks.keys().find_map(|&chunk| {
             let record = Some(self.cluster.chunk(chunk)).filter(|record| self.stray(record).is_none())?;
             let member = record.target.iter().find(|member| member.replica.node == giver.id)?;
             self.propose(chunk, member, takers.iter().copied())

@@ -146,19 +146,17 @@ impl Cluster {
     fn put_node(&mut self, id: NodeId, record: NodeRecord) {
         self.news.insert(Topic::Orders(id));
         let Some(node) = self.nodes.get_mut(&id) else {
-            self.nodes.insert(id, Node::new(record));
+            self.nodes.insert(id, Node::new(record, self.revision));
             return;
         };
         let old = mem::replace(&mut node.record, record);
+        node.changed = self.revision;
         if old.disk != node.record.disk {
             node.heard = None;
         }
         if old.location.address != node.record.location.address {
-            for chunk in node.chunks.clone() {
-                let peers: Vec<_> = self.chunk(chunk).members().map(|member| member.replica.node).collect();
-                self.news.extend(peers.into_iter().map(Topic::Orders));
-                self.news.insert(Topic::Layout(chunk.volume));
-            }
+            self.news.extend(node.peers.keys().copied().map(Topic::Orders));
+            self.news.extend(node.chunks.keys().map(|chunk| Topic::Layout(chunk.volume)));
         }
     }
 
@@ -200,7 +198,10 @@ impl Cluster {
     fn link(&mut self, id: ChunkId, record: &ChunkRecord) {
         for member in record.members() {
             let node = self.nodes.get_mut(&member.replica.node).expect("nodes are never forgotten");
-            node.chunks.insert(id);
+            node.chunks.insert(id, self.revision);
+            for peer in record.peers_of(member) {
+                *node.peers.entry(peer).or_default() += 1;
+            }
             if record.target.contains(member) {
                 *node.targeted.entry(member.disk).or_default() += 1;
             }
@@ -212,15 +213,21 @@ impl Cluster {
         }
     }
 
+    /// Takes out a record that is no longer the chunk's.
     fn unlink(&mut self, id: ChunkId, record: &ChunkRecord) {
         for member in record.members() {
             let node = self.nodes.get_mut(&member.replica.node).expect("nodes are never forgotten");
             node.chunks.remove(&id);
+            for peer in record.peers_of(member) {
+                let shared = node.peers.remove(&peer).expect("it was linked") - 1;
+                node.peers.extend((shared > 0).then_some((peer, shared)));
+            }
             if record.target.contains(member) {
                 *node.targeted.entry(member.disk).or_default() -= 1;
             }
             node.preferred -= usize::from(member.replica == record.preferred_leader);
             self.news.insert(Topic::Orders(member.replica.node));
+            self.review(member.replica.node, id);
         }
         self.moving.remove(&id);
     }

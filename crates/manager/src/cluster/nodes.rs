@@ -8,7 +8,7 @@ use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_NAME_BYTES, REPLICAS};
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, Time};
 
-use super::{Change, Cluster, NodeRecord, Rejection, Topic};
+use super::{Change, Cluster, NodeRecord, Rejection};
 use crate::api::{Duty, Farewell, Heard, Heartbeat};
 
 /// A node that is silent for this long is down. That only stops it being given new replicas.
@@ -19,8 +19,12 @@ const WARM_UP: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(super) struct Node {
     pub record: NodeRecord,
-    /// The chunks that have a member here.
-    pub chunks: BTreeSet<ChunkId>,
+    /// The revision at which its record last changed.
+    pub changed: u64,
+    /// The chunks that have a member here, and the revision at which each last changed.
+    pub chunks: BTreeMap<ChunkId, u64>,
+    /// How many members of those chunks each other node has.
+    pub peers: BTreeMap<NodeId, usize>,
     /// How many targets name each disk that the node has had.
     pub targeted: BTreeMap<DiskId, usize>,
     /// How many chunks it should lead.
@@ -37,11 +41,14 @@ pub(super) struct Hearing {
     /// Without its replicas.
     pub report: NodeReport,
     pub replicas: BTreeMap<(ChunkId, ReplicaId), ReplicaReport>,
+    /// Those of them that the records prove to be finished with.
+    pub doomed: BTreeSet<(ChunkId, ReplicaId)>,
 }
 
 impl Node {
-    pub fn new(record: NodeRecord) -> Self {
-        Self { record, chunks: BTreeSet::new(), targeted: BTreeMap::new(), preferred: 0, heard: None }
+    pub fn new(record: NodeRecord, changed: u64) -> Self {
+        let (chunks, peers, targeted) = Default::default();
+        Self { record, changed, chunks, peers, targeted, preferred: 0, heard: None }
     }
 
     /// What it last said, if it is up.
@@ -108,21 +115,29 @@ impl Cluster {
         let Some(node) = self.nodes.get_mut(&id).filter(|node| node.record.disk == report.disk) else {
             return Heard::Resend;
         };
-        let returned = node.live(now).is_none();
+        let mut stirred = node.live(now).is_none() || !beat.gone.is_empty();
         let stopped = node.record.farewell.is_some();
-        if beat.complete {
-            let replicas = mem::take(&mut report.replicas);
-            let replicas = replicas.into_iter().map(|each| ((each.chunk, each.replica), each)).collect();
-            node.heard = Some(Hearing { at: now, edition, stopped, report, replicas });
-            if self.removals(&self.nodes[&id]).next().is_some() {
-                self.news.insert(Topic::Orders(id));
-            }
-        } else if let Some(heard) = node.heard.as_mut().filter(|heard| heard.edition == edition) {
-            (heard.at, heard.stopped, heard.report) = (now, stopped, report);
-        } else {
-            return Heard::Resend;
+        let known =
+            |heard: &Hearing| Some(heard.edition) == beat.since.map(|since| (beat.incarnation, since));
+        let (replicas, doomed) = match node.heard.take_if(|heard| known(heard)) {
+            Some(heard) => (heard.replicas, heard.doomed),
+            None if beat.since.is_none() => Default::default(),
+            None => return Heard::Resend,
+        };
+        let changed = mem::take(&mut report.replicas);
+        let mut heard = Hearing { at: now, edition, stopped, report, replicas, doomed };
+        for key in &beat.gone {
+            heard.replicas.remove(key);
+            heard.doomed.remove(key);
         }
-        self.stirs += u64::from(beat.complete || returned);
+        let chunks: Vec<_> = changed.iter().map(|replica| replica.chunk).collect();
+        heard.replicas.extend(changed.into_iter().map(|each| ((each.chunk, each.replica), each)));
+        node.heard = Some(heard);
+        for chunk in chunks {
+            self.review(id, chunk);
+            stirred = true;
+        }
+        self.stirs += u64::from(stirred);
         Heard::Current
     }
 

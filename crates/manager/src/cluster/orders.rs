@@ -5,21 +5,24 @@ use std::collections::BTreeSet;
 use parvol_types::control::{Assignment, Layout, NodeAddress, Orders};
 use parvol_types::{ChunkId, NodeId, ReplicaId, Time, VolumeId};
 
-use super::nodes::Node;
-use super::{Cluster, Rejection};
+use super::{Cluster, Rejection, Topic};
 use crate::api::Attachment;
 
 impl Cluster {
-    /// A node's orders, once it has registered.
-    pub fn orders(&self, id: NodeId) -> Option<Orders> {
+    /// A node's orders, once it has registered. If it has obeyed orders of revision `since` from this
+    /// very `Cluster`, what has not changed is left out; zero leaves out nothing.
+    pub fn orders(&self, id: NodeId, since: u64) -> Option<Orders> {
         let node = self.nodes.get(&id)?;
-        let mut assignments = Vec::with_capacity(node.chunks.len());
-        let mut peers = BTreeSet::new();
-        for &chunk in &node.chunks {
+        let since = if node.changed > since { 0 } else { since };
+        let removals: Vec<_> = node.heard.iter().flat_map(|heard| &heard.doomed).copied().collect();
+        // A new member waits for the removal of an old one on its disk, and must then be named again.
+        let replaces = |chunk: ChunkId| removals.binary_search_by_key(&chunk, |removal| removal.0).is_ok();
+        let mut assignments = Vec::new();
+        for (&chunk, _) in node.chunks.iter().filter(|&(&chunk, &changed)| changed > since || replaces(chunk))
+        {
             let record = self.chunk(chunk);
             let mine = record.members().find(|m| m.replica.node == id && m.disk == node.record.disk);
             let Some(member) = mine else { continue };
-            peers.extend(record.members().map(|member| member.replica.node).filter(|&peer| peer != id));
             assignments.push(Assignment {
                 chunk,
                 chunk_bytes: self.volumes[&chunk.volume].record.chunk_bytes,
@@ -35,8 +38,8 @@ impl Cluster {
             disk: node.record.disk,
             revision: self.revision,
             assignments,
-            removals: self.removals(node).collect(),
-            peers: self.addresses(peers),
+            removals,
+            peers: self.addresses(node.peers.keys().copied()),
             trusted: node.record.trusted,
         })
     }
@@ -64,21 +67,28 @@ impl Cluster {
             volume: id,
             size_bytes: volume.size_bytes,
             chunk_bytes: volume.chunk_bytes,
-            nodes: self.addresses(chunks.iter().flatten().copied().collect()),
+            nodes: self.addresses(chunks.iter().flatten().copied().collect::<BTreeSet<_>>()),
             chunks,
         };
         Ok(Attachment { epoch: volume.epoch, owner: volume.owner.as_ref().map(|o| o.name.clone()), layout })
     }
 
-    /// The replicas that the node reports and that the records prove to be finished with.
-    pub(super) fn removals(&self, node: &Node) -> impl Iterator<Item = (ChunkId, ReplicaId)> {
-        node.heard.iter().flat_map(|heard| heard.replicas.keys().copied()).filter(|&(chunk, replica)| {
-            let record = self.volumes.get(&chunk.volume).and_then(|v| v.chunks.get(chunk.index as usize));
-            record.map_or(self.deleted.contains(&chunk.volume), |record| record.has_retired(replica))
-        })
+    /// Dooms the node's replica of a chunk, if it reports one that the records prove to be finished with.
+    pub(super) fn review(&mut self, id: NodeId, chunk: ChunkId) {
+        let Some(heard) = self.nodes.get_mut(&id).and_then(|node| node.heard.as_mut()) else { return };
+        let record =
+            self.volumes.get(&chunk.volume).and_then(|volume| volume.chunks.get(chunk.index as usize));
+        let held = heard.replicas.range((chunk, ReplicaId::default())..).map(|(&key, _)| key);
+        for (_, replica) in held.take_while(|key| key.0 == chunk) {
+            let finished =
+                record.map_or(self.deleted.contains(&chunk.volume), |record| record.has_retired(replica));
+            if finished && heard.doomed.insert((chunk, replica)) {
+                self.news.insert(Topic::Orders(id));
+            }
+        }
     }
 
-    fn addresses(&self, nodes: BTreeSet<NodeId>) -> Vec<NodeAddress> {
+    fn addresses(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeAddress> {
         let locate = |node| NodeAddress { node, address: self.nodes[&node].record.location.address };
         nodes.into_iter().map(locate).collect()
     }

@@ -75,6 +75,11 @@ impl ChunkRecord {
         self.target.iter().chain(&self.leaving)
     }
 
+    /// The nodes of the members that are not on this one's.
+    pub(super) fn peers_of(&self, member: &Member) -> impl Iterator<Item = NodeId> {
+        self.members().map(|other| other.replica.node).filter(|&node| node != member.replica.node)
+    }
+
     /// The member with the highest serial that the chunk has ever had.
     pub(super) fn newest(&self) -> &Member {
         self.target.last().expect("a target is never empty")

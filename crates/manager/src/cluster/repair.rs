@@ -25,7 +25,7 @@ struct Need<'a> {
 
 impl Cluster {
     /// The next steps of repair, at most one transaction's worth. Ask again once they are applied, after
-    /// each complete report, and now and then.
+    /// each report with news, and now and then.
     pub fn repair(&self, now: Time) -> Vec<Change> {
         let finished: Vec<_> = self.finished_moves(now).take(TRANSACTION_OPS).collect();
         let needs = self.needs(now);
@@ -56,7 +56,7 @@ impl Cluster {
             .nodes
             .values()
             .filter(|node| node.lost() > 0 || node.record.duty != Duty::Serve || self.is_dead(now, node));
-        let chunks: BTreeSet<ChunkId> = troubled.flat_map(|node| &node.chunks).copied().collect();
+        let chunks: BTreeSet<ChunkId> = troubled.flat_map(|node| node.chunks.keys()).copied().collect();
         let mut needs: Vec<_> = chunks.into_iter().filter_map(|chunk| self.need(now, chunk)).collect();
         needs.sort_by_key(|need| need.serving.in_sync);
         needs

@@ -59,7 +59,7 @@ impl Cluster {
         let live = node.live(now);
         let reports = || live.iter().flat_map(|heard| heard.replicas.values());
         let leads = |chunk: ChunkId| {
-            node.chunks.contains(&chunk)
+            node.chunks.contains_key(&chunk)
                 && self.serving(now, chunk, self.chunk(chunk)).is_some_and(|serving| serving.leader == id)
         };
         NodeView {

@@ -109,9 +109,9 @@ impl Active {
             self.block(Tenure::confirm).await?;
         }
         let mut editions = self.0.follow(topic);
-        let changed = editions.wait_for(|&edition| Tag { tenure, edition } != seen);
+        let changed = editions.wait_for(|&edition| (tenure, edition) != (seen.tenure, seen.edition));
         match tokio::time::timeout(LONG_POLL, changed).await {
-            Ok(edition) => Ok(Some(Tag { tenure, edition: *edition.map_err(|_| deposed())? })),
+            Ok(edition) => Ok(Some(Tag { tenure, edition: *edition.map_err(|_| deposed())?, revision: 0 })),
             Err(_) => Ok(None),
         }
     }
@@ -196,7 +196,11 @@ async fn orders(active: Active, Path(id): Path<NodeId>, Query(seen): Query<Tag>)
         return Err(Rejection::NoSuchNode(id).into());
     }
     let tag = active.news(Topic::Orders(id), seen).await?;
-    pack(tag.and_then(|tag| Some((tag, active.0.read(|cluster, _| cluster.orders(id))?))))
+    pack(tag.and_then(|tag| {
+        let since = if seen.tenure == tag.tenure { seen.revision } else { 0 };
+        let orders = active.0.read(|cluster, _| cluster.orders(id, since))?;
+        Some((Tag { revision: orders.revision, ..tag }, orders))
+    }))
 }
 
 async fn keep_farewell(active: Active, Path(id): Path<NodeId>, body: Bytes) -> Answer {

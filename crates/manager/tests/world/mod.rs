@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parvol_manager::api::{ChunkView, Create, Heard, Heartbeat, Location, Status};
 use parvol_manager::cluster::{Change, Cluster, Policy, Rejection};
+use parvol_manager::reporter::Reporter;
 use parvol_types::control::{Assignment, LeaderReport, NodeCounters, NodeReport, ReplicaReport, Target};
 use parvol_types::limits::{GIB, TRANSACTION_OPS};
 use parvol_types::{ChunkId, ClusterId, DiskId, Incarnation, Index, NodeId, ReplicaId, Term, Time, TrustId};
@@ -22,6 +23,9 @@ pub struct Node {
     pub capacity_bytes: u64,
     pub trust: TrustId,
     pub disk: Disk,
+    reporter: Reporter,
+    /// The disk and the revision of the orders that it last obeyed.
+    obeyed: (DiskId, u64),
 }
 
 #[derive(Clone, Default)]
@@ -62,7 +66,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         replicas: Vec::new(),
         counters: NodeCounters::default(),
     };
-    Heartbeat { location, incarnation: Incarnation(1), version: 0, complete: true, report }
+    Heartbeat { location, incarnation: Incarnation(1), version: 0, since: None, gone: Vec::new(), report }
 }
 
 pub fn location(id: u32, rack: Option<u32>) -> Location {
@@ -102,8 +106,17 @@ impl World {
 
     pub fn add(&mut self, id: u32, location: Location, capacity_bytes: u64) {
         let disk = self.blank_disk();
-        let node =
-            Node { up: true, suspect: false, location, capacity_bytes, trust: TrustId(disk.id.0), disk };
+        let (reporter, obeyed) = (Reporter::new(location.clone(), Incarnation(1)), Default::default());
+        let node = Node {
+            up: true,
+            suspect: false,
+            location,
+            capacity_bytes,
+            trust: TrustId(disk.id.0),
+            disk,
+            reporter,
+            obeyed,
+        };
         self.nodes.insert(NodeId(id), node);
         self.report(NodeId(id));
     }
@@ -189,11 +202,12 @@ impl World {
     }
 
     fn obey(&mut self, id: NodeId) {
-        let orders = self.cluster.orders(id).unwrap();
-        let disk = &mut self.nodes.get_mut(&id).unwrap().disk;
+        let Node { disk, obeyed, .. } = self.nodes.get_mut(&id).unwrap();
+        let orders = self.cluster.orders(id, if obeyed.0 == disk.id { obeyed.1 } else { 0 }).unwrap();
         if orders.disk != disk.id {
             return;
         }
+        *obeyed = (disk.id, orders.revision);
         for (chunk, replica) in orders.removals {
             self.removed.insert((chunk, replica));
             disk.replicas.retain(|&held, assignment| (held, assignment.replica) != (chunk, replica));
@@ -269,7 +283,7 @@ impl World {
                 copy_bytes_left: 0,
             });
             // Leaders elected later have higher terms than those whose last reports linger.
-            let term = Term(self.serial + self.now.nanos);
+            let term = Term(self.now.nanos + u64::from(leading.is_some()));
             beat.report.replicas.push(ReplicaReport {
                 chunk,
                 replica: held.replica,
@@ -282,8 +296,11 @@ impl World {
     }
 
     fn report(&mut self, id: NodeId) {
-        let beat = self.heartbeat(id);
+        let report = self.heartbeat(id).report;
+        let beat = self.node(id.0).reporter.next(report);
         self.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
-        assert_eq!(self.cluster.hear(self.now, beat), Heard::Current);
+        if self.cluster.hear(self.now, beat.clone()) == Heard::Resend {
+            assert_eq!(self.cluster.hear(self.now, self.nodes[&id].reporter.complete(beat)), Heard::Current);
+        }
     }
 }

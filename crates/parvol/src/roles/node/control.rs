@@ -7,10 +7,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use parvol_manager::api::{HEARTBEAT, Heard, Heartbeat, Location, Tag};
+use parvol_manager::api::{HEARTBEAT, Heard, Tag};
 use parvol_manager::remote::{CallError, Managers};
-use parvol_types::control::{NodeReport, Orders, ReplicaReport};
-use parvol_types::{Incarnation, NodeId};
+use parvol_manager::reporter::Reporter;
+use parvol_types::NodeId;
+use parvol_types::control::{NodeReport, Orders};
 use tracing::{info, warn};
 
 use crate::mailbox::{self, Mailbox};
@@ -33,25 +34,10 @@ pub struct Control {
     reports: SyncSender<NodeReport>,
 }
 
-struct Reporter {
-    managers: Managers,
-    location: Location,
-    incarnation: Incarnation,
-    mailbox: Mailbox<Request>,
-    /// The replicas as last sent, and the version that they were sent under.
-    sent: (Vec<ReplicaReport>, u64),
-}
-
 impl Control {
-    pub fn start(
-        managers: Managers,
-        location: Location,
-        incarnation: Incarnation,
-        mailbox: Mailbox<Request>,
-    ) -> Result<Self> {
+    pub fn start(managers: Managers, reporter: Reporter, mailbox: Mailbox<Request>) -> Result<Self> {
         let ((changed, changes), (reports, delivered)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
-        let reporter = Reporter { managers, location, incarnation, mailbox, sent: (Vec::new(), 0) };
-        mailbox::spawn("report", move || reporter.run(&changes, &delivered))?;
+        mailbox::spawn("report", move || report(&managers, reporter, &mailbox, &changes, &delivered))?;
         Ok(Self { changed, reports })
     }
 
@@ -65,50 +51,42 @@ impl Control {
     }
 }
 
-impl Reporter {
-    fn run(mut self, changes: &Receiver<()>, delivered: &Receiver<NodeReport>) {
-        let (mut following, mut trouble) = (false, None);
-        while self.mailbox.send(Request::Report)
-            && let Ok(report) = delivered.recv()
-        {
-            let id = report.node;
-            let error = self.send(report).err();
-            match (&trouble, &error) {
-                (None, Some(error)) => warn!("serving on alone, since {error}"),
-                (Some(CallError::Unreachable(_)), Some(error @ CallError::Rejected(_))) => warn!("{error}"),
-                (Some(_), None) => info!("a manager hears this node again"),
-                _ => {}
-            }
-            trouble = error;
-            if trouble.is_some() {
-                thread::sleep(RETRY);
-                continue;
-            }
-            // Only now does the manager know this disk.
-            if !following {
-                let (managers, mailbox) = (self.managers.clone(), self.mailbox.clone());
-                following = mailbox::spawn("orders", move || follow(&managers, id, &mailbox)).is_ok();
-            }
-            thread::sleep(PAUSE);
-            if changes.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Disconnected) {
-                return;
-            }
+fn report(
+    managers: &Managers,
+    mut reporter: Reporter,
+    mailbox: &Mailbox<Request>,
+    changes: &Receiver<()>,
+    delivered: &Receiver<NodeReport>,
+) {
+    let (mut following, mut trouble) = (false, None);
+    while mailbox.send(Request::Report)
+        && let Ok(report) = delivered.recv()
+    {
+        let (id, beat) = (report.node, reporter.next(report));
+        let error = match managers.heartbeat(&beat) {
+            Ok(Heard::Resend) => managers.heartbeat(&reporter.complete(beat)).err(),
+            heard => heard.err(),
+        };
+        match (&trouble, &error) {
+            (None, Some(error)) => warn!("serving on alone, since {error}"),
+            (Some(CallError::Unreachable(_)), Some(error @ CallError::Rejected(_))) => warn!("{error}"),
+            (Some(_), None) => info!("a manager hears this node again"),
+            _ => {}
         }
-    }
-
-    /// Sends the replicas only if they have changed, or if the manager does not have them.
-    fn send(&mut self, mut report: NodeReport) -> Result<(), CallError> {
-        let replicas = std::mem::take(&mut report.replicas);
-        let changed = replicas != self.sent.0;
-        self.sent = (replicas, self.sent.1 + u64::from(changed));
-        let (location, incarnation) = (self.location.clone(), self.incarnation);
-        let mut beat = Heartbeat { location, incarnation, version: self.sent.1, complete: false, report };
-        if changed || self.managers.heartbeat(&beat)? == Heard::Resend {
-            beat.complete = true;
-            beat.report.replicas.clone_from(&self.sent.0);
-            self.managers.heartbeat(&beat)?;
+        trouble = error;
+        if trouble.is_some() {
+            thread::sleep(RETRY);
+            continue;
         }
-        Ok(())
+        // Only now does the manager know this disk.
+        if !following {
+            let (managers, mailbox) = (managers.clone(), mailbox.clone());
+            following = mailbox::spawn("orders", move || follow(&managers, id, &mailbox)).is_ok();
+        }
+        thread::sleep(PAUSE);
+        if changes.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Disconnected) {
+            return;
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use parvol_io::{Disk, MappedWitness, Reactor, Witness, now};
 use parvol_manager::api::{Farewell, Location};
 use parvol_manager::remote::Managers;
+use parvol_manager::reporter::Reporter;
 use parvol_node::{CleanMark, Config, Disobeyed, Node, StoreOptions};
 use parvol_types::{Incarnation, NodeId};
 use tracing::{error, info, warn};
@@ -48,7 +49,7 @@ pub fn run(global: &Global) -> Result<()> {
     listening.with_context(|| format!("cannot listen on {}", config.listen))?;
     let (report, incarnation) = (node.report(), Incarnation(rand::random()));
     info!("node {} listens on {} and holds {} replicas", config.id, config.listen, report.replicas.len());
-    let control = Control::start(managers.clone(), location, incarnation, mailbox)?;
+    let control = Control::start(managers.clone(), Reporter::new(location, incarnation), mailbox)?;
 
     let failed = "the disk failed and is retired; replace it, and its replicas are rebuilt";
     serve(&mut node, &mut reactor, &requests, &control).context(failed)?;

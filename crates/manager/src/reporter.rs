@@ -1,0 +1,45 @@
+//! A node's side of heartbeats: each carries only what has changed since the one before.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use parvol_types::control::{NodeReport, ReplicaReport};
+use parvol_types::{ChunkId, Incarnation, ReplicaId};
+
+use crate::api::{Heartbeat, Location};
+
+/// Turns one run's reports into heartbeats.
+#[derive(Debug)]
+pub struct Reporter {
+    location: Location,
+    incarnation: Incarnation,
+    version: u64,
+    sent: BTreeMap<(ChunkId, ReplicaId), ReplicaReport>,
+}
+
+impl Reporter {
+    /// For a run that has sent nothing yet.
+    pub fn new(location: Location, incarnation: Incarnation) -> Self {
+        Self { location, incarnation, version: 0, sent: BTreeMap::new() }
+    }
+
+    /// The next heartbeat. If any before it was lost, the manager asks for [`Self::complete`].
+    pub fn next(&mut self, mut report: NodeReport) -> Heartbeat {
+        let present =
+            mem::take(&mut report.replicas).into_iter().map(|each| ((each.chunk, each.replica), each));
+        let before = mem::replace(&mut self.sent, present.collect());
+        let changed = self.sent.iter().filter(|&(key, replica)| before.get(key) != Some(replica));
+        report.replicas = changed.map(|(_, replica)| replica.clone()).collect();
+        let gone: Vec<_> = before.into_keys().filter(|key| !self.sent.contains_key(key)).collect();
+        let since = Some(self.version);
+        self.version += u64::from(!report.replicas.is_empty() || !gone.is_empty());
+        let (location, incarnation) = (self.location.clone(), self.incarnation);
+        Heartbeat { location, incarnation, version: self.version, since, gone, report }
+    }
+
+    /// The latest heartbeat again, with every replica.
+    pub fn complete(&self, mut beat: Heartbeat) -> Heartbeat {
+        beat.report.replicas = self.sent.values().cloned().collect();
+        Heartbeat { since: None, gone: Vec::new(), ..beat }
+    }
+}
