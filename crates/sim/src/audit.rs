@@ -11,7 +11,6 @@ use parvol_types::{ChunkId, NodeId, Range};
 use parvol_wire::{Answer, Ask};
 
 use crate::recorder::{act_as, count};
-use crate::workload::CHUNK_BYTES;
 use crate::{Fault, Probe, Simulation, Violation};
 
 /// How long anything that is promised may take. Speed is the benchmarks' business.
@@ -178,8 +177,7 @@ impl Simulation {
         for volume in self.volumes() {
             let mut probe = Probe::new(self, volume);
             for (&chunk, group) in groups.iter().filter(|(chunk, _)| chunk.volume == volume) {
-                let reach_bytes = self.plan.workload.reach_bytes;
-                for range in [0, CHUNK_BYTES - reach_bytes].map(|offset| Range::new(offset, reach_bytes)) {
+                for range in self.plan.workload.ends_of_a_chunk() {
                     let mut digests = Vec::new();
                     for report in group {
                         digests.push((

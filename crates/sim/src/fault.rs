@@ -2,16 +2,20 @@
 
 use std::time::Duration;
 
+use parvol_io::Net;
 use parvol_io::virt::{Failure, Host, Image, Latency};
 use parvol_manager::api::{Duty, Farewell};
+use parvol_types::control::ReplicaReport;
 use parvol_types::{NodeId, VolumeId};
+use parvol_wire::{Ask, Caller, Request};
 use rand::Rng as _;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::machine::Machine;
 use crate::recorder::{act_as, count};
+use crate::verification::Verification;
 use crate::workload::CHUNK_BYTES;
-use crate::{Simulation, sectors};
+use crate::{Probe, Simulation, sectors};
 
 const MOST_GATEWAYS: usize = 8;
 const MOST_CHUNKS: u64 = 12;
@@ -85,6 +89,10 @@ faults! {
     Lose,
     /// The operator drains it.
     Drain,
+    /// It is asked for digests, which makes it find its damage as a scrub would.
+    Inspect,
+    /// The operator verifies a volume.
+    Verify,
     /// The manager is down.
     StopManager,
     /// A gateway dies, and another takes over.
@@ -164,6 +172,8 @@ impl Simulation {
             | Fault::TakeOverFromIsolated => {
                 self.take_over(fault);
             }
+            Fault::Inspect => self.inspect(node),
+            Fault::Verify => _ = self.verify(),
             Fault::Grow => _ = self.grow(),
             Fault::ReplaceVolume => _ = self.replace_volume(),
         }
@@ -207,6 +217,7 @@ impl Simulation {
                 }
             }
             Fault::Reset | Fault::HoldUp | Fault::BadSectors | Fault::FlipData | Fault::FlipMetadata => {}
+            Fault::Inspect | Fault::Verify => {}
             Fault::BackUp | Fault::KillGateway | Fault::TakeOver | Fault::Grow | Fault::ReplaceVolume => {}
         }
     }
@@ -266,6 +277,26 @@ impl Simulation {
             Fault::TakeOverFromIsolated => self.gateways[old].host.isolate(true),
             _ => {}
         }
+    }
+
+    fn inspect(&mut self, node: NodeId) {
+        let Some(report) = self.report(node) else { return };
+        let Some(&ReplicaReport { chunk, .. }) = report.replicas.choose(&mut self.rng) else { return };
+        let mut probe = Probe::new(self, chunk.volume);
+        let conn = probe.connect(self, node, Some(Caller::Client { volume: chunk.volume }));
+        for range in self.plan.workload.ends_of_a_chunk() {
+            parvol_wire::send(&mut probe.net, conn, &Request { tag: 0, chunk, ask: Ask::Digest { range } });
+        }
+        probe.net.flush();
+    }
+
+    /// A verification digests whole stretches of zeroes, so there is time for only one.
+    fn verify(&mut self) -> Option<()> {
+        let (volume, host) = (self.any_volume(), self.new_host());
+        let layout = self.control.attachment(self.now(), volume)?.layout;
+        (self.verification.is_none() && layout.chunks.len() <= 2).then(|| {
+            self.verification = Some(Verification::start(layout, &host, &self.plan, &mut self.rng));
+        })
     }
 
     fn grow(&mut self) -> Option<()> {

@@ -19,6 +19,7 @@ mod sectors;
 mod simulation;
 mod soak;
 mod storm;
+mod verification;
 mod violation;
 mod workload;
 

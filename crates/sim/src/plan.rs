@@ -42,6 +42,8 @@ pub struct Plan {
     pub io_timeout: Option<Duration>,
     /// The faults that are switched on. With all of them at once, each would hide the others' bugs.
     pub faults: Vec<Fault>,
+    /// The chance that a fault comes on top of a [`Fault::HoldUp`].
+    pub hold_up_chance: f64,
     /// How many storms there are.
     pub rounds: u32,
     /// How many faults each has.
@@ -88,9 +90,10 @@ impl Plan {
             io_timeout: rng.random_ratio(1, 3).then(|| Duration::from_millis(one_of(rng, [5, 100, 1000]))),
             volumes,
             faults,
+            hold_up_chance: one_of(rng, [0.0, 0.3, 0.9]),
             rounds,
-            faults_per_round: 36 / rounds,
-            fault_gap: Duration::from_millis(one_of(rng, [60, 400, 1500])),
+            faults_per_round: one_of(rng, [12, 40, 100]) / rounds,
+            fault_gap: Duration::from_millis(one_of(rng, [10, 100, 400, 1500])),
         }
     }
 
@@ -119,6 +122,7 @@ impl Plan {
             },
             io_timeout: None,
             faults: Vec::new(),
+            hold_up_chance: 0.0,
             rounds: 0,
             faults_per_round: 0,
             fault_gap: Duration::ZERO,

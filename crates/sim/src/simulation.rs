@@ -14,6 +14,7 @@ use crate::control::Control;
 use crate::gateway::Gateway;
 use crate::machine::Machine;
 use crate::recorder::set_time;
+use crate::verification::Verification;
 use crate::{History, Plan, Rng, Violation, fill, workload};
 
 /// A cluster and its clients.
@@ -26,6 +27,7 @@ pub struct Simulation {
     pub(crate) gateways: Vec<Gateway>,
     pub(crate) histories: BTreeMap<VolumeId, History>,
     pub(crate) control: Control,
+    pub(crate) verification: Option<Verification>,
     next_control: Time,
     hosts: u16,
     fingerprint: DefaultHasher,
@@ -44,6 +46,7 @@ impl Simulation {
             gateways: Vec::new(),
             histories: BTreeMap::new(),
             control: Control::new(plan.policy),
+            verification: None,
             next_control: Time::default(),
             hosts: 0,
             fingerprint: DefaultHasher::new(),
@@ -87,6 +90,7 @@ impl Simulation {
             self.world.next_event();
             let nodes = self.machines.iter_mut().filter_map(Machine::next_step);
             let steps = nodes.chain(self.gateways.iter_mut().filter_map(Gateway::next_step));
+            let steps = steps.chain(self.verification.as_mut().and_then(Verification::next_step));
             self.world.wait(Some(steps.fold(end.min(self.next_control), Time::min)));
         }
     }
@@ -117,7 +121,7 @@ impl Simulation {
                 gateway.step(now, self.histories.get_mut(&gateway.id).expect("a volume has a history"))?;
             }
         }
-        Ok(())
+        self.verification.as_mut().map_or(Ok(()), |verification| verification.step_if_due(now))
     }
 
     /// Gives every gateway, fenced or not, about this many small requests' worth of work.

@@ -12,7 +12,7 @@ use crate::recorder::count;
 use crate::{Fault, Simulation, Violation};
 
 /// Each of these leaves a majority of every chunk healthy.
-const OUTAGES: [Fault; 8] = [
+const OUTAGES: [Fault; 10] = [
     Fault::Kill,
     Fault::Pause,
     Fault::PowerLoss,
@@ -21,6 +21,8 @@ const OUTAGES: [Fault; 8] = [
     Fault::Mute,
     Fault::Cut,
     Fault::StallDisk,
+    Fault::FailWrites,
+    Fault::FailReads,
 ];
 
 struct Storm {
@@ -58,15 +60,21 @@ impl Simulation {
 
     fn rage(&mut self, storm: &mut Storm) -> Result<(), Violation> {
         for number in 0..self.plan.faults_per_round {
+            let fault = *self.plan.faults.choose(&mut self.rng).expect("some fault is on");
+            let node = if fault.loses_data() { storm.victim } else { self.any_node() };
+            // What is late on one connection and not on another is what leaves holes.
+            if self.rng.random_bool(self.plan.hold_up_chance) {
+                self.inflict(Fault::HoldUp, node);
+            }
             // A fault in a quiet cluster finds little, and steady traffic would take too long.
             let requests = one_of(&mut self.rng, [8, 60, 60, 200]) / self.histories.len() as u64;
             self.burst(requests);
             let fuse = self.plan.net.latency.most + self.plan.drive.latency.most + self.plan.step_time;
             let fuse = self.rng.random_range(Duration::ZERO..=4 * fuse);
             self.run_with_cures(storm, fuse)?;
-
-            let fault = *self.plan.faults.choose(&mut self.rng).expect("some fault is on");
-            let node = if fault.loses_data() { storm.victim } else { self.any_node() };
+            if self.machine(storm.victim).is_damaged && self.rng.random() {
+                self.inflict(Fault::Inspect, storm.victim);
+            }
             if self.admits(storm, fault, node) {
                 self.inflict(fault, node);
                 let lasts = one_of(&mut self.rng, [20, 500, 500, 2500, 9000]);

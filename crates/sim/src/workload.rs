@@ -60,6 +60,11 @@ impl Workload {
         (0..=size_bytes / CHUNK_BYTES).map(move |border| workload.arena(border, size_bytes))
     }
 
+    /// Every part of a chunk that may be written.
+    pub(crate) fn ends_of_a_chunk(&self) -> [Range; 2] {
+        [0, CHUNK_BYTES - self.reach_bytes].map(|offset| Range::new(offset, self.reach_bytes))
+    }
+
     fn arena(&self, border: u64, size_bytes: u64) -> Range {
         let start = (border * CHUNK_BYTES).saturating_sub(self.reach_bytes);
         Range::new(start, size_bytes.min(border * CHUNK_BYTES + self.reach_bytes) - start)

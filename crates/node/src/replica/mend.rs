@@ -104,7 +104,9 @@ impl Replica {
 
         let id = host.rng.random();
         (mending.asked, mending.due) = (Some(id), host.now + ANSWER_WITHIN);
-        let through = self.group.applied().last().min(host.store.max_stamp(self.chunk, range));
+        // What the blocks show beyond the applied entries will be applied again, unless a copy brought it.
+        let stamp = host.store.max_stamp(self.chunk, range);
+        let through = if self.group.is_receiving_copy() { stamp } else { stamp.min(self.group.applied().last()) };
         self.send(
             turn,
             source,
