@@ -234,6 +234,11 @@ impl Group {
         }
     }
 
+    /// Whether it leads, though perhaps it does not serve yet.
+    pub fn is_leader(&self) -> bool {
+        matches!(self.role, Role::Leader(_))
+    }
+
     /// Whether it leads, with the earlier terms sealed and applied.
     pub fn is_serving(&self) -> bool {
         matches!(self.role, Role::Leader(_)) && self.serving_leader().is_ok()

@@ -89,8 +89,9 @@ impl Host {
 
     /// Whether a payload fits now, with `spare` more to come without passing the capacity.
     pub fn has_room(&self, payload_bytes: u64, spare_bytes: u64) -> bool {
-        payload_bytes == 0
-            || self.store.room_bytes() >= payload_bytes + spare_bytes && self.store.has_room(payload_bytes)
+        // Asking for all of it is how the store learns that it is full, though it has some room left.
+        let fits = self.store.room_bytes() >= payload_bytes + spare_bytes;
+        payload_bytes == 0 || self.store.has_room(payload_bytes + if fits { 0 } else { spare_bytes })
     }
 
     pub fn is_full(&self) -> bool {

@@ -35,6 +35,7 @@ pub(crate) struct Replica {
     copies: Vec<copy_out::Outgoing>,
     incoming: Option<copy_in::Incoming>,
     mending: Option<Box<mend::Mending>>,
+    last_mended: Option<Range>,
     steering: steering::Steering,
 }
 
@@ -57,6 +58,7 @@ impl Replica {
             copies: Vec::new(),
             incoming: None,
             mending: None,
+            last_mended: None,
         }
     }
 
@@ -72,6 +74,7 @@ impl Replica {
             self.group.handle_timeout(&turn.links());
         }
         self.advance_steering(turn);
+        self.advance_mend(turn);
         loop {
             self.poll(turn);
             let (admitted, ended) = (self.retry_parked(turn), self.advance_copies(turn));
@@ -80,7 +83,6 @@ impl Replica {
             }
         }
         self.fresh.clear();
-        self.advance_mend(turn);
 
         let waits_for = self.group.timer(&turn.links());
         let due = self.timer.set(turn.host, waits_for, self.group.term());

@@ -232,9 +232,7 @@ impl Simulation {
         }
         for (chunk, group) in self.groups().iter().filter(|(_, group)| !is_whole(group)) {
             for ReplicaReport { replica, term, suspect, leading, .. } in group {
-                let node =
-                    &self.machines[replica.node.0 as usize - 1].running.as_ref().expect("it reported").node;
-                tracing::trace!(%chunk, group = ?node.group(*chunk), "is stuck");
+                tracing::trace!(%chunk, group = ?self.group(replica.node, *chunk), "is stuck");
                 let leading = leading.as_ref().map(|it| {
                     format!(
                         "leads {} learners {} in sync {}",

@@ -138,6 +138,7 @@ impl Control {
                 complete,
                 report: running.node.report(),
             };
+            count("reports of a full disk", beat.report.full.into());
             let heard =
                 self.decide(|cluster| cluster.admit(now, &beat)).map(|cluster| cluster.hear(now, beat));
             running.reported = (heard == Some(Heard::Current)).then_some((version, now));

@@ -310,9 +310,8 @@ impl Simulation {
     fn replace_volume(&mut self) -> Option<()> {
         let (old, chunks) = (self.any_volume(), *self.plan.volumes.choose(&mut self.rng)?);
         self.create_volume(chunks)?;
-        self.control.decide(|cluster| cluster.delete(&old.to_string(), true)).expect("the manager is up");
-        self.gateways.retain(|gateway| gateway.id != old);
-        self.histories.remove(&old).map(drop)
+        self.delete(old);
+        Some(())
     }
 
     fn any_volume(&mut self) -> VolumeId {

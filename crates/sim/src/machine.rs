@@ -51,7 +51,7 @@ pub(crate) struct Running {
 }
 
 impl Machine {
-    pub fn new(id: NodeId, world: &World, plan: &Plan, rng: &mut Rng) -> Self {
+    pub fn new(id: NodeId, world: &World, plan: &Plan) -> Self {
         Self {
             id,
             host: world.host([10, 0, 0, id.0 as u8]),
@@ -59,7 +59,7 @@ impl Machine {
             witness: VirtWitness::default(),
             running: None,
             start_at: Some(Time::default()),
-            cramped_bytes: plan.cramped_bytes.filter(|_| rng.random_ratio(2, 3)),
+            cramped_bytes: plan.cramped_bytes.get(id.0 as usize - 1).copied(),
             backup: Image::default(),
             is_isolated: false,
             is_doubted: false,

@@ -22,8 +22,8 @@ pub struct Plan {
     pub volumes: Vec<u64>,
     /// Every node's settings, but for its id.
     pub node: Config,
-    /// The capacity that a node has until the first healing, if it is not ample.
-    pub cramped_bytes: Option<u64>,
+    /// The capacities that the first few nodes have until the first healing. Others have ample.
+    pub cramped_bytes: Vec<u64>,
     /// The manager's settings.
     pub policy: Policy,
     /// The longest time between two of the manager's dealings with its nodes.
@@ -67,7 +67,9 @@ impl Plan {
             seed,
             nodes: one_of(rng, [3, 3, 4, 4, 5, 6, 7]),
             node: node_config(rng),
-            cramped_bytes: rng.random_ratio(1, 5).then(|| MIN_STORE_BYTES + rng.random_range(0..8) * MIB),
+            cramped_bytes: (0..one_of(rng, [0, 0, 0, 0, 0, 1, 2, 7]))
+                .map(|_| MIN_STORE_BYTES + one_of(rng, [0, 0, 1, 4]) * MIB)
+                .collect(),
             policy: Policy {
                 repair_wait: Duration::from_secs(rng.random_range(4..=8)),
                 copies_per_node: one_of(rng, [1, 4]),
@@ -104,7 +106,7 @@ impl Plan {
             nodes: 3,
             volumes: vec![2],
             node: Config::new(NodeId(0), Ordering::Parallel),
-            cramped_bytes: None,
+            cramped_bytes: Vec::new(),
             policy: Policy { repair_wait: Duration::from_secs(5), ..Policy::default() },
             control_pause: Duration::from_millis(20),
             net: NetConfig::default(),

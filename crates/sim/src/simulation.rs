@@ -5,9 +5,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use parvol_client::Request;
+use parvol_consensus::Group;
 use parvol_io::virt::{Drive, Host, World};
 use parvol_types::control::NodeReport;
-use parvol_types::{NodeId, Range, Time, VolumeId};
+use parvol_types::{ChunkId, NodeId, Range, Time, VolumeId};
 use rand::{Rng as _, SeedableRng};
 
 use crate::control::Control;
@@ -40,9 +41,7 @@ impl Simulation {
         let world = World::new(rng.random());
         world.configure_net(plan.net);
         let mut simulation = Self {
-            machines: (1..=plan.nodes as u32)
-                .map(|id| Machine::new(NodeId(id), &world, &plan, &mut rng))
-                .collect(),
+            machines: (1..=plan.nodes as u32).map(|id| Machine::new(NodeId(id), &world, &plan)).collect(),
             gateways: Vec::new(),
             histories: BTreeMap::new(),
             control: Control::new(plan.policy),
@@ -156,6 +155,28 @@ impl Simulation {
     /// A node's drive.
     pub fn drive(&self, node: NodeId) -> Drive {
         self.machines[node.0 as usize - 1].drive.clone()
+    }
+
+    /// A node's place on the network.
+    pub fn host(&self, node: NodeId) -> Host {
+        self.machines[node.0 as usize - 1].host.clone()
+    }
+
+    /// A node's part in a group, if it runs and has one.
+    pub fn group(&self, node: NodeId, chunk: ChunkId) -> Option<&Group> {
+        self.machines[node.0 as usize - 1].running.as_ref()?.node.group(chunk)
+    }
+
+    /// Kills a volume's gateways.
+    pub fn detach(&mut self, volume: VolumeId) {
+        self.gateways.retain(|gateway| gateway.id != volume);
+    }
+
+    /// Deletes a volume. The manager must be up.
+    pub fn delete(&mut self, volume: VolumeId) {
+        self.control.decide(|cluster| cluster.delete(&volume.to_string(), true)).expect("the manager is up");
+        self.detach(volume);
+        self.histories.remove(&volume);
     }
 
     /// Starts one more gateway for a volume, unless the manager is down. Earlier ones run on.

@@ -131,6 +131,8 @@ impl Simulation {
         }
         self.demand_answers()?;
         if self.rng.random() {
+            let nodes = self.machines.iter_mut().filter_map(|machine| machine.running.as_mut());
+            nodes.for_each(|running| running.wants_orders = true);
             self.demand("the manager's last word to arrive", |simulation| simulation.has_obeyed(victim))?;
             self.inflict(Fault::StopManager, victim);
         }

@@ -35,6 +35,21 @@ impl Group {
         }
     }
 
+    /// Gives way, as a candidate that lacks entries or a leader that cannot read its blocks. The
+    /// others may do better, but would back this replica again if it stood at once. Asking with no
+    /// standing makes them stand.
+    pub fn withdraw(&mut self) {
+        let others: Vec<ReplicaId> = match &self.role {
+            Role::Candidate(candidate) => candidate.voters().collect(),
+            Role::Leader(leader) => leader.voters().map(|peer| peer.id).collect(),
+            Role::Follower(_) => return,
+        };
+        let none = Standing { lineage: Term(0), prefix: Index(0) };
+        self.effects.extend(others.into_iter().map(|to| send(self.term, to, Body::Poll(none))));
+        self.step_down();
+        self.withdrawn = true;
+    }
+
     /// This replica's standing, and the members by which it would count votes.
     ///
     /// A voter that holds its own removal, not known to be committed, stands as if its log ended

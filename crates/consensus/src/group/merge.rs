@@ -8,7 +8,7 @@ use parvol_types::{EntryId, Index, ReplicaId, Term};
 use super::election::is_enough;
 use super::leadership::Leader;
 use super::{Group, Role, send};
-use crate::{Body, Canvass, Effect, Entry, Marks, Members, Standing, Vote};
+use crate::{Body, Canvass, Effect, Entry, Marks, Members, Vote};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Candidate {
@@ -17,6 +17,13 @@ pub(super) struct Candidate {
     canvassed: bool,
     votes: BTreeMap<ReplicaId, Vote>,
     filled: u64,
+}
+
+impl Candidate {
+    /// Who has voted for it.
+    pub fn voters(&self) -> impl Iterator<Item = ReplicaId> {
+        self.votes.keys().copied()
+    }
 }
 
 /// How the open term ends.
@@ -36,6 +43,7 @@ enum Fate {
 impl Group {
     pub(super) fn campaign(&mut self, term: Term) {
         let members = self.standing().1.clone();
+        // Only a liar's term is at the limit, and a state saved beyond it would not open again.
         if members.has_voter(self.me) && term.0 <= MAX_COUNTER {
             self.enter_term(term);
             self.save(true);
@@ -112,16 +120,6 @@ impl Group {
     pub(super) fn has_votes(&self, candidate: &Candidate) -> bool {
         let vote = |id| candidate.votes.get(&id).map(|vote| vote.suspect);
         is_enough(&candidate.members, |id| if id == self.me { Some(self.suspect) } else { vote(id) })
-    }
-
-    /// Gives up a merge that lacks entries, not votes. Others may be able to do without them, but
-    /// would back this replica again if it stood at once. Asking with no standing makes them stand.
-    pub(super) fn withdraw(&mut self) {
-        let Role::Candidate(candidate) = &self.role else { return };
-        let none = Standing { lineage: Term(0), prefix: Index(0) };
-        self.effects.extend(candidate.votes.keys().map(|&to| send(self.term, to, Body::Poll(none))));
-        self.step_down();
-        self.withdrawn = true;
     }
 
     /// Decides every slot of the open term, or nothing while a vote or an entry is still needed.

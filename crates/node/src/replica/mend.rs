@@ -2,6 +2,9 @@
 //!
 //! That replica's blocks will do if it has applied every entry that this one has applied to the
 //! range. They may be newer: such entries are final, and will be applied here too.
+//!
+//! A leader whose damage cannot be mended, or comes straight back, gives way: reads and copies wait
+//! for it, and the other two may be sound.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -47,6 +50,9 @@ impl Mending {
 
 impl Replica {
     pub(super) fn mend(&mut self, host: &Host, damaged: &[Range]) {
+        if self.last_mended.take_if(|mended| damaged.iter().any(|range| range.overlaps(*mended))).is_some() {
+            self.give_way();
+        }
         let new = || Box::new(Mending { ranges: VecDeque::new(), asked: None, attempts: 0, due: host.now });
         let ranges = &mut self.mending.get_or_insert_with(new).ranges;
         for range in damaged {
@@ -57,6 +63,13 @@ impl Replica {
                     ranges.push_back(piece);
                 }
             }
+        }
+    }
+
+    fn give_way(&mut self) {
+        if self.group.is_leader() {
+            tracing::warn!(chunk = %self.chunk, "giving up the lead, since damage here is not being mended");
+            self.group.withdraw();
         }
     }
 
@@ -76,6 +89,13 @@ impl Replica {
 
     pub(super) fn advance_mend(&mut self, turn: &mut Turn) {
         let host = &mut *turn.host;
+        if self
+            .mending
+            .as_ref()
+            .is_some_and(|mending| mending.due <= host.now && mending.attempts >= ATTEMPTS)
+        {
+            self.give_way();
+        }
         let Some(mending) = self.mending.as_mut().filter(|mending| mending.due <= host.now) else { return };
         if let Some(&range) = mending.ranges.front().filter(|_| mending.attempts >= ATTEMPTS) {
             mending.pass_on();
@@ -106,7 +126,8 @@ impl Replica {
         (mending.asked, mending.due) = (Some(id), host.now + ANSWER_WITHIN);
         // What the blocks show beyond the applied entries will be applied again, unless a copy brought it.
         let stamp = host.store.max_stamp(self.chunk, range);
-        let through = if self.group.is_receiving_copy() { stamp } else { stamp.min(self.group.applied().last()) };
+        let through =
+            if self.group.is_receiving_copy() { stamp } else { stamp.min(self.group.applied().last()) };
         self.send(
             turn,
             source,
@@ -144,6 +165,7 @@ impl Replica {
                 tracing::info!(chunk = %self.chunk, ?range, source = %from, "mended");
                 host.store.install(self.chunk, range.offset, payload.into_bytes(), stamp);
                 host.counters.damage_mended += 1;
+                self.last_mended = Some(range);
                 mending.pass_on();
             }
             _ => (mending.asked, mending.due) = (None, host.now + ASK_AGAIN_AFTER),

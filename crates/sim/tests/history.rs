@@ -1,0 +1,157 @@
+//! The checker rejects each kind of wrong history, and accepts its nearest right one.
+
+use parvol_client::{Failure, Reply, Request};
+use parvol_sim::{History, Turn, Violation, WriteId, fill};
+use parvol_types::limits::SECTOR_BYTES;
+use parvol_types::{Epoch, Range, VolumeId};
+
+const VOLUME: VolumeId = VolumeId(1);
+/// The last sector of one chunk and the first of the next.
+const BOTH: Range = Range::new(7 * SECTOR_BYTES, 2 * SECTOR_BYTES);
+const ZEROES: Option<WriteId> = None;
+
+struct Owner {
+    history: History,
+    epoch: Epoch,
+}
+
+impl Owner {
+    fn new() -> Self {
+        Self { history: History::new(VOLUME, 8 * SECTOR_BYTES), epoch: Epoch(1) }
+    }
+
+    fn take_over(&mut self) {
+        self.epoch = self.epoch.next();
+        self.history.owned(self.epoch);
+    }
+
+    fn issue(&mut self, epoch: Epoch) -> (Turn, Option<WriteId>) {
+        let id = self.history.next_write();
+        let write = Request::Write { offset: BOTH.offset, data: fill(VOLUME, id, BOTH) };
+        (self.history.issue(epoch, &write), Some(id))
+    }
+
+    fn write(&mut self) -> Option<WriteId> {
+        let (turn, id) = self.issue(self.epoch);
+        self.history.answer(turn, &Ok(Reply::Done)).unwrap();
+        id
+    }
+
+    fn read(&mut self, shown: [Option<WriteId>; 2]) -> Result<(), Violation> {
+        let turn = self.history.issue(self.epoch, &Request::Read(BOTH));
+        self.history.answer(turn, &Ok(data(shown)))
+    }
+}
+
+fn data(shown: [Option<WriteId>; 2]) -> Reply {
+    let sector = |(offset, write): (u64, Option<WriteId>)| match write {
+        Some(write) => fill(VOLUME, write, Range::new(offset, SECTOR_BYTES)).to_vec(),
+        None => vec![0; SECTOR_BYTES as usize],
+    };
+    let offsets = [BOTH.offset, BOTH.offset + SECTOR_BYTES];
+    Reply::Data(offsets.into_iter().zip(shown).flat_map(sector).collect())
+}
+
+#[test]
+fn a_stale_read_and_a_lost_write() {
+    let mut owner = Owner::new();
+    let (old, new) = (owner.write(), owner.write());
+    assert_eq!(owner.read([new, new]), Ok(()));
+    assert!(matches!(owner.read([old, old]), Err(Violation::Missed { .. })));
+    assert!(matches!(owner.read([ZEROES, ZEROES]), Err(Violation::Missed { .. })));
+}
+
+#[test]
+fn a_torn_write() {
+    let mut owner = Owner::new();
+    let (old, (_, new)) = (owner.write(), owner.issue(Epoch(1)));
+    owner.take_over();
+    assert!(owner.read([new, old]).is_err());
+}
+
+#[test]
+fn overlaps_in_the_order_of_their_answers() {
+    let mut owner = Owner::new();
+    let (turn, first) = owner.issue(Epoch(1));
+    owner.write();
+    owner.history.answer(turn, &Ok(Reply::Done)).unwrap();
+    assert!(matches!(owner.read([first, first]), Err(Violation::Missed { .. })));
+}
+
+#[test]
+fn an_unanswered_write_may_land_or_vanish_but_not_both() {
+    for lands in [true, false] {
+        let mut owner = Owner::new();
+        let (old, (_, new)) = (owner.write(), owner.issue(Epoch(1)));
+        owner.take_over();
+        let (first, then) = if lands { (new, old) } else { (old, new) };
+        assert_eq!(owner.read([first, first]), Ok(()));
+        assert!(owner.read([then, then]).is_err());
+    }
+}
+
+#[test]
+fn an_answer_that_the_next_owner_has_disproved() {
+    let mut owner = Owner::new();
+    let (turn, _) = owner.issue(Epoch(1));
+    owner.take_over();
+    assert_eq!(owner.read([ZEROES, ZEROES]), Ok(()));
+    assert!(matches!(owner.history.answer(turn, &Ok(Reply::Done)), Err(Violation::Flipped { .. })));
+}
+
+#[test]
+fn a_refused_write_that_landed() {
+    let mut owner = Owner::new();
+    let (turn, refused) = owner.issue(Epoch(1));
+    owner.take_over();
+    owner.history.answer(turn, &Err(Failure::Fenced { certain: true })).unwrap();
+    assert!(matches!(owner.read([refused, refused]), Err(Violation::Flipped { .. })));
+}
+
+#[test]
+fn an_old_owner_that_is_served_after_a_takeover() {
+    let mut owner = Owner::new();
+    owner.take_over();
+    let (write, late) = owner.issue(Epoch(1));
+    assert_eq!(owner.history.answer(write, &Ok(Reply::Done)), Err(Violation::Unfenced(write)));
+    assert!(matches!(owner.read([late, late]), Err(Violation::Flipped { .. })));
+    let read = owner.history.issue(Epoch(1), &Request::Read(BOTH));
+    assert_eq!(owner.history.answer(read, &Ok(data([ZEROES, ZEROES]))), Err(Violation::Unfenced(read)));
+}
+
+#[test]
+fn a_trim_is_atomic_only_within_a_chunk_and_stays_once_seen() {
+    let mut owner = Owner::new();
+    let old = owner.write();
+    owner.history.issue(Epoch(1), &Request::Zero(BOTH));
+    owner.take_over();
+    assert_eq!(owner.read([ZEROES, old]), Ok(()));
+    assert!(owner.read([old, old]).is_err());
+    assert!(owner.read([ZEROES, ZEROES]).is_err());
+}
+
+#[test]
+fn bytes_from_another_place_or_a_later_write() {
+    let mut owner = Owner::new();
+    let write = owner.write().unwrap();
+    let read = owner.history.issue(Epoch(1), &Request::Read(BOTH));
+    let misplaced = Reply::Data(fill(VOLUME, write, Range::new(0, BOTH.len)));
+    assert!(matches!(owner.history.answer(read, &Ok(misplaced)), Err(Violation::Garbage { .. })));
+
+    let mut owner = Owner::new();
+    let (read, later) = (owner.history.issue(Epoch(1), &Request::Read(BOTH)), owner.write());
+    assert!(matches!(
+        owner.history.answer(read, &Ok(data([later, later]))),
+        Err(Violation::Premature { .. })
+    ));
+}
+
+#[test]
+fn block_status_that_hides_data() {
+    let mut owner = Owner::new();
+    owner.write();
+    let turn = owner.history.issue(Epoch(1), &Request::Extents(BOTH));
+    let status = |written| Ok(Reply::Extents { written, through: BOTH.end() });
+    assert_eq!(owner.history.answer(turn, &status(vec![BOTH])), Ok(()));
+    assert!(matches!(owner.history.answer(turn, &status(vec![])), Err(Violation::Missed { .. })));
+}

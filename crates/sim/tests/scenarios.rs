@@ -1,0 +1,177 @@
+//! Promises that chance would seldom test, and bugs that seeds have found, played by hand.
+
+use std::time::Duration;
+
+use parvol_client::Request;
+use parvol_sim::{Fault, Plan, Simulation, Violation};
+use parvol_types::limits::{KIB, MIB, MIN_STORE_BYTES};
+use parvol_types::{ChunkId, NodeId, Range, VolumeId};
+
+type Outcome = Result<(), Violation>;
+
+const VOLUME: VolumeId = VolumeId(1);
+const CHUNK: ChunkId = ChunkId { volume: VOLUME, index: 0 };
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const PAGE: Range = Range::new(0, 16 * KIB);
+const LONG: Duration = Duration::from_secs(30);
+
+/// A quiet cluster with one chunk, and that chunk's leader and followers.
+fn start(plan: Plan) -> Result<(Simulation, [NodeId; 3]), Violation> {
+    let mut cluster = Simulation::start(Plan { volumes: vec![1], ..plan })?;
+    cluster.demand_answers()?;
+    cluster.run_for(LONG)?;
+    let mut nodes = NODES;
+    nodes.sort_by_key(|&node| !cluster.group(node, CHUNK).unwrap().is_serving());
+    Ok((cluster, nodes))
+}
+
+fn write(cluster: &mut Simulation, range: Range) -> Outcome {
+    cluster.write(VOLUME, range)?;
+    while !cluster.is_idle() {
+        cluster.run_for(Duration::from_micros(100))?;
+    }
+    Ok(())
+}
+
+fn write_pages(cluster: &mut Simulation, pages: u64) -> Outcome {
+    (0..pages).try_for_each(|page| write(cluster, Range::new(page * PAGE.len, PAGE.len)))
+}
+
+fn cut(cluster: &Simulation, one: NodeId, other: NodeId) {
+    cluster.host(one).cut_to(&cluster.host(other));
+    cluster.host(other).cut_to(&cluster.host(one));
+}
+
+#[test]
+fn an_old_disk_stalls_the_chunk_while_the_only_other_holder_is_down() -> Outcome {
+    for seed in 0..8 {
+        let (mut cluster, mut nodes) = start(Plan::plain(seed))?;
+        nodes.rotate_left(seed as usize % 3);
+        let [forgetful, holder, absent] = nodes;
+        write(&mut cluster, PAGE)?;
+        cluster.inflict(Fault::Kill, absent);
+        cluster.run_for(Duration::from_secs(1))?;
+        cluster.inflict(Fault::BackUp, forgetful);
+        write(&mut cluster, PAGE)?;
+
+        cluster.inflict(Fault::Kill, holder);
+        cluster.inflict(Fault::RollBack, forgetful);
+        cluster.cure(Fault::RollBack, forgetful);
+        cluster.cure(Fault::Kill, absent);
+        cluster.submit(VOLUME, Request::Read(PAGE))?;
+        assert!(!cluster.run_until(LONG, |cluster| cluster.is_idle())?, "the read was answered");
+
+        cluster.heal()?;
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
+/// Beyond the contract, so that the run as a whole is shown to notice a lost write.
+#[test]
+fn three_old_disks_fail_the_audit() -> Outcome {
+    let (mut cluster, _) = start(Plan::plain(1))?;
+    NODES.into_iter().for_each(|node| cluster.inflict(Fault::BackUp, node));
+    write(&mut cluster, PAGE)?;
+    NODES.into_iter().for_each(|node| cluster.inflict(Fault::RollBack, node));
+    cluster.heal()?;
+    assert!(matches!(cluster.audit(), Err(Violation::Missed { .. })));
+    Ok(())
+}
+
+#[test]
+fn full_disks_still_elect_fence_read_and_trim() -> Outcome {
+    for seed in 0..8 {
+        let plan = Plan { cramped_bytes: vec![2 * MIN_STORE_BYTES; 3], ..Plan::plain(seed) };
+        let (mut cluster, [leader, ..]) = start(plan)?;
+        let len = [4 * KIB, 16 * KIB, 128 * KIB, MIB][seed as usize % 4];
+        let mut written = Range::new(0, 0);
+        while cluster.run_until(Duration::from_secs(5), |cluster| cluster.is_idle())? {
+            for _ in 0..16 {
+                cluster.write(VOLUME, Range::new(written.end(), len))?;
+                written.len += len;
+            }
+        }
+        assert!(cluster.report(leader).unwrap().full);
+
+        cluster.detach(VOLUME);
+        cluster.inflict(Fault::Kill, leader);
+        cluster.attach(VOLUME, None);
+        cluster.submit(VOLUME, Request::Read(written))?;
+        cluster.submit(VOLUME, Request::Zero(written))?;
+        cluster.demand_answers()?;
+        cluster.cure(Fault::Kill, leader);
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_drained_node_and_a_lost_one_end_up_with_nothing_to_hold() -> Outcome {
+    let mut cluster = Simulation::start(Plan { nodes: 5, volumes: vec![6], ..Plan::plain(1) })?;
+    cluster.burst(500);
+    cluster.demand_answers()?;
+    cluster.inflict(Fault::Drain, NodeId(1));
+    cluster.inflict(Fault::Lose, NodeId(2));
+    cluster.burst(500);
+    cluster.demand("the drain", |cluster| cluster.report(NodeId(1)).unwrap().replicas.is_empty())?;
+    cluster.audit()
+}
+
+#[test]
+fn a_leader_that_can_read_nothing_gives_way() -> Outcome {
+    let (mut cluster, [leader, ..]) = start(Plan::plain(1))?;
+    // Long enough that its first part has left memory by the time that its last is mended.
+    let range = Range::new(0, 4 * MIB);
+    write(&mut cluster, range)?;
+    cluster.inflict(Fault::FailReads, leader);
+    cluster.submit(VOLUME, Request::Read(range))?;
+    cluster.demand_answers()
+}
+
+#[test]
+fn a_damaged_leader_that_reaches_only_a_laggard_gives_way() -> Outcome {
+    let mut plan = Plan::plain(1);
+    plan.node.group.retain_entries = 2;
+    let (mut cluster, [leader, sound, laggard]) = start(plan)?;
+    cluster.inflict(Fault::Kill, laggard);
+    write_pages(&mut cluster, 16)?;
+    cluster.run_for(Duration::from_secs(1))?;
+    (0..8).for_each(|_| cluster.inflict(Fault::FlipData, leader));
+
+    cluster.cure(Fault::Kill, laggard);
+    cut(&cluster, leader, sound);
+    cluster.submit(VOLUME, Request::Read(PAGE))?;
+    cluster.write(VOLUME, PAGE)?;
+    cluster.demand_answers()
+}
+
+#[test]
+fn a_mend_does_not_undo_what_a_copy_has_brought() -> Outcome {
+    let mut plan = Plan::plain(1);
+    (plan.node.group.retain_entries, plan.node.copy_bytes_per_second) = (0, MIB);
+    let (mut cluster, [receiver, leader, laggard]) = start(plan)?;
+    cluster.inflict(Fault::Kill, receiver);
+    cluster.run_for(Duration::from_secs(1))?;
+    assert!(cluster.group(leader, CHUNK).unwrap().is_serving());
+
+    // The laggard stores the write, and never hears that it is committed.
+    write(&mut cluster, Range::new(0, 2 * MIB))?;
+    cut(&cluster, leader, laggard);
+    cluster.run_for(Duration::from_millis(200))?;
+    cluster.cure(Fault::Kill, receiver);
+
+    // The leader has callers, so the copy is slow. Its first piece is found damaged meanwhile.
+    for tenth in 0..30 {
+        cluster.inflict(Fault::Inspect, leader);
+        if tenth == 8 {
+            assert!(cluster.group(receiver, CHUNK).unwrap().is_receiving_copy());
+            cluster.inflict(Fault::FailReads, receiver);
+            cluster.inflict(Fault::Inspect, receiver);
+        }
+        cluster.run_for(Duration::from_millis(100))?;
+        cluster.cure(Fault::FailReads, receiver);
+    }
+    cluster.heal()?;
+    cluster.audit()
+}

@@ -1,0 +1,91 @@
+//! A fixed set of seeds, which must pass, reach what they are meant to reach, and replay exactly.
+
+use std::num::NonZero;
+use std::thread::available_parallelism;
+
+use parvol_sim::{Plan, run, soak};
+
+const SEEDS: u64 = 400;
+
+const MUST_REACH: [&str; 25] = [
+    "changes acknowledged",
+    "reads checked",
+    "block status checked",
+    "requests fenced",
+    "requests timed out",
+    "elections that met holes",
+    "holes filled",
+    "holes skipped",
+    "entries sent again from the log",
+    "passes of copies",
+    "damage mended",
+    "steps of repair",
+    "steps of balancing",
+    "clean shutdowns",
+    "verifications",
+    "reports of a full disk",
+    "power was lost during a start",
+    "outages that were outlasted",
+    "logged: cleared to vote again",
+    "logged: an earlier owner's border write stands",
+    "logged: an earlier owner's border write is aborted",
+    "logged: a copy failed, and will start again",
+    "logged: a node retired its disk",
+    "logged: a store was too damaged to open",
+    "logged: giving up the lead, since damage here is not being mended",
+];
+
+fn threads() -> usize {
+    available_parallelism().map_or(1, NonZero::get)
+}
+
+#[test]
+fn the_fixed_seeds_keep_every_promise() {
+    let soak = soak((0..SEEDS).map(Plan::draw), threads(), |soak| soak.failed.is_empty());
+    if let Some(failed) = soak.failed.first() {
+        panic!("{failed}");
+    }
+    for what in MUST_REACH {
+        assert!(soak.reached.get(what).is_some_and(|&times| times > 0), "never reached: {what}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_on_any_thread() {
+    let play = || (0..8).map(|seed| run(Plan::draw(seed), false)).collect::<Vec<_>>();
+    let (elsewhere, here) = (std::thread::spawn(play), play());
+    assert_eq!(elsewhere.join().unwrap(), here);
+    assert!(here.windows(2).all(|pair| pair[0].result != pair[1].result));
+}
+
+/// `cargo test -p parvol-sim --features planted-faults`
+#[cfg(feature = "planted-faults")]
+#[test]
+fn mistakes_planted_in_the_protocol_are_caught() {
+    use parvol_consensus::Fault::*;
+
+    let mut missed = Vec::new();
+    for mistake in [
+        NoSeal,
+        IgnoreLookBehind,
+        AckBeforeSync,
+        SkipCheckpointed,
+        ApplyDuplicate,
+        RetryOverSuccessor,
+        SuspectVotes,
+        AbortWithoutEntry,
+        ReadUnconfirmed,
+        ChangeBeforeBarrier,
+    ] {
+        let plans = (0..1500).map(Plan::draw).map(|mut plan| {
+            plan.node.group.planted = Some(mistake);
+            plan
+        });
+        let soak = soak(plans, threads(), |soak| soak.failed.is_empty());
+        match soak.failed.iter().min_by_key(|failed| failed.0) {
+            Some(failed) => println!("{mistake:?}: seed {}: {}", failed.0, failed.1),
+            None => missed.push(mistake),
+        }
+    }
+    assert_eq!(missed, []);
+}
