@@ -15,6 +15,7 @@
 
 mod batch;
 mod checkpoint;
+mod cleaning;
 mod compaction;
 mod device;
 mod growth;

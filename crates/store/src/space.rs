@@ -49,6 +49,15 @@ impl Space {
         self.free
     }
 
+    pub fn empty_segments(&self) -> usize {
+        self.ranked.iter().rev().take(64).take_while(|(rank, _)| *rank == 65).count()
+    }
+
+    /// The segments that are partly used, the emptiest first.
+    pub fn emptiest(&self) -> impl Iterator<Item = u32> {
+        self.ranked.iter().rev().filter(|(rank, _)| *rank < 65).map(|&(_, Reverse(segment))| segment)
+    }
+
     /// Adds free blocks at the end.
     pub fn grow_to(&mut self, blocks: u32) {
         let old = self.pins.len() as u32;
