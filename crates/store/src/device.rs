@@ -28,8 +28,8 @@ pub struct Device<D> {
     in_flight: BTreeMap<u64, (Purpose, Option<Time>)>,
 }
 
-/// A synced write of `parts`, each padded to whole blocks, from `block` on.
-pub fn write_op<'a>(block: u32, parts: impl Iterator<Item = &'a [u8]> + Clone) -> DiskOp {
+/// A write of `parts`, each padded to whole blocks, from `block` on.
+pub fn write_op<'a>(block: u32, parts: impl Iterator<Item = &'a [u8]> + Clone, sync: bool) -> DiskOp {
     let padded = |part: &[u8]| part.len().next_multiple_of(BLOCK_BYTES as usize);
     let mut buffer = Buffer::zeroed(parts.clone().map(padded).sum());
     let mut at = 0;
@@ -37,7 +37,12 @@ pub fn write_op<'a>(block: u32, parts: impl Iterator<Item = &'a [u8]> + Clone) -
         buffer[at..at + part.len()].copy_from_slice(part);
         at += padded(part);
     }
-    DiskOp::Write { offset: Run::block(block).offset_bytes(), bytes: Bytes::from_owner(buffer), sync: true }
+    DiskOp::Write { offset: Run::block(block).offset_bytes(), bytes: Bytes::from_owner(buffer), sync }
+}
+
+/// Groups parts that follow each other on the disk.
+pub fn joined(parts: &[(u32, Bytes)]) -> impl Iterator<Item = &[(u32, Bytes)]> {
+    parts.chunk_by(|a, b| u64::from(a.0) + blocks_for(a.1.len() as u64) == u64::from(b.0))
 }
 
 fn read_op(run: Run) -> DiskOp {
@@ -60,9 +65,9 @@ impl<D: Disk> Device<D> {
     }
 
     /// Writes each part at its block, joining neighbours. Gives the number of writes.
-    pub fn write(&mut self, parts: &[(u32, Bytes)], purpose: Purpose, now: Time) -> usize {
-        let joined = parts.chunk_by(|a, b| u64::from(a.0) + blocks_for(a.1.len() as u64) == u64::from(b.0));
-        let ops = joined.map(|parts| write_op(parts[0].0, parts.iter().map(|(_, bytes)| &bytes[..])));
+    pub fn write(&mut self, parts: &[(u32, Bytes)], sync: bool, purpose: Purpose, now: Time) -> usize {
+        let ops =
+            joined(parts).map(|parts| write_op(parts[0].0, parts.iter().map(|(_, bytes)| &bytes[..]), sync));
         ops.map(|op| self.submit(op, purpose, Some(now))).count()
     }
 
@@ -75,7 +80,7 @@ impl<D: Disk> Device<D> {
     }
 
     pub fn oldest_write(&self) -> Option<Time> {
-        self.in_flight.values().find_map(|&(_, started)| started)
+        self.in_flight.values().filter_map(|&(_, started)| started).min()
     }
 
     fn identify(&mut self, Completion { token, result }: Completion) -> (Purpose, Outcome) {

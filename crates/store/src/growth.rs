@@ -8,15 +8,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use parvol_io::{Buffer, Disk, DiskOp};
 use parvol_types::Time;
+use parvol_types::limits::GIB;
 
 use crate::device::{Device, Purpose};
-use crate::layout::{Run, SEGMENT_BLOCKS};
+use crate::layout::{BLOCK_BYTES, Run, SEGMENT_BLOCKS};
 use crate::space::Space;
 
 /// How long to leave a full file system alone.
 const REST: Duration = Duration::from_secs(1);
 /// How long a refused payload is expected to come back. It outlasts a rest.
 const MEMORY: Duration = Duration::from_secs(2);
+
+const MOST_AHEAD_BLOCKS: u64 = GIB / BLOCK_BYTES;
+const MOST_SPREAD: u64 = 3;
 
 pub struct Growth {
     capacity: u64,
@@ -71,19 +75,27 @@ impl Growth {
             .then(|| self.asked_at + REST)
     }
 
-    /// Adds a step if `room` is short. Half of what is used keeps free space in runs worth writing.
+    /// Adds a step if `room` is short. While there is capacity it also trades space for speed: scattered
+    /// free space takes more writes, so then the file may grow to a few times what is used.
     pub fn turn(&mut self, room: u64, space: &Space, device: &mut Device<impl Disk>, now: Time) {
         let wanted = self.wanted_blocks();
         if self.just_refused.take() > 0 {
             self.lately_refused = Some((wanted, now));
         }
         self.lately_refused.take_if(|(blocks, when)| *blocks <= room || now - *when >= MEMORY);
-        let goal = wanted + self.least_room.max((space.total() - room) / 2);
+        let used = space.total() - room;
+        let goal = self.least_room + (used / 8).min(MOST_AHEAD_BLOCKS);
+        let scattered = space.roomy() < self.least_room && space.total() < MOST_SPREAD * used;
         let resting = self.starved && now - self.asked_at < REST;
-        if room >= goal || space.total() >= self.capacity || self.in_flight.is_some() || resting {
+        if (room >= wanted + goal && !scattered)
+            || space.total() >= self.capacity
+            || self.in_flight.is_some()
+            || resting
+        {
             return;
         }
-        let pressed = room < wanted + self.least_room && !self.starved;
+        // A long write holds up the log appends behind it, so steps are short unless they fall behind.
+        let pressed = room < wanted + goal / 2 && !self.starved;
         let step = u64::from(SEGMENT_BLOCKS) * if pressed { 4 } else { 1 };
         let run = Run { start: space.total() as u32, len: step.min(self.capacity - space.total()) as u32 };
         device.submit(zeroes_op(run), Purpose::Growth, Some(now));

@@ -180,7 +180,7 @@ impl Journal {
             self.pages.push_back(next);
             self.tail = link;
         }
-        let writes = copies.iter().map(|copy| device.write(copy, Purpose::Commit, now)).sum();
+        let writes = copies.iter().map(|copy| device.write(copy, true, Purpose::Commit, now)).sum();
         self.commit = Some(Commit { position: summary.position, writes, bytes: bytes.len() });
         Ok(pages)
     }

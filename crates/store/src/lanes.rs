@@ -7,12 +7,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use parvol_io::Disk;
+use parvol_io::{Disk, DiskOp};
 use parvol_types::limits::{BATCHES_IN_FLIGHT, KIB, SECTOR_BYTES};
 use parvol_types::{ChunkId, EntryId, Time};
 
 use crate::batch::{self, Header};
-use crate::device::{Device, Purpose};
+use crate::device::{Device, Purpose, joined};
 use crate::intake::Intake;
 use crate::layout::{BLOCK_BYTES, PIECE_BLOCKS, Piece, Pieces, Run, SEGMENT_BLOCKS, blocks_for, checksum};
 use crate::record::{Entry, Position, encode};
@@ -21,6 +21,9 @@ use crate::space::{Pool, Space};
 const SMALL_BYTES: u64 = 8 * KIB;
 /// The most payload in a batch. A longer one takes so long that the journal's extra round is cheap.
 const BATCH_BYTES: u64 = 256 * KIB;
+
+/// A batch that is more scattered than this shares one sync, at the price of a second round.
+const MOST_SYNCED_WRITES: usize = 2;
 
 /// Payloads up to `SMALL_BYTES`, in batches with headers.
 const SMALL: usize = 0;
@@ -53,6 +56,9 @@ struct Flight {
     batch: Batch,
     number: Option<u64>,
     writes: usize,
+    /// Whether it is durable once `writes` have ended.
+    synced: bool,
+    started: Time,
 }
 
 /// A header that recovery may need, which keeps its block pinned and its segment named.
@@ -137,7 +143,8 @@ impl Lanes {
     /// Right before the first piece if both fit, so that they are one write.
     fn place_header(&mut self, lane: usize, piece_blocks: u32, space: &mut Space) -> Option<u32> {
         let cursor = &mut self.lanes[lane].cursor;
-        if cursor.len < piece_blocks.max(1) {
+        // A log append wastes a block or two to be one write. A page does not waste a page's worth.
+        if cursor.len < piece_blocks + u32::from(lane == SMALL) {
             space.unpin(std::mem::take(cursor));
             *cursor = self.intake.next_run()?;
         }
@@ -217,8 +224,12 @@ impl Lanes {
                     number
                 });
                 parts.extend_from_slice(&batch.parts);
-                let writes = device.write(&parts, Purpose::Batch(self.next_flight), now);
-                self.flights.insert(self.next_flight, Flight { lane: index, batch, number, writes });
+                let synced = index == SMALL || joined(&parts).count() <= MOST_SYNCED_WRITES;
+                let writes = device.write(&parts, synced, Purpose::Batch(self.next_flight), now);
+                self.flights.insert(
+                    self.next_flight,
+                    Flight { lane: index, batch, number, writes, synced, started: now },
+                );
                 self.next_flight += 1;
                 lane.in_flight += 1;
             }
@@ -226,9 +237,18 @@ impl Lanes {
     }
 
     /// Counts one write of a batch. If it was the last, gives the entries that are now durable.
-    pub fn written(&mut self, key: u64, space: &mut Space) -> Vec<(ChunkId, EntryId)> {
+    pub fn written(
+        &mut self,
+        key: u64,
+        space: &mut Space,
+        device: &mut Device<impl Disk>,
+    ) -> Vec<(ChunkId, EntryId)> {
         let flight = self.flights.get_mut(&key).expect("the batch is in flight");
         flight.writes -= 1;
+        if flight.writes == 0 && !flight.synced {
+            device.submit(DiskOp::Sync, Purpose::Batch(key), Some(flight.started));
+            (flight.writes, flight.synced) = (1, true);
+        }
         if flight.writes > 0 {
             return Vec::new();
         }

@@ -143,7 +143,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             (_, Err(error)) => self.fail(error),
             (Purpose::Superblock, Ok(_)) => self.checkpoints.written(&mut self.journal, &mut self.space),
             (Purpose::Batch(key), Ok(_)) => {
-                let entries = self.lanes.written(key, &mut self.space);
+                let entries = self.lanes.written(key, &mut self.space, &mut self.device);
                 if !entries.is_empty() {
                     self.report(entries.into_iter().map(|(chunk, id)| Event::Appended { chunk, id }));
                 }

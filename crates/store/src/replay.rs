@@ -81,7 +81,7 @@ pub fn replay(
         let sound = |copy| Some((copy, page::decode(superblock.salt, link, copy)?));
         let Some((copy, page)) = copies.into_iter().find_map(sound) else { break };
         for (other, block) in copies.into_iter().zip(link.blocks) {
-            mends.extend((other != copy).then(|| write_op(block, [copy].into_iter())));
+            mends.extend((other != copy).then(|| write_op(block, [copy].into_iter(), true)));
         }
         commit.extend_from_slice(page.body);
         pages.push(link.blocks);

@@ -9,6 +9,9 @@ use crate::record::Position;
 /// Bounds the work of one turn of the event loop, even after a whole chunk is removed.
 const RELEASES_PER_TURN: usize = 2048;
 
+/// A segment that is seven eighths free, in which most batches are one write.
+const ROOMY_RANK: u8 = 57;
+
 /// Is told what the state refers to.
 pub trait Pins {
     fn pin(&mut self, run: Run);
@@ -38,6 +41,7 @@ pub struct Space {
     ranks: Vec<u8>,
     ranked: BTreeSet<(u8, Reverse<u32>)>,
     stale_ranks: BTreeSet<u32>,
+    roomy_segments: u64,
 }
 
 impl Space {
@@ -56,6 +60,11 @@ impl Space {
     /// The segments that are partly used, the emptiest first.
     pub fn emptiest(&self) -> impl Iterator<Item = u32> {
         self.ranked.iter().rev().filter(|(rank, _)| *rank < 65).map(|&(_, Reverse(segment))| segment)
+    }
+
+    /// About how much of the free space is in long runs.
+    pub fn roomy(&self) -> u64 {
+        self.roomy_segments * u64::from(SEGMENT_BLOCKS)
     }
 
     /// Adds free blocks at the end.
@@ -142,6 +151,8 @@ impl Space {
             let rank = pieces.map_or(0, |pieces| pieces + 1);
             let old = std::mem::replace(&mut self.ranks[segment as usize], rank);
             if old != rank {
+                self.roomy_segments =
+                    self.roomy_segments + u64::from(rank >= ROOMY_RANK) - u64::from(old >= ROOMY_RANK);
                 self.ranked.remove(&(old, Reverse(segment)));
                 self.ranked.extend((rank > 0).then_some((rank, Reverse(segment))));
             }

@@ -59,7 +59,7 @@ impl Superblock {
         block.resize(BLOCK_BYTES as usize, 0);
         let sum = checksum(&block[4..]);
         block[..4].copy_from_slice(&sum);
-        write_op(COPIES[copy], [&block[..]].into_iter())
+        write_op(COPIES[copy], [&block[..]].into_iter(), true)
     }
 
     /// The newer copy, after making the other the same, or `None` if the disk is blank.

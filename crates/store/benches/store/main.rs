@@ -85,6 +85,7 @@ fn reuse(args: &Args, path: &Path, barrier: &Barrier, prints: bool) {
         }
     };
     phase("first writes, growing", Load::count(Offsets::From(0), pages / 4));
+    phase("first overwrites", Load::count(offsets(pages / 4), pages));
     phase("fresh, flat out", Load::flat_out(offsets(pages / 4), time));
     phase("fresh, steady", Load::steady(offsets(pages / 4), time));
     phase("fresh, log alone", Load::log_alone(time / 4));
