@@ -11,10 +11,12 @@ use parvol_io::{Disk, Witness};
 use parvol_types::{ChunkId, Index};
 
 use crate::layout::{BLOCK_SECTORS, CHUNK_SECTORS, Extent, Extents, Span, blocks_for, byte_range};
+use crate::leaf::LEAF_SECTORS;
 use crate::reads::Answer;
 use crate::state::State;
 use crate::{ReadId, Store};
 
+/// A patch takes no more extents once it is this long.
 const PATCH_SECTORS: u32 = 128;
 const PATCHES_IN_FLIGHT: usize = 8;
 /// It yields to installs, and never queues much that the journal would have to wait for.
@@ -45,13 +47,15 @@ impl Patch {
         self.extents.iter().map(|extent| extent.waste()).sum()
     }
 
-    /// Whether it would take fewer blocks than now, or no more than one extent for each.
+    /// Whether it would take fewer blocks, or has more extents than blocks.
     fn gains(&self) -> bool {
         let mut runs: Vec<_> = self.extents.iter().map(|extent| extent.piece.run()).collect();
         runs.sort_unstable();
         runs.dedup();
         let pinned: u64 = runs.iter().map(|run| u64::from(run.len)).sum();
-        self.blocks() < pinned.max(self.extents.len() as u64)
+        // The border of a leaf would cut it again.
+        let uncut = self.extents.iter().skip(1).filter(|extent| !extent.start.is_multiple_of(LEAF_SECTORS));
+        self.blocks() < pinned.max(1 + uncut.count() as u64)
     }
 }
 
@@ -97,7 +101,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.compaction.cursor.is_some()
             && self.compaction.reading.len() < PATCHES_IN_FLIGHT
             && self.lanes.background_bytes() < BACKLOG_BYTES
-            && self.may_borrow((PATCH_SECTORS / BLOCK_SECTORS).into())
+            && self.may_borrow((2 * PATCH_SECTORS / BLOCK_SECTORS).into())
     }
 
     pub(crate) fn compact(&mut self) {

@@ -102,11 +102,10 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.refill_intake();
         self.commit_and_wait()?;
         headers().for_each(|run| self.space.unpin(run));
-        // Each open lengthens the journal, so each must help to shorten it, however soon it crashes.
-        if self.journal.issued() > self.journal.durable() {
-            self.commit_and_wait()?;
-        }
-        Ok(())
+        // The witness names this session now, and the older mark must not vouch for what it goes on to
+        // do. This commit also carries a slice of any checkpoint, so even a crash loop finishes one.
+        self.identity.heir_of = None;
+        self.commit_and_wait()
     }
 
     fn recovered_chunks(&mut self) -> Vec<RecoveredChunk> {

@@ -21,7 +21,7 @@ const _: () = assert!(INTAKE_SEGMENTS * SEGMENT_BLOCKS as usize <= u16::MAX as u
 pub struct Identity {
     /// Random for each open, so that no two histories that part from one image can be confused.
     pub session: u64,
-    /// The session that the witness named when this one began.
+    /// The session that the witness names, until it names this one.
     pub heir_of: Option<u64>,
     pub trust: TrustId,
 }
@@ -73,7 +73,7 @@ impl Mark {
     /// Whether a disk whose last commit is `last`, and which has the later `batches`, holds it all.
     pub fn is_met_by(&self, last: &Summary, batches: &BTreeSet<u64>) -> bool {
         if self.session != last.session {
-            // A session sets the witness before it reports anything, so this one reported nothing.
+            // A session that is still an heir crashed while opening, and reported nothing.
             return last.heir_of == Some(self.session);
         }
         let found = |batch| batches.contains(&batch) || self.in_flight.contains(&batch);

@@ -46,6 +46,16 @@ fn writes_of_one_sector_do_not_keep_a_block_each() {
 }
 
 #[test]
+fn compaction_rests_when_it_has_nothing_to_gain() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    // Each is cut by the border of a leaf, and so stays ragged wherever it is put.
+    let written =
+        (1..).take_while(|leaf| rig.try_write(leaf * 4 * MIB - SECTOR, 2 * SECTOR).is_some()).count();
+    assert!(written > 300);
+    rig.settle();
+}
+
+#[test]
 fn everything_but_new_payload_works_on_a_full_disk() {
     for (capacity, room_bytes) in [(4 * MIB, u64::MAX), (16 * MIB, u64::MAX), (64 * MIB, 10 * MIB + BLOCK)] {
         let mut rig = Rig::closed(3, capacity, DriveConfig { room_bytes, ..DriveConfig::default() });

@@ -81,6 +81,19 @@ fn a_clean_mark_does_not_outrank_the_witness() {
 }
 
 #[test]
+fn the_witness_of_a_machine_that_the_disk_has_left_does_not_vouch_for_it() {
+    let (mut rig, first) = Rig::new(4 * MIB);
+    rig.options.clean_mark = Some(rig.close());
+    let left_behind = std::mem::take(&mut rig.witness);
+    assert_eq!(rig.reopen().trust, first.trust);
+    let image = rig.drive.snapshot();
+    rig.write(0, BLOCK);
+    rig.drive.restore(&image);
+    rig.witness = left_behind;
+    assert_ne!(rig.reopen().trust, first.trust);
+}
+
+#[test]
 fn a_wiped_disk_is_a_new_identity() {
     let (mut rig, first) = Rig::new(4 * MIB);
     rig.drive.restore(&Image::default());
