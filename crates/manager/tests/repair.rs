@@ -89,6 +89,19 @@ fn a_new_member_that_dies_midway_is_replaced_in_turn() {
 }
 
 #[test]
+fn a_written_off_voter_is_reinstated_if_its_successor_dies_and_there_is_no_other_place() {
+    let mut world = with_volume(4, 1);
+    let first = world.chunks("db")[0].replicas.clone();
+    (world.node(first[0].0).up, world.copying) = (false, false);
+    world.pass(REPAIR_WAIT);
+    let joiner = *world.chunks("db")[0].replicas.iter().find(|node| !first.contains(node)).unwrap();
+    (world.node(first[0].0).up, world.node(joiner.0).up) = (true, false);
+    world.pass(REPAIR_WAIT);
+    let chunk = &world.chunks("db")[0];
+    assert_eq!((&chunk.replicas, &chunk.in_sync), (&first, &first));
+}
+
+#[test]
 fn an_empty_disk_is_refilled_at_once_with_new_members() {
     let mut world = with_volume(3, 20);
     world.wipe(2);
@@ -110,7 +123,7 @@ fn an_old_disk_that_returns_resurrects_nothing() {
         world.settle();
         assert_whole(&world);
         let renewed = world.node(2).disk.replicas.values().filter(|held| held.replica.serial == 5).count();
-        assert_eq!(renewed, if copying { 20 } else { Policy::default().copies_per_node });
+        assert_eq!(renewed, if copying { 20 } else { 0 }, "a member that still votes is kept, and no other");
     }
 }
 

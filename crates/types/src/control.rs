@@ -86,7 +86,7 @@ pub struct Founding {
 pub struct Target {
     /// Rises with each new target of a chunk, from 0 for the founders. A group never goes back.
     pub generation: u64,
-    /// Three replicas. A member that one target leaves out is in no later target.
+    /// Three replicas. One that an earlier target left out counts only if it is still a voter.
     pub voters: Vec<ReplicaId>,
 }
 

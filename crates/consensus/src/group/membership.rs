@@ -63,7 +63,14 @@ impl Group {
         }
         let target = self.target.as_ref().filter(|target| target.generation >= members.generation)?;
         if target.generation > members.generation {
-            let learners = target.voters.iter().copied().filter(|&id| !members.has_voter(id)).collect();
+            // A target may go back to a voter that was about to be removed. Once it has been, it stays out.
+            let is_new = |id: &ReplicaId| members.all().all(|member| member.serial < id.serial);
+            let learners = target
+                .voters
+                .iter()
+                .copied()
+                .filter(|id| members.learners.contains(id) || is_new(id))
+                .collect();
             return Some(Step::Change(Members {
                 generation: target.generation,
                 learners,

@@ -3,6 +3,7 @@
 mod stage;
 
 use parvol_consensus::{Action, Admission, Body};
+use parvol_types::control::Target;
 use parvol_types::request::{BorderId, Decision, Op, Refusal};
 use parvol_types::{Epoch, Seq};
 
@@ -236,4 +237,17 @@ fn a_replacement_that_dies_as_it_is_promoted_does_not_stall_the_two_that_stay() 
     stage.write(leader, 1);
     stage.calm();
     assert_eq!(stage.answered, [1]);
+}
+
+#[test]
+fn a_target_goes_back_to_a_voter_only_until_it_is_removed() {
+    for is_removed in [false, true] {
+        let mut stage = Stage::new();
+        stage.replace_c(A);
+        stage.run_if(|letter| is_removed || letter.to != D);
+        stage.group(A).set_target(Target { generation: 2, voters: [A, B, C].map(id).into() });
+        stage.calm();
+        let members = stage.group(A).ledger().members.clone();
+        assert_eq!(members.all().collect::<Vec<_>>(), [A, B, if is_removed { D } else { C }].map(id));
+    }
 }

@@ -18,6 +18,12 @@ pub(super) struct Serving<'a> {
 }
 
 impl Serving<'_> {
+    /// Whether a member was reinstated too late: the group had just removed it, and takes nobody back.
+    pub fn has_refused(&self, record: &ChunkRecord, member: &Member) -> bool {
+        let mut members = self.report.voters.iter().chain(&self.report.learners);
+        self.report.generation == record.generation && members.all(|&other| other != member.replica)
+    }
+
     pub fn has_reached(&self, record: &ChunkRecord) -> bool {
         self.report.generation == record.generation
             && self.report.voters.len() == record.target.len()

@@ -155,10 +155,21 @@ impl Placer {
 
     /// The chunk's next target, with a new member on `to` in place of `old`, copied from `from`.
     pub fn replace(&mut self, record: &ChunkRecord, old: &Member, from: NodeId, to: NodeId) -> ChunkRecord {
-        let mut next = record.clone();
+        self.replace_with(record, old, from, self[to].member(record.last_serial() + 1))
+    }
+
+    /// The same, for a member that has its identity already.
+    pub fn replace_with(
+        &mut self,
+        record: &ChunkRecord,
+        old: &Member,
+        from: NodeId,
+        new: Member,
+    ) -> ChunkRecord {
+        let (mut next, to) = (record.clone(), new.replica.node);
         next.generation += 1;
         next.target.retain(|member| member != old);
-        next.target.push(self[to].member(record.newest().replica.serial + 1));
+        next.target.push(new);
         next.leaving.push(*old);
         let vacated = self.site_mut(old.replica.node);
         vacated.load -= usize::from(vacated.disk == old.disk);

@@ -1,6 +1,7 @@
 //! What a manager remembers. The metadata store holds exactly the latest [`Change`] to each thing.
 
 use parvol_types::control::{Founding, Target};
+use parvol_types::limits::REPLICAS;
 use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, TrustId, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -80,7 +81,12 @@ impl ChunkRecord {
         self.members().map(|other| other.replica.node).filter(|&node| node != member.replica.node)
     }
 
-    /// The member with the highest serial that the chunk has ever had.
+    /// No member has ever had a higher serial: each generation adds one at most.
+    pub(super) fn last_serial(&self) -> u32 {
+        REPLICAS as u32 + self.generation as u32
+    }
+
+    /// The member that was last put in the target.
     pub(super) fn newest(&self) -> &Member {
         self.target.last().expect("a target is never empty")
     }
@@ -88,7 +94,7 @@ impl ChunkRecord {
     /// Whether this was a member once and is none now. A replica that the record never knew is not:
     /// it would show a gap in the metadata, which must not destroy data.
     pub(super) fn has_retired(&self, replica: ReplicaId) -> bool {
-        replica.serial < self.newest().replica.serial
+        replica.serial <= self.last_serial()
             && self.members().all(|member| member.replica.serial != replica.serial)
     }
 

@@ -81,7 +81,7 @@ impl Cluster {
             };
             record.target.iter().find(gone).or_else(|| record.target.iter().find(unwanted))
         } else {
-            Some(record.newest()).filter(gone)
+            Some(record.newest()).filter(|member| gone(member) || serving.has_refused(record, member))
         }?;
         Some(Need { chunk, member, serving })
     }
@@ -103,26 +103,30 @@ impl Cluster {
     }
 
     /// A member that was written off has returned, its successor is gone, and its own disk is the only
-    /// place left. The group has counted it out once already, so it is retired early, while the other two
-    /// are in sync, and its node then starts afresh.
+    /// place left. If it still votes it is reinstated, since destroying it would leave two copies.
+    /// Otherwise it is retired, and its node starts afresh.
     fn make_room(&self, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
         let record = self.chunk(need.chunk);
         let company = placer.company(record, need.member);
-        let others =
-            self.in_sync(record, need.serving.report).filter(|member| record.target.contains(member));
-        if others.filter(|&member| member != need.member).count() < REPLICAS - 1 {
-            return None;
-        }
-        let in_the_way = record.leaving.iter().find(|member| {
+        let refused = Some(need.member).filter(|member| need.serving.has_refused(record, member));
+        let in_the_way = record.leaving.iter().chain(refused).find(|member| {
             let site = &placer[member.replica.node];
-            let voters = &need.serving.report.voters;
-            let spare = voters.len() == REPLICAS || !voters.contains(&member.replica);
-            spare && !self.is_lost(member) && site.is_welcoming() && placer.may_join(site, &company)
+            !self.is_lost(member) && site.is_welcoming() && placer.may_join(site, &company)
         })?;
-        let mut next = record.clone();
+        let (from, to) = (need.serving.leader, in_the_way.replica.node);
+        let mut next = if need.serving.report.voters.contains(&in_the_way.replica) {
+            // A group can tell that it has removed a member only if that is older than the rest.
+            let is_older = in_the_way.replica.serial < need.member.replica.serial;
+            is_older.then(|| placer.replace_with(record, need.member, from, *in_the_way))?
+        } else {
+            let has_room = placer[to].receiving < self.policy.copies_per_node;
+            // It may have been promoted since that report, so the other two must be able to do without it.
+            let others =
+                self.in_sync(record, need.serving.report).filter(|member| record.target.contains(member));
+            let is_spare = others.filter(|&member| member != need.member).count() >= REPLICAS - 1;
+            (has_room && is_spare).then(|| placer.replace(record, need.member, from, to))?
+        };
         next.leaving.retain(|member| member != in_the_way);
-        let to = in_the_way.replica.node;
-        let has_room = placer[to].receiving < self.policy.copies_per_node;
-        has_room.then(|| placer.replace(&next, need.member, need.serving.leader, to))
+        Some(next)
     }
 }

@@ -209,6 +209,11 @@ impl World {
         }
         *obeyed = (disk.id, orders.revision);
         for (chunk, replica) in orders.removals {
+            let is_deleted = self.cluster.attachment(self.now, chunk.volume).is_err();
+            assert!(
+                is_deleted || !self.groups[&chunk].reached.voters.contains(&replica),
+                "a voter was destroyed"
+            );
             self.removed.insert((chunk, replica));
             disk.replicas.retain(|&held, assignment| (held, assignment.replica) != (chunk, replica));
         }
@@ -220,12 +225,13 @@ impl World {
             let group = self.groups.entry(chunk).or_insert_with(new);
             if *target != group.latest {
                 assert!(target.generation > group.latest.generation, "a target went back");
+                let joiners: Vec<_> =
+                    target.voters.iter().filter(|voter| !group.reached.voters.contains(voter)).collect();
                 assert!(
-                    target.voters.iter().all(|voter| !group.left_out.contains(voter)),
-                    "a member came back"
+                    joiners.iter().all(|voter| !group.left_out.contains(voter)),
+                    "a removed member came back"
                 );
-                let joiners = target.voters.iter().filter(|voter| !group.reached.voters.contains(voter));
-                assert_eq!(joiners.count(), 1, "a group was asked to change by more than one replica");
+                assert!(joiners.len() <= 1, "a group was asked to change by more than one replica");
                 group
                     .left_out
                     .extend(group.latest.voters.iter().filter(|voter| !target.voters.contains(voter)));
