@@ -1,9 +1,7 @@
 //! The control plane: the manager's own decisions, with a list for a metadata store and late
 //! deliveries for HTTP.
 
-use parvol_manager::api::{
-    Attach, Attachment, Create, Farewell, HEARTBEAT, Heard, Heartbeat, Location, Owner,
-};
+use parvol_manager::api::{Attach, Attachment, Create, Farewell, HEARTBEAT, Heard, Heartbeat, Owner};
 use parvol_manager::cluster::{Change, Cluster, Policy, Rejection, Topic};
 use parvol_node::CleanMark;
 use parvol_types::{ClusterId, NodeId, Time, VolumeId};
@@ -11,7 +9,7 @@ use rand::Rng as _;
 
 use crate::Rng;
 use crate::gateway::Gateway;
-use crate::machine::{Machine, PORT};
+use crate::machine::Machine;
 use crate::recorder::{act_as, count};
 use crate::workload::CHUNK_BYTES;
 
@@ -22,13 +20,14 @@ pub(crate) struct Control {
     stored: Vec<Vec<Change>>,
     /// Absent while the manager is down.
     pub cluster: Option<Cluster>,
+    tenure: u64,
     balanced_at: Option<u64>,
 }
 
 impl Control {
     pub fn new(policy: Policy) -> Self {
         let cluster = Some(Cluster::new(CLUSTER, policy, Time::default()));
-        Self { policy, stored: Vec::new(), cluster, balanced_at: None }
+        Self { policy, stored: Vec::new(), cluster, tenure: 1, balanced_at: None }
     }
 
     /// Starts a manager that knows only what was stored.
@@ -36,7 +35,7 @@ impl Control {
         if self.cluster.is_none() {
             let mut cluster = Cluster::new(CLUSTER, self.policy, now);
             (1..).zip(&self.stored).for_each(|(revision, changes)| cluster.apply(revision, changes.clone()));
-            (self.cluster, self.balanced_at) = (Some(cluster), None);
+            (self.cluster, self.tenure, self.balanced_at) = (Some(cluster), self.tenure + 1, None);
         }
     }
 
@@ -124,30 +123,26 @@ impl Control {
             running.process.wake();
         }
         let version = running.node.report_version();
-        let complete = running.reported.is_none_or(|(reported, _)| reported != version);
-        if complete || running.reported.is_some_and(|(_, at)| now - at >= HEARTBEAT) {
-            let location = Location {
-                address: machine.host.address(PORT),
-                host: format!("host-{}", machine.id),
-                rack: None,
-            };
-            let beat = Heartbeat {
-                location,
-                incarnation: running.incarnation,
-                version,
-                complete,
-                report: running.node.report(),
-            };
+        if running.reported.is_none_or(|(reported, at)| reported != version || now - at >= HEARTBEAT) {
+            let beat = running.reporter.next(running.node.report());
             count("reports of a full disk", beat.report.full.into());
-            let heard =
-                self.decide(|cluster| cluster.admit(now, &beat)).map(|cluster| cluster.hear(now, beat));
-            running.reported = (heard == Some(Heard::Current)).then_some((version, now));
+            let heard = match self.hear(now, beat.clone()) {
+                Some(Heard::Resend) => self.hear(now, running.reporter.complete(beat)),
+                heard => heard,
+            };
+            running.reported = heard.map(|_| (version, now));
         }
         if let Some(cluster) =
             self.cluster.as_ref().filter(|_| running.wants_orders && running.reported.is_some())
         {
-            (running.orders, running.wants_orders) = (cluster.orders(machine.id), false);
+            let since = if running.ordered.0 == self.tenure { running.ordered.1 } else { 0 };
+            (running.orders, running.wants_orders) = (cluster.orders(machine.id, since), false);
+            running.ordered = (self.tenure, running.orders.as_ref().map_or(0, |orders| orders.revision));
         }
+    }
+
+    fn hear(&mut self, now: Time, beat: Heartbeat) -> Option<Heard> {
+        self.decide(|cluster| cluster.admit(now, &beat)).map(|cluster| cluster.hear(now, beat))
     }
 
     fn plan(&mut self, now: Time) {

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use parvol_io::Witness;
 use parvol_io::virt::{Drive, Host, Image, VirtNet, VirtWitness, World};
+use parvol_manager::api::Location;
+use parvol_manager::reporter::Reporter;
 use parvol_node::{CleanMark, Config, Node, OpenError, StoreOptions};
 use parvol_types::control::{NodeCounters, Orders};
 use parvol_types::limits::{MIB, MIN_STORE_BYTES};
@@ -43,8 +45,11 @@ pub(crate) struct Running {
     net: VirtNet,
     pub process: Process,
     pub incarnation: Incarnation,
+    pub reporter: Reporter,
     /// The version and the time of its last report.
     pub reported: Option<(u64, Time)>,
+    /// The manager's tenure and the revision of the last orders that it was sent.
+    pub ordered: (u64, u64),
     pub wants_orders: bool,
     /// Orders that are on their way.
     pub orders: Option<Orders>,
@@ -94,11 +99,19 @@ impl Machine {
             }
             Ok(node) => {
                 self.start_at = None;
+                let location = Location {
+                    address: self.host.address(PORT),
+                    host: format!("host-{}", self.id),
+                    rack: None,
+                };
+                let incarnation = Incarnation(rng.random());
                 self.running = Some(Running {
                     node,
                     net: self.host.listen(PORT),
                     process,
-                    incarnation: Incarnation(rng.random()),
+                    incarnation,
+                    reporter: Reporter::new(location, incarnation),
+                    ordered: (0, 0),
                     reported: None,
                     wants_orders: true,
                     orders: None,
