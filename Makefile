@@ -1,4 +1,6 @@
-.PHONY: bench run soak test lint planted prove
+.PHONY: bench faults failover run soak test lint planted prove
+
+FAULT_TOOLS = e2fsprogs iproute2 mount nftables util-linux xfsprogs
 
 run:
 	scripts/need qemu-utils
@@ -10,12 +12,27 @@ test: lint planted
 	scripts/need busybox-static e2fsprogs qemu-system-x86
 	scripts/unpack guest linux-image-cloud-amd64 nbd-client
 	cargo test --workspace --locked
+	scripts/need $(FAULT_TOOLS)
+	cargo build --workspace --locked
+	target/debug/parvol-faults run --short
 
 # For example: make bench ARGS="--chunk-size 64M --rounds 5 --seconds 30 steady"
 bench:
 	scripts/need fio libnbd-bin
 	cargo build --release --locked --package parvol --package parvol-bench
 	exec target/release/parvol-bench $(ARGS)
+
+# Real faults on real processes, as root or through sudo: make faults ARGS="--faults 80 --seed 7"
+faults:
+	scripts/need $(FAULT_TOOLS)
+	cargo build --release --locked --package parvol --package parvol-faults
+	exec target/release/parvol-faults run $(ARGS)
+
+# How long clients wait when things fail: make failover ARGS="failover takeover --repeats 9"
+failover:
+	scripts/need $(FAULT_TOOLS)
+	cargo build --release --locked --package parvol --package parvol-faults
+	exec target/release/parvol-faults figures $(ARGS)
 
 # New seeds for the simulator, on all cores: make soak SEEDS=1000
 SEEDS ?= 10000

@@ -1,0 +1,121 @@
+//! Judges a history: is the whole volume one linearizable register of sectors?
+//!
+//! A history passes only if the checker finds a single order of its requests in which
+//! - each comes between its sending and its answer, and before the next owner's takeover returned;
+//! - overlapping changes come as they were issued;
+//! - a write is one step, however long and across whatever border, and a trim one step in each chunk;
+//! - a change that was not acknowledged comes in the same way or not at all, and a refused one not at all;
+//! - every read returns just what the steps before it left.
+//!
+//! That is linearizability with more demanded. A general checker searches for the order, which takes
+//! time exponential in the 64 requests in flight. Here every sector names its write and the order of
+//! overlapping changes is promised, so the order can be derived:
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `steps` | decides which requests took effect, and by when |
+//! | `sightings` | turns what each read saw into demands on the order |
+//! | `order` | meets the demands, or finds the read that makes that impossible |
+//! | `replay` | runs the order on a plain array, so that a mistake above cannot let a history pass |
+
+mod order;
+mod replay;
+mod sectors;
+mod sightings;
+mod steps;
+
+use crate::Tally;
+use crate::history::{Answer, Exchange, History, Verb};
+
+/// Which promise a history breaks. One wrong read may break several; this is the likeliest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Breach {
+    /// C1.
+    #[error("C1: an acknowledged write was lost")]
+    Lost,
+    /// C2.
+    #[error("C2: a read was stale")]
+    Stale,
+    /// C3.
+    #[error("C3: overlapping writes took effect out of order")]
+    Swapped,
+    /// C4.
+    #[error("C4: a read showed part of a write")]
+    Torn,
+    /// C5.
+    #[error("C5: an unacknowledged write was seen both present and absent")]
+    Flipped,
+    /// C6.
+    #[error("C6: a fenced owner's request took effect")]
+    Fenced,
+    /// C7.
+    #[error("C7: a request of the volume's last owner got an error instead of waiting")]
+    Failed,
+    /// C10.
+    #[error("C10: a read returned bytes that nobody had written there")]
+    Garbage,
+    /// The history is of no use, and so does not pass.
+    #[error("the history cannot be judged")]
+    Unjudgeable,
+}
+
+/// A breach, and the requests that show it.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{breach}: {evidence}")]
+pub struct Violation {
+    /// The promise.
+    pub breach: Breach,
+    /// For a person to read.
+    pub evidence: String,
+}
+
+impl Breach {
+    fn shown_by<'a>(self, what: &str, exchanges: impl IntoIterator<Item = &'a Exchange>) -> Violation {
+        let evidence = exchanges.into_iter().fold(what.to_owned(), |text, each| format!("{text}\n  {each}"));
+        Violation { breach: self, evidence }
+    }
+}
+
+/// Judges the data that a history shows, and counts the cases that it reached.
+pub fn judge(history: &History) -> Result<Tally, Violation> {
+    let steps = steps::of(history)?;
+    let mut order = order::Order::new(&steps);
+    let demands = sightings::collect(&steps, &mut order)?;
+    order.meet(demands)?;
+    replay::run(&steps, &order.sequence())?;
+    Ok(count(history, &steps))
+}
+
+/// Without `--io-timeout`, only an owner that is being replaced may give errors, unless for a full disk.
+pub fn judge_errors(history: &History) -> Result<(), Violation> {
+    let last = history.owners.iter().max();
+    let failed = |exchange: &&Exchange| match exchange.answer {
+        Answer::Error(crate::nbd::ENOSPC) => exchange.request.0 != Verb::Write,
+        Answer::Error(_) | Answer::Refused => true,
+        _ => false,
+    };
+    let first = history.exchanges.iter().filter(failed).find(|exchange| Some(&exchange.owner) == last);
+    first.map_or(Ok(()), |exchange| Err(Breach::Failed.shown_by("the first is", [exchange])))
+}
+
+fn count(history: &History, steps: &[steps::Step]) -> Tally {
+    let mut tally = Tally::default();
+    for exchange in &history.exchanges {
+        let (span, verb) = (exchange.span(), exchange.request.0);
+        let across = span.start / history.chunk != (span.end - 1) / history.chunk;
+        let name = match (&exchange.answer, verb) {
+            (Answer::Data(_), _) => "reads judged",
+            (Answer::Done, Verb::Write) if across => "writes acknowledged across a border",
+            (Answer::Done, Verb::Write) => "writes acknowledged within a chunk",
+            (Answer::Done, _) => "trims acknowledged",
+            (Answer::Refused, _) => "requests refused to a fenced owner",
+            (_, Verb::Write) if across => "writes left open across a border",
+            (_, Verb::Write) => "writes left open within a chunk",
+            _ => "reads and trims left open",
+        };
+        tally.add(name, 1);
+    }
+    let landed = |step: &&steps::Step| step.verb() == Verb::Write && !step.exchange.answer.is_success();
+    tally.add("writes left open that were seen to have landed", steps.iter().filter(landed).count() as u64);
+    tally
+}

@@ -1,0 +1,171 @@
+//! A manager and its nodes, each on a host of its own.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+
+use super::disk::Disk;
+use super::network::{Host, Network};
+use super::process::{Process, shell};
+use super::{admin, wait_for};
+
+/// What a cluster is made of.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub nodes: u32,
+    /// The nodes are dealt over this many. By default each is its own.
+    pub racks: Option<u32>,
+    pub capacity_mib: u64,
+    /// Whether the disks are loop devices, which can hang, fail and fill.
+    pub breakable_disks: bool,
+    pub repair_wait: Option<Duration>,
+    /// More lines for each node's file.
+    pub node_settings: &'static str,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self {
+            nodes: 3,
+            racks: None,
+            capacity_mib: 768,
+            breakable_disks: true,
+            repair_wait: None,
+            node_settings: "",
+        }
+    }
+}
+
+pub struct Cluster {
+    pub network: Network,
+    /// Those that should be running.
+    nodes: BTreeMap<u32, Process>,
+    manager: Option<Process>,
+    disks: BTreeMap<u32, Disk>,
+}
+
+impl Cluster {
+    pub fn start(plan: &Plan) -> Result<Self> {
+        shell("mkdir memory; mount -t tmpfs -o mode=700 memory memory")?;
+        let others = [Host::Manager, Host::Gateway(0), Host::Gateway(1)];
+        let network = Network::build((1..=plan.nodes).map(Host::Node).chain(others))?;
+        let mut cluster = Self { network, nodes: BTreeMap::new(), manager: None, disks: BTreeMap::new() };
+
+        let manager = Host::Manager.address();
+        let managers = format!("managers = ['{manager}']\n");
+        let wait = plan.repair_wait.map(|wait| format!("repair_wait = '{}ms'", wait.as_millis()));
+        let settings =
+            format!("listen = '{manager}'\nmetadata = 'manager.redb'\n{}", wait.unwrap_or_default());
+        fs::write("manager.toml", settings)?;
+        fs::write("client.toml", &managers)?;
+        cluster.start_manager()?;
+
+        for id in 1..=plan.nodes {
+            let disk = Disk::make(id, plan.breakable_disks.then_some(plan.capacity_mib * 5 / 4 + 64))?;
+            let (host, rack) = (Host::Node(id), (id - 1) % plan.racks.unwrap_or(plan.nodes) + 1);
+            let settings = format!(
+                "id = {id}\nlisten = '{}'\n{managers}data = '{}'\ncapacity = '{}M'\nhost = '{host}'\n\
+                 rack = 'rack-{rack}'\nwitness_dir = '{}'\n{}",
+                host.address(),
+                disk.data(),
+                plan.capacity_mib,
+                disk.witness,
+                plan.node_settings
+            );
+            fs::write(format!("{host}.toml"), settings)?;
+            cluster.disks.insert(id, disk);
+            cluster.start_node(id)?;
+        }
+        cluster.wait_until_whole()?;
+        Ok(cluster)
+    }
+
+    pub fn ids(&self) -> Vec<u32> {
+        self.disks.keys().copied().collect()
+    }
+
+    pub fn disk(&self, id: u32) -> &Disk {
+        &self.disks[&id]
+    }
+
+    pub fn start_node(&mut self, id: u32) -> Result<()> {
+        let process =
+            Process::start(Host::Node(id), &format!("node run --config node-{id}.toml --insecure"))?;
+        self.nodes.insert(id, process);
+        Ok(())
+    }
+
+    pub fn node(&mut self, id: u32) -> Result<&mut Process> {
+        self.nodes.get_mut(&id).with_context(|| format!("node {id} is not running"))
+    }
+
+    /// Hands over a node that is no longer expected to live.
+    pub fn disown(&mut self, id: u32) -> Result<Process> {
+        self.node(id)?.ensure_running()?;
+        Ok(self.nodes.remove(&id).expect("it is running"))
+    }
+
+    /// Kills them at the same instant, as nearly as can be.
+    pub fn kill(&mut self, ids: &[u32]) -> Result<()> {
+        let mut doomed = ids.iter().map(|&id| self.disown(id)).collect::<Result<Vec<_>>>()?;
+        doomed.iter_mut().try_for_each(|process| process.signal(Signal::KILL))
+    }
+
+    /// Stops a node cleanly and restarts its machine, which forgets the witness.
+    pub fn shut_down(&mut self, id: u32) -> Result<()> {
+        let mut process = self.disown(id)?;
+        process.signal(Signal::TERM)?;
+        let status = process.wait()?;
+        ensure!(status.success(), "node {id} did not stop cleanly ({status})");
+        self.disk(id).forget_witness()
+    }
+
+    /// Their file systems lose what was not synced, and their machines forget the witness.
+    pub fn cut_power(&mut self, ids: &[u32]) -> Result<()> {
+        ids.iter().try_for_each(|&id| self.node(id)?.signal(Signal::STOP))?;
+        ids.iter().try_for_each(|&id| self.disk(id).fail())?;
+        self.kill(ids)?;
+        ids.iter().try_for_each(|&id| self.disk(id).revive().and_then(|()| self.disk(id).forget_witness()))
+    }
+
+    pub fn start_manager(&mut self) -> Result<()> {
+        self.manager = Some(Process::start(Host::Manager, "manager run --config manager.toml --insecure")?);
+        wait_for("the manager answers", || self.ensure_running().map(|()| admin::status().is_ok()))
+    }
+
+    pub fn kill_manager(&mut self) -> Result<()> {
+        self.manager.take().context("the manager is not running")?.ensure_running()
+    }
+
+    pub fn processes(&mut self) -> impl Iterator<Item = &mut Process> {
+        self.nodes.values_mut().chain(&mut self.manager)
+    }
+
+    pub fn ensure_running(&mut self) -> Result<()> {
+        self.processes().try_for_each(Process::ensure_running)
+    }
+
+    /// Until every running node is up and may vote, and every chunk has three replicas in sync that stay put.
+    pub fn wait_until_whole(&mut self) -> Result<()> {
+        wait_for("the cluster is whole", || {
+            self.ensure_running()?;
+            let (status, nodes) = (admin::status()?, admin::nodes()?);
+            let is_well =
+                |&id| nodes.iter().any(|node| node.id == id && node.state != "down" && node.suspects == 0);
+            let settled = status.health == "ok" && status.chunks.moving == 0;
+            Ok(self.nodes.keys().all(is_well) && settled)
+        })
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.disks.values().for_each(Disk::release);
+        self.nodes.clear();
+        self.disks.clear();
+        fs::remove_dir_all("disks").ok();
+    }
+}

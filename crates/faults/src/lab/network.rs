@@ -1,0 +1,105 @@
+//! A network namespace for each host, all on one bridge that drops what it is told to.
+
+use std::fmt::{self, Write};
+use std::fs;
+
+use anyhow::Result;
+
+use super::process::shell;
+
+/// Every host has a port of this number.
+pub const PORT: u16 = 7400;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Host {
+    Manager,
+    Node(u32),
+    /// 0 or 1, so that one can take over from the other.
+    Gateway(usize),
+}
+
+impl Host {
+    pub fn ip(self) -> String {
+        match self {
+            Self::Node(id) => format!("10.77.0.{id}"),
+            Self::Manager => "10.77.0.200".into(),
+            Self::Gateway(side) => format!("10.77.0.{}", 210 + side),
+        }
+    }
+
+    pub fn address(self) -> String {
+        format!("{}:{PORT}", self.ip())
+    }
+
+    pub fn namespace(self) -> String {
+        format!("memory/{self}.net")
+    }
+}
+
+impl fmt::Display for Host {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Manager => write!(out, "manager"),
+            Self::Node(id) => write!(out, "node-{id}"),
+            Self::Gateway(side) => write!(out, "gateway-{side}"),
+        }
+    }
+}
+
+/// Packets that are silently lost. `None` is every host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Loss {
+    pub from: Option<Host>,
+    pub to: Option<Host>,
+    pub percent: u8,
+}
+
+impl Loss {
+    pub fn both_ways(a: Host, b: Option<Host>, percent: u8) -> Vec<Self> {
+        vec![Self { from: Some(a), to: b, percent }, Self { from: b, to: Some(a), percent }]
+    }
+}
+
+/// The test itself is on the bridge, and reaches every host whatever is lost between them.
+pub struct Network {
+    losses: Vec<Loss>,
+}
+
+impl Network {
+    pub fn build(hosts: impl Iterator<Item = Host>) -> Result<Self> {
+        shell("ip link set lo up; ip link add switch address 02:00:00:00:00:01 up type bridge")?;
+        shell("ip address add 10.77.0.254/24 dev switch")?;
+        for host in hosts {
+            let (namespace, ip) = (host.namespace(), host.ip());
+            shell(&format!(
+                "touch {namespace}; unshare --net={namespace} true
+                 ip link add {host} up master switch type veth peer name wire netns ./{namespace}
+                 nsenter --net={namespace} sh -ec 'ip link set lo up; ip address add {ip}/24 dev wire; ip link set wire up'"
+            ))?;
+        }
+        Ok(Self { losses: Vec::new() })
+    }
+
+    pub fn lose(&mut self, losses: &[Loss]) -> Result<()> {
+        self.losses.extend(losses);
+        self.apply()
+    }
+
+    pub fn restore(&mut self, losses: &[Loss]) -> Result<()> {
+        self.losses.retain(|loss| !losses.contains(loss));
+        self.apply()
+    }
+
+    fn apply(&self) -> Result<()> {
+        let mut rules = String::new();
+        for Loss { from, to, percent } in &self.losses {
+            for (field, host) in [("saddr", from), ("daddr", to)] {
+                host.map(|host| write!(rules, "ip {field} {} ", host.ip())).transpose()?;
+            }
+            writeln!(rules, "numgen random mod 100 <= {} drop", percent - 1)?;
+        }
+        let chain = format!("chain losses {{\ntype filter hook forward priority 0\n{rules}}}");
+        fs::write("memory/rules", format!("flush ruleset\ntable bridge faults {{\n{chain}\n}}\n"))?;
+        shell("nft --file memory/rules")
+    }
+}

@@ -1,0 +1,92 @@
+//! Running the machine's tools, and parvol's processes.
+
+use std::fs::{self, File};
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::network::Host;
+use super::wait_for;
+
+/// The variable that names the program under test.
+pub const BINARY: &str = "PARVOL_UNDER_TEST";
+
+/// Runs a line of shell, which must succeed.
+pub fn shell(line: &str) -> Result<()> {
+    let output = Command::new("sh").args(["-ec", line]).stdin(Stdio::null()).output()?;
+    ensure!(output.status.success(), "`{line}` failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(())
+}
+
+pub fn binary() -> Result<String> {
+    std::env::var(BINARY).context("the program under test is not named")
+}
+
+/// A `parvol` that runs until it is stopped. Dropping it kills it.
+pub struct Process {
+    child: Child,
+    log: String,
+    /// How much of the log was written by its predecessors.
+    inherited_bytes: usize,
+}
+
+impl Process {
+    pub fn start(host: Host, arguments: &str) -> Result<Self> {
+        let log = format!("{host}.log");
+        let file = File::options().create(true).append(true).open(&log)?;
+        let inherited_bytes = file.metadata()?.len() as usize;
+        let child = Command::new("nsenter")
+            .arg(format!("--net={}", host.namespace()))
+            .arg(binary()?)
+            .args(arguments.split_whitespace())
+            .env("RUST_BACKTRACE", "1")
+            .stdin(Stdio::null())
+            .stdout(file.try_clone()?)
+            .stderr(file)
+            .spawn()?;
+        Ok(Self { child, log, inherited_bytes })
+    }
+
+    pub fn signal(&mut self, signal: Signal) -> Result<()> {
+        if self.exit()?.is_none() {
+            kill_process(Pid::from_child(&self.child), signal)?;
+        }
+        Ok(())
+    }
+
+    pub fn exit(&mut self) -> Result<Option<ExitStatus>> {
+        Ok(self.child.try_wait()?)
+    }
+
+    pub fn wait(&mut self) -> Result<ExitStatus> {
+        wait_for(&format!("the process of {} exits", self.log), || Ok(self.child.try_wait()?.is_some()))?;
+        Ok(self.child.wait()?)
+    }
+
+    /// All that it has printed.
+    pub fn output(&self) -> Result<String> {
+        Ok(String::from_utf8_lossy(&fs::read(&self.log)?[self.inherited_bytes..]).into_owned())
+    }
+
+    pub fn ensure_running(&mut self) -> Result<()> {
+        let Some(status) = self.exit()? else { return Ok(()) };
+        let output = self.output()?;
+        let reason = output.find("panicked").or_else(|| output.trim_end().rfind('\n')).unwrap_or(0);
+        let reason: Vec<_> = output[reason..].trim().lines().take(3).collect();
+        anyhow::bail!("the process of {} ended by itself ({status}): {}", self.log, reason.join(" "))
+    }
+
+    pub fn peak_memory_kib(&self) -> Result<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.child.id()))?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+        Ok(peak.context("the process has gone")?.parse()?)
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}

@@ -1,0 +1,252 @@
+//! The command line. Its comments are the help text.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use parvol_faults::figures::{Effort, Figure};
+use parvol_faults::history::History;
+use parvol_faults::lab::{self, sandbox};
+use parvol_faults::load::{FLAT_OUT, Load, Mix, Workload};
+use parvol_faults::{Address, MIB, Tally, check, nemesis, scenarios};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+/// How many faults one cluster endures: enough to meet every kind.
+const ROUND: u64 = 40;
+/// How many the short run's one round has.
+const SHORT_ROUND: u64 = 8;
+
+/// Breaks parvol clusters under load, and judges what their clients saw
+#[derive(Parser)]
+enum Command {
+    /// Run every scenario, then rounds of random faults
+    Run {
+        /// How many random faults
+        #[arg(long, default_value_t = 500)]
+        faults: u64,
+        /// Of the first round; each round takes the next [default: a new one]
+        #[arg(long)]
+        seed: Option<u64>,
+        /// Run only these scenarios; `none` runs none
+        #[arg(long, value_delimiter = ',')]
+        only: Vec<String>,
+        /// The brief scenarios and a few faults of a fixed seed, as in `make test`
+        #[arg(long, conflicts_with_all = ["faults", "seed"])]
+        short: bool,
+        /// How many clusters run at once [default: one for every eight cores]
+        #[arg(long)]
+        jobs: Option<usize>,
+        #[command(flatten)]
+        place: Place,
+    },
+    /// Measure how long clients wait when things fail
+    Figures {
+        /// Which [default: all]
+        figures: Vec<Figure>,
+        #[command(flatten)]
+        effort: Effort,
+        #[command(flatten)]
+        place: Place,
+    },
+    /// Keep a volume busy and record what it answers; this DESTROYS its data
+    Load(LoadOptions),
+    /// Judge what `load` recorded
+    Check {
+        /// The record
+        history: PathBuf,
+        /// The volume was attached with --io-timeout, so errors are no fault
+        #[arg(long)]
+        io_timeout: bool,
+    },
+    #[command(subcommand, hide = true)]
+    Inside(Job),
+}
+
+#[derive(Args)]
+struct Place {
+    /// The program under test [default: the parvol beside this program]
+    #[arg(long)]
+    parvol: Option<PathBuf>,
+    /// Where clusters keep their disks, and a failed one its logs [default: faults/ beside this program]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+#[derive(Args)]
+struct LoadOptions {
+    /// Each address at which the volume may be attached, as nbd://HOST:PORT/NAME or
+    /// nbd+unix:///NAME?socket=PATH. Every gateway that appears at one is taken for a new owner
+    #[arg(required = true)]
+    addresses: Vec<Address>,
+    /// The file to record to
+    #[arg(long)]
+    history: PathBuf,
+    /// The size of the volume's chunks
+    #[arg(long, value_parser = clap::value_parser!(u64).range(64..))]
+    chunk_mib: u64,
+    /// How far from the borders between chunks requests go
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u64).range(1..=32))]
+    reach_mib: u64,
+    /// How long; a signal ends it sooner. Then all that was written is read back
+    #[arg(long, default_value = "1m")]
+    time: humantime::Duration,
+    /// Requests a second [default: flat out, 64 in flight]
+    #[arg(long)]
+    rate: Option<u32>,
+    /// The kinds of request
+    #[arg(long, default_value = "everything")]
+    mix: Mix,
+    /// Of the requests
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+/// What one sandbox does.
+#[derive(Subcommand)]
+enum Job {
+    Scenario {
+        name: String,
+    },
+    Round {
+        seed: u64,
+        faults: u64,
+    },
+    Figure {
+        figure: Figure,
+        #[command(flatten)]
+        effort: Effort,
+    },
+}
+
+fn main() -> ExitCode {
+    match run(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("parvol-faults: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Run { faults, seed, only, short, jobs, place } => {
+            only.iter().filter(|&name| name != "none").try_for_each(|name| scenario(name).map(drop))?;
+            let chosen =
+                scenarios::ALL.iter().filter(|it| only.is_empty() || only.iter().any(|name| name == it.name));
+            let stories = chosen.filter(|it| it.short || !short).map(|it| format!("scenario {}", it.name));
+            let (faults, seed) =
+                if short { (SHORT_ROUND, 1) } else { (faults, seed.unwrap_or(rand::random::<u32>().into())) };
+            let rounds = (0..faults.div_ceil(ROUND))
+                .map(|at| format!("round {} {}", seed + at, ROUND.min(faults - at * ROUND)));
+            let at_once = jobs.unwrap_or(thread::available_parallelism()?.get() / 8).max(1);
+            let all: Vec<_> =
+                if short { rounds.chain(stories).collect() } else { stories.chain(rounds).collect() };
+            place.run_all(&all, at_once)
+        }
+        Command::Figures { figures, effort: Effort { repeats, calm_seconds, restart_gib }, place } => {
+            let effort =
+                format!("--repeats {repeats} --calm-seconds {calm_seconds} --restart-gib {restart_gib}");
+            let figures = if figures.is_empty() { Figure::value_variants() } else { &figures };
+            let names = figures.iter().filter_map(Figure::to_possible_value);
+            place.run_all(
+                &names.map(|name| format!("figure {} {effort}", name.get_name())).collect::<Vec<_>>(),
+                1,
+            )
+        }
+        Command::Load(options) => load(options),
+        Command::Check { history, io_timeout } => {
+            let history = History::read(&history)?;
+            let tally = check::judge(&history)?;
+            if !io_timeout {
+                check::judge_errors(&history)?;
+            }
+            ensure!(tally.get("reads judged") > 0, "the history has no read, so it shows nothing");
+            println!("{tally}The history keeps every promise.");
+            Ok(())
+        }
+        Command::Inside(job) => sandbox::inside(|| match job {
+            Job::Scenario { name } => (scenario(&name)?.run)().context(name),
+            Job::Round { seed, faults } => nemesis::round(seed, faults).context(format!("seed {seed}")),
+            Job::Figure { figure, effort } => figure.measure(effort),
+        }),
+    }
+}
+
+fn scenario(name: &str) -> Result<&'static scenarios::Scenario> {
+    let names = || scenarios::ALL.iter().map(|it| it.name).collect::<Vec<_>>().join(", ");
+    let found = scenarios::ALL.iter().find(|it| it.name == name);
+    found.with_context(|| format!("there is no scenario {name}; choose from {}", names()))
+}
+
+fn stop_flag() -> Result<Arc<AtomicBool>> {
+    let stop = Arc::default();
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, Arc::clone(&stop))?;
+    }
+    Ok(stop)
+}
+
+impl Place {
+    fn run_all(&self, jobs: &[String], at_once: usize) -> Result<()> {
+        sandbox::become_root()?;
+        let (beside, stop) = (env::current_exe()?, stop_flag()?);
+        let parvol = self.parvol.clone().unwrap_or(beside.with_file_name("parvol"));
+        let parvol = parvol.canonicalize().with_context(|| format!("build {} first", parvol.display()))?;
+        let dir = self.dir.clone().unwrap_or(beside.with_file_name("faults"));
+
+        let (queue, outcomes) = (Mutex::new(jobs.iter()), Mutex::new(Vec::new()));
+        let next = || queue.lock().unwrap().next().filter(|_| !stop.load(Ordering::Relaxed));
+        let work = || {
+            while let Some(job) = next() {
+                let outcome = run_one(job, &dir, &parvol, &stop);
+                outcomes.lock().unwrap().extend(outcome);
+            }
+        };
+        thread::scope(|scope| (0..at_once).for_each(|_| _ = scope.spawn(work)));
+        fs::remove_dir(dir).ok();
+
+        let (passed, mut total) = (outcomes.into_inner()?, Tally::default());
+        passed.iter().for_each(|tally| total.absorb(tally));
+        println!("\n{total}\n{} passed, {} failed", passed.len(), jobs.len() - passed.len());
+        ensure!(passed.len() == jobs.len(), "not every run passed");
+        Ok(())
+    }
+}
+
+fn run_one(job: &str, dir: &Path, parvol: &Path, stop: &AtomicBool) -> Option<Tally> {
+    let (words, began): (Vec<_>, _) = (job.split(' ').map(str::to_owned).collect(), Instant::now());
+    let dir = dir.join(format!("{}-{}-{}", words[0], words[1], std::process::id()));
+    let outcome = sandbox::run(&dir, parvol, &[&["inside".to_owned()], &words[..]].concat(), stop);
+    match &outcome {
+        Ok(_) => println!("ok      {} {} ({} s)", words[0], words[1], began.elapsed().as_secs()),
+        Err(error) => println!("FAILED  {} {}: {error:#}", words[0], words[1]),
+    }
+    outcome.ok()
+}
+
+fn load(options: LoadOptions) -> Result<()> {
+    let LoadOptions { addresses, history, chunk_mib, reach_mib, time, rate, mix, seed } = options;
+    let (workload, stop) =
+        (Workload { mix, chunk: chunk_mib * MIB, reach: reach_mib * MIB, seed }, stop_flag()?);
+    let mut load = Load::start(addresses, workload, &history)?;
+    lab::wait_for("the volume is attached", || Ok(load.totals().owners > 0 || stop.load(Ordering::Relaxed)))?;
+    load.blank()?;
+    load.set_rate(rate.unwrap_or(FLAT_OUT));
+    let began = Instant::now();
+    while began.elapsed() < *time && !stop.load(Ordering::Relaxed) {
+        let before = load.totals();
+        thread::sleep(Duration::from_secs(1));
+        let (now, seconds) = (load.totals(), began.elapsed().as_secs());
+        let (served, failed) = (now.served - before.served, now.failed - before.failed);
+        println!("{seconds:>5} s {served:>7} served {failed:>5} failed, owner {}", now.owners);
+    }
+    load.set_rate(0);
+    lab::wait_for("no request is in flight", || Ok(load.in_flight() == 0))?;
+    load.sweep().and(load.stop())
+}

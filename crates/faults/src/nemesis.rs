@@ -1,0 +1,131 @@
+//! Faults drawn from a seed, alone and in pairs, within what the promises cover.
+//!
+//! The seed fixes the faults, their victims and their lengths. What the cluster is doing at that instant
+//! is up to the machine, so a run cannot be replayed exactly; the simulator's can.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::Tally;
+use crate::fault::Fault::{self, *};
+use crate::lab::cluster::Plan;
+use crate::lab::{admin, pass};
+use crate::load::Workload;
+use crate::rig::{CRUISE, Rig, Shape};
+
+/// They take a node's service away, and nothing that it knows.
+const OUTAGES: &[Fault] =
+    &[Kill, Pause, Reboot, CutOff, Mute, Deaf, CutFromPeer, CutFromGateway, PacketLoss, HungDisk];
+/// They take what a node knows, or its proof of that. Only one replica of a chunk may suffer one at a time.
+const LOSSES: &[Fault] = &[FailedDisk, PowerLoss, WipedDisk, OldDisk, FlippedBits, LostForGood];
+const NEW_OWNERS: &[Fault] = &[KillGateway, Takeover, TakeoverFromPaused, TakeoverFromCutOff];
+const OTHERS: &[Fault] = &[FullDisk, Drain, KillEveryNode, PowerLossEverywhere, KillManager];
+
+/// Inflicts at least that many faults on a new cluster of five nodes.
+pub fn round(seed: u64, faults: u64) -> Result<Tally> {
+    let plan = Plan { nodes: 5, repair_wait: Some(Duration::from_secs(4)), ..Plan::default() };
+    let shape = Shape { workload: Workload { seed, ..Shape::default().workload }, ..Shape::default() };
+    Rig::run(&plan, shape, |rig| {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        // Dealt like cards, so that a round meets every kind before it meets one again.
+        let (mut deck, mut whole) = (Vec::new(), true);
+        rig.load.set_rate(CRUISE);
+        while rig.tally.get("faults") < faults {
+            if deck.is_empty() {
+                deck = [OUTAGES, LOSSES, NEW_OWNERS, OTHERS].concat();
+                deck.shuffle(&mut rng);
+            }
+            let first = deck.pop().expect("it was dealt");
+            let second = partners(first).choose(&mut rng).copied().filter(|_| rng.random());
+            let episode: Vec<_> = [first].into_iter().chain(second).collect();
+            whole = endure(rig, &episode, whole, &mut rng).with_context(|| format!("with {episode:?}"))?;
+        }
+        Ok(())
+    })
+}
+
+/// The faults that may strike while this one lasts.
+fn partners(first: Fault) -> Vec<Fault> {
+    match first {
+        KillEveryNode | PowerLossEverywhere => vec![KillManager, KillGateway],
+        // A clean shutdown and a takeover both need the manager.
+        KillManager => OUTAGES.iter().copied().filter(|&fault| fault != Reboot).collect(),
+        FullDisk => [OUTAGES, &[KillManager]].concat(),
+        _ if NEW_OWNERS.contains(&first) => OUTAGES.to_vec(),
+        _ => [OUTAGES, NEW_OWNERS, &[KillManager, KillManager]].concat(),
+    }
+}
+
+/// Inflicts the faults, lets them last, and cures them. Says whether the cluster is then known to be whole:
+/// now and then the next fault finds it still catching up.
+fn endure(rig: &mut Rig, episode: &[Fault], mut whole: bool, rng: &mut impl Rng) -> Result<bool> {
+    let is_light =
+        |fault: &Fault| OUTAGES.contains(fault) || NEW_OWNERS.contains(fault) || *fault == KillManager;
+    if !whole && !episode.iter().all(is_light) {
+        rig.settle()?;
+        whole = true;
+    }
+    let mut nodes = rig.cluster.ids();
+    nodes.shuffle(rng);
+    let (before, failed) = (admin::nodes()?, rig.load.totals().failed);
+
+    let mut cures = Vec::new();
+    for (position, &fault) in episode.iter().enumerate() {
+        pass(Duration::from_millis(rng.random_range(0..400) * position as u64))?;
+        let (node, peer) = (nodes[position], nodes[position + 1]);
+        rig.note(format_args!("{fault:?} (node {node}, peer {peer})"));
+        cures.push((fault, rig.amid_surge(|rig| fault.inflict(rig, node, peer, rng))?));
+        before.iter().filter(|it| restarts(fault, node, it.id)).for_each(|it| rig.count_work_of(it));
+        rig.tally.add("faults", 1);
+        rig.tally.add(&format!("faults: {fault:?}"), 1);
+    }
+    rig.tally.add("pairs of faults", episode.len() as u64 - 1);
+    pass(Duration::from_millis(*[20, 200, 500, 1000, 2000, 5000].choose(rng).expect("there are some")))?;
+    if whole && episode.iter().map(|&fault| nodes_struck(fault)).sum::<u32>() <= 1 && rng.random_bool(0.8) {
+        rig.note("expecting service");
+        rig.expect_service().context("while a majority of every chunk was well")?;
+        rig.tally.add("faults during which every chunk served", episode.len() as u64);
+    }
+
+    // Some cures wait for the cluster, which the other fault may be holding up.
+    cures.sort_by_key(|(fault, _)| match fault {
+        FullDisk | Drain | LostForGood => 1,
+        _ => 2 * u8::from(NEW_OWNERS.contains(fault)),
+    });
+    for (fault, cure) in cures {
+        rig.note(format_args!("curing {fault:?}"));
+        cure(rig)?;
+    }
+    rig.expect_service()?;
+    let may_fail = episode.iter().any(|fault| NEW_OWNERS.contains(fault) || *fault == FullDisk);
+    ensure!(may_fail || rig.load.totals().failed == failed, "C7: requests failed instead of waiting");
+    let hurried = episode.iter().all(is_light) && rng.random_bool(0.4);
+    if !hurried {
+        rig.note("settling");
+        rig.settle()?;
+    }
+    Ok(!hurried)
+}
+
+fn nodes_struck(fault: Fault) -> u32 {
+    match fault {
+        KillManager | Drain => 0,
+        _ if NEW_OWNERS.contains(&fault) => 0,
+        // A full disk may stall new writes (C11).
+        KillEveryNode | PowerLossEverywhere | FullDisk => 2,
+        _ => 1,
+    }
+}
+
+/// Whether a fault aimed at `victim` is sure to reset the counters of `node`.
+fn restarts(fault: Fault, victim: u32, node: u32) -> bool {
+    match fault {
+        KillEveryNode | PowerLossEverywhere => true,
+        Kill | Reboot | FailedDisk | PowerLoss | WipedDisk | OldDisk | LostForGood => victim == node,
+        _ => false,
+    }
+}

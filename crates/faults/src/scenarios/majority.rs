@@ -1,0 +1,82 @@
+//! C7: what waits for a majority, and what does not.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+
+use super::{STALL, expect_stall, replicas};
+use crate::Tally;
+use crate::fault::Fault;
+use crate::history::Verb;
+use crate::lab::cluster::Plan;
+use crate::lab::{admin, pass, wait_for};
+use crate::rig::{CRUISE, Rig, Shape, VOLUME};
+
+/// Two nodes die. The chunks that they share stall, the others go on, and one node's return is enough.
+pub fn no_majority() -> Result<Tally> {
+    Rig::run(&Plan { nodes: 5, ..Plan::default() }, Shape::default(), |rig| {
+        let chunks = admin::chunks(VOLUME)?;
+        let split = |pair: [u32; 2]| {
+            let (stalled, well): (Vec<_>, Vec<_>) = (0..chunks.len() as u64)
+                .partition(|&index| pair.iter().all(|node| chunks[index as usize].replicas.contains(node)));
+            (!stalled.is_empty() && !well.is_empty()).then_some((pair, stalled, well))
+        };
+        let mut pairs = (1..=5).flat_map(|a| (1..a).map(move |b| [a, b]));
+        let (pair, stalled, well) = pairs.find_map(split).context("every chunk is on the same nodes")?;
+        rig.cluster.kill(&pair)?;
+
+        let mut reads = rig.probe(Verb::Read, stalled.clone())?;
+        let mut writes = rig.probe(Verb::Write, stalled)?;
+        rig.probe(Verb::Write, well.clone())?.served()?;
+        rig.probe(Verb::Read, well)?.served()?;
+        expect_stall(&mut writes)?;
+        ensure!(reads.ended_within(Duration::ZERO).is_empty(), "C2: a read was served without a majority");
+        wait_for("the status says so", || Ok(admin::status()?.health == "unavailable"))?;
+
+        rig.cluster.start_node(pair[0])?;
+        writes.served()?;
+        reads.served()?;
+        rig.cluster.start_node(pair[1])
+    })
+}
+
+/// Requests fail while there is no majority, and no outcome flips when it returns (C5).
+pub fn io_timeout() -> Result<Tally> {
+    Rig::run(&Plan::default(), Shape { io_timeout: Some(STALL), ..Shape::default() }, |rig| {
+        for fault in [Fault::Pause, Fault::CutOff, Fault::Kill, Fault::Mute] {
+            let (failed, rng) = (rig.load.totals().failed, &mut rand::rng());
+            let cures =
+                rig.amid_surge(|rig| Ok([fault.inflict(rig, 1, 1, rng)?, fault.inflict(rig, 2, 2, rng)?]))?;
+            let probes = rig.probe(Verb::Write, 0..rig.shape.chunks)?.ended()?;
+            ensure!(probes.iter().all(|probe| !probe.answer.is_success()), "C1: a write needed no majority");
+            wait_for("the load's requests fail", || Ok(rig.load.totals().failed >= failed + 64))?;
+            cures.into_iter().try_for_each(|cure| cure(rig))?;
+            wait_for("requests are served again", || {
+                let probes = rig.probe(Verb::Read, 0..rig.shape.chunks)?.ended()?;
+                Ok(probes.iter().all(|probe| probe.answer.is_success()))
+            })?;
+            rig.settle()?;
+        }
+        Ok(())
+    })
+}
+
+/// A follower that comes back, however it left, causes no election.
+pub fn returning_node() -> Result<Tally> {
+    Rig::run(&Plan::default(), Shape { chunks: 1, ..Shape::default() }, |rig| {
+        rig.load.set_rate(CRUISE);
+        for fault in [Fault::CutOff, Fault::Deaf, Fault::Mute, Fault::Pause, Fault::Kill, Fault::HungDisk] {
+            let nodes = replicas(0)?;
+            let elections = admin::node(nodes[0])?.count("elections");
+            let cure = fault.inflict(rig, nodes[2], nodes[1], &mut rand::rng())?;
+            pass(STALL)?;
+            cure(rig)?;
+            rig.settle()?;
+            pass(STALL)?;
+            let undisturbed =
+                replicas(0)?[0] == nodes[0] && admin::node(nodes[0])?.count("elections") == elections;
+            ensure!(undisturbed, "a healthy leader was unseated by a follower's {fault:?}");
+        }
+        Ok(())
+    })
+}

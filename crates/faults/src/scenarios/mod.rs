@@ -1,0 +1,71 @@
+//! The promises that chance does not pin down, each as a short story. Every one ends like a round of
+//! random faults: the cluster must heal, its replicas must be equal, and its history must pass.
+
+mod control;
+mod damage;
+mod majority;
+mod memory;
+mod owners;
+mod strangers;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::Tally;
+use crate::lab::admin;
+use crate::load::Tickets;
+use crate::rig::VOLUME;
+
+/// How long a request must go unanswered to count as stalled. Many times what a failover takes.
+const STALL: Duration = Duration::from_secs(3);
+
+/// One story.
+pub struct Scenario {
+    /// As on the command line and in `docs/guarantees.md`.
+    pub name: &'static str,
+    /// Whether it is in the short run: it is brief, and a busy machine cannot fail it.
+    pub short: bool,
+    /// Must be called in a sandbox.
+    pub run: fn() -> Result<Tally>,
+}
+
+const fn scenario(name: &'static str, short: bool, run: fn() -> Result<Tally>) -> Scenario {
+    Scenario { name, short, run }
+}
+
+/// All of them.
+pub const ALL: &[Scenario] = &[
+    scenario("deposed-leader", true, owners::deposed_leader),
+    scenario("longest-writes", false, owners::longest_writes),
+    scenario("takeover-waits", true, owners::takeover_waits),
+    scenario("no-majority", true, majority::no_majority),
+    scenario("io-timeout", false, majority::io_timeout),
+    scenario("returning-node", false, majority::returning_node),
+    scenario("old-disk", true, memory::old_disk),
+    scenario("crash-and-shutdown", true, memory::crash_and_shutdown),
+    scenario("power-loss", true, memory::power_loss),
+    scenario("repair-on-read", true, damage::repair_on_read),
+    scenario("scrub", true, damage::scrub),
+    scenario("every-copy-damaged", false, damage::every_copy_damaged),
+    scenario("failed-disk", true, damage::failed_disk),
+    scenario("full-store", true, damage::full_store),
+    scenario("full-file-system", false, damage::full_file_system),
+    scenario("no-manager", true, control::no_manager),
+    scenario("interrupted-repair", false, control::interrupted_repair),
+    scenario("strangers", true, strangers::strangers),
+];
+
+fn expect_stall(tickets: &mut Tickets) -> Result<()> {
+    let ended = tickets.ended_within(STALL);
+    ensure!(ended.is_empty(), "a request should have stalled: {}", ended[0]);
+    Ok(())
+}
+
+/// The leader of a chunk, then its other replicas.
+fn replicas(chunk: usize) -> Result<Vec<u32>> {
+    let mut chunk = admin::chunks(VOLUME)?.swap_remove(chunk);
+    let leader = chunk.leader.context("the chunk has no leader")?;
+    chunk.replicas.sort_by_key(|&node| node != leader);
+    Ok(chunk.replicas)
+}
