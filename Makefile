@@ -8,7 +8,7 @@ run:
 	exec target/release/parvol dev --dir target/demo --attach demo
 
 test: lint planted
-	scripts/need etcd-server fio libnbd-bin python3-libnbd qemu-utils
+	scripts/need curl etcd-server fio libnbd-bin python3-libnbd qemu-utils
 	scripts/need busybox-static e2fsprogs qemu-system-x86
 	scripts/unpack guest linux-image-cloud-amd64 nbd-client
 	cargo test --workspace --locked

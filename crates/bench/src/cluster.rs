@@ -52,17 +52,25 @@ impl Parvol {
 }
 
 impl Cluster {
-    pub fn start(options: &Options, binary: PathBuf, data: PathBuf, scratch: PathBuf) -> Result<Self> {
+    pub fn start(
+        options: &Options,
+        binary: PathBuf,
+        tls: bool,
+        data: PathBuf,
+        scratch: PathBuf,
+    ) -> Result<Self> {
         fs::create_dir(&scratch)?;
         let (socket, witnesses) = (scratch.join("nbd.sock"), scratch.join("witnesses"));
         let parvol = Parvol { binary, data, scratch };
-        let mut dev = parvol.start(&[
+        let arguments = [
             "dev",
             &format!("--dir={}", parvol.data.display()),
             &format!("--node-capacity={}", options.node_capacity()),
             &format!("--ordering={}", options.ordering),
             &format!("--witness-dir={}", witnesses.display()),
-        ])?;
+        ];
+        let mut dev =
+            parvol.start(&arguments.into_iter().chain(tls.then_some("--tls")).collect::<Vec<_>>())?;
         dev.await_file(&parvol.data.join("client.toml"))?;
 
         let (size, chunk) =

@@ -36,6 +36,9 @@ pub struct Options {
     /// The binary to measure; give several to compare them [default: the one beside this program]
     #[arg(long, value_name = "PATH")]
     parvol: Vec<PathBuf>,
+    /// Also measure a second cluster of each binary, with mutual TLS
+    #[arg(long)]
+    pub tls: bool,
     /// Measure this NBD export, OVERWRITING its first --size bytes; starts no cluster without --parvol
     #[arg(long)]
     pub uri: Vec<String>,

@@ -24,8 +24,12 @@ impl Target {
     pub fn all(options: &Options, data: &Path, scratch: &Path, durable: bool) -> Result<Vec<Self>> {
         let mut targets = vec![Self::local(&data.join(LOCAL), durable)];
         for (name, binary) in numbered("parvol", options.binaries()) {
-            let cluster = Cluster::start(options, binary, data.join(&name), scratch.join(&name))?;
-            targets.push(Self::export(name, cluster.uri.clone(), options.size, Some(cluster)));
+            let with_tls = options.tls.then(|| (format!("{name}-tls"), true));
+            for (name, tls) in [(name, false)].into_iter().chain(with_tls) {
+                let cluster =
+                    Cluster::start(options, binary.clone(), tls, data.join(&name), scratch.join(&name))?;
+                targets.push(Self::export(name, cluster.uri.clone(), options.size, Some(cluster)));
+            }
         }
         targets.extend(
             numbered("export", options.uri.clone())

@@ -135,7 +135,7 @@ impl Links {
         let link = self.links.get_mut(&node).expect("a reachable node has an address");
         link.quiet_since.get_or_insert(now);
         let conn = *link.lanes[lane as usize].get_or_insert_with(|| {
-            let conn = net.connect(link.address);
+            let conn = net.connect_node(node, link.address);
             wire::send(net, conn, &self.hello);
             self.nodes.insert(conn, node);
             conn

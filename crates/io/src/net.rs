@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 
 use bytes::{Bytes, BytesMut};
+use parvol_types::NodeId;
+use parvol_types::access::Standing;
 
 /// One connection. Never used twice; calls that name a closed one do nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,6 +36,20 @@ impl NetEvent {
 pub trait Net {
     /// Starts to connect. Bytes may be queued at once, and a failure arrives as `Closed`.
     fn connect(&mut self, address: SocketAddr) -> Conn;
+
+    /// The same, to a node. Under TLS no byte passes unless that very node answers.
+    fn connect_node(&mut self, _node: NodeId, address: SocketAddr) -> Conn {
+        self.connect(address)
+    }
+
+    /// What the other end has proved. Under TLS that is settled before its first byte is shown.
+    fn standing(&self, _conn: Conn) -> Standing {
+        Standing::Unchecked
+    }
+
+    /// Answers a [`Standing::Stranger`] that has asked in the clear for TLS. What is queued still
+    /// leaves in the clear, and what is in the inbox is taken for the start of the handshake.
+    fn start_tls(&mut self, _conn: Conn) {}
 
     /// Queues a copy of a few bytes. What is queued leaves together, on `flush`.
     fn send_copy(&mut self, conn: Conn, bytes: &[u8]);

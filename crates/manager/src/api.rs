@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use parvol_tls::Grant;
 use parvol_types::control::{Layout, NodeCounters, NodeReport};
 use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -129,6 +130,9 @@ pub struct Attachment {
     pub owner: Option<String>,
     /// The layout.
     pub layout: Layout,
+    /// What nodes ask for under TLS. Only the owner is sent it, when it attaches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grant: Option<Grant>,
 }
 
 /// Gives up a volume. It does nothing if the volume has had a later owner.

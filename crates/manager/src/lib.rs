@@ -6,6 +6,7 @@
 
 pub mod api;
 pub mod cluster;
+mod https;
 pub mod metadata;
 pub mod remote;
 pub mod reporter;

@@ -5,18 +5,20 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use parvol_tls::{Credential, Grant};
 use parvol_types::control::Orders;
 use parvol_types::limits::MAX_CONTROL_BYTES;
-use parvol_types::{Epoch, NodeId, VolumeId};
+use parvol_types::{ClusterId, Epoch, NodeId, VolumeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use ureq::http::{Method, Request, StatusCode, header};
+use ureq::http::{Method, Request, Response, StatusCode, header};
 
 use crate::api::{
-    Attach, Attachment, Create, Duty, Failure, Farewell, Heard, Heartbeat, LONG_POLL, NodeView, Release,
-    Resize, Status, Tag, VolumeSummary, VolumeView,
+    Attach, Attachment, Create, Duty, Failure, Farewell, Heard, Heartbeat, LONG_POLL, NodeView, Owner,
+    Release, Resize, Status, Tag, VolumeSummary, VolumeView,
 };
 use crate::cluster::check_name;
+use crate::https;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -32,7 +34,9 @@ pub enum CallError {
     #[error("{0}")]
     Rejected(String),
     /// No manager would answer. A change that was asked for may still have been made.
-    #[error("no manager could answer ({0}); check that one is running and can reach its metadata")]
+    #[error(
+        "no manager could answer ({0}); check that one is running, can reach its metadata, and has a credential of the same authority if either end has one"
+    )]
     Unreachable(String),
 }
 
@@ -42,20 +46,35 @@ pub struct Managers {
     addresses: Arc<[String]>,
     active: Arc<AtomicUsize>,
     agent: ureq::Agent,
+    credential: Option<Credential>,
     patience: Duration,
     timeout: Duration,
-}
-
-pub(crate) fn agent() -> ureq::Agent {
-    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
-    config.input_buffer_size(16 << 10).output_buffer_size(16 << 10).build().into()
 }
 
 impl Managers {
     /// From `host:port` addresses. Each call tries each of them once.
     pub fn new(addresses: Vec<String>) -> Self {
         let (active, patience) = (Arc::default(), Duration::ZERO);
-        Self { addresses: addresses.into(), active, agent: agent(), patience, timeout: ANSWER_TIMEOUT }
+        Self {
+            addresses: addresses.into(),
+            active,
+            agent: https::agent(None, None),
+            credential: None,
+            patience,
+            timeout: ANSWER_TIMEOUT,
+        }
+    }
+
+    /// With a credential, calls use mutual TLS, and only a manager's certificate may answer.
+    #[must_use]
+    pub fn with_credential(&self, credential: Option<Credential>) -> Self {
+        let agent = https::agent(credential.as_ref(), Some(parvol_tls::manager_name()));
+        Self { agent, credential, ..self.clone() }
+    }
+
+    /// The credential that calls are made with.
+    pub fn credential(&self) -> Option<&Credential> {
+        self.credential.as_ref()
     }
 
     /// Calls go on trying for this long, which rides out a change of active manager.
@@ -73,6 +92,11 @@ impl Managers {
     /// Succeeds if a manager is active and can reach its metadata.
     pub fn ping(&self) -> Result<(), CallError> {
         self.with_timeout(CONNECT_TIMEOUT).get("ping")
+    }
+
+    /// Which cluster they manage.
+    pub fn cluster(&self) -> Result<ClusterId, CallError> {
+        self.get("cluster")
     }
 
     /// The cluster on one screen.
@@ -108,6 +132,11 @@ impl Managers {
     /// Takes a volume's next epoch.
     pub fn attach(&self, name: &str, request: &Attach) -> Result<Attachment, CallError> {
         self.post(&format!("{}/attach", volume_path(name)?), request)
+    }
+
+    /// A new grant for the caller's credential, if `owner` still owns the volume. It takes no epoch.
+    pub fn renew_grant(&self, volume: VolumeId, owner: &Owner) -> Result<Option<Grant>, CallError> {
+        self.post(&format!("layouts/{volume}/grant"), owner)
     }
 
     /// Gives a volume up.
@@ -180,27 +209,42 @@ impl Managers {
         self.with_timeout(self.timeout + LONG_POLL).call(&Method::GET, &path, None)
     }
 
+    /// Whatever the active manager serves at a path that begins with a slash.
+    pub(crate) fn page(&self, path: &str) -> Result<Response<Vec<u8>>, CallError> {
+        self.exchange(&Method::GET, path, None)
+    }
+
     fn call(&self, method: &Method, path: &str, body: Option<(&str, &[u8])>) -> Result<Vec<u8>, CallError> {
+        let response = self.exchange(method, &format!("/v1/{path}"), body)?;
+        match response.status() {
+            StatusCode::OK => Ok(response.into_body()),
+            StatusCode::NOT_FOUND => Err(CallError::NotFound(reason(response.body()))),
+            _ => Err(CallError::Rejected(reason(response.body()))),
+        }
+    }
+
+    fn exchange(
+        &self,
+        method: &Method,
+        path: &str,
+        body: Option<(&str, &[u8])>,
+    ) -> Result<Response<Vec<u8>>, CallError> {
         let deadline = Instant::now() + self.patience;
         loop {
             let (first, count) = (self.active.load(Ordering::Relaxed), self.addresses.len());
             let mut excuses = Vec::new();
             for turn in (first..first + count).map(|turn| turn % count) {
                 let address = &self.addresses[turn];
-                match self.attempt(method, &format!("http://{address}/v1/{path}"), body) {
-                    Ok((StatusCode::SERVICE_UNAVAILABLE, body)) => {
-                        excuses.push(format!("{address}: {}", reason(&body)))
+                match self.attempt(method, &format!("http://{address}{path}"), body) {
+                    Ok(response) if response.status() == StatusCode::SERVICE_UNAVAILABLE => {
+                        excuses.push(format!("{address}: {}", reason(response.body())))
                     }
                     Err(error) => {
                         excuses.push(format!("{address}: {}", error.to_string().trim_start_matches("io: ")))
                     }
-                    Ok((status, body)) => {
+                    Ok(response) => {
                         self.active.store(turn, Ordering::Relaxed);
-                        return match status {
-                            StatusCode::OK => Ok(body),
-                            StatusCode::NOT_FOUND => Err(CallError::NotFound(reason(&body))),
-                            _ => Err(CallError::Rejected(reason(&body))),
-                        };
+                        return Ok(response);
                     }
                 }
             }
@@ -216,7 +260,7 @@ impl Managers {
         method: &Method,
         url: &str,
         body: Option<(&str, &[u8])>,
-    ) -> Result<(StatusCode, Vec<u8>), ureq::Error> {
+    ) -> Result<Response<Vec<u8>>, ureq::Error> {
         let (kind, body) = body.unwrap_or(("text/plain", &[]));
         let request =
             Request::builder().method(method).uri(url).header(header::CONTENT_TYPE, kind).body(body)?;
@@ -232,7 +276,7 @@ impl Managers {
             .build();
         let mut response = self.agent.run(request)?;
         let body = response.body_mut().with_config().limit(MAX_CONTROL_BYTES as u64).read_to_vec()?;
-        Ok((response.status(), body))
+        Ok(response.map(|_| body))
     }
 }
 

@@ -58,7 +58,7 @@ fn with_etcd(test: fn(Arc<dyn Store>)) {
     command.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
     command.args(["--listen-peer-urls", &peers, "--data-dir"]).arg(dir.path().join("etcd"));
     let _etcd = Running(command.stderr(Stdio::null()).spawn().expect("Debian's etcd-server is installed"));
-    let store = Etcd::new(&[dead, clients], "/test");
+    let store = Etcd::new(&[dead, clients], "/test", None);
     wait_until(|| store.get("anything").is_ok());
     test(Arc::new(store));
 }
@@ -80,7 +80,7 @@ fn listen() -> (TcpListener, String) {
 
 fn start(store: Arc<dyn Store>) -> (Server, String) {
     let (listener, address) = listen();
-    (Server::start(listener, address.clone(), store, Policy::default()).unwrap(), address)
+    (Server::start(listener, address.clone(), store, Policy::default(), None).unwrap(), address)
 }
 
 fn reach(addresses: &[&String]) -> Managers {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use parvol_client::{Failure, Reply, Request, RequestId, Volume};
 use parvol_io::{Conn, Net};
+use parvol_types::access::Standing;
 use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NBD_OPTION_BYTES, NBD_REPLY_BYTES, NBD_REQUESTS};
 use parvol_types::{Range, Time};
 use tracing::warn;
@@ -31,6 +32,8 @@ pub(crate) struct Service {
     /// Whom each of the volume's requests is for.
     pub callers: BTreeMap<RequestId, (Conn, Command)>,
     pub shutting_down: bool,
+    /// Whether a client that is in its handshake is to be turned away.
+    pub is_full: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,6 +121,11 @@ impl Connection {
             _ if self.requests >= NBD_REQUESTS || self.owed_bytes + unsent_bytes >= NBD_REPLY_BYTES => {
                 return Ok(Some(Pause::Room));
             }
+            Phase::Options if service.is_full => {
+                tracing::debug!("turning an NBD client away: the most that may be are connected");
+                return Ok(Some(Pause::Closed));
+            }
+            Phase::Options if unsent_bytes >= NBD_OPTION_BYTES => return Ok(Some(Pause::Room)),
             Phase::Flags => {
                 let Some(flags) = parse::flags(inbox)? else { return Ok(Some(Pause::Input)) };
                 inbox.advance(FLAGS_BYTES);
@@ -152,7 +160,11 @@ impl Connection {
             failure: service.volume.standing_failure(),
         };
         let mut replies = Replies::to(head.code);
-        let next = self.terms.answer(&parse::choice(head.code, &data), export, &mut replies);
+        let choice = parse::choice(head.code, &data);
+        let next = match net.standing(self.conn) {
+            Standing::Stranger => replies.demand_tls(&choice),
+            _ => self.terms.answer(&choice, export, &mut replies),
+        };
         self.end_option(net, &replies, next);
         Ok(None)
     }
@@ -161,6 +173,10 @@ impl Connection {
         net.send_copy(self.conn, &replies.bytes);
         self.phase = match next {
             Next::Option => Phase::Options,
+            Next::Tls => {
+                net.start_tls(self.conn);
+                Phase::Options
+            }
             Next::Close => Phase::Closing,
             Next::Transmission => {
                 self.handshake_by = None;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use parvol_client::{Completion, Volume};
 use parvol_io::{Conn, Net, NetEvent};
 use parvol_types::Time;
-use parvol_types::limits::NBD_CONNECTIONS;
+use parvol_types::limits::{NBD_CONNECTIONS, NBD_STRANGERS};
 use tracing::warn;
 
 use crate::connection::{Connection, Pause, Service};
@@ -25,7 +25,13 @@ pub struct Gateway {
 impl Gateway {
     /// Exports `volume` under `name`, and as the default export.
     pub fn new(name: impl Into<String>, volume: Volume) -> Self {
-        let service = Service { name: name.into(), volume, callers: BTreeMap::new(), shutting_down: false };
+        let service = Service {
+            name: name.into(),
+            volume,
+            callers: BTreeMap::new(),
+            shutting_down: false,
+            is_full: false,
+        };
         Self { service, connections: BTreeMap::new(), waiting: VecDeque::new() }
     }
 
@@ -80,11 +86,13 @@ impl Gateway {
 
     fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
         match event {
-            NetEvent::Accepted(conn) if self.connections.len() >= NBD_CONNECTIONS => {
-                warn!("turning an NBD client away: {NBD_CONNECTIONS} are connected already");
-                net.close(conn);
-            }
             NetEvent::Accepted(conn) => {
+                // An honest client's handshake takes a moment, so the oldest is the least likely one.
+                let strangers = self.connections.len() - self.users();
+                let oldest = self.connections.iter().find(|(_, it)| it.handshake_by.is_some());
+                if let Some((&oldest, _)) = oldest.filter(|_| strangers >= NBD_STRANGERS) {
+                    self.close(net, oldest);
+                }
                 self.connections.insert(conn, Connection::greet(now, net, conn));
             }
             NetEvent::Received(conn) if self.connections.contains_key(&conn) => {
@@ -99,12 +107,19 @@ impl Gateway {
         }
     }
 
+    /// How many clients have finished their handshakes.
+    fn users(&self) -> usize {
+        self.connections.values().filter(|connection| connection.handshake_by.is_none()).count()
+    }
+
     /// Returns whether any message was taken.
     fn serve_waiting(&mut self, now: Time, net: &mut impl Net) -> bool {
         let (mut any, mut kept) = (false, 0);
         for _ in 0..self.waiting.len() {
             let conn = self.waiting.remove(kept).expect("each is visited once");
-            let Some(connection) = self.connections.get_mut(&conn) else { continue };
+            let Some(connection) = self.connections.get(&conn) else { continue };
+            self.service.is_full = connection.handshake_by.is_some() && self.users() >= NBD_CONNECTIONS;
+            let connection = self.connections.get_mut(&conn).expect("it was just seen");
             let (taken, pause) = connection.serve(now, net, &mut self.service);
             any |= taken > 0;
             match pause {

@@ -37,6 +37,7 @@ enum Kind {
     MetaContext = 4,
     Unsupported = 1 << 31 | 1,
     Invalid = 1 << 31 | 3,
+    TlsRequired = 1 << 31 | 5,
     Unknown = 1 << 31 | 6,
     Shutdown = 1 << 31 | 7,
     TooBig = 1 << 31 | 9,
@@ -63,6 +64,8 @@ pub(crate) struct Terms {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Next {
     Option,
+    /// The TLS handshake, and then options again.
+    Tls,
     Transmission,
     Close,
 }
@@ -118,6 +121,7 @@ impl Terms {
                     self.block_status = found;
                 }
             }
+            Choice::StartTls => replies.add(Kind::Unsupported, &[b"this connection has no need of TLS"]),
             Choice::Unsupported => {
                 replies.add(Kind::Unsupported, &[b"this server does not have that option"])
             }
@@ -188,6 +192,22 @@ impl Terms {
 impl Replies {
     pub fn to(code: u32) -> Self {
         Self { code, bytes: Vec::new() }
+    }
+
+    /// Answers a client that has yet to show a credential. It learns nothing, and agrees on nothing
+    /// that would outlast the start of TLS.
+    pub fn demand_tls(&mut self, choice: &Choice) -> Next {
+        match choice {
+            Choice::ExportName(_) => Next::Close,
+            Choice::StartTls | Choice::Abort => {
+                self.add(Kind::Ack, &[]);
+                if *choice == Choice::Abort { Next::Close } else { Next::Tls }
+            }
+            _ => {
+                self.add(Kind::TlsRequired, &[b"this gateway needs TLS and a credential for its volume"]);
+                Next::Option
+            }
+        }
     }
 
     /// Refuses an option whose data was thrown away unread.

@@ -66,6 +66,8 @@ pub enum Choice<'a> {
         /// Whether it is also chosen.
         go: bool,
     },
+    /// Asks to go on under TLS.
+    StartTls,
     /// Asks for structured replies.
     StructuredReply,
     /// Asks which kinds of block status there are.
@@ -146,6 +148,7 @@ pub fn choice(code: u32, mut data: &[u8]) -> Choice<'_> {
         1 => return Choice::ExportName(data),
         2 => return Choice::Abort,
         3 => Some(Choice::List),
+        5 => Some(Choice::StartTls),
         6 | 7 => info(&mut data, code == 7),
         8 => Some(Choice::StructuredReply),
         9 | 10 => meta_context(&mut data, code == 10),

@@ -1,16 +1,18 @@
 //! Connections that others opened: who is calling, and how fast they may talk.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parvol_io::Conn;
 use parvol_types::limits::{
     CLIENT_UNSENT_BYTES, DISK_BACKLOG_BYTES, NODE_CONNECTIONS, REPAIR_BACKLOG_BYTES, SMALL_LANE_BYTES,
+    STRANGERS,
 };
 use parvol_types::request::Refusal;
 use parvol_types::{ClusterId, NodeId, ReplicaId, Time, VolumeId};
 use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Payload, Request};
 
+use crate::access::{self, Quotas};
 use crate::host::Turn;
 use crate::replica::Client;
 use crate::replicas::Replicas;
@@ -33,6 +35,8 @@ enum Offence {
     Frame(#[from] FrameError),
     #[error("it belongs to another cluster, or this node has yet to learn its own")]
     Cluster,
+    #[error("it says that it is what its credential does not")]
+    Impostor,
     #[error("it does not read its pongs")]
     Deaf,
 }
@@ -40,21 +44,32 @@ enum Offence {
 #[derive(Default)]
 pub(crate) struct Inbound {
     connections: BTreeMap<Conn, Calling>,
-    strangers: VecDeque<(Time, Conn)>,
+    /// When each is given up on. The oldest comes first.
+    strangers: BTreeMap<Conn, Time>,
+    quotas: Quotas,
     held: BTreeSet<Conn>,
 }
 
 impl Inbound {
     pub fn on_accepted(&mut self, turn: &mut Turn, conn: Conn) {
-        if self.connections.len() >= NODE_CONNECTIONS {
-            return turn.net.close(conn);
+        if self.strangers.len() >= STRANGERS || self.connections.len() >= NODE_CONNECTIONS {
+            // An honest caller is a stranger only for a moment, so the oldest is the least likely one.
+            let Some((&oldest, _)) = self.strangers.first_key_value() else { return turn.net.close(conn) };
+            self.close(turn, oldest);
         }
         self.connections.insert(conn, Calling::Stranger);
-        self.strangers.push_back((turn.host.now + HELLO_WITHIN, conn));
+        self.strangers.insert(conn, turn.host.now + HELLO_WITHIN);
+    }
+
+    fn close(&mut self, turn: &mut Turn, conn: Conn) {
+        turn.net.close(conn);
+        self.on_closed(turn, conn);
     }
 
     pub fn on_closed(&mut self, turn: &mut Turn, conn: Conn) {
         self.held.remove(&conn);
+        self.strangers.remove(&conn);
+        self.quotas.leave(conn);
         if let Some(Calling::Peer(node, _)) = self.connections.remove(&conn)
             && turn.host.peers.is_up(node)
         {
@@ -73,10 +88,16 @@ impl Inbound {
         match calling.listen(turn, replicas, cluster, conn) {
             Ok(Flow::Drained) => {}
             Ok(Flow::Held) => drop(self.held.insert(conn)),
+            Ok(Flow::Introduced(caller)) => {
+                self.strangers.remove(&conn);
+                if let Some(surplus) = self.quotas.enter(conn, turn.net.standing(conn), caller) {
+                    self.close(turn, surplus);
+                }
+                self.on_received(turn, replicas, cluster, conn);
+            }
             Err(offence) => {
                 tracing::debug!(%offence, "closing a connection");
-                turn.net.close(conn);
-                self.on_closed(turn, conn);
+                self.close(turn, conn);
             }
         }
     }
@@ -87,15 +108,10 @@ impl Inbound {
         for conn in std::mem::take(&mut self.held) {
             self.on_received(turn, replicas, cluster, conn);
         }
-        while let Some(&(expires, conn)) = self.strangers.front() {
-            if let Some(Calling::Stranger) = self.connections.get(&conn) {
-                if turn.host.now < expires {
-                    break;
-                }
-                turn.net.close(conn);
-                self.connections.remove(&conn);
-            }
-            self.strangers.pop_front();
+        while let Some((&conn, &expires)) = self.strangers.first_key_value()
+            && expires <= turn.host.now
+        {
+            self.close(turn, conn);
         }
     }
 
@@ -104,13 +120,14 @@ impl Inbound {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.strangers.front().map(|&(expires, _)| expires)
+        self.strangers.first_key_value().map(|(_, &expires)| expires)
     }
 }
 
 enum Flow {
     Drained,
     Held,
+    Introduced(Caller),
 }
 
 impl Calling {
@@ -130,6 +147,9 @@ impl Calling {
                     if Some(hello.cluster) != cluster {
                         return Err(Offence::Cluster);
                     }
+                    if !access::may_greet(turn.net.standing(conn), &hello) {
+                        return Err(Offence::Impostor);
+                    }
                     *self = match hello.from {
                         Caller::Client { volume } => Self::Client(volume, None),
                         Caller::Node { node, .. } => {
@@ -137,6 +157,7 @@ impl Calling {
                             Self::Peer(node, None)
                         }
                     };
+                    return Ok(Flow::Introduced(hello.from));
                 }
                 Self::Peer(node, held) => {
                     let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
@@ -219,7 +240,7 @@ fn from_client(
     let client = Client { conn, tag };
     if ask == Ask::Ping {
         client.answer(turn, Ok(Answer::Pong));
-    } else if chunk.volume != volume {
+    } else if chunk.volume != volume || !access::may_ask(turn.net.standing(conn), &ask) {
         client.answer(turn, Err(Refusal::Invalid));
     } else if let Some(replica) = replicas.touch(chunk) {
         replica.on_request(turn, client, ask, frame.payload);

@@ -7,6 +7,7 @@
 //! A write comes in through `inbound`, is given to its group in `replica::requests`, and is written
 //! and sent on in `replica`. `peers` knows who is alive, once for all groups.
 
+mod access;
 mod config;
 mod host;
 mod inbound;

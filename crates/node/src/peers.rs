@@ -224,7 +224,7 @@ impl Peers {
     fn dial(&mut self, net: &mut dyn Net, node: NodeId, lane: Lane) -> Option<Conn> {
         let (peer, hello) = (self.peers.get_mut(&node)?, self.hello.as_ref()?);
         Some(*peer.lanes[lane as usize].get_or_insert_with(|| {
-            let conn = net.connect(peer.address);
+            let conn = net.connect_node(node, peer.address);
             parvol_wire::send(net, conn, hello);
             self.dialled.insert(conn, node);
             conn

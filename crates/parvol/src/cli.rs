@@ -39,7 +39,7 @@ pub struct Global {
     /// Report in JSON
     #[arg(long, global = true)]
     pub json: bool,
-    /// Allow listening beyond loopback, although anyone who can connect can then read and write
+    /// Allow listening beyond loopback without TLS, although anyone who can connect can then read and write
     #[arg(long, global = true)]
     pub insecure: bool,
     /// How much to log: error, warn, info, debug or trace
@@ -69,6 +69,15 @@ pub enum Command {
     /// Run a manager
     #[command(subcommand)]
     Manager(ManagerCommand),
+    /// Show the dashboard to a browser on this machine, which needs no credential of its own
+    Dashboard {
+        /// The port on loopback [default: any that is free]
+        #[arg(long)]
+        port: Option<u16>,
+    },
+    /// Make a cluster's authority, and issue credentials
+    #[command(subcommand)]
+    Tls(TlsCommand),
     /// Print a shell's completion script
     Completions {
         /// The shell
@@ -112,6 +121,12 @@ pub struct Dev {
     /// Keep the metadata in this running etcd, and not in a file
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     pub etcd: Vec<String>,
+    /// The credential to show etcd: a directory with ca-cert.pem, client-cert.pem and client-key.pem
+    #[arg(long, value_name = "DIR")]
+    pub etcd_credential: Option<PathBuf>,
+    /// Use mutual TLS everywhere, with an authority and credentials made under DIR/tls
+    #[arg(long)]
+    pub tls: bool,
     /// How many managers; more than one needs --etcd [default: 1]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=9))]
     pub managers: Option<u32>,
@@ -128,7 +143,7 @@ pub struct Attach {
     /// Serve on this Unix socket, which accepts once the volume is ready
     #[arg(long, value_name = "PATH", group = "endpoint")]
     pub socket: Option<PathBuf>,
-    /// Serve on this TCP address, such as 127.0.0.1:10809
+    /// Serve on this TCP address, such as 127.0.0.1:10809; in a cluster with TLS, clients need a credential
     #[arg(long, value_name = "ADDR", group = "endpoint")]
     pub listen: Option<SocketAddr>,
     /// Take the volume from its present owner, whose reads and writes are refused from then on
@@ -280,6 +295,57 @@ pub struct Evacuation {
 pub enum ManagerCommand {
     /// Run the manager that --config describes, in the foreground
     Run,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum TlsCommand {
+    /// Make the authority that issues one cluster's credentials
+    Init {
+        /// Where to keep it
+        dir: PathBuf,
+    },
+    /// Issue a credential, or renew one
+    #[command(after_help = "Example:\n  parvol tls issue node 7 --authority ca --out node-7")]
+    Issue(Issue),
+}
+
+#[derive(Debug, Args)]
+pub struct Issue {
+    #[command(subcommand)]
+    pub holder: Holder,
+    /// The directory that `parvol tls init` made
+    #[arg(long, global = true, env = "PARVOL_AUTHORITY", value_name = "DIR")]
+    pub authority: Option<PathBuf>,
+    /// The directory to write, which a configuration then names as its `credential`
+    #[arg(long, global = true, value_name = "DIR")]
+    pub out: Option<PathBuf>,
+    /// How long it lasts [default: 365d]
+    #[arg(long, global = true, value_name = "DURATION", value_parser = duration)]
+    pub valid_for: Option<Duration>,
+    /// A name or address by which other programs, such as libnbd or curl, will call its holder
+    #[arg(long, global = true, value_name = "HOST")]
+    pub host: Vec<String>,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum Holder {
+    /// For one storage node
+    Node {
+        /// The node
+        id: u32,
+    },
+    /// For a manager
+    Manager,
+    /// For an operator, who may use every command and every volume
+    Admin,
+    /// For a dashboard or a monitor, which may look at the cluster and at no data
+    Viewer,
+    /// For a gateway or an NBD client, which may use these volumes and no later ones of the same names
+    Client {
+        /// Each by name, which is looked up through --config, or as CLUSTER/ID
+        #[arg(required = true)]
+        volumes: Vec<String>,
+    },
 }
 
 /// A mistake is one sentence like any other failure. A request for help is answered here, and exits.

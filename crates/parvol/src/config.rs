@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use parvol_manager::cluster::Policy;
 use parvol_manager::remote::Managers;
+use parvol_tls::Credential;
 use parvol_types::NodeId;
 use parvol_types::limits::MIB;
 use serde::de::DeserializeOwned;
@@ -22,6 +23,8 @@ use crate::size::Size;
 pub struct ClientConfig {
     /// Each as `host:port`.
     pub managers: Vec<String>,
+    /// A directory from `parvol tls issue`, if the cluster uses TLS.
+    pub credential: Option<PathBuf>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,6 +35,8 @@ pub struct NodeConfig {
     /// Where others reach it, if not at `listen`.
     pub advertise: Option<SocketAddr>,
     pub managers: Vec<String>,
+    /// A directory from `parvol tls issue node ID`. With it, every connection needs mutual TLS.
+    pub credential: Option<PathBuf>,
     /// A directory for all of its data, or a block device.
     pub data: PathBuf,
     pub capacity: Size,
@@ -64,6 +69,8 @@ pub struct ManagerConfig {
     pub listen: SocketAddr,
     /// Where others reach it, if not at `listen`.
     pub advertise: Option<SocketAddr>,
+    /// A directory from `parvol tls issue manager`. With it, every caller needs a credential.
+    pub credential: Option<PathBuf>,
     /// The metadata file, for a cluster with one manager and no etcd.
     pub metadata: Option<PathBuf>,
     /// The URLs of etcd's members.
@@ -71,6 +78,8 @@ pub struct ManagerConfig {
     pub etcd: Vec<String>,
     /// What this cluster's keys in etcd start with; by default `/parvol`.
     pub etcd_prefix: Option<String>,
+    /// A directory like `credential`, of etcd's own authority.
+    pub etcd_credential: Option<PathBuf>,
     #[serde(default, with = "humantime_serde")]
     pub repair_wait: Option<Duration>,
     pub copies_per_node: Option<std::num::NonZeroUsize>,
@@ -107,12 +116,12 @@ impl Global {
         Ok((read(path)?, path.parent().unwrap_or(Path::new(""))))
     }
 
-    /// Nothing listens beyond loopback unless the operator says so (C14).
-    pub fn check_exposure(&self, listen: SocketAddr) -> Result<()> {
+    /// Nothing listens beyond loopback without TLS, unless the operator says so (C14).
+    pub fn check_exposure(&self, listen: SocketAddr, credential: Option<&Credential>) -> Result<()> {
         ensure!(
-            listen.ip().to_canonical().is_loopback() || self.insecure,
-            "listening on {listen} would let anyone who can reach it read and change data; listen on loopback, \
-             or pass --insecure if the network is trusted"
+            listen.ip().to_canonical().is_loopback() || credential.is_some() || self.insecure,
+            "listening on {listen} would let anyone who can reach it read and change data; set a `credential` \
+             (see `parvol tls`), listen on loopback, or pass --insecure if the network is trusted"
         );
         Ok(())
     }
@@ -128,14 +137,14 @@ pub fn advertised(listen: SocketAddr, advertise: Option<SocketAddr>) -> Result<S
     Ok(address)
 }
 
-pub fn managers(addresses: Vec<String>) -> Result<Managers> {
+pub fn managers(addresses: Vec<String>, credential: Option<Credential>) -> Result<Managers> {
     let has_port =
         |address: &String| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
     ensure!(
         !addresses.is_empty() && addresses.iter().all(|address| has_port(address) && !address.contains('/')),
         "`managers` must list at least one address, each written as \"host:port\""
     );
-    Ok(Managers::new(addresses))
+    Ok(Managers::new(addresses).with_credential(credential))
 }
 
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {

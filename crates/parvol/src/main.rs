@@ -9,6 +9,7 @@ mod mount;
 mod output;
 mod process;
 mod roles;
+mod security;
 mod size;
 
 use std::process::ExitCode;
@@ -17,7 +18,7 @@ use anyhow::Result;
 use clap::CommandFactory;
 
 use crate::admin::Admin;
-use crate::cli::{Cli, Command, ManagerCommand, NodeCommand, VolumeCommand};
+use crate::cli::{Cli, Command, ManagerCommand, NodeCommand, TlsCommand, VolumeCommand};
 
 fn main() -> ExitCode {
     match cli::parse().and_then(|cli| run(&cli)) {
@@ -55,6 +56,9 @@ fn run(cli: &Cli) -> Result<()> {
             NodeCommand::Trust { ids } => admin()?.trust(ids),
         },
         Command::Manager(ManagerCommand::Run) => roles::manager::run(global),
+        Command::Dashboard { port } => admin()?.dashboard(*port),
+        Command::Tls(TlsCommand::Init { dir }) => security::init(global, dir),
+        Command::Tls(TlsCommand::Issue(options)) => security::issue(global, options),
         Command::Completions { shell } => {
             clap_complete::generate(*shell, &mut Cli::command(), "parvol", &mut std::io::stdout());
             Ok(())

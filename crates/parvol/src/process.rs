@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::Mode;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -21,6 +22,8 @@ pub fn prepare(global: &Global) -> Result<()> {
     // Reporting that a line could not be logged, to a full disk or a closed terminal, would be a panic.
     let log = tracing_subscriber::fmt().log_internal_errors(false).with_writer(io::stderr);
     log.with_max_level(global.log).with_target(false).init();
+    // Sockets, configurations, metadata and logs are all private to their owner.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     // A manager has two connections for each node, and the usual soft limit is 1,024.
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();

@@ -1,5 +1,6 @@
 //! The names, limits and plain data that every other crate shares.
 
+pub mod access;
 pub mod control;
 mod ids;
 pub mod limits;

@@ -33,6 +33,29 @@ pub const RECEIVE_BLOCKS: usize = 8;
 /// How many of a disk's operations the kernel has at once. The rest wait their turn.
 pub const DISK_DEPTH: usize = 256;
 
+// Strangers
+
+/// The most connections that a loop accepts before those that it has get their turn.
+pub const ACCEPTS_PER_TURN: usize = 4;
+/// The most steps of callers' TLS handshakes in one turn. Each connection needs two or three.
+pub const HANDSHAKES_PER_TURN: usize = 4 * ACCEPTS_PER_TURN;
+/// The most callers of a node or a manager that have yet to say who they are. The oldest makes room.
+pub const STRANGERS: usize = 1024;
+/// The same for a gateway's NBD clients that have yet to choose an export.
+pub const NBD_STRANGERS: usize = 256;
+/// The most connections to a node for one volume, or from one peer. Each needs five.
+pub const CALLER_CONNECTIONS: usize = 16;
+/// The most connections to a manager with one credential. The oldest makes room.
+pub const CREDENTIAL_CONNECTIONS: usize = 1024;
+/// The most connections to a manager that asks for no credential.
+pub const MANAGER_CONNECTIONS: usize = 16 * 1024;
+/// The longest head of a request to a manager, and the longest body of any but a node's report.
+pub const MAX_API_REQUEST_BYTES: usize = 32 << 10;
+/// The most that is encrypted for one connection before the socket has taken the last of it.
+pub const SEAL_BYTES: usize = SOCKET_TURN_BYTES;
+/// The longest file of keys or certificates.
+pub const MAX_PEM_BYTES: u64 = MIB;
+
 // Groups
 
 /// The voters of a group at rest. There is one more while a replica is being replaced.

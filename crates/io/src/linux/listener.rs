@@ -41,10 +41,17 @@ impl Listener {
         Ok(Self { socket: socket.into(), file, ready: false, starved: false })
     }
 
+    pub fn has_work(&self) -> bool {
+        self.ready && !self.starved
+    }
+
     pub fn accept(&mut self) -> Option<OwnedFd> {
         while self.ready {
             match rustix::net::accept_with(&self.socket, tcp::FLAGS) {
-                Ok(socket) if self.file.is_some() || tcp::tune(&socket).is_ok() => return Some(socket),
+                Ok(socket) if self.file.is_some() || tcp::tune(&socket).is_ok() => {
+                    self.starved = false;
+                    return Some(socket);
+                }
                 Ok(_) | Err(Errno::CONNABORTED | Errno::INTR) => {}
                 Err(Errno::AGAIN) => (self.ready, self.starved) = (false, false),
                 // Still ready, so it is tried again on later turns, when a descriptor may be free.

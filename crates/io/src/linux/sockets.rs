@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use parvol_types::limits::{INBOX_BYTES, SOCKET_TURN_BYTES};
+use parvol_types::limits::{ACCEPTS_PER_TURN, INBOX_BYTES, SOCKET_TURN_BYTES};
 use rustix::event::epoll::{self, Event, EventData, EventFlags};
 use rustix::io::Errno;
 use slab::Slab;
@@ -157,7 +157,8 @@ impl Sockets {
 
     /// Accepts, sends and receives once on every socket that is ready. True if there is news to poll.
     pub(super) fn turn(&mut self) -> bool {
-        while let Some(socket) = self.listeners.iter_mut().find_map(Listener::accept) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let Some(socket) = self.listeners.iter_mut().find_map(Listener::accept) else { break };
             if let Ok(conn) = self.adopt(Some(socket)) {
                 self.events.push_back(NetEvent::Accepted(conn));
             }
@@ -175,7 +176,9 @@ impl Sockets {
     /// Whether [`Self::turn`] has work that epoll will not announce.
     pub(super) fn has_work(&self) -> bool {
         let can_receive = |&conn| self.table.get(conn).is_some_and(|it| it.readable && it.room() > 0);
-        !self.events.is_empty() || self.active.iter().any(can_receive)
+        !self.events.is_empty()
+            || self.active.iter().any(can_receive)
+            || self.listeners.iter().any(Listener::has_work)
     }
 
     fn adopt(&mut self, socket: Option<OwnedFd>) -> io::Result<Conn> {

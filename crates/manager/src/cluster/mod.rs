@@ -79,6 +79,11 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// Its identity.
+    pub fn id(&self) -> ClusterId {
+        self.id
+    }
+
     /// A cluster with nothing in it. Stored changes are applied in the order of [`Change`]'s variants.
     pub fn new(id: ClusterId, policy: Policy, now: Time) -> Self {
         Self {

@@ -70,7 +70,12 @@ impl Cluster {
             nodes: self.addresses(chunks.iter().flatten().copied().collect::<BTreeSet<_>>()),
             chunks,
         };
-        Ok(Attachment { epoch: volume.epoch, owner: volume.owner.as_ref().map(|o| o.name.clone()), layout })
+        Ok(Attachment {
+            epoch: volume.epoch,
+            owner: volume.owner.as_ref().map(|o| o.name.clone()),
+            layout,
+            grant: None,
+        })
     }
 
     /// Dooms the node's replica of a chunk, if it reports one that the records prove to be finished with.

@@ -9,6 +9,8 @@ use parvol_types::limits::{GIB, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUN
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Rejection {
+    #[error("this credential does not allow that; use one that names this volume or node, or an admin's")]
+    Forbidden,
     #[error("there is no volume named {0}; `parvol volume list` shows those that exist")]
     NoSuchVolume(String),
     #[error("the volume has been deleted")]

@@ -7,7 +7,7 @@ use parvol_types::{ChunkId, Epoch, Time, VolumeId};
 
 use super::placement::Placer;
 use super::{Change, Cluster, Rejection, VolumeRecord};
-use crate::api::{Attach, Create};
+use crate::api::{Attach, Create, Owner};
 
 impl Cluster {
     /// The volume with this name.
@@ -76,6 +76,12 @@ impl Cluster {
                 Ok(vec![Change::Volume(id, VolumeRecord { epoch, owner, ..record.clone() })])
             }
         }
+    }
+
+    /// The volume's epoch, if it is still this owner's.
+    pub fn epoch_of(&self, id: VolumeId, owner: &Owner) -> Option<Epoch> {
+        let record = &self.volumes.get(&id)?.record;
+        (record.owner.as_ref() == Some(owner)).then_some(record.epoch)
     }
 
     /// Lets the next `attach` go ahead without force, if this epoch is still the latest.

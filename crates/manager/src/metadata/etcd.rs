@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use parvol_tls::Credential;
 use parvol_types::limits::MAX_CONTROL_BYTES;
 use serde_json::{Value, json};
 
 use super::{Entry, Op, Store, StoreError, Transaction, prefix_end};
-use crate::remote;
+use crate::https;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// Keys in one answer. A value is at most a volume's chunks, and nearly all are tiny.
@@ -28,14 +29,15 @@ pub struct Etcd {
 
 impl Etcd {
     /// Keeps every key under `root`, so that clusters can share an etcd. It connects when first used.
-    pub fn new(endpoints: &[String], root: &str) -> Self {
+    /// With a credential it speaks only TLS, and each member's certificate must name its endpoint's host.
+    pub fn new(endpoints: &[String], root: &str, credential: Option<&Credential>) -> Self {
         assert!(!endpoints.is_empty(), "etcd needs an endpoint");
         let url = |endpoint: &String| {
             let scheme = if endpoint.contains("://") { "" } else { "http://" };
             format!("{scheme}{}", endpoint.trim_end_matches('/'))
         };
         Self {
-            agent: remote::agent(),
+            agent: https::agent(credential, None),
             endpoints: endpoints.iter().map(url).collect(),
             current: AtomicUsize::new(0),
             root: format!("{}/", root.trim_end_matches('/')),

@@ -1,8 +1,11 @@
 //! A manager process: the HTTP API over the cluster, whenever this manager holds the seat.
 
+mod access;
+mod door;
 mod routes;
 mod seat;
 mod tenure;
+mod window;
 
 use std::io;
 use std::net::TcpListener;
@@ -10,11 +13,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 
-use axum::serve::ListenerExt;
+use parvol_tls::Credential;
 use tokio::runtime::Runtime;
 
 use self::seat::{Seat, VIGIL};
 use self::tenure::{Denial, Tenure, lock};
+pub use self::window::Window;
 use crate::cluster::Policy;
 use crate::metadata::{Store, StoreError};
 
@@ -30,39 +34,46 @@ struct Manager {
     policy: Policy,
     /// Where others reach it.
     address: String,
+    credential: Option<Credential>,
     /// Its tenure, or why it has none.
     state: Mutex<Result<Arc<Tenure>, String>>,
     stopping: AtomicBool,
 }
 
 impl Server {
-    /// Serves on `listener`, which others reach as `address`.
+    /// Serves on `listener`, which others reach as `address`. With a credential it asks one of every caller.
     pub fn start(
         listener: TcpListener,
         address: String,
         store: Arc<dyn Store>,
         policy: Policy,
+        credential: Option<Credential>,
     ) -> io::Result<Self> {
         let state = Mutex::new(Err("this manager is starting".to_owned()));
-        let manager = Arc::new(Manager { store, policy, address, state, stopping: AtomicBool::new(false) });
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(4)
-            .max_blocking_threads(32)
-            .thread_name("http")
-            .enable_all()
-            .build()?;
-        let router = routes::router(manager.clone(), listener.local_addr()?.ip().is_loopback());
-        listener.set_nonblocking(true)?;
-        let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-        runtime.spawn(
-            axum::serve(listener.tap_io(|stream| drop(stream.set_nodelay(true))), router).into_future(),
-        );
+        let manager =
+            Arc::new(Manager { store, policy, address, credential, state, stopping: AtomicBool::new(false) });
+        let on_loopback = listener.local_addr()?.ip().to_canonical().is_loopback();
+        let router = routes::router(manager.clone(), on_loopback && manager.credential.is_none());
+        let (runtime, listener) = runtime(listener)?;
+        runtime.spawn(door::serve(listener, router, manager.credential.clone()));
         let vigil = thread::Builder::new().name("seat".into()).spawn({
             let manager = manager.clone();
             move || manager.keep_vigil()
         })?;
         Ok(Self { manager, runtime: Some(runtime), vigil: Some(vigil) })
     }
+}
+
+fn runtime(listener: TcpListener) -> io::Result<(Runtime, tokio::net::TcpListener)> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(4)
+        .max_blocking_threads(32)
+        .thread_name("http")
+        .enable_all()
+        .build()?;
+    listener.set_nonblocking(true)?;
+    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    Ok((runtime, listener))
 }
 
 impl Drop for Server {
@@ -94,7 +105,7 @@ impl Manager {
 
     /// Serves for as long as this manager can hold the seat, and then says why it does not.
     fn take_a_turn(&self) -> Result<String, StoreError> {
-        let seat = match Seat::seek(&*self.store, &self.address)? {
+        let seat = match Seat::seek(&*self.store, &self.address, self.credential.as_ref())? {
             Ok(seat) => seat,
             Err(holder) => return Ok(format!("the active manager is {holder}")),
         };

@@ -1,25 +1,26 @@
 //! The HTTP API. A standby answers 503, which sends its caller to the next manager on its list.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, Query, Request, State};
+use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, Query, State};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
-use axum::http::uri::Authority;
-use axum::http::{StatusCode, header};
-use axum::middleware::{self, Next};
+use axum::middleware;
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
-use parvol_types::limits::MAX_CONTROL_BYTES;
-use parvol_types::{NodeId, Time, VolumeId};
+use axum::{Extension, Json, Router};
+use parvol_tls::Grant;
+use parvol_types::access::VolumeKey;
+use parvol_types::limits::{MAX_API_REQUEST_BYTES, MAX_CONTROL_BYTES};
+use parvol_types::{Epoch, NodeId, Time, VolumeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Manager;
+use super::access::{Caller, keep_out_web_pages, keep_to_roles};
 use super::tenure::{Denial, Tenure, deposed};
-use crate::api::{Attach, Create, Delete, Duty, Failure, Heartbeat, LONG_POLL, Release, Resize, Tag};
+use crate::api::{Attach, Create, Delete, Duty, Failure, Heartbeat, LONG_POLL, Owner, Release, Resize, Tag};
 use crate::cluster::{Change, Cluster, Rejection, Topic};
 
 type Answer = Result<Response, Denial>;
@@ -28,12 +29,14 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
     Router::new()
         .route("/", get(Html(include_str!("dashboard.html"))))
         .route("/v1/ping", get(ping))
+        .route("/v1/cluster", get(identity))
         .route("/v1/status", get(status))
         .route("/v1/volumes", get(list_volumes).post(create))
         .route("/v1/volumes/{name}", get(show).delete(delete))
         .route("/v1/volumes/{name}/resize", post(resize))
         .route("/v1/volumes/{name}/attach", post(attach))
         .route("/v1/layouts/{volume}", get(layout))
+        .route("/v1/layouts/{volume}/grant", post(renew_grant))
         .route("/v1/layouts/{volume}/release", post(release))
         .route("/v1/nodes", get(list_nodes))
         .route("/v1/nodes/{id}", get(show_node))
@@ -41,28 +44,11 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         .route("/v1/nodes/{id}/trust", post(trust))
         .route("/v1/nodes/{id}/orders", get(orders))
         .route("/v1/nodes/{id}/farewell", post(keep_farewell).delete(take_farewell))
-        .route("/v1/heartbeats", post(heartbeat))
-        .layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES))
+        .route("/v1/heartbeats", post(heartbeat).layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES)))
+        .route_layer(middleware::from_fn(keep_to_roles))
+        .layer(DefaultBodyLimit::max(MAX_API_REQUEST_BYTES))
         .layer(middleware::from_fn_with_state(on_loopback, keep_out_web_pages))
         .with_state(manager)
-}
-
-/// A foreign web page gives itself away by its origin, or by a name of its own that resolves to loopback.
-async fn keep_out_web_pages(State(on_loopback): State<bool>, request: Request, next: Next) -> Response {
-    let headers = request.headers();
-    let field = |name| headers.get(name).and_then(|value| value.to_str().ok());
-    let host = field(header::HOST).unwrap_or_default();
-    let is_local = |host: Authority| {
-        host.host() == "localhost" || host.host().trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
-    };
-    let rebound = on_loopback && !host.parse().is_ok_and(is_local);
-    if rebound || field(header::ORIGIN).is_some_and(|origin| origin.split("://").nth(1) != Some(host)) {
-        return failure(
-            StatusCode::FORBIDDEN,
-            "other sites may not use this manager; call it by its IP address",
-        );
-    }
-    next.run(request).await
 }
 
 /// The tenure, for a request that only the active manager can serve.
@@ -121,8 +107,13 @@ async fn ping(active: Active) -> Answer {
     json(active.block(Tenure::confirm).await?)
 }
 
+async fn identity(active: Active) -> Answer {
+    json(active.0.seat.cluster)
+}
+
 async fn status(active: Active, State(manager): State<Arc<Manager>>) -> Answer {
-    let dashboard = format!("http://{}/", manager.address);
+    let scheme = if manager.credential.is_some() { "https" } else { "http" };
+    let dashboard = format!("{scheme}://{}/", manager.address);
     json(active.informed()?.0.read(|cluster, now| cluster.status(now, dashboard)))
 }
 
@@ -130,8 +121,10 @@ async fn list_volumes(active: Active) -> Answer {
     json(active.informed()?.0.read(Cluster::volume_summaries))
 }
 
-async fn show(active: Active, Path(name): Path<String>) -> Answer {
-    json(active.informed()?.0.read(|cluster, now| cluster.volume_view(now, &name))?)
+async fn show(active: Active, Extension(caller): Extension<Caller>, Path(name): Path<String>) -> Answer {
+    json(active.informed()?.0.read(|cluster, now| {
+        caller.check_name(cluster, &name).and_then(|()| cluster.volume_view(now, &name))
+    })?)
 }
 
 async fn create(active: Active, Json(request): Json<Create>) -> Answer {
@@ -146,21 +139,59 @@ async fn delete(active: Active, Path(name): Path<String>, Query(request): Query<
     active.decide(move |cluster, _| cluster.delete(&name, request.force)).await
 }
 
-async fn attach(active: Active, Path(name): Path<String>, Json(request): Json<Attach>) -> Answer {
+async fn attach(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    Json(request): Json<Attach>,
+) -> Answer {
     let attach = move |tenure: &Tenure| {
-        tenure.decide(
-            |cluster, _| cluster.attach(&name, &request),
+        let mut attachment = tenure.decide(
+            |cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.attach(&name, &request)),
             |cluster, now| cluster.attachment(now, cluster.lookup(&name)?),
-        )
+        )?;
+        let volume = VolumeKey { cluster: attachment.layout.cluster, volume: attachment.layout.volume };
+        attachment.grant = grant(&manager, &caller, volume, attachment.epoch);
+        Ok(attachment)
     };
     json(active.block(attach).await?)
 }
 
-async fn release(active: Active, Path(volume): Path<VolumeId>, Json(request): Json<Release>) -> Answer {
+async fn renew_grant(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    Json(owner): Json<Owner>,
+) -> Answer {
+    let key = VolumeKey { cluster: active.0.seat.cluster, volume };
+    caller.check_volume(key.cluster, volume)?;
+    let epoch = active.0.read(|cluster, _| cluster.epoch_of(volume, &owner));
+    json(epoch.and_then(|epoch| grant(&manager, &caller, key, epoch)))
+}
+
+fn grant(manager: &Manager, caller: &Caller, volume: VolumeKey, epoch: Epoch) -> Option<Grant> {
+    Grant::sign(manager.credential.as_ref()?, volume, epoch, caller.certificate()?)
+}
+
+async fn release(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    Json(request): Json<Release>,
+) -> Answer {
+    caller.check_volume(active.0.seat.cluster, volume)?;
     active.decide(move |cluster, _| Ok(cluster.release(volume, request.epoch))).await
 }
 
-async fn layout(active: Active, Path(volume): Path<VolumeId>, Query(seen): Query<Tag>) -> Answer {
+async fn layout(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    Query(seen): Query<Tag>,
+) -> Answer {
+    caller.check_volume(active.0.seat.cluster, volume)?;
     let exists = active.0.read(|cluster, _| cluster.has(Topic::Layout(volume)));
     let tag = if exists { active.news(Topic::Layout(volume), seen).await? } else { Some(seen) };
     let Some(tag) = tag else { return json(()) };
@@ -183,8 +214,9 @@ async fn trust(active: Active, Path(id): Path<NodeId>) -> Answer {
     active.informed()?.decide(move |cluster, now| cluster.trust(now, id)).await
 }
 
-async fn heartbeat(active: Active, body: Bytes) -> Answer {
+async fn heartbeat(active: Active, Extension(caller): Extension<Caller>, body: Bytes) -> Answer {
     let Some(beat) = unpack::<Box<Heartbeat>>(&body) else { return Ok(garbled()) };
+    caller.check_node(beat.report.node)?;
     match active.0.hear(beat) {
         Ok(heard) => pack(heard),
         Err(beat) => pack(active.block(move |tenure| tenure.admit(&beat)).await?),
@@ -245,7 +277,7 @@ fn garbled() -> Response {
     failure(StatusCode::BAD_REQUEST, "the request is garbled; run the same version of parvol everywhere")
 }
 
-fn failure(status: StatusCode, error: impl ToString) -> Response {
+pub(super) fn failure(status: StatusCode, error: impl ToString) -> Response {
     (status, Json(Failure { error: error.to_string() })).into_response()
 }
 
@@ -254,6 +286,7 @@ impl IntoResponse for Denial {
         use Rejection::{NoSuchNode, NoSuchVolume, VolumeGone};
         let status = match self {
             Self::Rejected(NoSuchVolume(_) | NoSuchNode(_) | VolumeGone) => StatusCode::NOT_FOUND,
+            Self::Rejected(Rejection::Forbidden) => StatusCode::FORBIDDEN,
             Self::Rejected(_) => StatusCode::CONFLICT,
             Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         };

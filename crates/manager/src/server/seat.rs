@@ -8,6 +8,7 @@
 use std::thread;
 use std::time::Duration;
 
+use parvol_tls::Credential;
 use parvol_types::ClusterId;
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +38,11 @@ pub struct Seat {
 impl Seat {
     /// Takes the seat if it is empty, if it was this manager's, or if its holder has gone. Otherwise
     /// gives the holder's address.
-    pub fn seek(store: &dyn Store, address: &str) -> Result<Result<Self, String>, StoreError> {
+    pub fn seek(
+        store: &dyn Store,
+        address: &str,
+        credential: Option<&Credential>,
+    ) -> Result<Result<Self, String>, StoreError> {
         let entry = store.get(SEAT)?;
         let mut guards = vec![(SEAT.to_owned(), entry.as_ref().map_or(0, |entry| entry.revision))];
         let holder = match &entry {
@@ -45,7 +50,8 @@ impl Seat {
             None => Holder { cluster: ClusterId(rand::random()), address: address.to_owned() },
         };
         if holder.address != address {
-            if Managers::new(vec![holder.address.clone()]).ping().is_ok() {
+            if Managers::new(vec![holder.address.clone()]).with_credential(credential.cloned()).ping().is_ok()
+            {
                 return Ok(Err(holder.address));
             }
             // A challenge is a value and its answer an empty one. Standbys share an open challenge.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use parvol_io::Net;
 use parvol_types::Epoch;
-use parvol_types::limits::{MIB, NBD_CONNECTIONS, NBD_OPTION_BYTES, NBD_REPLY_BYTES, NBD_REQUESTS};
+use parvol_types::limits::{
+    MIB, NBD_CONNECTIONS, NBD_OPTION_BYTES, NBD_REPLY_BYTES, NBD_REQUESTS, NBD_STRANGERS,
+};
 use parvol_wire::Ask;
 
 use crate::rig::*;
@@ -125,12 +127,25 @@ fn a_disconnect_waits_for_the_replies_and_a_vanished_clients_write_keeps_its_pla
 fn silent_strangers_are_limited_and_lose_their_places() {
     let mut rig = Rig::new(1);
     let client = rig.connect();
-    (0..2 * NBD_CONNECTIONS).for_each(|_| _ = rig.dial());
+    (0..2 * NBD_STRANGERS).for_each(|_| _ = rig.dial());
     rig.pass(SECOND);
-    assert_eq!(rig.gateway.clients(), NBD_CONNECTIONS);
-    rig.until(|rig| rig.gateway.clients() == 1);
+    assert_eq!(rig.gateway.clients(), 1 + NBD_STRANGERS);
+    let newcomer = rig.connect();
+    rig.prove_alive(newcomer, 0);
+    rig.until(|rig| rig.gateway.clients() == 2);
     rig.prove_alive(client, 0);
     assert_eq!(rig.gateway.deadline(), None);
+}
+
+#[test]
+fn a_full_gateway_turns_newcomers_away_and_keeps_its_clients() {
+    let mut rig = Rig::new(1);
+    let clients: Vec<_> = (0..NBD_CONNECTIONS).map(|_| rig.connect()).collect();
+    let late = rig.dial();
+    rig.send(late, &[&FLAGS[..], &option(GO, &[0; 6])].concat());
+    rig.pass(SECOND);
+    assert_eq!(rig.gateway.clients(), NBD_CONNECTIONS);
+    clients.into_iter().for_each(|client| rig.prove_alive(client, 0));
 }
 
 #[test]

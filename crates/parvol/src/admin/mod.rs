@@ -4,16 +4,20 @@ mod nodes;
 mod verify;
 mod volumes;
 
+use std::net::{Ipv4Addr, TcpListener};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parvol_manager::api::Status;
 use parvol_manager::remote::Managers;
+use parvol_manager::server::Window;
+use serde_json::json;
 
 use crate::cli::Global;
 use crate::config::{self, ClientConfig};
 use crate::output::{report, word};
 use crate::size::Size;
+use crate::{process, security};
 
 /// Long enough for a standby manager to take over and hear from the nodes.
 pub const PATIENCE: Duration = Duration::from_secs(6);
@@ -25,13 +29,33 @@ pub struct Admin {
 
 impl Admin {
     pub fn connect(global: &Global) -> Result<Self> {
-        let (config, _) = global.load::<ClientConfig>()?;
-        Ok(Self { managers: config::managers(config.managers)?.with_patience(PATIENCE), json: global.json })
+        let (config, base) = global.load::<ClientConfig>()?;
+        let credential = security::load(base, config.credential.as_deref())?;
+        Ok(Self {
+            managers: config::managers(config.managers, credential)?.with_patience(PATIENCE),
+            json: global.json,
+        })
     }
 
     pub fn status(&self) -> Result<()> {
         report(self.json, &self.managers.status()?, describe)
     }
+
+    pub fn dashboard(self, port: Option<u16>) -> Result<()> {
+        self.managers.status()?;
+        let mut signals = process::stop_signals(false)?;
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port.unwrap_or(0)));
+        let window =
+            Window::open(listener.context("cannot listen there; choose another --port")?, self.managers)?;
+        report(self.json, &json!({ "url": window.url }), |_| format!("Open {} until Ctrl-C.", window.url))?;
+        signals.forever().next();
+        Ok(())
+    }
+}
+
+/// Where a browser finds the dashboard, or how.
+pub fn dashboard(status: &Status) -> &str {
+    if status.dashboard.starts_with("https:") { "run `parvol dashboard`" } else { &status.dashboard }
 }
 
 fn describe(status: &Status) -> String {
@@ -49,7 +73,7 @@ fn describe(status: &Status) -> String {
             Size(status.used_bytes).roughly(),
             Size(status.capacity_bytes).roughly()
         ),
-        format!("dashboard  {}", status.dashboard),
+        format!("dashboard  {}", dashboard(status)),
     ];
     if status.copy_bytes_left > 0 {
         lines.push(format!(

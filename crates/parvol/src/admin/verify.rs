@@ -3,12 +3,13 @@
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use parvol_client::{Finding, Verifier};
 use parvol_io::{Reactor, now};
 use parvol_manager::api::Tag;
 use parvol_manager::remote::Managers;
+use parvol_tls::{Callers, Role, Shield};
 use parvol_types::control::Layout;
 use serde_json::{Value, json};
 
@@ -22,6 +23,11 @@ const REFRESH: Duration = Duration::from_millis(250);
 
 impl Admin {
     pub fn verify(&self, name: &str) -> Result<()> {
+        let credential = self.managers.credential();
+        ensure!(
+            credential.is_none_or(|credential| credential.role() == Some(Role::Admin)),
+            "nodes let only an admin compare replicas; use an admin's credential"
+        );
         let differs = |finding: &Finding| matches!(finding, Finding::Difference { .. });
         let verifier = compare(&self.managers, name)?;
         let (findings, equal_bytes) = (verifier.findings(), verifier.progress().equal_bytes);
@@ -44,6 +50,7 @@ impl Admin {
 
 fn compare(managers: &Managers, name: &str) -> Result<Verifier> {
     let mut reactor = Reactor::new().context("cannot start the event loop")?;
+    let mut shield = Shield::new(managers.credential().cloned(), None, Callers::Anyone);
     let mut verifier = Verifier::new(whole_replicas(managers, name)?)?;
     let (mailbox, layouts) = Mailbox::of(&reactor);
     let (managers, name) = (managers.clone(), name.to_owned());
@@ -56,13 +63,13 @@ fn compare(managers: &Managers, name: &str) -> Result<Verifier> {
     let bar = ProgressBar::new(verifier.progress().total_bytes).with_style(style);
     loop {
         layouts.try_iter().try_for_each(|layout| verifier.set_layout(now(), layout))?;
-        verifier.step(now(), reactor.net());
+        verifier.step(now(), &mut shield.over(reactor.net()));
         bar.set_position(verifier.progress().done_bytes);
         if verifier.is_done() {
             bar.finish_and_clear();
             return Ok(verifier);
         }
-        reactor.wait(verifier.deadline());
+        shield.wait(&mut reactor, verifier.deadline());
     }
 }
 

@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
-use std::path::{self, Path};
+use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use parvol_tls::Role;
 use parvol_types::NodeId;
 use parvol_types::limits::GIB;
 use serde::de::DeserializeOwned;
 
+use super::credentials::Credentials;
 use crate::cli::Dev;
 use crate::config::{self, ManagerConfig, NodeConfig, Ordering};
 use crate::size::Size;
@@ -23,6 +25,7 @@ pub struct Layout {
     pub managers: Vec<String>,
     pub manager_addresses: Vec<String>,
     pub nodes: Vec<String>,
+    pub admin_credential: Option<PathBuf>,
 }
 
 pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
@@ -45,6 +48,8 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
         managers.push(ManagerConfig {
             listen: free_address(&mut taken)?,
             advertise: None,
+            credential: None,
+            etcd_credential: managers.first().and_then(|first| first.etcd_credential.clone()),
             metadata: embedded.then(|| "manager.redb".into()),
             etcd: etcd.clone(),
             etcd_prefix: etcd_prefix.clone().filter(|_| !embedded),
@@ -60,6 +65,7 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
             listen: free_address(&mut taken)?,
             advertise: None,
             managers: Vec::new(),
+            credential: None,
             data: node_name(id).into(),
             capacity: nodes.first().map_or(NODE_CAPACITY, |first| first.capacity),
             host: Some(node_name(id)),
@@ -75,7 +81,10 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
         });
     }
 
+    let credentials = Credentials::open(dir, options.tls)?;
+    let absolute = |path: &Option<PathBuf>| path.as_deref().map(path::absolute).transpose();
     let layout = Layout {
+        admin_credential: credentials.ensure("admin", Role::Admin)?,
         managers: (1..=managers.len() as u32).map(manager_name).collect(),
         manager_addresses: managers.iter().map(|manager| manager.listen.to_string()).collect(),
         nodes: (1..=nodes.len() as u32).map(node_name).collect(),
@@ -84,17 +93,19 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
         if !options.etcd.is_empty() {
             manager.etcd.clone_from(&options.etcd);
         }
+        manager.credential = credentials.ensure(name, Role::Manager)?;
+        manager.etcd_credential = absolute(&options.etcd_credential)?.or(manager.etcd_credential);
         manager.repair_wait = options.repair_wait.or(manager.repair_wait);
         manager.rebalance = options.rebalance.or(manager.rebalance);
         config::write(&dir.join(format!("{name}.toml")), &manager)?;
     }
     for ((position, name), mut node) in (0..).zip(&layout.nodes).zip(nodes) {
         node.managers.clone_from(&layout.manager_addresses);
+        node.credential = credentials.ensure(name, Role::Node(node.id))?;
         node.capacity = options.node_capacity.unwrap_or(node.capacity);
         node.peer_timeout = options.peer_timeout.or(node.peer_timeout);
         node.scrub_pause = options.scrub_pause.or(node.scrub_pause);
-        node.witness_dir =
-            options.witness_dir.as_deref().map(path::absolute).transpose()?.or(node.witness_dir);
+        node.witness_dir = absolute(&options.witness_dir)?.or(node.witness_dir);
         node.ordering = options.ordering.unwrap_or(node.ordering);
         node.rack = options.racks.map(|racks| format!("rack-{}", position % racks + 1)).or(node.rack);
         config::write(&dir.join(format!("{name}.toml")), &node)?;

@@ -1,5 +1,6 @@
 //! `parvol dev`: a whole cluster on one machine, each node and manager a process of its own.
 
+mod credentials;
 mod layout;
 mod processes;
 
@@ -18,10 +19,11 @@ use signal_hook::iterator::Signals;
 
 use self::layout::Layout;
 use self::processes::Processes;
-use crate::admin::PATIENCE;
+use crate::admin::{self, PATIENCE};
 use crate::cli::Dev;
 use crate::config::{self, ClientConfig};
 use crate::process::{self, PidFile};
+use crate::security;
 
 const MANAGER_START: Duration = Duration::from_secs(20);
 const NODE_START: Duration = Duration::from_secs(300);
@@ -46,7 +48,8 @@ pub fn run(options: &Dev) -> Result<()> {
     let signals = process::stop_signals(false)?;
     signals.add_signal(SIGCHLD)?;
     let layout = layout::write(&dir, options)?;
-    let managers = Managers::new(layout.manager_addresses.clone());
+    let credential = security::load(&dir, layout.admin_credential.as_deref())?;
+    let managers = config::managers(layout.manager_addresses.clone(), credential)?;
     let processes = Processes::new(&dir);
     let mut launcher = Launcher { dir, layout, managers, processes, signals, stopping: false };
     let started = launcher.start(options.attach.as_deref());
@@ -69,10 +72,13 @@ impl Launcher {
         self.until(NODE_START, Self::start_nodes)?;
         self.await_leaders()?;
         let client = self.dir.join("client.toml");
-        config::write(&client, &ClientConfig { managers: self.layout.manager_addresses.clone() })?;
+        let (managers, credential) =
+            (self.layout.manager_addresses.clone(), self.layout.admin_credential.clone());
+        config::write(&client, &ClientConfig { managers, credential })?;
         let uri = volume.map(|name| self.attach(name)).transpose()?;
 
-        let dashboard = self.managers.with_patience(PATIENCE).status().map(|status| status.dashboard);
+        let dashboard =
+            self.managers.with_patience(PATIENCE).status().map(|status| admin::dashboard(&status).to_owned());
         println!(
             "A cluster of {} nodes is running in {}. Ctrl-C stops it.\n",
             self.layout.nodes.len(),

@@ -13,14 +13,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use parvol_client::{Options, State, Volume};
 use parvol_io::{Reactor, now};
-use parvol_manager::api::{self, Attachment, Owner, Tag};
-use parvol_manager::remote::{CallError, Managers};
+use parvol_manager::api::{self, Attachment, Owner};
 use parvol_nbd::Gateway;
-use parvol_types::{ClusterId, Time, VolumeId};
+use parvol_tls::{Callers, Shield};
+use parvol_types::Time;
+use parvol_types::access::VolumeKey;
 use rustix::net::{AddressFamily, SocketType};
 use serde_json::json;
 use tracing::{error, info, warn};
 
+use super::follower::{Follower, News};
 use crate::admin::Admin;
 use crate::cli::{Attach, Global};
 use crate::mailbox::{self, Mailbox};
@@ -32,12 +34,6 @@ const COMPLAIN_AFTER: Duration = Duration::from_secs(1);
 /// How long requests in progress have to end after a signal. The next owner decides any that are left.
 const DRAIN: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(250);
-
-enum News {
-    Layout(Box<Attachment>),
-    Deleted,
-    Stop,
-}
 
 /// What becomes of an attachment.
 pub enum Event {
@@ -52,6 +48,7 @@ struct Session<'a> {
     options: &'a Attach,
     tell: &'a dyn Fn(Event),
     reactor: Reactor,
+    shield: Shield,
     gateway: Gateway,
     news: Receiver<News>,
     state: State,
@@ -79,8 +76,8 @@ pub fn serve(
     stops: impl Iterator<Item = ()> + Send + 'static,
     tell: &dyn Fn(Event),
 ) -> Result<()> {
-    options.listen.map(|address| global.check_exposure(address)).transpose()?;
     let managers = Admin::connect(global)?.managers;
+    options.listen.map(|address| global.check_exposure(address, managers.credential())).transpose()?;
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
     let reactor = Reactor::new().context("cannot start the event loop")?;
     let (mailbox, news) = Mailbox::of(&reactor);
@@ -92,16 +89,21 @@ pub fn serve(
 
     let name = format!("process {} on {}", std::process::id(), process::host_name());
     let request = api::Attach { owner: Owner { name, token: rand::random() }, force: options.force };
-    let Attachment { epoch, layout, .. } = managers.attach(&options.name, &request)?;
-    let (cluster, id) = (layout.cluster, layout.volume);
-    let follower = managers.with_patience(Duration::ZERO);
-    let served = mailbox::spawn("layout", move || follow(&follower, cluster, id, &mailbox)).and_then(|()| {
+    let Attachment { epoch, layout, grant, .. } = managers.attach(&options.name, &request)?;
+    let volume = VolumeKey { cluster: layout.cluster, volume: layout.volume };
+    // A Unix socket is private to its owner, whereas anyone on the machine can reach a port.
+    let is_guarded = options.listen.is_some() && !global.insecure;
+    let callers = if is_guarded { Callers::UsersOf(volume) } else { Callers::Anyone };
+    let shield = Shield::new(managers.credential().cloned(), grant, callers);
+    let follower =
+        Follower { managers: managers.with_patience(Duration::ZERO), volume, owner: request.owner, mailbox };
+    let served = mailbox::spawn("layout", move || follower.run()).and_then(|()| {
         let volume = Volume::attach(layout, epoch, Options { io_timeout: options.io_timeout })?;
         let (gateway, state) = (Gateway::new(&options.name, volume), State::Attaching);
         let awaited = (Vec::new(), now() + COMPLAIN_AFTER);
-        Session { options, tell, reactor, gateway, news, state, awaited, stop_by: None }.serve()
+        Session { options, tell, reactor, shield, gateway, news, state, awaited, stop_by: None }.serve()
     });
-    if let Err(error) = managers.with_patience(Duration::from_secs(2)).release(id, epoch) {
+    if let Err(error) = managers.with_patience(Duration::from_secs(2)).release(volume.volume, epoch) {
         warn!("the volume was not released, so the next attach will need --force: {error}");
     }
     served
@@ -114,14 +116,14 @@ impl Session<'_> {
             while let Ok(news) = self.news.try_recv() {
                 self.take(now, news)?;
             }
-            self.gateway.step(now, self.reactor.net());
+            self.gateway.step(now, &mut self.shield.over(self.reactor.net()));
             if self.gateway.volume().state() != self.state {
                 self.change_state()?;
             }
             if now >= self.awaited.1 {
                 self.name_awaited_chunks(now);
             }
-            let drained = |by| now >= by || self.gateway.is_idle(self.reactor.net());
+            let drained = |by| now >= by || self.gateway.is_idle(&self.shield.over(self.reactor.net()));
             let stopped = self.stop_by.is_some_and(drained);
             // Clients of a lost volume get errors for as long as they stay.
             match self.loss() {
@@ -131,7 +133,7 @@ impl Session<'_> {
             }
             let busy = self.gateway.deadline().map(|due| due.min(self.awaited.1));
             let look = (!self.awaited.0.is_empty()).then_some(self.awaited.1);
-            self.reactor.wait([busy, look, self.stop_by].into_iter().flatten().min());
+            self.shield.wait(&mut self.reactor, [busy, look, self.stop_by].into_iter().flatten().min());
         }
     }
 
@@ -143,6 +145,7 @@ impl Session<'_> {
                     warn!("ignoring a layout from the manager: {error}");
                 }
             }
+            News::Renewed(credential, grant) => self.shield.renew(credential, *grant),
             News::Deleted => bail!("volume {} has been deleted", self.options.name),
             News::Stop => {
                 self.reactor.net().stop_listening();
@@ -170,11 +173,14 @@ impl Session<'_> {
     /// Gives the volume's URI.
     fn listen(&mut self) -> Result<String> {
         let (name, net) = (&self.options.name, self.reactor.net());
+        let scheme = if self.shield.callers() == Callers::Anyone { "nbd" } else { "nbds" };
         let uri = match (&self.options.socket, self.options.listen) {
             (Some(path), _) => {
                 net.listen_unix(path).map(|()| format!("nbd+unix:///{name}?socket={}", path.display()))
             }
-            (None, Some(address)) => net.listen_tcp(address).map(|bound| format!("nbd://{bound}/{name}")),
+            (None, Some(address)) => {
+                net.listen_tcp(address).map(|bound| format!("{scheme}://{bound}/{name}"))
+            }
             (None, None) => unreachable!("the command line demands one"),
         };
         uri.map_err(cannot_listen)
@@ -218,29 +224,6 @@ impl Session<'_> {
             }
         }
         self.awaited = (chunks, now + COMPLAIN_AFTER);
-    }
-}
-
-/// Passes on each new layout and owner.
-fn follow(managers: &Managers, cluster: ClusterId, volume: VolumeId, mailbox: &Mailbox<News>) {
-    let mut seen = Tag::default();
-    loop {
-        match managers.layout(volume, seen) {
-            Ok(None) => {}
-            Ok(Some((tag, attachment))) => {
-                seen = tag;
-                if attachment.layout.cluster == cluster && !mailbox.send(News::Layout(Box::new(attachment))) {
-                    return;
-                }
-            }
-            Err(CallError::NotFound(_))
-                if managers.status().is_ok_and(|status| status.cluster == cluster) =>
-            {
-                mailbox.send(News::Deleted);
-                return;
-            }
-            Err(_) => thread::sleep(RETRY),
-        }
     }
 }
 

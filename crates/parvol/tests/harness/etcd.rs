@@ -1,6 +1,7 @@
 //! A real etcd for a test.
 
 use std::net::TcpListener;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use tempfile::TempDir;
@@ -11,11 +12,17 @@ pub struct Etcd {
     members: Vec<Option<Process>>,
     /// Each member's for clients and for peers.
     urls: Vec<[String; 2]>,
+    credential: Option<PathBuf>,
     dir: TempDir,
 }
 
 impl Etcd {
     pub fn start(members: usize) -> Self {
+        Self::start_with(members, None)
+    }
+
+    /// With a credential, it serves only clients that show one of the same authority.
+    pub fn start_with(members: usize, credential: Option<&Path>) -> Self {
         // Below the ports that the kernel hands out and those of `parvol dev`, since members restart.
         let free = || {
             let mut ports = std::iter::repeat_with(|| rand::random_range(4000..10_000));
@@ -23,10 +30,18 @@ impl Etcd {
             listener.unwrap()
         };
         let held: Vec<_> = (0..members).map(|_| [free(), free()]).collect();
-        let urls =
-            held.into_iter().map(|pair| pair.map(|held| format!("http://{}", held.local_addr().unwrap())));
+        let urls = held.into_iter().map(|pair| {
+            let [clients, peers] = pair.map(|held| held.local_addr().unwrap());
+            let scheme = if credential.is_some() { "https" } else { "http" };
+            [format!("{scheme}://{clients}"), format!("http://{peers}")]
+        });
         let members = (0..members).map(|_| None).collect();
-        let mut etcd = Self { members, urls: urls.collect(), dir: TempDir::new().unwrap() };
+        let mut etcd = Self {
+            members,
+            urls: urls.collect(),
+            credential: credential.map(Path::to_owned),
+            dir: TempDir::new().unwrap(),
+        };
         (0..etcd.members.len()).for_each(|member| etcd.restart(member));
         etcd
     }
@@ -48,6 +63,11 @@ impl Etcd {
         command.args(["--name", &name, "--initial-cluster", &all.join(",")]);
         command.args(["--listen-client-urls", clients, "--advertise-client-urls", clients]);
         command.args(["--listen-peer-urls", peers, "--initial-advertise-peer-urls", peers]);
+        if let Some(dir) = &self.credential {
+            command.arg("--client-cert-auth").arg("--trusted-ca-file").arg(dir.join("ca-cert.pem"));
+            command.arg("--cert-file").arg(dir.join("client-cert.pem"));
+            command.arg("--key-file").arg(dir.join("client-key.pem"));
+        }
         command.arg("--data-dir").arg(self.dir.path().join(&name));
         self.members[member] =
             Some(Process::spawn(&mut command, self.dir.path().join(format!("{name}.log"))));

@@ -15,6 +15,7 @@ use parvol_manager::api::{Farewell, Location};
 use parvol_manager::remote::Managers;
 use parvol_manager::reporter::Reporter;
 use parvol_node::{CleanMark, Config, Disobeyed, Node, StoreOptions};
+use parvol_tls::{Callers, Role, Shield};
 use parvol_types::{Incarnation, NodeId};
 use tracing::{error, info, warn};
 
@@ -23,6 +24,7 @@ use crate::cli::Global;
 use crate::config::{self, NodeConfig, Ordering};
 use crate::mailbox::Mailbox;
 use crate::process::{self, PidFile};
+use crate::security;
 
 /// How long a node waits for a manager to hand over its mark, when it has nothing else to prove its disk
 /// with, or to take it.
@@ -32,13 +34,14 @@ const MARK_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub fn run(global: &Global) -> Result<()> {
     let (config, base) = global.load::<NodeConfig>()?;
-    global.check_exposure(config.listen)?;
+    let credential = security::load_as(&Role::Node(config.id), base, config.credential.as_deref())?;
+    global.check_exposure(config.listen, credential.as_ref())?;
     let location = Location {
         address: config::advertised(config.listen, config.advertise)?,
         host: config.host.clone().unwrap_or_else(process::host_name),
         rack: config.rack.clone(),
     };
-    let managers = config::managers(config.managers.clone())?;
+    let managers = config::managers(config.managers.clone(), credential.clone())?;
     let mut reactor = Reactor::new().context("cannot start the event loop")?;
     let (mailbox, requests) = Mailbox::of(&reactor);
     mailbox.forward(process::stop_signals(global.supervised)?, || Request::Stop)?;
@@ -52,7 +55,8 @@ pub fn run(global: &Global) -> Result<()> {
     let control = Control::start(managers.clone(), Reporter::new(location, incarnation), mailbox)?;
 
     let failed = "the disk failed and is retired; replace it, and its replicas are rebuilt";
-    serve(&mut node, &mut reactor, &requests, &control).context(failed)?;
+    let shield = Shield::new(credential, None, Callers::Cluster);
+    serve(&mut node, &mut reactor, shield, &requests, &control).context(failed)?;
     // Peers fail over as soon as the sockets close.
     drop((reactor, requests, control));
     let CleanMark(mark) = node.close().context(failed)?;
@@ -67,6 +71,7 @@ pub fn run(global: &Global) -> Result<()> {
 fn serve(
     node: &mut Node,
     reactor: &mut Reactor,
+    mut shield: Shield,
     requests: &Receiver<Request>,
     control: &Control,
 ) -> Result<()> {
@@ -82,11 +87,11 @@ fn serve(
                 Request::Stop => return Ok(()),
             }
         }
-        node.step(now(), reactor.net())?;
+        node.step(now(), &mut shield.over(reactor.net()))?;
         if std::mem::replace(&mut announced, node.report_version()) != announced {
             control.announce();
         }
-        reactor.wait(node.deadline());
+        shield.wait(reactor, node.deadline());
     }
 }
 

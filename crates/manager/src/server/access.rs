@@ -1,0 +1,121 @@
+//! Who may call what (C14). A route that is not named here may be read by operators and changed by admins.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::http::uri::Authority;
+use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::Response;
+use parvol_tls::Role;
+use parvol_types::access::VolumeKey;
+use parvol_types::{ClusterId, NodeId, VolumeId};
+use rustls::pki_types::CertificateDer;
+
+use super::routes::failure;
+use crate::cluster::{Cluster, Rejection};
+
+/// Who made a request.
+#[derive(Clone)]
+pub(super) enum Caller {
+    /// The manager has no credential and asks for none, so whoever reaches it may do anything.
+    Anonymous,
+    Holder(Arc<(Role, CertificateDer<'static>)>),
+}
+
+impl Caller {
+    fn role(&self) -> Option<&Role> {
+        let Self::Holder(holder) = self else { return None };
+        Some(&holder.0)
+    }
+
+    pub fn certificate(&self) -> Option<&CertificateDer<'static>> {
+        let Self::Holder(holder) = self else { return None };
+        Some(&holder.1)
+    }
+
+    pub fn check_node(&self, node: NodeId) -> Result<(), Rejection> {
+        self.role().is_none_or(|role| *role == Role::Node(node)).then_some(()).ok_or(Rejection::Forbidden)
+    }
+
+    /// Keeps a client to the volumes that its credential names.
+    pub fn check_volume(&self, cluster: ClusterId, volume: VolumeId) -> Result<(), Rejection> {
+        match self.role() {
+            Some(role @ Role::Client(_)) if !role.may_use(VolumeKey { cluster, volume }) => {
+                Err(Rejection::Forbidden)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The same by name. A client is not told which other names exist.
+    pub fn check_name(&self, cluster: &Cluster, name: &str) -> Result<(), Rejection> {
+        match (self.role(), cluster.lookup(name)) {
+            (Some(Role::Client(_)), Err(_)) => Err(Rejection::Forbidden),
+            (_, volume) => self.check_volume(cluster.id(), volume?),
+        }
+    }
+}
+
+/// Checks the caller's role before any body is read. Handlers check which volume a client means.
+pub(super) async fn keep_to_roles(
+    Extension(caller): Extension<Caller>,
+    route: MatchedPath,
+    parameters: RawPathParams,
+    request: Request,
+    next: Next,
+) -> Response {
+    let node = parameters.iter().next().and_then(|(_, id)| id.parse().ok()).map(NodeId);
+    if caller.role().is_some_and(|role| !allows(role, request.method(), route.as_str(), node)) {
+        return failure(StatusCode::FORBIDDEN, Rejection::Forbidden);
+    }
+    next.run(request).await
+}
+
+fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bool {
+    match (route, role) {
+        ("/v1/ping" | "/v1/cluster", _) => true,
+        ("/v1/heartbeats", role) => matches!(role, Role::Node(_)),
+        ("/v1/nodes/{id}/orders" | "/v1/nodes/{id}/farewell", role) => {
+            node.map(Role::Node).as_ref() == Some(role)
+        }
+        (_, Role::Admin) => true,
+        ("/v1/volumes/{name}/attach", Role::Client(_)) => true,
+        (_, Role::Client(_)) if route.starts_with("/v1/layouts/{volume}") => true,
+        ("/v1/volumes/{name}", Role::Client(_)) | (_, Role::Viewer | Role::Node(_)) => method == Method::GET,
+        (_, Role::Client(_) | Role::Manager) => false,
+    }
+}
+
+/// A foreign web page gives itself away by its origin, or by a name of its own that resolves to loopback.
+/// Nor may one show ours in a frame, or load an answer as a script.
+pub(super) async fn keep_out_web_pages(
+    State(on_loopback): State<bool>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let headers = request.headers();
+    let field = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+    let host = field(header::HOST).unwrap_or_default();
+    let is_local = |host: Authority| {
+        host.host() == "localhost" || host.host().trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+    };
+    let rebound = on_loopback && !host.parse().is_ok_and(is_local);
+    if rebound || field(header::ORIGIN).is_some_and(|origin| origin.split("://").nth(1) != Some(host)) {
+        return failure(
+            StatusCode::FORBIDDEN,
+            "other sites may not use this manager; call it by its IP address",
+        );
+    }
+    let mut response = next.run(request).await;
+    for (name, value) in [
+        ("x-frame-options", "DENY"),
+        ("x-content-type-options", "nosniff"),
+        ("cross-origin-resource-policy", "same-origin"),
+    ] {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}

@@ -1,0 +1,77 @@
+//! What a caller may say, given what it has proved (C14), and how many connections it may have (C15).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parvol_io::Conn;
+use parvol_types::access::{Standing, VolumeKey};
+use parvol_types::limits::CALLER_CONNECTIONS;
+use parvol_types::{Epoch, NodeId, VolumeId};
+use parvol_wire::{Ask, Caller, Hello};
+
+/// Whether the caller is who it says.
+pub(crate) fn may_greet(standing: Standing, hello: &Hello) -> bool {
+    match (standing, hello.from) {
+        (Standing::Unchecked, _) | (Standing::Admin, Caller::Client { .. }) => true,
+        (Standing::Node(proved), Caller::Node { node, .. }) => proved == node,
+        (Standing::Owner(proved, _), Caller::Client { volume }) => {
+            proved == VolumeKey { cluster: hello.cluster, volume }
+        }
+        _ => false,
+    }
+}
+
+/// Whether a client may ask this about its volume. A digest gives away data and is not fenced, so no
+/// owner gets one.
+pub(crate) fn may_ask(standing: Standing, ask: &Ask) -> bool {
+    match (standing, ask) {
+        (Standing::Unchecked, _)
+        | (Standing::Admin, Ask::Digest { .. })
+        | (Standing::Owner(..), Ask::Lead) => true,
+        (Standing::Owner(_, granted), Ask::Command(command)) => command.epoch == granted,
+        (
+            Standing::Owner(_, granted),
+            Ask::Fence(epoch) | Ask::Read { epoch, .. } | Ask::Extents { epoch, .. },
+        ) => *epoch == granted,
+        _ => false,
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Party {
+    Peer(NodeId),
+    Users(VolumeId),
+    Admin(VolumeId),
+}
+
+/// Each party's connections. One with too many loses its own oldest, and a volume's earlier owners
+/// lose theirs first, so nobody can crowd out another.
+#[derive(Default)]
+pub(crate) struct Quotas {
+    parties: BTreeMap<Party, BTreeSet<(Epoch, Conn)>>,
+    places: BTreeMap<Conn, (Party, Epoch)>,
+}
+
+impl Quotas {
+    /// Gives the connection that must now be closed, which may be the new one.
+    pub fn enter(&mut self, conn: Conn, standing: Standing, caller: Caller) -> Option<Conn> {
+        let (party, rank) = match (caller, standing) {
+            (Caller::Node { node, .. }, _) => (Party::Peer(node), Epoch::default()),
+            (Caller::Client { volume }, Standing::Admin) => (Party::Admin(volume), Epoch::default()),
+            (Caller::Client { volume }, Standing::Owner(_, epoch)) => (Party::Users(volume), epoch),
+            (Caller::Client { volume }, _) => (Party::Users(volume), Epoch::default()),
+        };
+        self.places.insert(conn, (party, rank));
+        let connections = self.parties.entry(party).or_default();
+        connections.insert((rank, conn));
+        connections.first().filter(|_| connections.len() > CALLER_CONNECTIONS).map(|&(_, oldest)| oldest)
+    }
+
+    pub fn leave(&mut self, conn: Conn) {
+        let Some((party, rank)) = self.places.remove(&conn) else { return };
+        let connections = self.parties.get_mut(&party).expect("a place has a party");
+        connections.remove(&(rank, conn));
+        if connections.is_empty() {
+            self.parties.remove(&party);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! A gateway's thread that listens to the managers, and keeps its credential and its grant fresh.
+
+use std::thread;
+use std::time::Duration;
+
+use parvol_manager::api::{Attachment, Owner, Tag};
+use parvol_manager::remote::{CallError, Managers};
+use parvol_tls::{Credential, Grant};
+use parvol_types::access::VolumeKey;
+
+use crate::mailbox::Mailbox;
+
+const RETRY: Duration = Duration::from_millis(250);
+
+/// What a gateway's event loop is told.
+pub enum News {
+    Layout(Box<Attachment>),
+    /// What to show on later connections.
+    Renewed(Credential, Box<Grant>),
+    Deleted,
+    Stop,
+}
+
+pub struct Follower {
+    pub managers: Managers,
+    pub volume: VolumeKey,
+    pub owner: Owner,
+    pub mailbox: Mailbox<News>,
+}
+
+impl Follower {
+    /// Passes on each new layout and owner, until the event loop has gone.
+    pub fn run(mut self) {
+        let (mut seen, mut granted_in) = (Tag::default(), 0);
+        loop {
+            // A grant lasts only as long as its signer's certificate, so each new manager signs afresh.
+            let renewed = self.managers.credential().and_then(Credential::renewed);
+            if (renewed.is_some() || granted_in != seen.tenure) && self.renew(renewed) {
+                granted_in = seen.tenure;
+            }
+            let news = match self.managers.layout(self.volume.volume, seen) {
+                Ok(None) => continue,
+                Ok(Some((tag, attachment))) => {
+                    seen = tag;
+                    if attachment.layout.cluster != self.volume.cluster {
+                        continue;
+                    }
+                    News::Layout(Box::new(attachment))
+                }
+                Err(CallError::NotFound(_)) if self.managers.cluster() == Ok(self.volume.cluster) => {
+                    self.mailbox.send(News::Deleted);
+                    return;
+                }
+                Err(_) => {
+                    thread::sleep(RETRY);
+                    continue;
+                }
+            };
+            if !self.mailbox.send(news) {
+                return;
+            }
+        }
+    }
+
+    /// A new credential is used only once there is a grant for it. Gives whether that has come.
+    fn renew(&mut self, renewed: Option<Credential>) -> bool {
+        let is_new = renewed.is_some();
+        let managers =
+            renewed.map_or_else(|| self.managers.clone(), |new| self.managers.with_credential(Some(new)));
+        let Some(credential) = managers.credential() else { return true };
+        let Ok(Some(grant)) = managers.renew_grant(self.volume.volume, &self.owner) else { return false };
+        self.mailbox.send(News::Renewed(credential.clone(), Box::new(grant)));
+        self.managers = managers;
+        if is_new {
+            tracing::info!("the renewed credential is in use");
+        }
+        true
+    }
+}

@@ -1,0 +1,81 @@
+//! `parvol tls`, and loading a process's own credential.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use humantime::format_rfc3339_seconds;
+use parvol_tls::{Authority, Credential, Role, Terms};
+use parvol_types::access::VolumeKey;
+use serde_json::json;
+
+use crate::admin::Admin;
+use crate::cli::{Global, Holder, Issue};
+use crate::output::report;
+
+pub const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+/// A credential with less than this left is complained about when it is loaded.
+const RENEW_WITHIN: Duration = Duration::from_secs(14 * 24 * 3600);
+
+pub fn init(global: &Global, dir: &Path) -> Result<()> {
+    Authority::create(dir)?;
+    report(global.json, &json!({ "authority": dir }), |_| {
+        format!("Made an authority in {}. Keep it off the cluster's machines.", dir.display())
+    })
+}
+
+pub fn issue(global: &Global, options: &Issue) -> Result<()> {
+    let (Some(authority), Some(out)) = (&options.authority, &options.out) else {
+        anyhow::bail!("say who issues and where to; pass --authority DIR and --out DIR");
+    };
+    let authority = Authority::open(authority)?;
+    let role = match &options.holder {
+        Holder::Node { id } => Role::Node((*id).into()),
+        Holder::Manager => Role::Manager,
+        Holder::Admin => Role::Admin,
+        Holder::Viewer => Role::Viewer,
+        Holder::Client { volumes } => {
+            Role::Client(volumes.iter().map(|volume| volume_key(global, volume)).collect::<Result<_>>()?)
+        }
+    };
+    let expires = SystemTime::now() + options.valid_for.unwrap_or(YEAR).min(20 * YEAR);
+    authority.issue(&Terms { role: role.clone(), hosts: options.host.clone(), expires }, out)?;
+    let expires = format_rfc3339_seconds(expires).to_string();
+    report(global.json, &json!({ "credential": out, "role": role.to_string(), "expires": expires }), |_| {
+        format!("Issued the {role} credential {}, valid until {expires}.", out.display())
+    })
+}
+
+/// A credential names a volume by number, so that it does not open a later one of the same name.
+fn volume_key(global: &Global, volume: &str) -> Result<VolumeKey> {
+    if let Some(key) = Role::volume_key(volume) {
+        return Ok(key);
+    }
+    let managers = Admin::connect(global)?.managers;
+    Ok(VolumeKey { cluster: managers.cluster()?, volume: managers.volume(volume)?.summary.id })
+}
+
+/// The credential that a configuration names, if any. Others would refuse one that has expired, and
+/// say less about why.
+pub fn load(base: &Path, dir: Option<&Path>) -> Result<Option<Credential>> {
+    let Some(dir) = dir.map(|dir| base.join(dir)) else { return Ok(None) };
+    let credential = Credential::load(&dir)?;
+    let (dir, expires) = (dir.display(), format_rfc3339_seconds(credential.expires()));
+    let left = credential.expires().duration_since(SystemTime::now()).ok().with_context(|| {
+        format!("the credential {dir} expired at {expires}; renew it with `parvol tls issue`")
+    })?;
+    if left < RENEW_WITHIN {
+        tracing::warn!("the credential {dir} expires at {expires}; renew it with `parvol tls issue`");
+    }
+    Ok(Some(credential))
+}
+
+/// The same for a process that must be just this.
+pub fn load_as(role: &Role, base: &Path, dir: Option<&Path>) -> Result<Option<Credential>> {
+    let credential = load(base, dir)?;
+    ensure!(
+        credential.as_ref().is_none_or(|credential| credential.role().as_ref() == Some(role)),
+        "the credential was issued to someone else; make one with `parvol tls issue {role}`"
+    );
+    Ok(credential)
+}

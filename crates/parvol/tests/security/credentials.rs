@@ -1,0 +1,151 @@
+//! Credentials over a cluster's life: without managers, through renewal, in a browser and at etcd.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use parvol_tls::Role;
+use parvol_types::NodeId;
+
+use crate::clients::{Load, program};
+use crate::harness::{Cluster, Etcd, Process, Signal, succeed, wait_until};
+
+fn restart_each_node(cluster: &mut Cluster, load: &mut Load, wait_healthy: bool) {
+    for name in ["node-1", "node-2", "node-3"] {
+        cluster.signal(name, Signal::TERM);
+        load.wait_for_progress();
+        cluster.restart(name);
+        load.wait_for_progress();
+        if wait_healthy {
+            cluster.wait_healthy();
+        }
+    }
+}
+
+#[test]
+fn a_grant_lets_an_attachment_reconnect_and_fail_over_with_no_manager() {
+    let mut cluster = Cluster::start("--tls");
+    cluster.run("volume create disk --size 384M --chunk-size 64M");
+    let client = cluster.issue("client", "client disk").with_extension("toml");
+    let disk = cluster.attach("disk", &format!("--config {}", client.display()));
+    let mut load = Load::start(&cluster, &disk);
+    cluster.signal("manager", Signal::KILL);
+    restart_each_node(&mut cluster, &mut load, false);
+    load.stop();
+    load.check(&disk);
+}
+
+#[test]
+fn every_credential_and_the_authority_itself_are_replaced_under_load() {
+    let mut cluster = Cluster::start("--tls");
+    cluster.run("volume create disk --size 384M --chunk-size 64M");
+    let client = cluster.issue("client", "client disk").with_extension("toml");
+    let disk = cluster.attach("disk", &format!("--config {}", client.display()));
+    let mut load = Load::start(&cluster, &disk);
+
+    let (home, successor) = (cluster.path("tls/authority"), cluster.path("successor"));
+    succeed(cluster.command("tls init").arg(&successor));
+    let files = |name| [&home, &successor].map(|dir| fs::read_to_string(dir.join(name)).unwrap());
+    let ([old, new], [old_key, new_key]) = (files("ca-cert.pem"), files("ca-key.pem"));
+    let steps = [(format!("{old}{new}"), &old_key), (format!("{new}{old}"), &new_key), (new, &new_key)];
+    for (step, (trusted, key)) in (1..).zip(steps) {
+        fs::write(home.join("ca-cert.pem"), trusted).unwrap();
+        fs::write(home.join("ca-key.pem"), key).unwrap();
+        for holder in ["admin", "manager", "node 1", "node 2", "node 3"] {
+            cluster.issue(&holder.replace(' ', "-"), holder);
+        }
+        cluster.issue("client", "client disk");
+        cluster.signal("manager", Signal::TERM);
+        cluster.restart("manager");
+        wait_until("the gateway has renewed", || {
+            disk.process.log().matches("renewed credential").count() >= step
+        });
+        restart_each_node(&mut cluster, &mut load, true);
+    }
+    load.stop();
+    load.check(&disk);
+    cluster.run("volume verify disk");
+}
+
+#[test]
+fn a_credential_that_will_not_do_is_explained() {
+    let cluster = Cluster::start("--tls");
+    let complaint = |credential: &str| {
+        let config =
+            fs::read_to_string(cluster.path("node-1.toml")).unwrap().replace("tls/node-1", credential);
+        fs::write(cluster.path("edited.toml"), config).unwrap();
+        cluster.fail(&format!("node run --config {}", cluster.path("edited.toml").display()))
+    };
+    cluster.expired("expired", Role::Node(NodeId(1)));
+    assert!(complaint("tls/expired").contains("expired at"));
+    assert!(complaint("tls/node-2").contains("parvol tls issue node 1"));
+    assert!(complaint("tls/nowhere").contains("cannot use"));
+    let key = cluster.issue("loose", "node 1").join("client-key.pem");
+    fs::set_permissions(&key, fs::Permissions::from_mode(0o640)).unwrap();
+    assert!(complaint("tls/loose").contains("chmod 600"));
+    fs::copy(cluster.path("tls/node-2/client-key.pem"), key).unwrap();
+    assert!(complaint("tls/loose").contains("make it again"));
+}
+
+#[test]
+fn a_browser_sees_the_dashboard_through_a_relay_that_only_looks() {
+    let cluster = Cluster::start("--tls");
+    cluster.run("volume create disk --size 64M");
+    let relay = Process::spawn(&mut cluster.command("dashboard"), cluster.path("relay.log"));
+    wait_until("the relay listens", || relay.log().contains("Ctrl-C"));
+    let url = relay.log().split(' ').nth(1).unwrap().to_owned();
+    let (site, jar) = (url.split("/?").next().unwrap(), cluster.path("cookies"));
+    let browse = |arguments: &str| {
+        succeed(
+            program(&format!("curl -sL -w %{{http_code}} {arguments}"))
+                .arg("-b")
+                .arg(&jar)
+                .arg("-c")
+                .arg(&jar),
+        )
+    };
+    assert!(browse(&format!("{site}/v1/status")).ends_with("403"));
+    assert!(browse(&format!("{url}0")).ends_with("403"));
+    assert!(browse(&url).contains("<title>parvol"));
+    assert!(browse(&format!("{site}/v1/volumes")).contains("\"disk\""));
+    assert!(browse(&format!("-X DELETE {site}/v1/volumes/disk")).ends_with("405"));
+    assert!(browse(&format!("-H Origin:http://example.com {site}/v1/status")).ends_with("403"));
+    assert!(browse(&format!("-H Host:example.com {url}")).ends_with("403"));
+}
+
+#[test]
+fn managers_share_an_etcd_over_mutual_tls() {
+    let home = tempfile::tempdir().unwrap();
+    let parvol =
+        |line: &str| succeed(program(&format!("{} tls {line}", crate::harness::PARVOL)).current_dir(&home));
+    parvol("init authority");
+    parvol("issue viewer --authority authority --out member --host 127.0.0.1");
+    parvol("issue viewer --authority authority --out user");
+    let etcd = Etcd::start_with(1, Some(&home.path().join("member")));
+    let user = home.path().join("user");
+    let cluster = Cluster::start(&format!(
+        "--tls --managers 2 --etcd {} --etcd-credential {}",
+        etcd.urls(),
+        user.display()
+    ));
+    cluster.run("volume create disk --size 64M");
+
+    let reaches_etcd = |credential: &std::path::Path| {
+        let mut curl = program(&format!("curl -sf {}/version --cacert", etcd.urls()));
+        curl.arg(user.join("ca-cert.pem")).arg("--cert").arg(credential.join("client-cert.pem"));
+        curl.arg("--key").arg(credential.join("client-key.pem")).output().unwrap().status.success()
+    };
+    assert!(reaches_etcd(&user));
+    assert!(!reaches_etcd(&cluster.path("tls/admin")));
+    let config =
+        fs::read_to_string(cluster.path("manager.toml")).unwrap().replace("manager.pid", "edited.pid");
+    fs::write(cluster.path("edited.toml"), config.replace(user.to_str().unwrap(), "tls/admin")).unwrap();
+    let complaint = cluster.fail(&format!("manager run --config {}", cluster.path("edited.toml").display()));
+    assert!(complaint.contains("authority of its own"), "{complaint}");
+
+    let first_is_active =
+        cluster.json("status")["dashboard"] == format!("https://{}/", cluster.address("manager"));
+    cluster.signal(if first_is_active { "manager" } else { "manager-2" }, Signal::KILL);
+    wait_until("the standby serves", || {
+        cluster.command("volume show disk").output().unwrap().status.success()
+    });
+}

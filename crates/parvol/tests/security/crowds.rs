@@ -1,0 +1,149 @@
+//! Slow and flooding connections starve nobody, and what they make a process hold is bounded (C15).
+
+use std::collections::VecDeque;
+use std::fs;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread;
+
+use parvol_tls::manager_name;
+use parvol_types::limits::{
+    CALLER_CONNECTIONS, CREDENTIAL_CONNECTIONS, MAX_PAYLOAD_BYTES, NBD_STRANGERS, STRANGERS,
+};
+use parvol_wire::{Ask, Payload};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
+use rustls::{ClientConnection, StreamOwned};
+
+use crate::clients::{Load, program};
+use crate::harness::{Cluster, qemu_io, succeed, wait_until};
+use crate::intruder::{Intruder, as_user_of, load, nbds};
+
+fn allow_many_sockets() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+}
+
+fn descriptors(pid: Pid) -> usize {
+    fs::read_dir(format!("/proc/{}/fd", pid.as_raw_nonzero())).unwrap().count()
+}
+
+fn peak_mib(pid: Pid) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero())).unwrap();
+    status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10
+}
+
+fn is_open(mut socket: &TcpStream) -> bool {
+    socket.set_nonblocking(true).unwrap();
+    socket.read_to_end(&mut Vec::new()).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+}
+
+/// Connects without pause, keeping twice as many open as are tolerated, each with one of the `openings`.
+fn flood(address: SocketAddr, openings: &[Vec<u8>], made: &AtomicUsize, stop: &AtomicBool) {
+    let mut open = VecDeque::new();
+    for opening in openings.iter().cycle().take_while(|_| !stop.load(Ordering::Relaxed)) {
+        let mut socket = TcpStream::connect(address).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        // A reset leaves no port in TIME_WAIT.
+        rustix::net::sockopt::set_socket_linger(&socket, Some(Default::default())).unwrap();
+        socket.write_all(opening).ok();
+        open.push_back(socket);
+        open.drain(..open.len().saturating_sub(2 * STRANGERS));
+        made.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+struct StopOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn strangers_at_every_door_keep_nobody_out() {
+    allow_many_sockets();
+    let cluster = Cluster::start("--tls");
+    cluster.run("volume create disk --size 384M --chunk-size 64M");
+    cluster.run("volume create served --size 64M");
+    let client = cluster.issue("client", "client served");
+    let (gateway, port) = cluster.serve(&client, "served");
+    let disk = cluster.attach("disk", "");
+    let mut load = Load::start(&cluster, &disk);
+
+    // Silence, a handshake that costs a signature and is never finished, half of one, and nonsense.
+    let mut hello = Vec::new();
+    ClientConnection::new(cluster.anonymous(), manager_name()).unwrap().write_tls(&mut hello).unwrap();
+    let tls = [Vec::new(), hello.clone(), hello[..100].to_vec(), vec![0x16; 64 << 10]];
+    let option = |code: u32| [&b"IHAVEOPT"[..], &code.to_be_bytes(), &[0; 4]].concat();
+    let mut nbd: Vec<_> = tls.iter().map(|rest| [&[0, 0, 0, 1], &option(5)[..], rest].concat()).collect();
+    nbd.extend([Vec::new(), [vec![0, 0, 0, 1], option(3).repeat(1024)].concat()]);
+    let doors = [
+        (cluster.pid("node-1").unwrap(), cluster.address("node-1"), &tls[..], STRANGERS),
+        (cluster.pid("manager").unwrap(), cluster.address("manager"), &tls[..], STRANGERS),
+        (gateway.pid(), port, &nbd[..], NBD_STRANGERS),
+    ];
+    for (pid, address, openings, tolerated) in doors {
+        let (made, stop, peak_before) = (AtomicUsize::new(0), AtomicBool::new(false), peak_mib(pid));
+        thread::scope(|scope| {
+            let _stop = StopOnDrop(&stop);
+            scope.spawn(|| flood(address, openings, &made, &stop));
+            wait_until("the flood is past every limit", || made.load(Ordering::Relaxed) > 10 * STRANGERS);
+            load.wait_for_progress();
+            // Each of these is a newcomer: to the manager, to every node, and to the gateway.
+            cluster.run("volume verify served");
+            succeed(program("nbdinfo").arg(nbds(port, &client)));
+            assert!(descriptors(pid) < tolerated + 256, "{address} holds {} descriptors", descriptors(pid));
+        });
+        let grown = peak_mib(pid) - peak_before;
+        assert!(grown < 128, "{address} has grown by {grown} MiB");
+    }
+    load.stop();
+    load.check(&disk);
+}
+
+#[test]
+fn a_greedy_credential_crowds_out_only_itself() {
+    allow_many_sockets();
+    let cluster = Cluster::start("--tls");
+    cluster.run("volume create disk --size 64M");
+    let (key, greedy) = (cluster.key("disk"), cluster.issue("greedy", "client disk"));
+    let (tls, grant) = (load(&greedy).client_config(), cluster.take(&greedy, "disk").unwrap().grant);
+    let admin = load(&cluster.path("tls/admin"));
+    let successor = cluster.take(&cluster.path("tls/admin"), "disk").unwrap().grant;
+    let mut owner = Intruder::call(&cluster, admin.client_config(), successor.as_ref(), as_user_of(key));
+    assert!(owner.ask(key.volume, Ask::Ping).is_some());
+
+    // The deposed owner begins a frame of the greatest length on each connection, and ends none.
+    let head = parvol_wire::encode_head(&(), &Payload::new(vec![0; MAX_PAYLOAD_BYTES as usize].into()));
+    let unfinished = [&head[..], &[0; 2 << 20]].concat();
+    let (node, connections) = (cluster.pid("node-1").unwrap(), 16 * CALLER_CONNECTIONS);
+    let peak_before = peak_mib(node);
+    let hog = |_| {
+        let mut intruder = Intruder::call(&cluster, tls.clone(), grant.as_ref(), as_user_of(key));
+        assert!(intruder.ask(key.volume, Ask::Ping).is_some());
+        intruder.stream.write_all(&unfinished).unwrap();
+        intruder.stream.sock
+    };
+    let hogs: Vec<_> = (0..connections).map(hog).collect();
+    wait_until("the oldest are closed", || hogs.iter().filter(|it| is_open(it)).count() < CALLER_CONNECTIONS);
+    assert!(peak_mib(node) - peak_before < connections as u64, "it was sent twice as many MiB");
+    assert!(owner.ask(key.volume, Ask::Ping).is_some());
+
+    let dawdle = |tls| {
+        let socket = TcpStream::connect(cluster.address("manager")).unwrap();
+        socket.set_nodelay(true).unwrap();
+        let mut stream = StreamOwned::new(ClientConnection::new(tls, manager_name()).unwrap(), socket);
+        let head = "POST /v1/volumes/disk/attach HTTP/1.1\r\ncontent-type: application/json\r\ncontent-length: 99\r\n\r\n";
+        stream.write_all(head.as_bytes()).unwrap();
+        stream.sock
+    };
+    let first = dawdle(admin.client_config());
+    let dawdlers: Vec<_> = (0..CREDENTIAL_CONNECTIONS + 100).map(|_| dawdle(tls.clone())).collect();
+    wait_until("the oldest are closed", || {
+        dawdlers.iter().filter(|it| is_open(it)).count() <= CREDENTIAL_CONNECTIONS
+    });
+    assert!(is_open(&first));
+    qemu_io(&cluster.attach("disk", "--force").uri, &["write -P 1 0 32M", "read -P 1 0 32M"]);
+}

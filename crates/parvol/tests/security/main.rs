@@ -1,0 +1,11 @@
+//! C14 and C15 on running clusters: who is let in, what they may do, and what a crowd cannot do.
+
+#[path = "../clients/mod.rs"]
+mod clients;
+mod credentials;
+mod crowds;
+#[path = "../harness/mod.rs"]
+mod harness;
+mod intruder;
+mod roles;
+mod secrecy;

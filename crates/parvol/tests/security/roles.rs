@@ -1,0 +1,228 @@
+//! Each door refuses the wrong credential, beside the right one that it lets in.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+
+use parvol_manager::api::{Heartbeat, Location, Owner, Tag};
+use parvol_manager::remote::CallError;
+use parvol_node::PeerMessage;
+use parvol_tls::{Grant, Role};
+use parvol_types::control::NodeReport;
+use parvol_types::request::{Command, Op, Refusal};
+use parvol_types::{Epoch, Incarnation, NodeId, Range, Seq};
+use parvol_wire::{Ask, Caller, Hello, Payload};
+
+use crate::clients::program;
+use crate::harness::{Cluster, qemu_io, succeed};
+use crate::intruder::{Intruder, as_user_of, load, nbds};
+
+fn two_volumes() -> Cluster {
+    let cluster = Cluster::start("--tls");
+    cluster.run("volume create mine --size 64M");
+    cluster.run("volume create theirs --size 64M");
+    cluster
+}
+
+#[track_caller]
+fn assert_forbidden<T: std::fmt::Debug>(result: Result<T, CallError>) {
+    assert!(matches!(&result, Err(CallError::Rejected(why)) if why.contains("does not allow")), "{result:?}");
+}
+
+#[test]
+fn a_node_lets_a_client_in_only_with_a_valid_certificate_and_a_managers_grant_for_it() {
+    let cluster = two_volumes();
+    let (mine, theirs) = (cluster.key("mine"), cluster.key("theirs"));
+    let client = cluster.issue("client", "client mine");
+    let granted = cluster.take(&client, "mine").unwrap().grant.unwrap();
+    let enters = |credential: &Path, grant: Option<&Grant>, volume| {
+        Intruder::call(&cluster, load(credential).client_config(), grant, as_user_of(volume)).gets_in()
+    };
+    let sign = |signer: &Path, volume, holder: &Path| {
+        Grant::sign(&load(signer), volume, Epoch(1), load(holder).certificate())
+    };
+    let manager = cluster.path("tls/manager");
+    assert!(enters(&client, Some(&granted), mine));
+    assert!(enters(&client, sign(&manager, mine, &client).as_ref(), mine));
+
+    assert!(!Intruder::call(&cluster, cluster.anonymous(), Some(&granted), as_user_of(mine)).gets_in());
+    let role = || Role::Client(vec![mine]);
+    for wrong in [cluster.foreign("foreign", role()), cluster.expired("expired", role())] {
+        assert!(!enters(&wrong, sign(&manager, mine, &wrong).as_ref(), mine), "{wrong:?}");
+    }
+    let mut clear = TcpStream::connect(cluster.address("node-1")).unwrap();
+    clear.write_all(&parvol_wire::encode_head(&as_user_of(mine), &Payload::EMPTY)).unwrap();
+    assert!(clear.read_to_end(&mut Vec::new()).unwrap_or(0) <= 7, "more than an alert in the clear");
+
+    assert!(!enters(&client, None, mine), "without a grant");
+    assert!(!enters(&client, Some(&granted), theirs), "greeting another volume");
+    assert!(!enters(&client, sign(&manager, theirs, &client).as_ref(), theirs), "beyond its certificate");
+    assert!(!enters(&cluster.issue("twin", "client mine"), Some(&granted), mine), "with a stolen grant");
+    assert!(!enters(&cluster.issue("viewer", "viewer"), None, mine));
+    let mut edited = granted.clone();
+    edited.epoch = Epoch(9);
+    assert!(!enters(&client, Some(&edited), mine), "with an edited grant");
+    let signers = [cluster.path("tls/admin"), cluster.path("tls/node-2"), client.clone()];
+    let managers =
+        [cluster.foreign("foreign-manager", Role::Manager), cluster.expired("old-manager", Role::Manager)];
+    for signer in signers.iter().chain(&managers) {
+        assert!(!enters(&client, sign(signer, mine, &client).as_ref(), mine), "signed by {signer:?}");
+    }
+}
+
+#[test]
+fn an_owner_cannot_invent_an_epoch_or_touch_another_volume() {
+    let cluster = two_volumes();
+    let (mine, theirs) = (cluster.key("mine"), cluster.key("theirs"));
+    let client = cluster.issue("client", "client mine");
+    let grant = cluster.take(&client, "mine").unwrap().grant;
+    let mut owner = Intruder::call(&cluster, load(&client).client_config(), grant.as_ref(), as_user_of(mine));
+    let (invalid, range) = (Some(Err(Refusal::Invalid)), Range::new(0, 512));
+    let asks = |epoch| {
+        let zero = Command { epoch, seq: Seq(1), after: Default::default(), op: Op::Zero(range) };
+        [Ask::Fence(epoch), Ask::Command(zero), Ask::Read { epoch, range }, Ask::Extents { epoch, range }]
+    };
+    for (granted, invented) in asks(Epoch(1)).into_iter().zip(asks(Epoch(1000))) {
+        assert_ne!(owner.ask(mine.volume, granted.clone()).unwrap(), Err(Refusal::Invalid), "{granted:?}");
+        assert_eq!(owner.ask(mine.volume, invented), invalid);
+        assert_eq!(owner.ask(theirs.volume, granted), invalid);
+    }
+    assert_eq!(owner.ask(mine.volume, Ask::Digest { range }), invalid);
+
+    let admin = load(&cluster.path("tls/admin"));
+    let mut admin = Intruder::call(&cluster, admin.client_config(), None, as_user_of(mine));
+    assert!(admin.ask(mine.volume, Ask::Digest { range }).unwrap().is_ok());
+    assert_eq!(admin.ask(mine.volume, Ask::Fence(Epoch(1000))), invalid);
+    // Had a fence of epoch 1000 been taken, epoch 2 would be shut out.
+    qemu_io(&cluster.attach("mine", "--force").uri, &["write -P 1 0 4k", "read -P 1 0 4k"]);
+}
+
+#[test]
+fn only_a_node_speaks_as_that_node() {
+    let cluster = two_volumes();
+    let client = cluster.issue("client", "client mine");
+    let (mine, grant) = (cluster.key("mine"), cluster.take(&client, "mine").unwrap().grant);
+    let passes_for = |credential: &Path, grant: Option<&Grant>, id| {
+        let from = Caller::Node { node: NodeId(id), incarnation: Incarnation(1) };
+        let hello = Hello { cluster: mine.cluster, from };
+        let mut peer = Intruder::call(&cluster, load(credential).client_config(), grant, hello);
+        peer.send(&PeerMessage::Ping);
+        peer.receive::<PeerMessage>().is_some()
+    };
+    let second = cluster.path("tls/node-2");
+    assert!(passes_for(&second, None, 2));
+    assert!(!passes_for(&second, None, 3));
+    assert!(!passes_for(&client, grant.as_ref(), 2));
+    assert!(!passes_for(&client, None, 2));
+    assert!(!passes_for(&cluster.path("tls/admin"), None, 2));
+    assert!(!passes_for(&cluster.foreign("foreign", Role::Node(NodeId(2))), None, 2));
+    assert!(!passes_for(&cluster.expired("expired", Role::Node(NodeId(2))), None, 2));
+    assert!(!Intruder::call(&cluster, load(&second).client_config(), None, as_user_of(mine)).gets_in());
+
+    let report = NodeReport {
+        node: NodeId(3),
+        cluster: None,
+        disk: 1.into(),
+        trust: 1.into(),
+        revision: 0,
+        capacity_bytes: 1 << 30,
+        used_bytes: 0,
+        full: false,
+        replicas: Vec::new(),
+        counters: Default::default(),
+    };
+    let location = Location { address: cluster.address("node-2"), host: "elsewhere".into(), rack: None };
+    let empty_disk = Heartbeat {
+        location,
+        incarnation: Incarnation(1),
+        version: 1,
+        since: None,
+        gone: Vec::new(),
+        report,
+    };
+    assert!(cluster.managers(&second).orders(NodeId(2), Tag::default()).is_ok());
+    for impostor in [&second, &client, &cluster.path("tls/admin")] {
+        let managers = cluster.managers(impostor);
+        assert_forbidden(managers.heartbeat(&empty_disk));
+        assert_forbidden(managers.orders(NodeId(3), Tag::default()));
+        assert_forbidden(managers.take_farewell(NodeId(3)));
+    }
+}
+
+#[test]
+fn a_manager_keeps_each_role_to_its_own_business() {
+    let cluster = two_volumes();
+    let (client, viewer) = (cluster.issue("client", "client mine"), cluster.issue("viewer", "viewer"));
+    let (foreign, expired) =
+        (cluster.foreign("foreign", Role::Admin), cluster.expired("expired", Role::Admin));
+    for page in ["/", "/v1/status", "/v1/volumes", "/v1/nodes"] {
+        assert_eq!(cluster.curl(Some(&viewer), "GET", page), 200);
+        assert_eq!(cluster.curl(Some(&client), "GET", page), 403);
+        for refused in [None, Some(&*foreign), Some(&*expired)] {
+            assert_eq!(cluster.curl(refused, "GET", page), 0, "{refused:?}");
+        }
+    }
+    let mut clear = program(&format!("curl -sf http://{}/v1/status", cluster.address("manager")));
+    assert!(!clear.output().unwrap().status.success());
+
+    for credential in [&client, &viewer, &cluster.path("tls/node-1"), &cluster.path("tls/manager")] {
+        let managers = cluster.managers(credential);
+        assert_forbidden(managers.delete("mine", true));
+        assert_forbidden(managers.resize("mine", 1 << 30));
+        assert_forbidden(managers.trust(NodeId(1)));
+        assert_forbidden(cluster.take(credential, "theirs"));
+        assert_forbidden(cluster.take(credential, "nothing"));
+    }
+    let (managers, theirs) = (cluster.managers(&client), cluster.key("theirs").volume);
+    let nobody = Owner { name: "an intruder".into(), token: 0 };
+    assert_forbidden(managers.volume("theirs"));
+    assert_forbidden(managers.layout(theirs, Tag::default()));
+    assert_forbidden(managers.release(theirs, Epoch(0)));
+    assert_forbidden(managers.renew_grant(theirs, &nobody));
+    let mine = cluster.take(&client, "mine").unwrap().layout.volume;
+    assert_eq!(managers.renew_grant(mine, &nobody), Ok(None), "only the owner's grant is renewed");
+    assert_eq!(managers.layout(mine, Tag::default()).unwrap().unwrap().1.grant, None);
+
+    cluster.run("volume delete mine --force");
+    cluster.run("volume create mine --size 64M");
+    assert_forbidden(cluster.take(&client, "mine"));
+}
+
+#[test]
+fn nbd_on_a_port_needs_tls_and_a_credential_for_that_volume() {
+    let cluster = two_volumes();
+    let (_gateway, address) = cluster.serve(&cluster.issue("gateway", "client mine"), "mine");
+    let user = cluster.issue("user", "client theirs mine");
+    let data: Vec<u8> = (0..64 << 20 >> 3).flat_map(|_| rand::random::<[u8; 8]>()).collect();
+    let (source, copy) = (cluster.path("source"), cluster.path("copy"));
+    fs::write(&source, &data).unwrap();
+    succeed(program("nbdcopy --request-size=33554432").arg(&source).arg(nbds(address, &user)));
+    succeed(program("nbdcopy").arg(nbds(address, &cluster.path("tls/admin"))).arg(&copy));
+    assert!(fs::read(copy).unwrap() == data);
+
+    let bare = cluster.path("bare");
+    fs::create_dir(&bare).unwrap();
+    fs::copy(user.join("ca-cert.pem"), bare.join("ca-cert.pem")).unwrap();
+    let role = || Role::Client(vec![cluster.key("mine")]);
+    let (foreign, expired) = (cluster.foreign("foreign", role()), cluster.expired("expired", role()));
+    for wrong in [bare, foreign, expired, cluster.issue("other", "client theirs"), cluster.path("tls/node-1")]
+    {
+        assert!(
+            !program("nbdinfo").arg(nbds(address, &wrong)).output().unwrap().status.success(),
+            "{wrong:?}"
+        );
+    }
+    for line in [format!("nbdinfo nbd://{address}"), format!("nbdinfo --list nbd://{address}")] {
+        let output = program(&line).output().unwrap();
+        let learnt = String::from_utf8_lossy(&output.stdout).contains("export");
+        assert!(!output.status.success() && !learnt, "{output:?}");
+    }
+
+    // A request slipped in behind STARTTLS must not count as having come under TLS.
+    let option = |code: u32| [&b"IHAVEOPT"[..], &code.to_be_bytes(), &[0; 4]].concat();
+    let (mut clear, mut heard) = (TcpStream::connect(address).unwrap(), Vec::new());
+    clear.write_all(&[vec![0, 0, 0, 1], option(5), option(3)].concat()).unwrap();
+    clear.read_to_end(&mut heard).unwrap();
+    assert_eq!(heard.len(), 18 + 20 + 7, "a greeting, the answer to STARTTLS and an alert");
+}

@@ -1,0 +1,108 @@
+//! A cluster's certificate authority. No running process needs its key.
+
+use std::net::IpAddr;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SanType,
+};
+use rustls::pki_types::DnsName;
+
+use crate::Role;
+use crate::files::{self, AUTHORITY_CERTIFICATE, AUTHORITY_KEY, CERTIFICATE, FileError, KEY};
+use crate::role::DOMAIN;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const AUTHORITY_LIFE: Duration = DAY.saturating_mul(20 * 365);
+
+/// What a credential is to say.
+#[derive(Clone, Debug)]
+pub struct Terms {
+    /// What its holder is.
+    pub role: Role,
+    /// Names and addresses by which other programs, such as libnbd or curl, will call its holder.
+    pub hosts: Vec<String>,
+    /// When it stops opening new connections.
+    pub expires: SystemTime,
+}
+
+/// The issuer of a cluster's credentials.
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    /// Its own certificate, followed by any others that credentials are to trust.
+    trusted: String,
+}
+
+impl Authority {
+    /// Makes one in a directory that has none.
+    pub fn create(dir: &Path) -> Result<Self, FileError> {
+        if dir.join(AUTHORITY_KEY).exists() {
+            return Err(FileError::Exists(dir.to_owned()));
+        }
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(FileError::unsound(dir))?;
+        // Some verifiers look an issuer up by name alone, and two authorities overlap during a change.
+        let mark: String = key.der_bytes()[1..7].iter().map(|byte| format!("{byte:02x}")).collect();
+        let mut params = params(&format!("authority {mark}"), SystemTime::now() + AUTHORITY_LIFE);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let certificate = params.self_signed(&key).map_err(FileError::unsound(dir))?;
+        files::write(
+            dir,
+            &[(AUTHORITY_CERTIFICATE, &certificate.pem()), (AUTHORITY_KEY, &key.serialize_pem())],
+        )?;
+        Self::open(dir)
+    }
+
+    /// The one in a directory.
+    pub fn open(dir: &Path) -> Result<Self, FileError> {
+        let trusted = files::read(&dir.join(AUTHORITY_CERTIFICATE))?;
+        let issuer = KeyPair::from_pem(&files::read_key(&dir.join(AUTHORITY_KEY))?)
+            .and_then(|key| Issuer::from_ca_cert_pem(&trusted, key));
+        Ok(Self { issuer: issuer.map_err(FileError::unsound(dir))?, trusted })
+    }
+
+    /// Writes a credential with a new key to a directory, in place of any that is there.
+    pub fn issue(&self, terms: &Terms, dir: &Path) -> Result<(), FileError> {
+        if dir.join(AUTHORITY_KEY).exists() {
+            return Err(FileError::Exists(dir.to_owned()));
+        }
+        let mut params = params(&terms.role.to_string(), terms.expires);
+        let ascii = |text: &str| text.try_into().expect("roles are written in ASCII");
+        let names = &mut params.subject_alt_names;
+        names.extend(terms.role.uris().iter().map(|uri| SanType::URI(ascii(uri))));
+        names.extend(terms.role.server_name().map(|name| SanType::DnsName(ascii(&name.to_str()))));
+        for host in &terms.hosts {
+            names.push(host_name(host).ok_or_else(|| FileError::Host(host.clone()))?);
+        }
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(FileError::unsound(dir))?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(FileError::unsound(dir))?.pem();
+        let key = key.serialize_pem();
+        files::write(dir, &[(AUTHORITY_CERTIFICATE, &self.trusted), (KEY, &key), (CERTIFICATE, &certificate)])
+    }
+}
+
+fn params(name: &str, expires: SystemTime) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, format!("parvol {name}"));
+    // A day early, for machines whose clocks are behind.
+    params.not_before = (SystemTime::now().min(expires) - DAY).into();
+    params.not_after = expires.min(SystemTime::now() + AUTHORITY_LIFE).into();
+    params
+}
+
+/// Never a wildcard, nor a name that would let its holder answer for a node or a manager.
+fn host_name(host: &str) -> Option<SanType> {
+    if let Ok(address) = host.parse::<IpAddr>() {
+        return Some(SanType::IpAddress(address));
+    }
+    let name = DnsName::try_from(host).ok()?.to_lowercase_owned();
+    let name = name.as_ref().trim_end_matches('.');
+    (!name.ends_with(DOMAIN)).then(|| name.try_into().ok().map(SanType::DnsName))?
+}

@@ -1,0 +1,109 @@
+//! What a certificate says of its holder.
+//!
+//! A role is written as URIs among the certificate's alternative names. Nodes and managers also get a
+//! DNS name that resolves nowhere, so that a caller can demand one of them wherever it listens.
+
+use std::fmt;
+
+use parvol_types::access::VolumeKey;
+use parvol_types::{ClusterId, NodeId, VolumeId};
+use rustls::pki_types::{CertificateDer, ServerName};
+use x509_parser::extensions::GeneralName;
+
+const SCHEME: &str = "parvol:";
+pub(crate) const DOMAIN: &str = "parvol.invalid";
+
+/// What the holder of a credential is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// This storage node.
+    Node(NodeId),
+    /// A manager.
+    Manager,
+    /// An operator, who may do anything but pose as a node or a manager.
+    Admin,
+    /// Someone who may look at the cluster, and at no data.
+    Viewer,
+    /// A user of these volumes.
+    Client(Vec<VolumeKey>),
+}
+
+impl Role {
+    /// Whether it may attach this volume, or use an attachment of it.
+    pub fn may_use(&self, volume: VolumeKey) -> bool {
+        match self {
+            Self::Admin => true,
+            Self::Client(volumes) => volumes.contains(&volume),
+            Self::Node(_) | Self::Manager | Self::Viewer => false,
+        }
+    }
+
+    /// What a certificate claims, which means something only once it has been verified.
+    pub fn of(certificate: &CertificateDer) -> Option<Self> {
+        let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
+        let names = &parsed.subject_alternative_name().ok()??.value.general_names;
+        let claims = names.iter().filter_map(|name| match name {
+            GeneralName::URI(uri) => uri.strip_prefix(SCHEME),
+            _ => None,
+        });
+        match claims.collect::<Vec<_>>()[..] {
+            [] => None,
+            ["manager"] => Some(Self::Manager),
+            ["admin"] => Some(Self::Admin),
+            ["viewer"] => Some(Self::Viewer),
+            [only] if only.starts_with("node/") => {
+                Some(Self::Node(NodeId(only.strip_prefix("node/")?.parse().ok()?)))
+            }
+            ref volumes => {
+                let keys = volumes.iter().map(|claim| Self::volume_key(claim.strip_prefix("volume/")?));
+                keys.collect::<Option<_>>().map(Self::Client)
+            }
+        }
+    }
+
+    /// Reads `CLUSTER/ID`.
+    pub fn volume_key(text: &str) -> Option<VolumeKey> {
+        let (cluster, volume) = text.split_once('/')?;
+        Some(VolumeKey { cluster: ClusterId(cluster.parse().ok()?), volume: VolumeId(volume.parse().ok()?) })
+    }
+
+    pub(crate) fn uris(&self) -> Vec<String> {
+        match self {
+            Self::Node(id) => vec![format!("{SCHEME}node/{id}")],
+            Self::Manager | Self::Admin | Self::Viewer => vec![format!("{SCHEME}{self}")],
+            Self::Client(keys) => {
+                keys.iter().map(|key| format!("{SCHEME}volume/{}/{}", key.cluster, key.volume)).collect()
+            }
+        }
+    }
+
+    pub(crate) fn server_name(&self) -> Option<ServerName<'static>> {
+        match self {
+            Self::Node(id) => Some(node_name(*id)),
+            Self::Manager => Some(manager_name()),
+            Self::Admin | Self::Viewer | Self::Client(_) => None,
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(id) => write!(f, "node {id}"),
+            Self::Manager => f.write_str("manager"),
+            Self::Admin => f.write_str("admin"),
+            Self::Viewer => f.write_str("viewer"),
+            Self::Client(_) => f.write_str("client"),
+        }
+    }
+}
+
+/// The name that only this node's certificate has.
+pub fn node_name(id: NodeId) -> ServerName<'static> {
+    format!("node-{id}.{DOMAIN}").try_into().expect("it is a DNS name")
+}
+
+/// The name that only managers' certificates have.
+pub fn manager_name() -> ServerName<'static> {
+    format!("manager.{DOMAIN}").try_into().expect("it is a DNS name")
+}

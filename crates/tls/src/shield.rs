@@ -1,0 +1,292 @@
+//! Mutual TLS as a wrapper around a [`Net`], with the same bounds and the same back-pressure.
+//!
+//! Bytes are encrypted only as the socket takes them, and decrypted only as the inbox has room, so a
+//! connection holds at most one more turn's worth each way than it would in the clear. Nothing that
+//! a caller sends is passed up before its standing is known.
+
+mod admission;
+mod session;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use parvol_io::{Conn, Net, NetEvent, Reactor};
+use parvol_types::access::Standing;
+use parvol_types::limits::HANDSHAKES_PER_TURN;
+use parvol_types::{NodeId, Time};
+
+pub use self::admission::Callers;
+use self::admission::Refused;
+use self::session::Session;
+use crate::{Credential, Grant, node_name};
+
+/// Anyone can cause a refusal, so they cannot all be logged.
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
+/// The TLS state of one event loop's connections. The default one has no credential, and passes
+/// everything through.
+#[derive(Default)]
+pub struct Shield {
+    credential: Option<Credential>,
+    grant: Option<Grant>,
+    callers: Callers,
+    sessions: BTreeMap<Conn, Box<Session>>,
+    /// Sessions with something to encrypt.
+    unsealed: BTreeSet<Conn>,
+    /// Sessions with something to decrypt, once their inboxes have room.
+    unopened: BTreeSet<Conn>,
+    /// Sessions whose inboxes hold memory.
+    holding: BTreeSet<Conn>,
+    /// Strangers whose handshakes wait for a turn, so that a crowd of them cannot hold up the loop.
+    queue: VecDeque<Conn>,
+    handshakes_this_turn: usize,
+    events: VecDeque<NetEvent>,
+    quiet_until: Option<Time>,
+}
+
+impl Shield {
+    /// With a credential, every call to a node is encrypted, and `callers` says who may call.
+    pub fn new(credential: Option<Credential>, grant: Option<Grant>, callers: Callers) -> Self {
+        let callers = if credential.is_some() { callers } else { Callers::Anyone };
+        Self { credential, grant, callers, ..Self::default() }
+    }
+
+    /// Who may call.
+    pub fn callers(&self) -> Callers {
+        self.callers
+    }
+
+    /// Changes what later connections show. Those that are open go on.
+    pub fn renew(&mut self, credential: Credential, grant: Grant) {
+        (self.credential, self.grant) = (Some(credential), Some(grant));
+    }
+
+    /// The network to use in place of `net`, which must be the same one each time.
+    pub fn over<'a, N: Net>(&'a mut self, net: &'a mut N) -> Shielded<'a, N> {
+        Shielded { shield: self, net }
+    }
+
+    /// In place of [`Reactor::wait`], which knows nothing of the work that is left here.
+    pub fn wait(&mut self, reactor: &mut Reactor, deadline: Option<Time>) {
+        let has_work = !self.sessions.is_empty() && self.end_turn(reactor.net());
+        reactor.wait(if has_work { Some(parvol_io::now()) } else { deadline });
+    }
+
+    /// Gives whether there is more to do without news from the network.
+    fn end_turn(&mut self, net: &mut impl Net) -> bool {
+        self.over(net).flush();
+        self.handshakes_this_turn = 0;
+        self.holding.retain(|conn| self.sessions.get_mut(conn).is_some_and(|session| session.holds_memory()));
+        !self.events.is_empty()
+            || !self.queue.is_empty()
+            || self.unopened.iter().any(|conn| self.sessions[conn].has_room())
+            || self.unsealed.iter().any(|&conn| net.unsent_bytes(conn) == 0)
+    }
+
+    fn forget(&mut self, conn: Conn) -> Option<Box<Session>> {
+        self.unsealed.remove(&conn);
+        self.unopened.remove(&conn);
+        self.sessions.remove(&conn)
+    }
+}
+
+/// A [`Net`] seen through a [`Shield`].
+pub struct Shielded<'a, N> {
+    shield: &'a mut Shield,
+    net: &'a mut N,
+}
+
+impl<N: Net> Shielded<'_, N> {
+    /// Turns the news of the socket into news of what is above it.
+    fn translate(&mut self, event: NetEvent) -> Option<NetEvent> {
+        let conn = event.conn();
+        match (event, self.shield.sessions.get_mut(&conn)) {
+            (NetEvent::Accepted(_), _) if self.shield.callers == Callers::Cluster => self.start_tls(conn),
+            (NetEvent::Received(_), Some(session)) if session.standing == Standing::Stranger => {
+                if !std::mem::replace(&mut session.queued, true) {
+                    self.shield.queue.push_back(conn);
+                }
+                return None;
+            }
+            (NetEvent::Received(_), Some(_)) => return self.open(conn),
+            (NetEvent::Drained(_), Some(session)) => {
+                // If more is to be encrypted, it is `flush` that will tell of the end.
+                session.backed_up = session.unsealed_bytes() > 0;
+                return (!session.backed_up).then_some(event);
+            }
+            (NetEvent::Closed(_), Some(_)) => drop(self.shield.forget(conn)),
+            _ => {}
+        }
+        Some(event)
+    }
+
+    /// Decrypts what there is room for, and admits a stranger that has now said enough.
+    fn open(&mut self, conn: Conn) -> Option<NetEvent> {
+        let shield = &mut *self.shield;
+        let (session, sealed) = (shield.sessions.get_mut(&conn)?, self.net.inbox(conn)?);
+        let was_stranger = session.standing == Standing::Stranger;
+        let opened = session.open(sealed).and_then(|grown| {
+            if was_stranger {
+                let credential = shield.credential.as_ref().expect("a session has a credential");
+                session.standing = shield.callers.admit(session, credential)?;
+            }
+            Ok(grown && session.standing != Standing::Stranger && !session.inbox.is_empty())
+        });
+        if sealed.is_empty() {
+            shield.unopened.remove(&conn);
+        } else {
+            shield.unopened.insert(conn);
+        }
+        if session.can_seal() {
+            shield.unsealed.insert(conn);
+        }
+        shield.holding.insert(conn);
+        match opened {
+            Ok(grown) => grown.then_some(NetEvent::Received(conn)),
+            Err(refused) => Some(self.refuse(conn, &refused)),
+        }
+    }
+
+    fn refuse(&mut self, conn: Conn, refused: &Refused) -> NetEvent {
+        let now = parvol_io::now();
+        if self.shield.quiet_until.is_none_or(|until| until <= now) {
+            self.shield.quiet_until = Some(now + WARN_EVERY);
+            tracing::warn!("closing a connection: {refused}");
+        }
+        self.close(conn);
+        NetEvent::Closed(conn)
+    }
+
+    fn queue(&mut self, conn: Conn, add: impl FnOnce(&mut Session)) {
+        let session = self.shield.sessions.get_mut(&conn).expect("the caller has looked");
+        add(session);
+        if session.can_seal() {
+            self.shield.unsealed.insert(conn);
+        }
+    }
+}
+
+impl<N: Net> Net for Shielded<'_, N> {
+    fn connect(&mut self, address: SocketAddr) -> Conn {
+        assert!(self.shield.credential.is_none(), "under TLS a caller must say which node it means");
+        self.net.connect(address)
+    }
+
+    fn connect_node(&mut self, node: NodeId, address: SocketAddr) -> Conn {
+        let conn = self.net.connect(address);
+        if let Some(credential) = &self.shield.credential {
+            let session = Session::calling(credential, node_name(node), Standing::Node(node));
+            self.shield.sessions.insert(conn, Box::new(session));
+            let preamble = admission::preamble(self.shield.grant.as_ref());
+            self.queue(conn, |session| session.push_copy(&preamble));
+        }
+        conn
+    }
+
+    fn standing(&self, conn: Conn) -> Standing {
+        match self.shield.sessions.get(&conn) {
+            Some(session) => session.standing,
+            None if self.shield.callers == Callers::Anyone => Standing::Unchecked,
+            None => Standing::Stranger,
+        }
+    }
+
+    fn start_tls(&mut self, conn: Conn) {
+        let Some(credential) = self.shield.credential.as_ref().filter(|_| self.net.inbox(conn).is_some())
+        else {
+            return;
+        };
+        self.shield.sessions.entry(conn).or_insert_with(|| Box::new(Session::answering(credential)));
+        if self.net.inbox(conn).is_some_and(|early| !early.is_empty()) {
+            self.translate(NetEvent::Received(conn));
+        }
+    }
+
+    fn send_copy(&mut self, conn: Conn, bytes: &[u8]) {
+        if self.shield.sessions.contains_key(&conn) {
+            self.queue(conn, |session| session.push_copy(bytes));
+        } else {
+            self.net.send_copy(conn, bytes);
+        }
+    }
+
+    fn send(&mut self, conn: Conn, bytes: Bytes) {
+        if self.shield.sessions.contains_key(&conn) {
+            self.queue(conn, |session| session.push(bytes));
+        } else {
+            self.net.send(conn, bytes);
+        }
+    }
+
+    fn flush(&mut self) {
+        let Self { shield: Shield { sessions, unsealed, events, .. }, net } = self;
+        unsealed.retain(|&conn| {
+            let session = sessions.get_mut(&conn).expect("a session is forgotten everywhere");
+            if net.unsent_bytes(conn) == 0 {
+                // One at a time, so that the first is on its way while the next is encrypted.
+                net.send(conn, session.seal());
+                net.flush();
+            }
+            let is_left = session.unsealed_bytes() > 0 || net.unsent_bytes(conn) > 0;
+            if std::mem::replace(&mut session.backed_up, is_left) && !is_left {
+                events.push_back(NetEvent::Drained(conn));
+            }
+            session.can_seal()
+        });
+        net.flush();
+    }
+
+    fn unsent_bytes(&self, conn: Conn) -> usize {
+        self.net.unsent_bytes(conn) + self.shield.sessions.get(&conn).map_or(0, |it| it.unsealed_bytes())
+    }
+
+    fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut> {
+        match self.shield.sessions.get_mut(&conn) {
+            Some(session) if session.standing == Standing::Stranger => Some(&mut session.nothing),
+            Some(session) => Some(&mut session.inbox),
+            None => self.net.inbox(conn),
+        }
+    }
+
+    fn expect(&mut self, conn: Conn, bytes: usize) {
+        match self.shield.sessions.get_mut(&conn) {
+            Some(session) => session.expected_bytes = bytes,
+            None => self.net.expect(conn, bytes),
+        }
+    }
+
+    fn close(&mut self, conn: Conn) {
+        if let Some(session) = self.shield.forget(conn) {
+            self.net.send(conn, session.finish());
+        }
+        self.net.close(conn);
+    }
+
+    fn poll(&mut self) -> Option<NetEvent> {
+        loop {
+            let shield = &mut *self.shield;
+            // What has arrived is decrypted first, since the socket's `Closed` takes it away.
+            let event = if let Some(event) = shield.events.pop_front() {
+                shield.sessions.contains_key(&event.conn()).then_some(event)
+            } else if let Some(&conn) = shield.unopened.iter().find(|conn| shield.sessions[conn].has_room()) {
+                self.open(conn)
+            } else if shield.handshakes_this_turn < HANDSHAKES_PER_TURN
+                && let Some(conn) = shield.queue.pop_front()
+            {
+                if let Some(session) = shield.sessions.get_mut(&conn) {
+                    session.queued = false;
+                    shield.handshakes_this_turn += 1;
+                }
+                self.open(conn)
+            } else {
+                let event = self.net.poll()?;
+                self.translate(event)
+            };
+            if event.is_some() {
+                return event;
+            }
+        }
+    }
+}
