@@ -52,8 +52,8 @@ pub struct Group {
     term: Term,
     suspect: bool,
     role: Role,
-    /// Whether it lets others stand until its next timeout.
-    withdrawn: bool,
+    /// For how many more timeouts it lets others stand.
+    withdrawn: u8,
     log: Log,
     ledger: Ledger,
     target: Option<Target>,
@@ -83,7 +83,7 @@ impl Group {
             term: state.term,
             suspect: state.suspect && !planted!(settings, SuspectVotes),
             role: Role::Follower(Follower::default()),
-            withdrawn: false,
+            withdrawn: 0,
             log: Log::open(state.lineage, state.base, state.checkpoint.index, found),
             ledger: state.checkpoint.ledger,
             target: None,
@@ -181,7 +181,7 @@ impl Group {
 
     /// The [timer](Self::timer) has run out.
     pub fn handle_timeout(&mut self, links: &impl Links) {
-        self.withdrawn = false;
+        self.withdrawn = self.withdrawn.saturating_sub(1);
         match &self.role {
             Role::Follower(follower) if follower.leader.is_some() && !follower.doubting => self.wake(),
             Role::Follower(_) => self.start_poll(),

@@ -1,7 +1,8 @@
 //! Seeded random walks: every feature and every fault at once, with 64 writes in flight.
 //!
 //! A seed draws the settings too, and switches each kind of trouble off, low or high, because a
-//! bug that needs a long calm hides from a walk in which everything always goes wrong.
+//! bug that needs a long calm hides from a walk in which everything always goes wrong. Some seeds
+//! are storms, with more trouble than work, because other bugs need three failed elections in a row.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,7 +15,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{HostId, Job, Link, Setup, Sight, Sights, Step, Violation, World, sectors};
+use crate::{Envelope, HostId, Job, Link, Setup, Sight, Sights, Step, Violation, World, sectors};
 
 const IN_FLIGHT: usize = 64;
 const MAX_HOSTS: usize = 16;
@@ -28,8 +29,13 @@ const WORK: &[(u32, Act)] = &[
     (10_000, Walk::write),
     (10_000, Walk::retry),
     (2_000, Walk::read),
+];
+
+/// What gets over trouble. It quickens along with the trouble.
+const RELIEF: &[(u32, Act)] = &[
     (1_000, |walk, at| walk.step(Step::Timeout(at))),
     (400, Walk::mend),
+    (50, Walk::release),
     (100, |walk, at| walk.step(Step::BreakCopies(at))),
 ];
 
@@ -38,6 +44,7 @@ const TROUBLE: &[(u32, Act)] = &[
     (300, |walk, _| walk.on_packet(Step::Lose)),
     (300, |walk, _| walk.on_packet(Step::Duplicate)),
     (1_000, |walk, _| walk.on_packet(Step::Deliver)),
+    (100, Walk::hold),
     (100, Walk::replay),
     (20, Walk::cut),
     (20, Walk::slow_down),
@@ -79,6 +86,10 @@ pub struct Walk {
     cut: Vec<(HostId, HostId)>,
     slow: Vec<(HostId, HostId)>,
     slow_disk: Option<HostId>,
+    /// Packets that may turn up many terms later.
+    held: Vec<Envelope>,
+    /// How many requests the owners keep in flight.
+    load: usize,
     /// Whether to print every step.
     pub verbose: bool,
 }
@@ -126,7 +137,18 @@ impl Walk {
         let batching = pick(&[0, 0, 3, 8]) as f64 / 10.0;
         adjust(&mut setup);
         let world = World::new(setup);
-        Self { seed, random, world, batching, cut: vec![], slow: vec![], slow_disk: None, verbose: false }
+        Self {
+            seed,
+            random,
+            world,
+            batching,
+            cut: vec![],
+            slow: vec![],
+            slow_disk: None,
+            held: vec![],
+            load: IN_FLIGHT,
+            verbose: false,
+        }
     }
 
     /// Walks, then heals.
@@ -141,9 +163,14 @@ impl Walk {
 
     /// Takes the walk's steps and leaves its faults unhealed.
     pub fn wander(&mut self) -> Result<(), Violation> {
+        let pace: u32 = [1, 1, 4, 16, 40][self.random.random_range(0..5)];
+        if pace > 1 {
+            self.load = [2, 8, IN_FLIGHT][self.random.random_range(0..3)];
+        }
         let mut acts = WORK.to_vec();
+        acts.extend(RELIEF.iter().map(|&(weight, act)| (weight * pace.div_ceil(4), act)));
         for &(weight, act) in TROUBLE {
-            acts.push((weight * [0, 0, 1, 1, 1, 8][self.random.random_range(0..6)], act));
+            acts.push((weight * pace * [0, 0, 1, 1, 1, 8][self.random.random_range(0..6)], act));
         }
         let weights = WeightedIndex::new(acts.iter().map(|act| act.0)).expect("work has weight");
         for _ in 0..self.random.random_range(1_000..30_000) {
@@ -188,6 +215,21 @@ impl Walk {
         Ok(())
     }
 
+    fn hold(&mut self, _: HostId) -> Result<(), Violation> {
+        let Some((n, envelope)) = self.world.network().enumerate().choose(&mut self.random) else {
+            return Ok(());
+        };
+        self.held.push(envelope.clone());
+        self.step(Step::Lose(n))
+    }
+
+    fn release(&mut self, _: HostId) -> Result<(), Violation> {
+        // Recent ones are the likeliest to matter still.
+        let Some(n) = (0..self.held.len()).rev().take(8).choose(&mut self.random) else { return Ok(()) };
+        self.world.post(self.held.remove(n));
+        self.step(Step::Deliver(0))
+    }
+
     fn sync(&mut self, at: HostId) -> Result<(), Violation> {
         if self.slow_disk == Some(at) {
             return Ok(());
@@ -208,7 +250,7 @@ impl Walk {
     fn write(&mut self, _: HostId) -> Result<(), Violation> {
         let in_flight = self.world.owners.unanswered().len();
         self.world.sights.note(Sight::FullLoad, in_flight >= IN_FLIGHT);
-        if in_flight >= IN_FLIGHT {
+        if in_flight >= self.load {
             return Ok(());
         }
         let chunk = self.world.setup.settings.chunk_bytes / SECTOR_BYTES;

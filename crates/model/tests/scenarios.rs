@@ -4,7 +4,7 @@
 
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};
 use parvol_model::{Envelope, Link, Packet, Setup, Sight, Step, Violation, World, sectors};
-use parvol_types::{Index, Range, Term};
+use parvol_types::{EntryId, Index, Range, Term};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -176,5 +176,30 @@ fn a_poll_from_a_stranger_makes_an_idle_follower_check_on_its_leader() -> Result
     world.drain()?;
     world.step(Step::Timeout(B))?;
     assert_eq!(world.group(B).unwrap().leader(), None);
+    world.heal()
+}
+
+#[test]
+fn two_candidates_that_are_stuck_on_damage_let_the_third_win() -> Result<(), Violation> {
+    let mut world = world()?;
+    // Slot 1 is on A alone, and slot 2 on A and C. C's copy rots.
+    world.write(A, P)?;
+    world.write(A, Q)?;
+    world.run_if(|envelope| envelope.to == C && carries(envelope, 2))?;
+    world.step(Step::Rot(C, EntryId { index: Index(2), term: Term(1) }))?;
+    world.step(Step::Scrub(C))?;
+
+    // B and C can elect each other, and cannot decide slot 2. A can, but now needs both votes.
+    world.step(Step::Crash(A))?;
+    world.step(Step::StartSuspect(A))?;
+    world.elect(C, 2, &[B, C])?;
+    // Each gives way in turn, and each time the other is quicker than A.
+    for at in [C, C, B] {
+        world.step(Step::Timeout(at))?;
+        world.run_among(&[B, C])?;
+    }
+    world.step(Step::Timeout(A))?;
+    world.drain()?;
+    assert!(serves(&world, A));
     world.heal()
 }

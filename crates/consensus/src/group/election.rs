@@ -5,6 +5,9 @@ use parvol_types::{Index, ReplicaId, Term};
 use super::{Group, Role, send};
 use crate::{Action, Body, Canvass, Links, Members, Standing, Vote};
 
+/// Timeouts enough for another replica to stand and withdraw, and for a third to stand.
+const TURNS_OF_OTHERS: u8 = 5;
+
 /// A pre-vote under way.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Poll {
@@ -46,8 +49,11 @@ impl Group {
         };
         let none = Standing { lineage: Term(0), prefix: Index(0) };
         self.effects.extend(others.into_iter().map(|to| send(self.term, to, Body::Poll(none))));
+        // Damage may stop its voter too. Then the third must find both out of the way at once.
+        let damaged = matches!(&self.role, Role::Candidate(candidate) if candidate.has_heard_of_damage())
+            || self.log.damaged_in(&self.log.accepted.lineage).next().is_some();
         self.step_down();
-        self.withdrawn = true;
+        self.withdrawn = if damaged { TURNS_OF_OTHERS } else { 1 };
     }
 
     /// This replica's standing, and the members by which it would count votes.
@@ -89,7 +95,7 @@ impl Group {
     /// Gives up on any leader, and asks who would elect this replica.
     pub(super) fn start_poll(&mut self) {
         let (standing, members) = self.standing();
-        let stands = members.has_voter(self.me) && !self.withdrawn;
+        let stands = members.has_voter(self.me) && self.withdrawn == 0;
         let voters = if stands { members.voters.clone() } else { Vec::new() };
         let Role::Follower(follower) = &mut self.role else { return };
         let poll = Poll {

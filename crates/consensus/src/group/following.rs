@@ -63,7 +63,7 @@ impl Group {
         }
         let Role::Follower(follower) = &mut self.role else { return None };
         (follower.leader, follower.doubting, follower.poll) = (Some(from), false, None);
-        self.withdrawn = false;
+        self.withdrawn = 0;
         Some(follower)
     }
 

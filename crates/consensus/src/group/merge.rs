@@ -24,6 +24,10 @@ impl Candidate {
     pub fn voters(&self) -> impl Iterator<Item = ReplicaId> {
         self.votes.keys().copied()
     }
+
+    pub fn has_heard_of_damage(&self) -> bool {
+        self.votes.values().any(|vote| !vote.damaged.is_empty())
+    }
 }
 
 /// How the open term ends.

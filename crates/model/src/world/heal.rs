@@ -1,7 +1,8 @@
 //! Ends the faults, and demands that everything comes right by itself.
 
-use parvol_types::Range;
+use parvol_consensus::Action;
 use parvol_types::limits::REPLICAS;
+use parvol_types::{Range, ReplicaId};
 
 use super::{HostId, Step, World};
 use crate::{Link, Promise, Violation};
@@ -113,7 +114,7 @@ impl World {
         }
     }
 
-    /// One stall is right: an entry's only copy is damaged, and a suspect might have had another.
+    /// One stall is right: the voters' only copy of an entry is damaged, and a suspect might have had another.
     /// Then the operator vouches for the disks that are in fact current.
     fn call_operator(&mut self) -> Result<(), Violation> {
         for chunk in 0..self.setup.chunks {
@@ -129,13 +130,19 @@ impl World {
         Ok(())
     }
 
-    /// Whether a host has an entry of which none of its voters has a sound copy.
+    /// Whether a host has a damaged entry, and voters to count by of whom none has a sound copy.
     fn is_beyond_repair(&self, at: HostId) -> bool {
         let image = &self.hosts[at].disk.live;
-        let voters =
-            self.hosts.iter().filter(|host| image.state.checkpoint.ledger.members.has_voter(host.id));
-        image.records.iter().filter(|(_, record)| record.damaged).any(|(id, _)| {
-            voters.clone().all(|host| host.disk.live.records.get(id).is_none_or(|record| record.damaged))
+        let pending = image.records.values().filter_map(|record| match &record.entry.action {
+            Action::Members(members) => Some(&**members),
+            _ => None,
+        });
+        let lacks = |voter: &ReplicaId, id| {
+            self.hosts[voter.node.0 as usize].disk.live.records.get(id).is_none_or(|record| record.damaged)
+        };
+        pending.chain([&image.state.checkpoint.ledger.members]).any(|members| {
+            let mut damaged = image.records.iter().filter(|(_, record)| record.damaged);
+            damaged.any(|(id, _)| members.voters.iter().all(|voter| lacks(voter, id)))
         })
     }
 
