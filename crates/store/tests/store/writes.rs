@@ -50,6 +50,34 @@ fn a_log_append_overtakes_pages_large_writes_and_installs() {
 }
 
 #[test]
+fn a_crash_during_recovery_finds_the_same_batches_again() {
+    for completions in 0..120 {
+        let (mut rig, first) = Rig::new(4 * MIB);
+        // The journal cannot pass this, so the headers of later batches cover most of the disk.
+        rig.drive.set_latency(Latency::micros(9_000_000, 9_000_000));
+        rig.append(PAGE);
+        let now = rig.world.now();
+        rig.store().flush(now);
+        rig.drive.set_latency(Latency::micros(50, 100));
+        for _ in 0..450 {
+            let (id, _) = rig.append(0);
+            rig.until_appended(id);
+        }
+        assert!(rig.store().backlog_bytes() > PAGE, "the journal has caught up");
+        rig.crash();
+        rig.drive.lose_power_after(Some(completions));
+        let cut_short = rig.try_open().is_err();
+        rig.drive.lose_power_after(None);
+        let found = rig.reopen();
+        assert!(found.trust == first.trust && found.chunks[0].entries.len() >= 450);
+        if !cut_short {
+            return;
+        }
+    }
+    panic!("recovery never finished");
+}
+
+#[test]
 fn urgent_saves_share_one_round_and_others_linger() {
     let (mut rig, _) = Rig::new(4 * MIB);
     rig.drive.set_latency(Latency::micros(100, 100));
