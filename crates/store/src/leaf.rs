@@ -4,6 +4,7 @@ use parvol_types::Index;
 use smallvec::SmallVec;
 
 use crate::layout::{Extent, Piece, Span};
+use crate::row::Row;
 
 pub const LEAF_SECTORS: u32 = 1 << 13;
 
@@ -31,7 +32,7 @@ impl Packed {
 
 pub struct Leaf {
     /// In order, without overlap.
-    extents: Vec<Packed>,
+    extents: Row<Packed>,
     first_sector: u32,
     base_stamp: u64,
     top_stamp: Index,
@@ -39,7 +40,7 @@ pub struct Leaf {
 
 impl Leaf {
     pub fn new(first_sector: u32) -> Self {
-        Self { extents: Vec::new(), first_sector, base_stamp: 0, top_stamp: Index(0) }
+        Self { extents: Row::new(), first_sector, base_stamp: 0, top_stamp: Index(0) }
     }
 
     pub fn len(&self) -> usize {
@@ -57,7 +58,7 @@ impl Leaf {
 
     /// The extents that overlap `span`, uncut.
     pub fn overlapping(&self, span: &Span) -> impl Iterator<Item = Extent> + use<'_> {
-        self.extents[self.places(span)].iter().map(|&packed| self.unpack(packed))
+        self.places(span).map(|place| self.unpack(self.extents.get(place)))
     }
 
     /// Empties `span`, then puts `new` there, with at least the highest stamp that it replaces.
@@ -66,7 +67,7 @@ impl Leaf {
         let places = self.places(&span);
         let mut stamp = Index(0);
         let (mut before, mut after) = (None, None);
-        for old in self.overlapping(&span) {
+        for old in places.clone().map(|place| self.unpack(self.extents.get(place))) {
             stamp = stamp.max(old.stamp);
             before = before.or(old.clip(0..span.start));
             after = old.clip(span.end..u32::MAX);
@@ -78,23 +79,13 @@ impl Leaf {
         }
         let came = [before, new, after].into_iter().flatten().inspect(|&extent| tell(Move::Came, extent));
         let packed: SmallVec<[Packed; 3]> = came.map(|extent| self.pack(extent)).collect();
-
-        // A vector left to itself would be a third empty, on average.
-        let len = self.extents.len() - places.len() + packed.len();
-        if len > self.extents.capacity() {
-            self.extents.reserve_exact(len + len / 16 + 2 - self.extents.len());
-        }
-        self.extents.splice(places, packed);
-        if self.extents.capacity() > len + len / 4 + 8 {
-            self.extents.shrink_to(len + len / 16);
-        }
+        self.extents.splice(places, &packed);
     }
 
     fn places(&self, span: &Span) -> std::ops::Range<usize> {
         let [start, end] = [span.start, span.end].map(|sector| sector.saturating_sub(self.first_sector));
         let first = self.extents.partition_point(|packed| packed.end() <= start);
-        let overlap = self.extents[first..].iter().take_while(|packed| packed.start().max(start) < end);
-        first..first + overlap.count()
+        first..if start < end { self.extents.partition_point(|packed| packed.start() < end) } else { first }
     }
 
     /// Makes `stamp` fit in 32 bits, by raising stamps that are billions of entries older.
@@ -102,7 +93,7 @@ impl Leaf {
         self.top_stamp = self.top_stamp.max(stamp);
         if stamp.0.saturating_sub(self.base_stamp) > u32::MAX.into() {
             let base = stamp.0 - (1 << 31);
-            for packed in &mut self.extents {
+            for packed in self.extents.iter_mut() {
                 packed.stamp = (self.base_stamp + u64::from(packed.stamp)).saturating_sub(base) as u32;
             }
             self.base_stamp = base;

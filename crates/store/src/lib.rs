@@ -31,6 +31,7 @@ mod reads;
 mod record;
 mod recovery;
 mod replay;
+mod row;
 mod salvage;
 mod space;
 mod state;

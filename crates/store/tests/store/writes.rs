@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_io::virt::Latency;
+use parvol_io::virt::{DriveConfig, Latency};
 use parvol_store::{Change, Event, Walk};
 use parvol_types::limits::{GIB, KIB, MIB};
 use parvol_types::{Index, Range};
@@ -51,30 +51,34 @@ fn a_log_append_overtakes_pages_large_writes_and_installs() {
 
 #[test]
 fn a_crash_during_recovery_finds_the_same_batches_again() {
-    for completions in 0..120 {
-        let (mut rig, first) = Rig::new(4 * MIB);
-        // The journal cannot pass this, so the headers of later batches cover most of the disk.
+    for (capacity, appends) in [(4 * MIB, 330), (8 * MIB, 700), (16 * MIB, 2000)] {
+        let mut rig = Rig::closed(1, capacity, DriveConfig::default());
+        rig.options.initial_bytes = capacity;
+        let trust = rig.reopen().trust;
+        rig.store().save(CHUNK, Bytes::new(), true);
+        rig.settle();
+        rig.write(0, PAGE);
+        rig.settle();
+        // The journal cannot pass this, so the headers of later batches cover much of the disk.
         rig.drive.set_latency(Latency::micros(9_000_000, 9_000_000));
         rig.append(PAGE);
         let now = rig.world.now();
         rig.store().flush(now);
         rig.drive.set_latency(Latency::micros(50, 100));
-        for _ in 0..450 {
+        for _ in 0..appends {
             let (id, _) = rig.append(0);
             rig.until_appended(id);
         }
         assert!(rig.store().backlog_bytes() > PAGE, "the journal has caught up");
         rig.crash();
-        rig.drive.lose_power_after(Some(completions));
-        let cut_short = rig.try_open().is_err();
-        rig.drive.lose_power_after(None);
-        let found = rig.reopen();
-        assert!(found.trust == first.trust && found.chunks[0].entries.len() >= 450);
-        if !cut_short {
-            return;
+        for completions in 0.. {
+            rig.drive.lose_power_after(Some(completions));
+            if let Ok(found) = rig.try_open() {
+                assert!(found.trust == trust && found.chunks[0].entries.len() >= appends);
+                break;
+            }
         }
     }
-    panic!("recovery never finished");
 }
 
 #[test]
