@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use humantime::format_rfc3339_seconds;
-use parvol_tls::{Authority, Credential, Role, Terms};
+use parvol_tls::{Authority, Credential, RENEW_WITHIN, Role, Terms};
 use parvol_types::access::VolumeKey;
 use serde_json::json;
 
@@ -14,8 +14,6 @@ use crate::cli::{Global, Holder, Issue};
 use crate::output::report;
 
 pub const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
-/// A credential with less than this left is complained about when it is loaded.
-const RENEW_WITHIN: Duration = Duration::from_secs(14 * 24 * 3600);
 
 pub fn init(global: &Global, dir: &Path) -> Result<()> {
     Authority::create(dir)?;

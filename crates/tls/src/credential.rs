@@ -17,6 +17,9 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use crate::Role;
 use crate::files::{self, AUTHORITY_CERTIFICATE, CERTIFICATE, FileError, KEY};
 
+/// A credential with less than this left is complained about.
+pub const RENEW_WITHIN: Duration = Duration::from_secs(14 * 24 * 3600);
+
 /// A credential, ready for use. Clones share it.
 #[derive(Clone)]
 pub struct Credential {
@@ -83,9 +86,7 @@ impl Credential {
 
     /// When others begin to refuse it.
     pub fn expires(&self) -> SystemTime {
-        let parsed = x509_parser::parse_x509_certificate(self.certificate());
-        let seconds = parsed.map_or(0, |(_, parsed)| parsed.validity().not_after.timestamp());
-        SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.try_into().unwrap_or(0))
+        expiry(self.certificate())
     }
 
     /// Whether the two trust an authority in common.
@@ -113,6 +114,13 @@ impl fmt::Debug for Credential {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Credential").field(&self.dir).finish()
     }
+}
+
+/// When a certificate stops opening new connections.
+pub fn expiry(certificate: &CertificateDer) -> SystemTime {
+    let parsed = x509_parser::parse_x509_certificate(certificate);
+    let seconds = parsed.map_or(0, |(_, parsed)| parsed.validity().not_after.timestamp());
+    SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.try_into().unwrap_or(0))
 }
 
 /// The cheapest cipher comes first, since every byte of a volume passes through it six times.

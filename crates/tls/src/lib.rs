@@ -12,7 +12,7 @@ mod role;
 mod shield;
 
 pub use authority::{Authority, Terms};
-pub use credential::Credential;
+pub use credential::{Credential, RENEW_WITHIN, expiry};
 pub use files::FileError;
 pub use grant::Grant;
 pub use role::{Role, manager_name, node_name};

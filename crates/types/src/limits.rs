@@ -97,7 +97,7 @@ pub const DISK_BACKLOG_BYTES: u64 = 32 * MIB;
 pub const REPAIR_BACKLOG_BYTES: u64 = 8 * MIB;
 /// The most that waits on one connection to a peer, but for the last entry.
 pub const PEER_BACKLOG_BYTES: u64 = 16 * MIB;
-/// A node stops reading from a client that has left this much unread.
+/// A node stops reading from a client that has left this much unread, and refuses its reads.
 pub const CLIENT_UNSENT_BYTES: u64 = 64 * MIB;
 /// The most space that new writes leave free for elections and repair.
 pub const HEADROOM_BYTES: u64 = 256 * MIB;

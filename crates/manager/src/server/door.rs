@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::Router;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use parvol_tls::{Credential, Role};
+use parvol_tls::{Credential, RENEW_WITHIN, Role};
 use parvol_types::limits::{CREDENTIAL_CONNECTIONS, MANAGER_CONNECTIONS, MAX_API_REQUEST_BYTES, STRANGERS};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -30,11 +30,35 @@ enum Party {
     /// Those that have yet to make a request, or under TLS to show a credential.
     Strangers,
     Anonymous,
-    Holder(Vec<u8>),
+    /// When the certificate expires, and the certificate.
+    Holder(SystemTime, Vec<u8>),
 }
 
 /// Each party's connections by age. Dropping a sender closes its connection.
-type Crowd = Mutex<BTreeMap<Party, BTreeMap<u64, oneshot::Sender<()>>>>;
+#[derive(Default)]
+pub(super) struct Crowd(Mutex<BTreeMap<Party, BTreeMap<u64, oneshot::Sender<()>>>>);
+
+impl Crowd {
+    /// A sentence on the credentials that are about to expire. Every node and gateway is always connected.
+    pub fn expiry_warning(&self, own: &Credential) -> Option<String> {
+        let soon = SystemTime::now() + RENEW_WITHIN;
+        let own = Party::Holder(own.expires(), own.certificate().to_vec());
+        let crowd = lock(&self.0);
+        let expiring = crowd.keys().chain([&own]).filter_map(|party| match party {
+            Party::Holder(expires, certificate) if *expires < soon => Some((*expires, &certificate[..])),
+            _ => None,
+        });
+        let (count, (expires, certificate)) = (expiring.clone().count(), expiring.min()?);
+        let holder = match Role::of(&certificate.into())? {
+            Role::Client(volumes) => format!("a client of volume number {}", volumes.first()?.volume),
+            role => role.to_string(),
+        };
+        Some(format!(
+            "{count} of the credentials in use must be renewed with `parvol tls issue`, first that of {holder} by {}.",
+            humantime::format_rfc3339_seconds(expires)
+        ))
+    }
+}
 
 /// One connection's place in the crowd. A party with too many loses its own oldest, and no other's.
 struct Place {
@@ -48,10 +72,10 @@ impl Place {
         let limit = match party {
             Party::Strangers => STRANGERS,
             Party::Anonymous => MANAGER_CONNECTIONS,
-            Party::Holder(_) => CREDENTIAL_CONNECTIONS,
+            Party::Holder(..) => CREDENTIAL_CONNECTIONS,
         };
         lock(&self.party).clone_from(&party);
-        let mut crowd = lock(&self.crowd);
+        let mut crowd = lock(&self.crowd.0);
         let members = crowd.entry(party).or_default();
         members.insert(self.serial, lifeline);
         if members.len() > limit {
@@ -61,7 +85,7 @@ impl Place {
 
     fn leave(&self) -> Option<oneshot::Sender<()>> {
         let party = lock(&self.party).clone();
-        let mut crowd = lock(&self.crowd);
+        let mut crowd = lock(&self.crowd.0);
         let members = crowd.get_mut(&party)?;
         let lifeline = members.remove(&self.serial);
         if members.is_empty() {
@@ -78,9 +102,13 @@ impl Place {
 }
 
 /// Serves for ever, and under mutual TLS if there is a credential.
-pub(super) async fn serve(listener: TcpListener, router: Router, credential: Option<Credential>) {
+pub(super) async fn serve(
+    listener: TcpListener,
+    router: Router,
+    credential: Option<Credential>,
+    crowd: Arc<Crowd>,
+) {
     let tls = credential.map(|credential| TlsAcceptor::from(credential.server_config()));
-    let crowd = Arc::<Crowd>::default();
     for serial in 0.. {
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY).await;
@@ -111,7 +139,7 @@ async fn converse(stream: TcpStream, router: Router, tls: Option<TlsAcceptor>, p
     let stream = shaken.inspect_err(|error| tracing::debug!("refusing a caller: {error}")).ok()?;
     let certificate = stream.get_ref().1.peer_certificates()?.first()?.clone();
     let caller = Caller::Holder(Arc::new((Role::of(&certificate)?, certificate.clone())));
-    place.become_one_of(Party::Holder(certificate.to_vec()));
+    place.become_one_of(Party::Holder(parvol_tls::expiry(&certificate), certificate.to_vec()));
     answer(stream, router, caller, || ()).await
 }
 

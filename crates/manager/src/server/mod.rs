@@ -35,6 +35,7 @@ struct Manager {
     /// Where others reach it.
     address: String,
     credential: Option<Credential>,
+    crowd: Arc<door::Crowd>,
     /// Its tenure, or why it has none.
     state: Mutex<Result<Arc<Tenure>, String>>,
     stopping: AtomicBool,
@@ -50,12 +51,19 @@ impl Server {
         credential: Option<Credential>,
     ) -> io::Result<Self> {
         let state = Mutex::new(Err("this manager is starting".to_owned()));
-        let manager =
-            Arc::new(Manager { store, policy, address, credential, state, stopping: AtomicBool::new(false) });
+        let manager = Arc::new(Manager {
+            store,
+            policy,
+            address,
+            credential,
+            crowd: Arc::default(),
+            state,
+            stopping: AtomicBool::new(false),
+        });
         let on_loopback = listener.local_addr()?.ip().to_canonical().is_loopback();
         let router = routes::router(manager.clone(), on_loopback && manager.credential.is_none());
         let (runtime, listener) = runtime(listener)?;
-        runtime.spawn(door::serve(listener, router, manager.credential.clone()));
+        runtime.spawn(door::serve(listener, router, manager.credential.clone(), manager.crowd.clone()));
         let vigil = thread::Builder::new().name("seat".into()).spawn({
             let manager = manager.clone();
             move || manager.keep_vigil()

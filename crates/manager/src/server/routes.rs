@@ -114,7 +114,9 @@ async fn identity(active: Active) -> Answer {
 async fn status(active: Active, State(manager): State<Arc<Manager>>) -> Answer {
     let scheme = if manager.credential.is_some() { "https" } else { "http" };
     let dashboard = format!("{scheme}://{}/", manager.address);
-    json(active.informed()?.0.read(|cluster, now| cluster.status(now, dashboard)))
+    let mut status = active.informed()?.0.read(|cluster, now| cluster.status(now, dashboard));
+    status.problems.extend(manager.credential.as_ref().and_then(|own| manager.crowd.expiry_warning(own)));
+    json(status)
 }
 
 async fn list_volumes(active: Active) -> Answer {

@@ -8,7 +8,9 @@ use crc_fast::CrcAlgorithm;
 use parvol_consensus::{Admission, Asked, Round};
 use parvol_io::Conn;
 use parvol_store::ReadId;
-use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS};
+use parvol_types::limits::{
+    CLIENT_UNSENT_BYTES, MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS,
+};
 use parvol_types::request::{Command, Outcome, Refusal};
 use parvol_types::{Epoch, NodeId, Range, Time};
 use parvol_wire::{Answer, Ask, Payload, Response};
@@ -260,6 +262,11 @@ impl Requests {
         let Read { request: Request { client, payload, .. }, answer, .. } =
             self.reads.remove(at).expect("it was just seen");
         turn.host.held_bytes -= payload.len() as u64;
+        // Closing the inbox is not enough: a few bytes that were taken before can ask for gigabytes.
+        if turn.net.unsent_bytes(client.conn) as u64 > CLIENT_UNSENT_BYTES {
+            client.answer(turn, Err(Refusal::Busy));
+            return true;
+        }
         turn.host.counters.reads += u64::from(answer == Answer::Data);
         turn.host.counters.read_bytes += payload.len() as u64;
         parvol_wire::send_with(

@@ -87,6 +87,18 @@ fn a_credential_that_will_not_do_is_explained() {
 }
 
 #[test]
+fn status_warns_of_a_credential_that_is_about_to_expire() {
+    let mut cluster = Cluster::start("--tls");
+    assert!(!cluster.run("status").contains("renewed"));
+    for (life, warned) in [("3d", true), ("30d", false)] {
+        cluster.issue("node-2", &format!("node 2 --valid-for {life}"));
+        cluster.signal("node-2", Signal::TERM);
+        cluster.restart("node-2");
+        wait_until("status tells", || cluster.run("status").contains("first that of node 2 by") == warned);
+    }
+}
+
+#[test]
 fn a_browser_sees_the_dashboard_through_a_relay_that_only_looks() {
     let cluster = Cluster::start("--tls");
     cluster.run("volume create disk --size 64M");

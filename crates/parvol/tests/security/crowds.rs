@@ -9,9 +9,11 @@ use std::thread;
 
 use parvol_tls::manager_name;
 use parvol_types::limits::{
-    CALLER_CONNECTIONS, CREDENTIAL_CONNECTIONS, MAX_PAYLOAD_BYTES, NBD_STRANGERS, STRANGERS,
+    CALLER_CONNECTIONS, CLIENT_UNSENT_BYTES, CREDENTIAL_CONNECTIONS, MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES,
+    NBD_STRANGERS, STRANGERS,
 };
-use parvol_wire::{Ask, Payload};
+use parvol_types::{ChunkId, Epoch, Range};
+use parvol_wire::{Ask, Payload, Request, Response};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use rustls::{ClientConnection, StreamOwned};
 
@@ -146,4 +148,29 @@ fn a_greedy_credential_crowds_out_only_itself() {
     });
     assert!(is_open(&first));
     qemu_io(&cluster.attach("disk", "--force").uri, &["write -P 1 0 32M", "read -P 1 0 32M"]);
+}
+
+#[test]
+fn an_owner_that_asks_for_much_and_reads_nothing_is_sent_little() {
+    let cluster = Cluster::start("--tls");
+    cluster.run("volume create disk --size 384M --chunk-size 64M");
+    cluster.run("volume create other --size 384M --chunk-size 64M");
+    let (key, admin) = (cluster.key("disk"), cluster.path("tls/admin"));
+    let grant = cluster.take(&admin, "disk").unwrap().grant;
+    let mut deaf = Intruder::call(&cluster, load(&admin).client_config(), grant.as_ref(), as_user_of(key));
+    let request = |index, ask| Request { tag: 1, chunk: ChunkId { volume: key.volume, index }, ask };
+    let mut index = 0;
+    wait_until("it owns a chunk that node 1 leads", || {
+        index = (index + 1) % 6;
+        deaf.send(&request(index, Ask::Fence(Epoch(1))));
+        deaf.receive::<Response>().unwrap().answer.is_ok()
+    });
+
+    let read = request(index, Ask::Read { epoch: Epoch(1), range: Range::new(0, MAX_REQUEST_BYTES) });
+    let sent = || cluster.json("node list")[0]["counters"]["read_bytes"].as_u64().unwrap();
+    deaf.stream.write_all(&parvol_wire::encode_head(&read, &Payload::EMPTY).repeat(256)).unwrap();
+    wait_until("the node has answered some", || sent() > 0);
+    assert!(sent() <= CLIENT_UNSENT_BYTES + 2 * MAX_REQUEST_BYTES, "{} MiB are queued for it", sent() >> 20);
+    let reads = [0, 64, 128, 192, 256, 320].map(|mib| format!("read -P 0 {mib}M 32M"));
+    qemu_io(&cluster.attach("other", "").uri, &reads.each_ref().map(String::as_str));
 }
