@@ -1,4 +1,5 @@
 .PHONY: bench faults failover run soak test lint planted prove
+.PHONY: bench-databases faults-databases need-databases
 
 FAULT_TOOLS = e2fsprogs iproute2 mount nftables util-linux xfsprogs
 
@@ -11,6 +12,7 @@ test: lint planted
 	scripts/need curl etcd-server fio libnbd-bin python3-libnbd qemu-utils
 	scripts/need busybox-static e2fsprogs qemu-system-x86
 	scripts/unpack guest linux-image-cloud-amd64 nbd-client
+	scripts/unpack postgresql postgresql postgresql-client
 	cargo test --workspace --locked
 	scripts/need $(FAULT_TOOLS)
 	cargo build --workspace --locked
@@ -21,12 +23,23 @@ bench:
 	scripts/need fio libnbd-bin
 	cargo build --release --locked --package parvol --package parvol-bench
 	exec target/release/parvol-bench $(ARGS)
+	$(if $(ARGS),,$(MAKE) bench-databases)
 
 # Real faults on real processes, as root or through sudo: make faults ARGS="--faults 80 --seed 7"
 faults:
 	scripts/need $(FAULT_TOOLS)
 	cargo build --release --locked --package parvol --package parvol-faults
 	exec target/release/parvol-faults run $(ARGS)
+	$(if $(ARGS),,$(MAKE) faults-databases)
+
+# PostgreSQL and MariaDB, as root or through sudo: make bench-databases ARGS="--engine mariadb --rounds 5"
+bench-databases faults-databases: %-databases: need-databases
+	exec target/release/parvol-databases $* $(ARGS)
+
+need-databases:
+	scripts/need e2fsprogs libnbd-bin mariadb-client-core mariadb-server-core qemu-utils sysbench
+	scripts/unpack postgresql postgresql postgresql-client
+	cargo build --release --locked --package parvol --package parvol-databases
 
 # How long clients wait when things fail: make failover ARGS="failover takeover --repeats 9"
 failover:

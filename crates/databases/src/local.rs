@@ -1,0 +1,53 @@
+//! What a volume is compared with.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::Result;
+use parvol_mount::{Device, Driver, Mount};
+
+use crate::process::{Process, run};
+use crate::site::{MountPoint, Site};
+
+/// A directory on the disk itself.
+pub fn directory(site: &Site) -> Result<MountPoint> {
+    let directory = site.disk.path().join("local");
+    fs::create_dir(&directory)?;
+    MountPoint::showing(site, &directory)
+}
+
+/// One written file on that disk, served by qemu-nbd and mounted as a volume would be. Like a volume,
+/// it answers a write when that is durable.
+pub struct MountedFile {
+    pub path: PathBuf,
+    // Taken down in this order.
+    _mount: Mount,
+    _device: Box<dyn Device>,
+    _server: Process,
+}
+
+impl MountedFile {
+    pub fn new(site: &Site) -> Result<Self> {
+        let (file, socket, path) = (site.disk.path().join("file"), site.fresh("socket"), site.fresh("mount"));
+        let (target, count) = (format!("of={}", file.display()), format!("count={}", site.disk_mib()));
+        run(Command::new("dd").args([
+            "if=/dev/zero",
+            &target,
+            "bs=1M",
+            &count,
+            "oflag=direct",
+            "conv=fsync",
+        ]))?;
+
+        let mut qemu = Command::new("qemu-nbd");
+        qemu.args(["--format=raw", "--cache=directsync", "--aio=io_uring", "--shared=8", "--socket"]);
+        let mut server = Process::start(qemu.arg(&socket).arg(&file), &site.fresh("qemu-nbd.log"))?;
+        server.await_that("qemu-nbd listens", |_| socket.exists())?;
+        let mut device = Driver::Fuse.connect(&socket)?;
+        parvol_mount::format(&*device)?;
+        fs::create_dir(&path)?;
+        let mount = Mount::new(&mut *device, "ext4", &path, Some(&site.options.mount_options))?;
+        Ok(Self { path, _mount: mount, _device: device, _server: server })
+    }
+}

@@ -1,0 +1,96 @@
+//! Real databases on a mounted volume. It runs as root, and calls sudo if it has to.
+
+mod bench;
+mod cluster;
+mod database;
+mod engine;
+mod faults;
+mod local;
+mod pages;
+mod probe;
+mod process;
+mod site;
+
+use std::env;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, ExitCode};
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser, Subcommand};
+
+use crate::engine::Kind;
+use crate::site::Site;
+
+/// Runs PostgreSQL and MariaDB on a mounted volume
+#[derive(Parser)]
+struct Cli {
+    #[command(subcommand)]
+    task: Task,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Subcommand)]
+enum Task {
+    /// Kill and pause leaders, then the database's host, and look for every confirmed commit
+    Faults(faults::Options),
+    /// Measure on a local disk, on a local file behind the same mount path, and on a volume, in turn
+    Bench(bench::Options),
+    /// Count the pages that reach the gateway in more than one request
+    Pages(pages::Options),
+}
+
+#[derive(Args, Clone)]
+struct Options {
+    /// Which databases
+    #[arg(long, global = true, value_delimiter = ',', default_value = "postgresql,mariadb")]
+    engine: Vec<Kind>,
+    /// About how much the tables hold; the database's cache is a quarter of that
+    #[arg(long, global = true, default_value_t = 256, value_parser = clap::value_parser!(u64).range(32..))]
+    mib: u64,
+    /// How many clients pgbench or sysbench runs
+    #[arg(long, global = true, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=64))]
+    clients: u32,
+    /// Options for ext4, as for `mount -o`
+    #[arg(long, global = true, default_value = "defaults")]
+    mount_options: String,
+    /// A directory on the disk to use; what is put there is removed afterwards
+    #[arg(long, global = true, default_value = "target")]
+    dir: PathBuf,
+    /// Where scripts/unpack has put PostgreSQL
+    #[arg(long, global = true, default_value = "target/debian/postgresql")]
+    postgresql: PathBuf,
+    /// The binary to test [default: the one beside this program]
+    #[arg(long, global = true)]
+    parvol: Option<PathBuf>,
+}
+
+fn main() -> ExitCode {
+    match run(&Cli::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("parvol-databases: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(Cli { task, options }: &Cli) -> Result<()> {
+    if !rustix::process::geteuid().is_root() {
+        let failure = Command::new("sudo").arg(env::current_exe()?).args(env::args_os().skip(1)).exec();
+        return Err(failure).context("mounting takes root, and sudo did not run");
+    }
+    process::catch_signals()?;
+    for &kind in &options.engine {
+        let site = Site::new(options)?;
+        let engine = kind.engine(&site)?;
+        let done = match task {
+            Task::Faults(options) => faults::run(&site, &*engine, options),
+            Task::Bench(options) => bench::run(&site, &*engine, options),
+            Task::Pages(options) => pages::run(&site, &*engine, options),
+        };
+        done.inspect_err(|_| site.print_logs()).context(engine.name())?;
+    }
+    Ok(())
+}

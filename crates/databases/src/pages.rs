@@ -1,0 +1,114 @@
+//! A volume writes each request wholly or not at all (C4). That keeps a page whole only if the page
+//! arrives in one request, so this compares the gateway's trace with where the pages lie.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+
+use crate::cluster::Cluster;
+use crate::database::Database;
+use crate::engine::{Commits, Engine};
+use crate::process;
+use crate::site::Site;
+
+const BLOCK_BYTES: u64 = 4096;
+
+#[derive(Args)]
+pub struct Options {
+    /// How long the load runs
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=240))]
+    seconds: u64,
+    /// Make ext4 with bigalloc and clusters of 16 KiB, so that no page lies in two places
+    #[arg(long)]
+    bigalloc: bool,
+}
+
+/// A piece of a file that is contiguous on the volume.
+struct Extent {
+    file_offset: u64,
+    bytes: u64,
+}
+
+/// By their offsets on the volume.
+type Extents = BTreeMap<u64, Extent>;
+
+pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
+    let cluster = Cluster::start(site, "10G")?;
+    if options.bigalloc {
+        cluster.run_on_device(Command::new("/sbin/mkfs.ext4").args(["-b4096", "-Obigalloc", "-C16384"]))?;
+    }
+    let host = cluster.mount("--format --log trace")?;
+    Database::create(site, engine, host.path())?;
+    let database = Database::start(site, engine, host.path(), Commits::Durable)?;
+    let (data, before) = (database.home.data.clone(), host.process.log().len());
+    process::run(&mut engine.timed_load(&database.home, options.seconds))?;
+    database.stop()?;
+
+    let mut extents = Extents::new();
+    for file in files(&data)?.into_iter().filter(|file| engine.holds_pages(file)) {
+        extents.extend(locate(&file)?);
+    }
+    let (page, trace) = (engine.page_bytes(), host.unmount()?);
+    let (mut whole, mut cut) = (0, 0);
+    for (offset, bytes) in trace[before..].lines().filter_map(request) {
+        for (start, end) in in_files(&extents, offset, bytes) {
+            whole += (end / page).saturating_sub(start.div_ceil(page));
+            // Of the pieces of a page, only one begins with it.
+            cut += u64::from(end % page != 0 && end - end % page >= start);
+        }
+    }
+    ensure!(whole > 0, "no page was seen in the trace");
+    let scattered = extents.values().filter(|extent| extent.file_offset % page != 0).count();
+    println!(
+        "{}: {whole} page writes came in one request and {cut} in several; {scattered} pages lie in two places",
+        engine.name()
+    );
+    Ok(())
+}
+
+/// The offset and the length of a write in the trace.
+fn request(line: &str) -> Option<(u64, u64)> {
+    let (offset, bytes) = line.split_once("write offset=")?.1.split_once(" bytes=")?;
+    Some((offset.parse().ok()?, bytes.parse().ok()?))
+}
+
+/// Where a request's parts begin and end in the files that they belong to.
+fn in_files(extents: &Extents, offset: u64, bytes: u64) -> impl Iterator<Item = (u64, u64)> {
+    let overlapping =
+        extents.range(..offset + bytes).rev().take_while(move |(at, extent)| *at + extent.bytes > offset);
+    overlapping.map(move |(&at, extent)| {
+        let (start, end) = (offset.saturating_sub(at), extent.bytes.min(offset + bytes - at));
+        (extent.file_offset + start, extent.file_offset + end)
+    })
+}
+
+/// ext4 also ends an extent where written blocks meet unwritten ones; such neighbours are joined.
+fn locate(file: &Path) -> Result<Vec<(u64, Extent)>> {
+    let listing = process::run(Command::new("/usr/sbin/filefrag").args(["-v", "-s", "-b4096"]).arg(file))?;
+    let mut extents: Vec<(u64, Extent)> = Vec::new();
+    for line in listing.lines().filter(|line| line.contains("..")) {
+        // Its number, its first and last block in the file and on the device, and its length.
+        let fields = line.split([':', '.', ' ']).filter_map(|field| field.parse::<u64>().ok());
+        let fields: Vec<_> = fields.map(|blocks| blocks * BLOCK_BYTES).collect();
+        let &[_, file_offset, _, at, _, bytes] = fields.first_chunk().context("filefrag has changed")?;
+        match extents.last_mut() {
+            Some((start, last))
+                if (*start + last.bytes, last.file_offset + last.bytes) == (at, file_offset) =>
+            {
+                last.bytes += bytes;
+            }
+            _ => extents.push((at, Extent { file_offset, bytes })),
+        }
+    }
+    Ok(extents)
+}
+
+fn files(path: &Path) -> Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(vec![path.to_owned()]);
+    }
+    Ok(path.read_dir()?.map(|entry| files(&entry?.path())).collect::<Result<Vec<_>>>()?.concat())
+}
