@@ -42,7 +42,7 @@ impl<'a> Cluster<'a> {
 
     /// Always through FUSE, which every kernel has, so that figures from different machines compare.
     pub fn mount(&self, arguments: &str) -> Result<Host> {
-        let (point, options) = (MountPoint::new(self.site)?, &self.site.options.mount_options);
+        let (point, options) = (MountPoint(self.site.fresh("mount")), &self.site.options.mount_options);
         let mut mount = self.command(&format!("mount db --driver fuse --options {options} {arguments}"));
         let mut process = Process::start(mount.arg(&point.0), &self.site.fresh("mount.log"))?;
         process.await_that("the volume is mounted", |it| it.log().contains("is mounted at"))?;

@@ -66,6 +66,13 @@ struct Options {
     parvol: Option<PathBuf>,
 }
 
+impl Options {
+    /// With less than the least, InnoDB's clients spend their time waiting for a free page.
+    fn cache_mib(&self) -> u64 {
+        (self.mib / 4).max(32)
+    }
+}
+
 fn main() -> ExitCode {
     match run(&Cli::parse()) {
         Ok(()) => ExitCode::SUCCESS,

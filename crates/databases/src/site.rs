@@ -74,15 +74,10 @@ pub fn unprivileged(mut command: Command) -> Command {
 pub struct MountPoint(pub PathBuf);
 
 impl MountPoint {
-    pub fn new(site: &Site) -> Result<Self> {
-        let path = site.fresh("mount");
-        fs::create_dir(&path)?;
-        Ok(Self(path))
-    }
-
     /// Shows a directory where the databases' user can reach it.
     pub fn showing(site: &Site, directory: &Path) -> Result<Self> {
-        let point = Self::new(site)?;
+        let point = Self(site.fresh("mount"));
+        fs::create_dir(&point.0)?;
         run(Command::new("mount").arg("--bind").arg(directory).arg(&point.0))?;
         Ok(point)
     }
@@ -91,5 +86,6 @@ impl MountPoint {
 impl Drop for MountPoint {
     fn drop(&mut self) {
         Command::new("umount").arg("--lazy").arg(&self.0).output().ok();
+        fs::remove_dir(&self.0).ok();
     }
 }

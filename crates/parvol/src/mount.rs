@@ -26,6 +26,8 @@ use crate::roles::gateway::{self, Event};
 const WATCH: Duration = Duration::from_millis(200);
 /// Signals closer together than this are one request: some supervisors send each of theirs twice.
 const ECHO: Duration = Duration::from_secs(1);
+/// How long stopping may take before the operator is told how to end the wait.
+const LONG: Duration = Duration::from_secs(10);
 
 enum News {
     Gateway(Event),
@@ -67,7 +69,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
                 let mount = Mount::new(&mut *device, &kind, &point.path, options.options.as_deref())?;
                 drop(directory);
                 announce(global, options, &*device, &point.path);
-                watch(&mount, &mut *device, &point.path, &news)
+                watch(&mount, &mut *device, &point, &news)
             }),
             _ => Ok(()),
         };
@@ -101,8 +103,8 @@ fn announce(global: &Global, options: &cli::Mount, device: &dyn Device, point: &
 }
 
 /// Returns when the file system has gone. It is unmounted on a signal, and when it has lost its disk.
-fn watch(mount: &Mount, device: &mut dyn Device, point: &Path, news: &Receiver<News>) -> Result<()> {
-    let point = point.display();
+fn watch(mount: &Mount, device: &mut dyn Device, place: &MountPoint, news: &Receiver<News>) -> Result<()> {
+    let point = place.path.display();
     let (mut stopping, mut loss, mut busy_since, mut advised) = (false, None, None, false);
     loop {
         let trouble = match news.recv_timeout(WATCH) {
@@ -123,7 +125,7 @@ fn watch(mount: &Mount, device: &mut dyn Device, point: &Path, news: &Receiver<N
         if !stopping && loss.is_none() && mount.is_mounted() {
             continue;
         }
-        if mount.unmount().is_ok() && device.is_unused() {
+        if mount.unmount().inspect(|()| place.remove()).is_ok() && device.is_unused() {
             // An unmount succeeds even if its writes fail.
             ensure!(!news.try_iter().any(|news| matches!(news, News::CutOff)), cut_off(&point));
             break;
@@ -153,6 +155,12 @@ fn hear_signals(tell: Sender<News>, stop_gateway: Sender<()>) -> Result<()> {
     thread::Builder::new().name("signals".into()).spawn(move || {
         let mut first = None;
         for _ in signals.forever() {
+            if first.is_none() {
+                thread::spawn(|| {
+                    thread::sleep(LONG);
+                    warn!("still stopping; another signal cuts the file system off as a crash would");
+                });
+            }
             if first.get_or_insert_with(Instant::now).elapsed() < ECHO {
                 tell.send(News::Stop).ok();
             } else {
@@ -183,12 +191,17 @@ impl MountPoint {
         );
         Ok(Self { path, made })
     }
+
+    /// That also frees the copies of the mount that new mount namespaces took with them by chance.
+    fn remove(&self) {
+        if self.made {
+            fs::remove_dir(&self.path).ok();
+        }
+    }
 }
 
 impl Drop for MountPoint {
     fn drop(&mut self) {
-        if self.made {
-            fs::remove_dir(&self.path).ok();
-        }
+        self.remove();
     }
 }

@@ -56,7 +56,7 @@ impl Engine for Mariadb {
         server.args(["--no-defaults", "--skip-networking", "--innodb-buffer-pool-load-at-startup=0"]);
         server.args([option("datadir", &home.data), option("socket", &home.run.join("socket"))]);
         server.args([option("tmpdir", &home.run), option("pid-file", &home.run.join("pid"))]);
-        server.arg(format!("--innodb-buffer-pool-size={}M", self.options.mib / 4));
+        server.arg(format!("--innodb-buffer-pool-size={}M", self.options.cache_mib()));
         if commits == Commits::Careless {
             server.arg("--innodb-flush-log-at-trx-commit=0");
         }

@@ -68,7 +68,7 @@ impl Engine for Postgresql {
         let mut server = unprivileged(self.program("postgres", home));
         server.arg("--listen_addresses=").arg("-k").arg(&home.run);
         // A short log, so that checkpoints write pages all through a short run.
-        server.arg("--max_wal_size=128MB").arg(format!("--shared_buffers={}MB", self.options.mib / 4));
+        server.arg("--max_wal_size=128MB").arg(format!("--shared_buffers={}MB", self.options.cache_mib()));
         // A killed server would leave these in the machine's memory.
         server.arg("--dynamic_shared_memory_type=mmap");
         if commits == Commits::Careless {
