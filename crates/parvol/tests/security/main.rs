@@ -7,5 +7,6 @@ mod crowds;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod intruder;
+mod nonsense;
 mod roles;
 mod secrecy;
