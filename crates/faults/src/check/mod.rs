@@ -2,7 +2,7 @@
 //!
 //! A history passes only if the checker finds a single order of its requests in which
 //! - each comes between its sending and its answer, and before the next owner's takeover returned;
-//! - overlapping changes come as they were issued;
+//! - overlapping requests on one connection come as they were sent, unless both are reads;
 //! - a write is one step, however long and across whatever border, and a trim one step in each chunk;
 //! - a change that was not acknowledged comes in the same way or not at all, and a refused one not at all;
 //! - every read returns just what the steps before it left.

@@ -11,7 +11,7 @@ use super::steps::{Step, StepId};
 use super::{Breach, Violation};
 use crate::history::{Content, Verb, overlap};
 
-/// Tells `order` of overlapping changes, and gives the reads' demands.
+/// Tells `order` of overlaps on one connection, and gives the reads' demands.
 pub fn collect(steps: &[Step], order: &mut Order) -> Result<Vec<Demand>, Violation> {
     // For each sector, the latest change that is certainly over; and the changes that may not be.
     let (mut settled, mut open) = (Sectors::default(), Vec::<StepId>::new());
@@ -28,13 +28,18 @@ pub fn collect(steps: &[Step], order: &mut Order) -> Result<Vec<Demand>, Violati
             let meanwhile =
                 (id..steps.len() as StepId).take_while(|&later| steps[later as usize].sent() < step.by);
             let rivals: Vec<_> = open.iter().copied().chain(meanwhile).filter(touches).collect();
+            for &rival in rivals.iter().filter(|&&rival| steps[rival as usize].shares_connection(step)) {
+                order.link(rival.min(id), rival.max(id));
+            }
             demands.extend(demands_of(steps, id, &settled.get(&step.span), &rivals)?);
             continue;
         }
         for earlier in open.iter().copied().filter(touches) {
-            let (first, second) = (steps[earlier as usize].exchange, step.exchange);
-            if first.connection != second.connection {
-                return Err(Breach::Unjudgeable.shown_by("two connections raced", [first, second]));
+            let first = &steps[earlier as usize];
+            if !first.shares_connection(step) {
+                return Err(
+                    Breach::Unjudgeable.shown_by("two connections raced", [first.exchange, step.exchange])
+                );
             }
             order.link(earlier, id);
         }

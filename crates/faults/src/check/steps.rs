@@ -28,6 +28,10 @@ impl Step<'_> {
         self.exchange.sent
     }
 
+    pub fn shares_connection(&self, other: &Self) -> bool {
+        (self.exchange.owner, self.exchange.connection) == (other.exchange.owner, other.exchange.connection)
+    }
+
     /// What a change leaves in its sectors.
     pub fn content(&self) -> Content {
         if self.verb() == Verb::Write { Content::Of(self.sent()) } else { Content::Zeroes }

@@ -14,7 +14,10 @@ fn is_explained(volume: Volume, left: &[&Exchange]) -> bool {
     let may_go = |next: &Exchange| {
         let changes = |it: &Exchange| it.request.0 != Verb::Read;
         let is_earlier_overlap = |it: &Exchange| {
-            changes(it) && changes(next) && it.sent < next.sent && overlap(&it.span(), &next.span())
+            (changes(it) || changes(next))
+                && it.connection == next.connection
+                && it.sent < next.sent
+                && overlap(&it.span(), &next.span())
         };
         !left.iter().any(|it| it.ended < next.sent || is_earlier_overlap(it))
     };
@@ -48,7 +51,8 @@ fn draw(rng: &mut impl Rng) -> History {
         let start = rng.random_range(0..SECTORS as u64);
         let request = Request(verb, start..rng.random_range(start..SECTORS as u64) + 1);
         let (sent, ended) = (Moment(pair[0].min(pair[1])), Moment(pair[0].max(pair[1])));
-        Exchange { sent, ended, owner: Moment(0), connection: 0, request, answer: Answer::Done }
+        let connection = (verb == Verb::Read && rng.random_bool(0.8)).into();
+        Exchange { sent, ended, owner: Moment(0), connection, request, answer: Answer::Done }
     };
     let mut exchanges: Vec<_> = moments.chunks(2).map(exchange).collect();
     exchanges.sort_by_cached_key(|it| rng.random_range(it.sent.0..it.ended.0 + 2));

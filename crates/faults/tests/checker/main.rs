@@ -8,7 +8,7 @@ use parvol_faults::check::{Breach, judge, judge_errors};
 use parvol_faults::history::Content::{self, Garbage, Of, Zeroes};
 use parvol_faults::history::{Answer, Exchange, History, Moment, Request, Verb};
 
-/// Chunks have 8 sectors. The owner is the last one reached before a request is added.
+/// Chunks have 8 sectors, and reads have their own connection. The owner is the last one reached before a request is added.
 struct Story(History);
 
 impl Story {
@@ -22,7 +22,7 @@ impl Story {
             sent,
             ended,
             owner,
-            connection: 0,
+            connection: (verb == Verb::Read).into(),
             request: Request(verb, span),
             answer,
         });
@@ -114,6 +114,17 @@ fn a_swapped_overlap_that_is_linearizable() {
     let story = |seen| Story::new().write(10..31, 0..1).write(20..30, 0..1).read(40..41, 0, &[seen]);
     assert_eq!(story(B).breach(), None);
     assert_eq!(story(A).breach(), Some(Breach::Swapped));
+}
+
+#[test]
+fn a_read_that_passes_a_write_on_its_own_connection_or_is_passed_by_one() {
+    let before = Story::new().write(10..99, 0..1).read(20..98, 0, &[Zeroes]);
+    let after = Story::new().write(20..98, 0..1).read(10..99, 0, &[B]);
+    for mut story in [before, after] {
+        assert_eq!(story.breach(), None);
+        story.0.exchanges[1].connection = 0;
+        assert!(story.breach().is_some_and(|breach| breach != Breach::Unjudgeable));
+    }
 }
 
 #[test]
