@@ -7,7 +7,7 @@ use rand::Rng;
 use rustix::process::Signal;
 
 use crate::history::Verb;
-use crate::lab::network::{Host, Loss};
+use crate::lab::network::{Host, Loss, Share};
 use crate::lab::{admin, pass, wait_for};
 use crate::rig::Rig;
 
@@ -27,6 +27,10 @@ pub enum Fault {
     CutFromPeer,
     CutFromGateway,
     PacketLoss,
+    /// Half of its connections go dead, old and new, while the others work.
+    BadPath,
+    /// The same leaves holes in its followers' logs, and then it dies.
+    KillAmidHoles,
     HungDisk,
     FullDisk,
     FailedDisk,
@@ -66,12 +70,23 @@ impl Fault {
                 cluster.node(node)?.signal(Signal::STOP)?;
                 cure(move |rig| rig.cluster.node(node)?.signal(Signal::CONT))
             }
-            Self::CutOff => lose(rig, Loss::both_ways(host, None, 100)),
-            Self::Mute => lose(rig, vec![Loss { from: Some(host), to: None, percent: 100 }]),
-            Self::Deaf => lose(rig, vec![Loss { from: None, to: Some(host), percent: 100 }]),
+            Self::CutOff => lose(rig, Loss::both_ways(host, None, Share::All)),
+            Self::Mute => lose(rig, vec![Loss { from: Some(host), to: None, share: Share::All }]),
+            Self::Deaf => lose(rig, vec![Loss { from: None, to: Some(host), share: Share::All }]),
             Self::CutFromPeer => lose(rig, some_way(host, Host::Node(peer), rng)),
             Self::CutFromGateway => lose(rig, some_way(host, rig.gateway_host(), rng)),
-            Self::PacketLoss => lose(rig, Loss::both_ways(host, None, rng.random_range(1..=10))),
+            Self::PacketLoss => {
+                lose(rig, Loss::both_ways(host, None, Share::Percent(rng.random_range(1..=10))))
+            }
+            Self::BadPath => lose(rig, Loss::both_ways(host, None, Share::Path(rng.random()))),
+            Self::KillAmidHoles => {
+                let share = Share::Path(rng.random());
+                let peers = cluster.ids().into_iter().map(|id| Some(Host::Node(id)));
+                let heal = lose(rig, peers.map(|to| Loss { from: Some(host), to, share }).collect())?;
+                pass(Duration::from_millis(100))?;
+                rig.cluster.kill(&[node])?;
+                heal(rig).and(cure(restart))
+            }
             Self::HungDisk => cluster.disk(node).freeze().and(cure(move |rig| rig.cluster.disk(node).thaw())),
             Self::FullDisk => fill_disk(rig, node),
             Self::FailedDisk => fail_disk(rig, node),
@@ -102,7 +117,7 @@ impl Fault {
                 take_over(rig, cure(|_| Ok(()))?)
             }
             Self::TakeoverFromCutOff => {
-                let reconnect = lose(rig, Loss::both_ways(rig.gateway_host(), None, 100))?;
+                let reconnect = lose(rig, Loss::both_ways(rig.gateway_host(), None, Share::All))?;
                 take_over(rig, reconnect)
             }
         }
@@ -117,7 +132,7 @@ pub fn lose(rig: &mut Rig, losses: Vec<Loss>) -> Result<Cure> {
 /// One direction, the other, or both.
 fn some_way(a: Host, b: Host, rng: &mut impl Rng) -> Vec<Loss> {
     let ways = [0..1, 1..2, 0..2][rng.random_range(0..3)].clone();
-    Loss::both_ways(a, Some(b), 100)[ways].to_vec()
+    Loss::both_ways(a, Some(b), Share::All)[ways].to_vec()
 }
 
 fn restart_all(rig: &mut Rig) -> Result<()> {

@@ -3,13 +3,14 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
 use crate::fault::Fault;
 use crate::history::{Exchange, Moment, Request, Verb};
+use crate::holes::{APPEND, Holes};
 use crate::lab::cluster::Plan;
-use crate::lab::{admin, pass, wait_for};
+use crate::lab::{PATIENCE, admin, pass, wait_for};
 use crate::load::{FLAT_OUT, Mix, Workload};
 use crate::rig::{Rig, Shape, VOLUME};
 use crate::{MIB, Tally};
@@ -24,7 +25,7 @@ const REPORTED: Duration = Duration::from_millis(1500);
 /// One measurement.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Figure {
-    /// A node that leads 130 loaded chunks is killed, paused or cut off
+    /// A node that leads 130 loaded chunks is killed, paused or cut off, with holes in its followers' logs
     Failover,
     /// Its disk hangs; the disks are loop devices for this
     HungDisk,
@@ -81,7 +82,6 @@ fn pages(chunks: u64, chunk: u64) -> Shape {
     Shape { chunks, workload: Workload { mix: Mix::Pages, chunk, reach: MIB, seed: 0 }, io_timeout: None }
 }
 
-/// From just before the fault until each chunk that the node led has acknowledged a write sent after it.
 fn failover(rig: &mut Rig, fault: Fault, effort: Effort) -> Result<()> {
     let counters = ["elections", "elections_with_holes", "holes_filled", "holes_skipped"];
     for (pace, rate) in [("steady", STEADY), ("flat out", FLAT_OUT)] {
@@ -90,11 +90,13 @@ fn failover(rig: &mut Rig, fault: Fault, effort: Effort) -> Result<()> {
             let (node, led) = busiest_leader(rig)?;
             let count =
                 || counters.iter().map(|counter| admin::total(counter, &[node])).collect::<Result<Vec<_>>>();
+            let holes = Holes::survey(rig, node, &led)?;
             rig.load.set_rate(rate);
             rates.push(append(rig, REPORTED)?.1);
-            let (before, struck) = (count()?, rig.load.now());
+            let (before, reconnect, struck) = (count()?, holes.interleave(rig)?, rig.load.now());
             let cure = fault.inflict(rig, node, node, &mut rand::rng())?;
-            waits.push(until_last(struck, &rig.probe(Verb::Write, led)?.served()?));
+            waits.push(longest_wait(rig, struck, &led)?);
+            reconnect(rig)?;
             rig.quiesce()?;
             pass(REPORTED)?;
             count()?
@@ -103,6 +105,7 @@ fn failover(rig: &mut Rig, fault: Fault, effort: Effort) -> Result<()> {
                 .zip(&mut met)
                 .for_each(|((after, before), sum)| *sum += after - before);
             cure(rig)?;
+            rig.load.sweep()?;
         }
         let ([elections, holed, filled, skipped], rate) =
             (met, rates.iter().sum::<u64>() / rates.len() as u64);
@@ -113,6 +116,18 @@ fn failover(rig: &mut Rig, fault: Fault, effort: Effort) -> Result<()> {
         ))?;
     }
     Ok(())
+}
+
+/// From just before the fault until each of the chunks has acknowledged a write sent after it. A leader
+/// whose disk hangs serves on until it is replaced, so later rounds count too, if they take longer.
+fn longest_wait(rig: &Rig, struck: Moment, chunks: &[u64]) -> Result<Duration> {
+    let (began, mut from, mut longest) = (Instant::now(), struck, Duration::ZERO);
+    while began.elapsed() < REPORTED {
+        longest = longest.max(until_last(from, &rig.probe(Verb::Write, chunks.iter().copied())?.served()?));
+        pass(Duration::from_millis(20))?;
+        from = rig.load.now();
+    }
+    Ok(longest)
 }
 
 /// Once leadership has evened out: the node that leads most, and its chunks.
@@ -164,14 +179,12 @@ fn rebuild(rig: &mut Rig) -> Result<()> {
     let (copied, began) = (admin::total("copy_bytes", &[1])?, Instant::now());
     admin::run("node remove 1 --no-wait")?;
     let (mut waits, mut rates) = (Vec::new(), Vec::new());
-    wait_for("the rebuild ends", || {
-        while admin::node(1)?.replicas > 0 && began.elapsed() < crate::lab::PATIENCE {
-            let (more, rate) = append(rig, Duration::from_millis(250))?;
-            waits.extend(more);
-            rates.push(rate);
-        }
-        Ok(admin::node(1)?.replicas == 0)
-    })?;
+    while admin::node(1)?.replicas > 0 {
+        ensure!(began.elapsed() < PATIENCE, "the rebuild did not end");
+        let (more, rate) = append(rig, Duration::from_millis(250))?;
+        waits.extend(more);
+        rates.push(rate);
+    }
     let seconds = began.elapsed().as_secs_f64();
     rig.quiesce()?;
     pass(REPORTED)?;
@@ -206,10 +219,10 @@ fn restart(rig: &mut Rig, effort: Effort) -> Result<()> {
 /// Appends 4 KiB to a log each millisecond, one at a time. Gives their waits, and the rate of all else.
 fn append(rig: &Rig, time: Duration) -> Result<(Vec<Duration>, u64)> {
     let (began, served, mut waits) = (Instant::now(), rig.load.totals().served, Vec::new());
-    let log = rig.middle(0, 4 * MIB).step_by(8).cycle();
+    let log = rig.middle(0, 4 * MIB).step_by(APPEND as usize).cycle();
     for (start, number) in log.zip(0..).take_while(|_| began.elapsed() < time) {
         pass(Duration::from_millis(number).saturating_sub(began.elapsed()))?;
-        let append = rig.load.submit([Request(Verb::Write, start..start + 8)])?.served()?;
+        let append = rig.load.submit([Request(Verb::Write, start..start + APPEND)])?.served()?;
         waits.push(until_last(append[0].sent, &append));
     }
     let others = rig.load.totals().served - served - waits.len() as u64;

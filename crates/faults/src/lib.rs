@@ -7,7 +7,7 @@
 //! | [`check`] | judges a history |
 //! | [`lab`] | runs a cluster in namespaces of its own, with networks and disks that can be broken |
 //! | `rig` | a lab under load, and what must be true of it after any fault |
-//! | `fault`, [`nemesis`] | the faults, and how a seed draws them |
+//! | `fault`, `holes`, [`nemesis`] | the faults, and how a seed draws them |
 //! | [`scenarios`] | the promises that chance does not pin down |
 //! | [`figures`] | how long clients wait |
 
@@ -15,6 +15,7 @@ pub mod check;
 mod fault;
 pub mod figures;
 pub mod history;
+mod holes;
 pub mod lab;
 pub mod load;
 mod nbd;

@@ -18,8 +18,20 @@ use crate::load::Workload;
 use crate::rig::{CRUISE, Rig, Shape};
 
 /// They take a node's service away, and nothing that it knows.
-const OUTAGES: &[Fault] =
-    &[Kill, Pause, Reboot, CutOff, Mute, Deaf, CutFromPeer, CutFromGateway, PacketLoss, HungDisk];
+const OUTAGES: &[Fault] = &[
+    Kill,
+    Pause,
+    Reboot,
+    CutOff,
+    Mute,
+    Deaf,
+    CutFromPeer,
+    CutFromGateway,
+    PacketLoss,
+    BadPath,
+    KillAmidHoles,
+    HungDisk,
+];
 /// They take what a node knows, or its proof of that. Only one replica of a chunk may suffer one at a time.
 const LOSSES: &[Fault] = &[FailedDisk, PowerLoss, WipedDisk, OldDisk, FlippedBits, LostForGood];
 const NEW_OWNERS: &[Fault] = &[KillGateway, Takeover, TakeoverFromPaused, TakeoverFromCutOff];
@@ -125,7 +137,9 @@ fn nodes_struck(fault: Fault) -> u32 {
 fn restarts(fault: Fault, victim: u32, node: u32) -> bool {
     match fault {
         KillEveryNode | PowerLossEverywhere => true,
-        Kill | Reboot | FailedDisk | PowerLoss | WipedDisk | OldDisk | LostForGood => victim == node,
+        Kill | KillAmidHoles | Reboot | FailedDisk | PowerLoss | WipedDisk | OldDisk | LostForGood => {
+            victim == node
+        }
         _ => false,
     }
 }

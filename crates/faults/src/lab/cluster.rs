@@ -98,6 +98,13 @@ impl Cluster {
         Ok(())
     }
 
+    /// Restarts a node with a clock that all but stands still: it never takes a silent peer for dead.
+    pub fn make_credulous(&mut self, id: u32) -> Result<()> {
+        shell(&format!("printf \"\\npeer_timeout = '1h'\\n\" >> node-{id}.toml"))?;
+        self.kill(&[id])?;
+        self.start_node(id)
+    }
+
     pub fn node(&mut self, id: u32) -> Result<&mut Process> {
         self.nodes.get_mut(&id).with_context(|| format!("node {id} is not running"))
     }

@@ -1,11 +1,12 @@
 //! A network namespace for each host, all on one bridge that drops what it is told to.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 use std::fs;
 
 use anyhow::Result;
 
-use super::process::shell;
+use super::process::{shell, shell_output};
 
 /// Every host has a port of this number.
 pub const PORT: u16 = 7400;
@@ -51,13 +52,39 @@ impl fmt::Display for Host {
 pub struct Loss {
     pub from: Option<Host>,
     pub to: Option<Host>,
-    pub percent: u8,
+    pub share: Share,
 }
 
+/// Which of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Share {
+    All,
+    Percent(u8),
+    /// All of one connection.
+    Connection(Ports),
+    /// All of half the connections, chosen by a hash with this seed, as when one of two paths fails.
+    Path(u32),
+}
+
+/// A connection's ports: the sender's, then the receiver's.
+pub type Ports = (u16, u16);
+
 impl Loss {
-    pub fn both_ways(a: Host, b: Option<Host>, percent: u8) -> Vec<Self> {
-        vec![Self { from: Some(a), to: b, percent }, Self { from: b, to: Some(a), percent }]
+    pub fn both_ways(a: Host, b: Option<Host>, share: Share) -> Vec<Self> {
+        vec![Self { from: Some(a), to: b, share }, Self { from: b, to: Some(a), share }]
     }
+}
+
+/// How many bytes each connection has carried from one host to another.
+pub fn traffic(from: Host, to: Host) -> Result<BTreeMap<Ports, u64>> {
+    let listing = shell_output(&format!("nsenter --net={} ss -tniHO dst {}", from.namespace(), to.ip()))?;
+    let parse = |line: &str| {
+        let port =
+            |host: Host| line.split_once(&format!("{}:", host.ip()))?.1.split(' ').next()?.parse().ok();
+        let bytes = line.split_once("bytes_sent:")?.1.split(' ').next()?.parse().ok()?;
+        Some(((port(from)?, port(to)?), bytes))
+    };
+    Ok(listing.lines().filter_map(parse).collect())
 }
 
 /// The test itself is on the bridge, and reaches every host whatever is lost between them.
@@ -92,11 +119,18 @@ impl Network {
 
     fn apply(&self) -> Result<()> {
         let mut rules = String::new();
-        for Loss { from, to, percent } in &self.losses {
+        for Loss { from, to, share } in &self.losses {
             for (field, host) in [("saddr", from), ("daddr", to)] {
                 host.map(|host| write!(rules, "ip {field} {} ", host.ip())).transpose()?;
             }
-            writeln!(rules, "numgen random mod 100 <= {} drop", percent - 1)?;
+            match share {
+                Share::All => writeln!(rules, "drop"),
+                Share::Percent(percent) => writeln!(rules, "numgen random mod 100 < {percent} drop"),
+                Share::Connection((from, to)) => writeln!(rules, "tcp sport {from} tcp dport {to} drop"),
+                Share::Path(seed) => {
+                    writeln!(rules, "jhash tcp sport . tcp dport mod 2 seed {seed} == 0 drop")
+                }
+            }?;
         }
         let chain = format!("chain losses {{\ntype filter hook forward priority 0\n{rules}}}");
         fs::write("memory/rules", format!("flush ruleset\ntable bridge faults {{\n{chain}\n}}\n"))?;

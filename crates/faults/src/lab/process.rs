@@ -14,9 +14,13 @@ pub const BINARY: &str = "PARVOL_UNDER_TEST";
 
 /// Runs a line of shell, which must succeed.
 pub fn shell(line: &str) -> Result<()> {
+    shell_output(line).map(drop)
+}
+
+pub fn shell_output(line: &str) -> Result<String> {
     let output = Command::new("sh").args(["-ec", line]).stdin(Stdio::null()).output()?;
     ensure!(output.status.success(), "`{line}` failed: {}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(())
+    Ok(String::from_utf8(output.stdout)?)
 }
 
 pub fn binary() -> Result<String> {

@@ -1,4 +1,4 @@
-//! C7: what waits for a majority, and what does not.
+//! C1 and C7: what a majority keeps, what waits for one, and what does not.
 
 use std::time::Duration;
 
@@ -8,9 +8,27 @@ use super::{STALL, expect_stall, replicas};
 use crate::Tally;
 use crate::fault::Fault;
 use crate::history::Verb;
+use crate::holes::Holes;
 use crate::lab::cluster::Plan;
 use crate::lab::{admin, pass, wait_for};
 use crate::rig::{CRUISE, Rig, Shape, VOLUME};
+
+/// A leader dies. Of its acknowledged writes each follower has only some, and of others neither has any.
+pub fn holes() -> Result<Tally> {
+    Rig::run(&Plan::default(), Shape { chunks: 24, ..Shape::default() }, |rig| {
+        let led = admin::chunks(VOLUME)?.into_iter().filter(|chunk| chunk.leader == Some(1));
+        let holes = Holes::survey(rig, 1, &led.map(|chunk| chunk.index).collect::<Vec<_>>())?;
+        let first_cure = holes.interleave(rig)?;
+        let (second_cure, stranded) = holes.strand(rig)?;
+        rig.cluster.kill(&[1])?;
+        stranded.served()?;
+        rig.load.sweep()?;
+        let met = || Ok(admin::total("holes_filled", &[1])? > 0 && admin::total("holes_skipped", &[1])? > 0);
+        wait_for("the elections are known to have filled holes and skipped others", met)?;
+        first_cure(rig).and(second_cure(rig))?;
+        rig.cluster.start_node(1)
+    })
+}
 
 /// Two nodes die. The chunks that they share stall, the others go on, and one node's return is enough.
 pub fn no_majority() -> Result<Tally> {

@@ -36,6 +36,7 @@ const fn scenario(name: &'static str, short: bool, run: fn() -> Result<Tally>) -
 
 /// All of them.
 pub const ALL: &[Scenario] = &[
+    scenario("holes", false, majority::holes),
     scenario("deposed-leader", true, owners::deposed_leader),
     scenario("longest-writes", false, owners::longest_writes),
     scenario("takeover-waits", true, owners::takeover_waits),

@@ -9,22 +9,26 @@ use super::{STALL, replicas};
 use crate::fault::lose;
 use crate::history::{Request, Verb};
 use crate::lab::cluster::Plan;
-use crate::lab::network::{Host, Loss};
+use crate::lab::network::{Host, Loss, Share};
 use crate::lab::{admin, pass, wait_for};
 use crate::load::Workload;
 use crate::rig::{CRUISE, Rig, Shape, VOLUME};
 use crate::{MIB, Tally};
 
 /// A leader and its gateway are cut off together, so neither hears of the new leader or the new owner.
-/// Whatever they then serve is stale, and the history shows it.
+/// The leader's timeouts never pass (C8). Whatever they then serve is stale, and the history shows it.
 pub fn deposed_leader() -> Result<Tally> {
     Rig::run(&Plan::default(), Shape::default(), |rig| {
-        rig.amid_surge(|_| Ok(()))?;
+        rig.amid_surge(|rig| rig.cluster.make_credulous(1))?;
         rig.quiesce()?;
-        let nodes: Vec<_> = replicas(1)?.into_iter().map(Host::Node).collect();
+        rig.settle()?;
+        wait_for("it leads its share again", || Ok(admin::node(1)?.leaders >= 2))?;
+        rig.expect_service()?;
+        let nodes = [1, 2, 3].map(Host::Node);
         let outsiders = [nodes[1], nodes[2], Host::Manager, Host::Gateway(0)];
-        let apart =
-            |inside| outsiders.into_iter().flat_map(move |out| Loss::both_ways(inside, Some(out), 100));
+        let apart = |inside| {
+            outsiders.into_iter().flat_map(move |out| Loss::both_ways(inside, Some(out), Share::All))
+        };
         let heal = lose(rig, [nodes[0], rig.gateway_host()].into_iter().flat_map(apart).collect())?;
         let mut old = rig.attach()?.context("there was no owner")?;
         rig.expect_service()?;
