@@ -43,6 +43,9 @@ pub struct Poller {
     next_census: Time,
     /// A moving average of the machine's runnable threads.
     runnable: f32,
+    /// Judging by how long yields take, in place of the census, while the two are being compared.
+    by_stalls: bool,
+    repaid_at: Time,
 }
 
 impl Poller {
@@ -54,11 +57,23 @@ impl Poller {
             loadavg: File::open("/proc/loadavg").ok(),
             next_census: Time::default(),
             runnable: 0.0,
+            by_stalls: std::env::var_os("PARVOL_STALLS").is_some(),
+            repaid_at: Time::default(),
         }
     }
 
     pub fn note_event(&mut self, now: Time) {
         self.warm_until = (self.warm_until.max(now) + EVENT_HEAT).min(now + HOTTEST);
+    }
+
+    pub fn pause(&mut self, before: Time) {
+        if self.by_stalls {
+            std::thread::yield_now();
+            let lost = super::now() - before;
+            if lost > Duration::from_millis(1) {
+                self.repaid_at = self.repaid_at.max(before) + lost.min(Duration::from_millis(4)) * 200;
+            }
+        }
     }
 
     /// How long to poll from now.
@@ -74,6 +89,9 @@ impl Poller {
     }
 
     fn cores_to_spare(&mut self, now: Time) -> bool {
+        if self.by_stalls {
+            return self.repaid_at - now < Duration::from_secs(2);
+        }
         if self.cores < LEAST_CORES {
             return false;
         }
