@@ -120,6 +120,8 @@ pub struct Host {
     /// Whether it was rolled back and is not yet cleared, and the synced entries that it has lost so.
     pub forgetful: bool,
     pub forgotten: Vec<EntryId>,
+    /// The host whose place it was made to take.
+    pub successor_to: Option<ReplicaId>,
     pub retired: bool,
 }
 
@@ -137,6 +139,7 @@ impl Host {
             backup: None,
             forgetful: false,
             forgotten: Vec::new(),
+            successor_to: None,
             retired: false,
         }
     }

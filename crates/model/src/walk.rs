@@ -58,6 +58,8 @@ const TROUBLE: &[(u32, Act)] = &[
     (20, |walk, at| walk.step(Step::Wake(at))),
     (50, |walk, at| walk.step(Step::Compact(at))),
     (10, |walk, at| if walk.world.hosts.len() < MAX_HOSTS { walk.step(Step::Replace(at)) } else { Ok(()) }),
+    (10, |walk, at| walk.step(Step::Reinstate(at))),
+    (10, |walk, at| walk.step(Step::Withdraw(at))),
     (10, |walk, _| walk.step(Step::TakeOver)),
 ];
 

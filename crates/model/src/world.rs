@@ -1,6 +1,7 @@
 //! Hosts, the network between them, the owners, and every step that can happen to them.
 
 mod heal;
+mod manager;
 mod play;
 mod watch;
 
@@ -74,6 +75,8 @@ pub enum Step {
     Stand(HostId, Term),
     /// The first is told to hand over to the second.
     Transfer(HostId, HostId),
+    /// It gives way.
+    Withdraw(HostId),
     /// It asks to lead.
     Volunteer(HostId),
     /// It is short of space.
@@ -100,6 +103,8 @@ pub enum Step {
     Scrub(HostId),
     /// The manager wants a new replica in the place of this one.
     Replace(HostId),
+    /// It wants the one back that this one was to replace.
+    Reinstate(HostId),
     /// The next owner starts to attach.
     TakeOver,
     /// An owner makes a job's first request, unless it has to wait.
@@ -229,6 +234,7 @@ impl World {
             }
             Step::Rot(at, id) => self.hosts[at].disk.damage(id),
             Step::Replace(at) => return self.replace(at),
+            Step::Reinstate(at) => return self.reinstate(at),
             Step::TakeOver => self.owners.take_over(),
             Step::Issue(epoch, job) => drop(self.owners.issue(epoch, job, &mut self.oracle)),
             Step::Submit(id, at) | Step::SubmitUnheard(id, at) => {
@@ -261,6 +267,7 @@ impl World {
                 process.group.handle_message(replica(usize::from(at == 0)), message);
             }),
             Step::Transfer(at, to) => self.on_process(at, |process| process.group.transfer(replica(to))),
+            Step::Withdraw(at) => self.on_process(at, |process| process.group.withdraw()),
             Step::Volunteer(at) => self.on_process(at, |process| process.group.volunteer()),
             Step::Compact(at) => self.on_process(at, |process| process.group.compact()),
             Step::Link(at, to, link) => {
@@ -305,21 +312,6 @@ impl World {
         }
         self.hosts[at].start(self.setup.settings, suspect);
         self.tell_target(at)
-    }
-
-    fn replace(&mut self, leaving: HostId) -> Result<(), Violation> {
-        let chunk = self.hosts[leaving].chunk;
-        let target = &mut self.targets[chunk];
-        let Some(place) = target.voters.iter().position(|&id| id == replica(leaving)) else { return Ok(()) };
-        target.voters[place] = replica(self.hosts.len());
-        target.generation += 1;
-        self.add_host(chunk);
-        self.hosts_of(chunk).into_iter().try_for_each(|at| self.tell_target(at))
-    }
-
-    fn tell_target(&mut self, at: HostId) -> Result<(), Violation> {
-        let target = self.targets[self.hosts[at].chunk].clone();
-        self.on_process(at, |process| process.group.set_target(target))
     }
 
     pub(crate) fn hosts_of(&self, chunk: usize) -> Vec<HostId> {

@@ -3,7 +3,7 @@
 //! Every step is checked against the promises, so each `?` is an assertion.
 
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};
-use parvol_model::{Envelope, Link, Packet, Setup, Sight, Step, Violation, World, sectors};
+use parvol_model::{Envelope, Link, Setup, Sight, Step, Violation, World, sectors};
 use parvol_types::{EntryId, Index, Range, Term};
 
 const A: usize = 0;
@@ -22,12 +22,8 @@ fn world() -> Result<World, Violation> {
     Ok(world)
 }
 
-fn body(envelope: &Envelope) -> Option<&Body> {
-    if let Packet::Message(message, _) = &envelope.packet { Some(&message.body) } else { None }
-}
-
 fn carries(envelope: &Envelope, slot: u64) -> bool {
-    matches!(body(envelope), Some(Body::Append(entry, _)) if entry.id.index == Index(slot))
+    envelope.slot() == Some(Index(slot))
 }
 
 fn serves(world: &World, at: usize) -> bool {
@@ -144,7 +140,7 @@ fn a_completion_that_outlives_its_term_releases_nothing() -> Result<(), Violatio
         assert_eq!(world.network().count(), 0);
     }
     sync(&mut world, C)?;
-    let sent: Vec<_> = world.network().filter_map(body).collect();
+    let sent: Vec<_> = world.network().filter_map(Envelope::body).collect();
     assert!(matches!(sent[..], [Body::Vote(_), Body::Ack(Ack { stage: Stage::Unaware, .. })]), "{sent:?}");
     assert_eq!(world.group(C).unwrap().term(), Term(3));
     world.heal()
@@ -202,4 +198,18 @@ fn two_candidates_that_are_stuck_on_damage_let_the_third_win() -> Result<(), Vio
     world.drain()?;
     assert!(serves(&world, A));
     world.heal()
+}
+
+#[test]
+fn a_target_may_come_to_want_both_a_voter_and_its_successor() -> Result<(), Violation> {
+    let mut world = world()?;
+    // D is promoted to take C's place, and nobody hears of it yet.
+    world.step(Step::Replace(C))?;
+    world.run_if(|envelope| !carries(envelope, 2))?;
+
+    // Now C is to stay after all, and B is to go.
+    world.set_target(&[A, D, C])?;
+    world.heal()?;
+    assert_eq!(voters(&world, D), [0, 2, 3]);
+    Ok(())
 }

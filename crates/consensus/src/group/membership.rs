@@ -92,7 +92,10 @@ impl Group {
             return Some(Step::Change(next));
         }
         // Without either of the two that stay, majorities of the next voters would not meet these.
-        let removed = first_to_go(&members.seats()[2..])?;
+        // So if the target has come to want both of the others, the newcomer goes back to learning.
+        let [.., old, new] = members.seats();
+        let removed = first_to_go(&[old, new]).unwrap_or(new);
+        next.learners.extend(target.voters.contains(&removed).then_some(removed));
         if removed == self.me {
             return hand_over();
         }

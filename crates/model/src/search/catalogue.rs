@@ -1,11 +1,11 @@
 //! The configurations. `docs/proof.md` lists them with their sizes.
 
-use parvol_consensus::{Body, Ordering, Settings};
-use parvol_types::Epoch;
+use parvol_consensus::{Ordering, Settings};
 use parvol_types::limits::SECTOR_BYTES;
+use parvol_types::{Epoch, Index};
 
 use super::{ANY, Budget, Deed, Search};
-use crate::{Job, Packet, Setup, Sight, Step, Violation, World, sectors};
+use crate::{Job, Setup, Sight, Step, Violation, World, sectors};
 
 const NONE: Budget = Budget {
     elections: 0,
@@ -32,28 +32,29 @@ const WRITES: [Deed; 3] = [write(1, 0, 1), write(1, 1, 1), write(1, 0, 1)];
 pub fn quick() -> Vec<Search> {
     vec![
         terms("terms", Budget { elections: 2, cuts: 2, losses: 1, ..NONE }),
-        terms("terms-lossy", Budget { elections: 2, losses: 3, ..NONE }),
+        terms("terms-lossy", Budget { elections: 2, losses: 4, ..NONE }),
         unruly("unruly", Budget { elections: 1, losses: 1, delays: 1, duplicates: 1, ..NONE }),
         crashes("crashes", Budget { elections: 1, cuts: 1, delays: 1, crashes: 1, ..NONE }),
         strict("strict", Budget { elections: 2, cuts: 1, losses: 1, ..NONE }),
-        owners("owners", Budget { elections: 1, cuts: 2, reads: 1, ..NONE }),
+        owners("owners", Budget { elections: 2, cuts: 2, reads: 1, ..NONE }),
         checkpoints("checkpoints", Budget { elections: 1, cuts: 1, crashes: 1, interruptions: 1, ..NONE }),
-        members("members", Budget { elections: 1, cuts: 2, losses: 1, ..NONE }),
-        rollback("rollback", Budget { elections: 1, cuts: ANY, rollbacks: 1, ..NONE }),
+        members("members", Budget { elections: 1, cuts: 3, losses: 1, ..NONE }),
+        rollback("rollback", Budget { elections: 1, cuts: ANY, rollbacks: 1, reads: 1, ..NONE }),
+        promotion("promotion", Budget { elections: 2, losses: 2, delays: 1, ..NONE }),
         damage("damage", Budget { elections: 2, cuts: 2, damages: 1, ..NONE }),
         border("border", Budget { elections: 1, cuts: 2, ..NONE }),
         any_writes("any-order-writes", 2, Budget { duplicates: 1, ..NONE }),
-        any_merge("any-order-merge", Budget { elections: 1, ..NONE }),
+        any_merge("any-order-merge", Budget { elections: 1, duplicates: 1, ..NONE }),
     ]
 }
 
 /// The searches of `make prove`.
 pub fn large() -> Vec<Search> {
     vec![
-        terms("terms-cuts", Budget { elections: 2, cuts: ANY, losses: 1, ..NONE }),
+        terms("terms-any-cut", Budget { elections: 2, cuts: ANY, losses: 1, ..NONE }),
         terms("terms-any-loss", Budget { elections: 2, losses: ANY, ..NONE }),
         terms("four-terms", Budget { elections: 3, cuts: 2, losses: 1, ..NONE }),
-        terms("terms-everything", Budget { elections: 2, losses: 2, delays: 1, crashes: 1, ..NONE }),
+        terms("terms-mixed", Budget { elections: 2, losses: 2, crashes: 1, timeouts: 1, ..NONE }),
         unruly("unruly-large", Budget { elections: 2, losses: 1, delays: 1, duplicates: 1, ..NONE }),
         crashes("crashes-large", Budget { elections: 2, delays: 1, crashes: 2, interruptions: 1, ..NONE }),
         owners("owners-large", Budget { elections: 2, cuts: 2, losses: 1, reads: 1, ..NONE }),
@@ -61,13 +62,16 @@ pub fn large() -> Vec<Search> {
             "checkpoints-large",
             Budget { elections: 2, cuts: 2, crashes: 1, interruptions: 1, ..NONE },
         ),
-        members("members-large", Budget { elections: 2, cuts: 2, losses: 1, crashes: 1, ..NONE }),
+        members("members-large", Budget { elections: 2, cuts: 3, losses: 1, ..NONE }),
+        members("members-crash", Budget { elections: 1, cuts: 2, losses: 1, crashes: 1, ..NONE }),
         members("members-rollback", Budget { elections: 2, cuts: 2, rollbacks: 1, ..NONE }),
         rollback("rollback-large", Budget { elections: 2, cuts: 1, delays: 1, rollbacks: 1, ..NONE }),
+        promotion("promotion-large", Budget { elections: 2, cuts: 1, losses: 2, delays: 1, ..NONE }),
         border("border-large", Budget { elections: 2, cuts: 2, reads: 1, ..NONE }),
         border("border-crash", Budget { elections: 1, cuts: 2, crashes: 1, ..NONE }),
         any_writes("any-order-writes-large", 3, NONE),
         any_writes("any-order-crash", 2, Budget { crashes: 1, ..NONE }),
+        any_merge("any-order-merge-large", Budget { elections: 2, ..NONE }),
     ]
 }
 
@@ -133,6 +137,12 @@ fn rollback(name: &'static str, budget: Budget) -> Search {
     search(name, &WRITES[..2], budget, &[Sight::Forgot, Sight::Cleared, Sight::SuspectElected])
 }
 
+/// A rollback in the midst of a change of members.
+fn promotion(name: &'static str, budget: Budget) -> Search {
+    let sights = [Sight::Forgot, Sight::Cleared, Sight::SuspectElected];
+    Search { opening: promote_in_secret, ..search(name, &WRITES[..1], budget, &sights) }
+}
+
 fn damage(name: &'static str, budget: Budget) -> Search {
     search(name, &WRITES[..2], budget, &[Sight::Mended, Sight::Skipped, Sight::ThirdTerm])
 }
@@ -163,11 +173,17 @@ fn any_merge(name: &'static str, budget: Budget) -> Search {
 fn make_holes(world: &mut World) -> Result<(), Violation> {
     for (sector, holder) in [(0, 0), (1, 1), (0, 2)] {
         world.write(0, sectors(sector, 1))?;
-        world.run_if(|envelope| {
-            let appends =
-                matches!(&envelope.packet, Packet::Message(it, _) if matches!(it.body, Body::Append(..)));
-            envelope.to == holder || !appends
-        })?;
+        world.run_if(|envelope| envelope.to == holder || envelope.slot().is_none())?;
     }
     world.step(Step::Crash(0))
+}
+
+/// Images the leader before it promotes host 3. Only that one hears of it, and stands once unheard.
+fn promote_in_secret(world: &mut World) -> Result<(), Violation> {
+    world.step(Step::Replace(2))?;
+    let to_learner = world.run_if(|envelope| envelope.to != 3)?;
+    world.step(Step::Backup(0))?;
+    to_learner.into_iter().for_each(|envelope| world.post(envelope));
+    world.run_if(|envelope| envelope.to == 3 || envelope.slot() != Some(Index(2)))?;
+    world.elect(3, 2, &[3])
 }

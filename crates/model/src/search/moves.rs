@@ -6,7 +6,7 @@ use parvol_types::{EntryId, Epoch, Range, Term};
 
 use super::{ANY, Budget, Deed, Search};
 use crate::shared::Shared;
-use crate::{Envelope, HostId, Job, Packet, RequestId, Sights, Step, Violation, World};
+use crate::{Envelope, HostId, Job, RequestId, Sights, Step, Violation, World};
 
 #[derive(Clone, Debug, Hash)]
 #[allow(clippy::derived_hash_with_manual_eq, reason = "equality is by that hash")]
@@ -313,9 +313,8 @@ impl Turn<'_> {
         }
         world.step(step)?;
         // Anyone may stand at any time, so a pre-vote could add no election.
-        let is_poll =
-            |packet: &Packet| matches!(packet, Packet::Message(it, _) if matches!(it.body, Body::Poll(_)));
-        world.network.retain(|it| !is_poll(&it.packet) && *cut >> it.from & 1 == *cut >> it.to & 1);
+        let is_poll = |envelope: &Envelope| matches!(envelope.body(), Some(Body::Poll(_)));
+        world.network.retain(|it| !is_poll(it) && *cut >> it.from & 1 == *cut >> it.to & 1);
         Ok(())
     }
 

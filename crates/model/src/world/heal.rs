@@ -1,11 +1,10 @@
 //! Ends the faults, and demands that everything comes right by itself.
 
 use parvol_consensus::Action;
-use parvol_types::limits::REPLICAS;
 use parvol_types::{Range, ReplicaId};
 
 use super::{HostId, Step, World};
-use crate::{Link, Promise, Violation};
+use crate::{Promise, Violation};
 
 /// How often every timer may run out before the world counts as stuck.
 const PATIENCE: usize = 100;
@@ -76,6 +75,7 @@ impl World {
         for round in 0..PATIENCE {
             self.drain()?;
             self.retry()?;
+            self.replace_the_refused()?;
             self.retire()?;
             if self.unrest().is_none() {
                 return Ok(());
@@ -143,32 +143,6 @@ impl World {
         pending.chain([&image.state.checkpoint.ledger.members]).any(|members| {
             let mut damaged = image.records.iter().filter(|(_, record)| record.damaged);
             damaged.any(|(id, _)| members.voters.iter().all(|voter| lacks(voter, id)))
-        })
-    }
-
-    /// Deletes the replicas that a group has left behind, once its leader says so.
-    fn retire(&mut self) -> Result<(), Violation> {
-        for chunk in 0..self.setup.chunks {
-            if self.leaders(chunk).any(|at| self.is_on_target(at)) {
-                let target = self.targets[chunk].clone();
-                for at in self.hosts_of(chunk) {
-                    if !target.voters.contains(&self.hosts[at].id) {
-                        self.step(Step::Crash(at))?;
-                        self.hosts[at].retired = true;
-                        self.hosts_of(chunk)
-                            .into_iter()
-                            .try_for_each(|peer| self.step(Step::Link(peer, at, Link::Down)))?;
-                    }
-                }
-            }
-        }
-        self.drain()
-    }
-
-    fn is_on_target(&self, at: HostId) -> bool {
-        let target = &self.targets[self.hosts[at].chunk];
-        self.group(at).map(|group| &group.ledger().members).is_some_and(|members| {
-            members.all().count() == REPLICAS && target.voters.iter().all(|&id| members.has_voter(id))
         })
     }
 

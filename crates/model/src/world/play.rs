@@ -1,10 +1,23 @@
 //! Shorthand for runs that are spelt out by hand.
 
-use parvol_types::{Range, Term};
+use parvol_consensus::Body;
+use parvol_types::{Index, Range, Term};
 
 use super::{Envelope, HostId, Step, World};
 use crate::shared::Shared;
-use crate::{Job, RequestId, Violation};
+use crate::{Job, Packet, RequestId, Violation};
+
+impl Envelope {
+    /// What its message says, unless it is part of a copy.
+    pub fn body(&self) -> Option<&Body> {
+        if let Packet::Message(message, _) = &self.packet { Some(&message.body) } else { None }
+    }
+
+    /// The slot of the entry that it brings from a leader.
+    pub fn slot(&self) -> Option<Index> {
+        if let Body::Append(entry, _) = self.body()? { Some(entry.id.index) } else { None }
+    }
+}
 
 impl World {
     /// The latest owner issues a write and puts it to a host.
