@@ -2,7 +2,7 @@
 
 use parvol_consensus::{Ordering, Settings};
 use parvol_types::limits::SECTOR_BYTES;
-use parvol_types::{Epoch, Index};
+use parvol_types::{Epoch, Index, Term};
 
 use super::{ANY, Budget, Deed, Search};
 use crate::{Job, Setup, Sight, Step, Violation, World, sectors};
@@ -40,7 +40,7 @@ pub fn quick() -> Vec<Search> {
         checkpoints("checkpoints", Budget { elections: 1, cuts: 1, crashes: 1, interruptions: 1, ..NONE }),
         members("members", Budget { elections: 1, cuts: 3, losses: 1, ..NONE }),
         rollback("rollback", Budget { elections: 1, cuts: ANY, rollbacks: 1, reads: 1, ..NONE }),
-        promotion("promotion", Budget { elections: 2, losses: 2, delays: 1, ..NONE }),
+        promotion("promotion", Budget { elections: 1, cuts: 1, losses: 1, delays: 1, ..NONE }),
         damage("damage", Budget { elections: 2, cuts: 2, damages: 1, ..NONE }),
         border("border", Budget { elections: 1, cuts: 2, ..NONE }),
         any_writes("any-order-writes", 2, Budget { duplicates: 1, ..NONE }),
@@ -66,7 +66,7 @@ pub fn large() -> Vec<Search> {
         members("members-crash", Budget { elections: 1, cuts: 2, losses: 1, crashes: 1, ..NONE }),
         members("members-rollback", Budget { elections: 2, cuts: 2, rollbacks: 1, ..NONE }),
         rollback("rollback-large", Budget { elections: 2, cuts: 1, delays: 1, rollbacks: 1, ..NONE }),
-        promotion("promotion-large", Budget { elections: 2, cuts: 1, losses: 2, delays: 1, ..NONE }),
+        promotion("promotion-large", Budget { elections: 2, cuts: 1, losses: 1, delays: 1, ..NONE }),
         border("border-large", Budget { elections: 2, cuts: 2, reads: 1, ..NONE }),
         border("border-crash", Budget { elections: 1, cuts: 2, crashes: 1, ..NONE }),
         any_writes("any-order-writes-large", 3, NONE),
@@ -178,12 +178,16 @@ fn make_holes(world: &mut World) -> Result<(), Violation> {
     world.step(Step::Crash(0))
 }
 
-/// Images the leader before it promotes host 3. Only that one hears of it, and stands once unheard.
+/// Images the leader before it promotes host 3. Only that one hears of it. It stands, host 0 votes,
+/// and the request for host 1's vote is still on its way.
 fn promote_in_secret(world: &mut World) -> Result<(), Violation> {
     world.step(Step::Replace(2))?;
     let to_learner = world.run_if(|envelope| envelope.to != 3)?;
     world.step(Step::Backup(0))?;
     to_learner.into_iter().for_each(|envelope| world.post(envelope));
     world.run_if(|envelope| envelope.to == 3 || envelope.slot() != Some(Index(2)))?;
-    world.elect(3, 2, &[3])
+    world.step(Step::Stand(3, Term(3)))?;
+    let unheard = world.run_if(|envelope| envelope.from == 0 || envelope.to == 0)?;
+    unheard.into_iter().filter(|envelope| envelope.to == 1).for_each(|envelope| world.post(envelope));
+    Ok(())
 }
