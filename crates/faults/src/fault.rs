@@ -6,15 +6,18 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rustix::process::Signal;
 
-use crate::history::Verb;
+use crate::history::{Request, Verb};
 use crate::lab::network::{Host, Loss, Share};
+use crate::lab::process::Process;
 use crate::lab::{admin, pass, wait_for};
-use crate::rig::Rig;
+use crate::rig::{Rig, VOLUME};
 
 /// Each strikes one node, unless it names another victim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Kill,
+    /// It is killed again and again while it recovers.
+    CrashLoop,
     Pause,
     /// A clean shutdown of its machine.
     Reboot,
@@ -31,6 +34,10 @@ pub enum Fault {
     BadPath,
     /// The same leaves holes in its followers' logs, and then it dies.
     KillAmidHoles,
+    /// Bytes change between it and other nodes or gateways.
+    GarbledPackets,
+    /// One node after another is cut off for about as long as it takes to notice.
+    Flapping,
     HungDisk,
     FullDisk,
     FailedDisk,
@@ -45,6 +52,8 @@ pub enum Fault {
     PowerLossEverywhere,
     KillManager,
     KillGateway,
+    /// Its successor is killed too, while it takes over.
+    KillGatewayTwice,
     Takeover,
     TakeoverFromPaused,
     TakeoverFromCutOff,
@@ -64,6 +73,7 @@ impl Fault {
         let restart = move |rig: &mut Rig| rig.cluster.start_node(node);
         match self {
             Self::Kill => cluster.kill(&[node]).and(cure(restart)),
+            Self::CrashLoop => crash_again_and_again(rig, node, rng).and(cure(restart)),
             Self::Reboot => cluster.shut_down(node).and(cure(restart)),
             Self::PowerLoss => cluster.cut_power(&[node]).and(cure(restart)),
             Self::Pause => {
@@ -73,20 +83,21 @@ impl Fault {
             Self::CutOff => lose(rig, Loss::both_ways(host, None, Share::All)),
             Self::Mute => lose(rig, vec![Loss { from: Some(host), to: None, share: Share::All }]),
             Self::Deaf => lose(rig, vec![Loss { from: None, to: Some(host), share: Share::All }]),
-            Self::CutFromPeer => lose(rig, some_way(host, Host::Node(peer), rng)),
-            Self::CutFromGateway => lose(rig, some_way(host, rig.gateway_host(), rng)),
+            Self::CutFromPeer => lose(rig, some_way(host, Some(Host::Node(peer)), rng)),
+            Self::CutFromGateway => lose(rig, some_way(host, Some(rig.gateway_host()), rng)),
             Self::PacketLoss => {
                 lose(rig, Loss::both_ways(host, None, Share::Percent(rng.random_range(1..=10))))
             }
             Self::BadPath => lose(rig, Loss::both_ways(host, None, Share::Path(rng.random()))),
-            Self::KillAmidHoles => {
-                let share = Share::Path(rng.random());
-                let peers = cluster.ids().into_iter().map(|id| Some(Host::Node(id)));
-                let heal = lose(rig, peers.map(|to| Loss { from: Some(host), to, share }).collect())?;
-                pass(Duration::from_millis(100))?;
-                rig.cluster.kill(&[node])?;
-                heal(rig).and(cure(restart))
+            Self::KillAmidHoles => kill_amid_holes(rig, node, rng).and(cure(restart)),
+            Self::GarbledPackets => {
+                let others = cluster.ids().into_iter().map(Host::Node).chain([0, 1].map(Host::Gateway));
+                lose(
+                    rig,
+                    others.flat_map(|other| Loss::both_ways(host, Some(other), Share::Garbled)).collect(),
+                )
             }
+            Self::Flapping => flap(rig, rng).and(cure(|_| Ok(()))),
             Self::HungDisk => cluster.disk(node).freeze().and(cure(move |rig| rig.cluster.disk(node).thaw())),
             Self::FullDisk => fill_disk(rig, node),
             Self::FailedDisk => fail_disk(rig, node),
@@ -107,8 +118,14 @@ impl Fault {
             Self::KillEveryNode => cluster.kill(&cluster.ids()).and(cure(restart_all)),
             Self::PowerLossEverywhere => cluster.cut_power(&cluster.ids()).and(cure(restart_all)),
             Self::KillManager => cluster.kill_manager().and(cure(|rig| rig.cluster.start_manager())),
-            Self::KillGateway => {
+            Self::KillGateway | Self::KillGatewayTwice => {
                 rig.gateway()?.signal(Signal::KILL)?;
+                if self == Self::KillGatewayTwice {
+                    let command =
+                        format!("attach {VOLUME} --config client.toml --socket doomed.sock --force");
+                    let _doomed = Process::start(rig.gateway_host(), &command)?;
+                    pass(Duration::from_millis(rng.random_range(0..50)))?;
+                }
                 rig.attach().and(cure(Rig::wait_until_attached))
             }
             Self::Takeover => take_over(rig, cure(|_| Ok(()))?),
@@ -130,27 +147,69 @@ pub fn lose(rig: &mut Rig, losses: Vec<Loss>) -> Result<Cure> {
 }
 
 /// One direction, the other, or both.
-fn some_way(a: Host, b: Host, rng: &mut impl Rng) -> Vec<Loss> {
+fn some_way(a: Host, b: Option<Host>, rng: &mut impl Rng) -> Vec<Loss> {
     let ways = [0..1, 1..2, 0..2][rng.random_range(0..3)].clone();
-    Loss::both_ways(a, Some(b), Share::All)[ways].to_vec()
+    Loss::both_ways(a, b, Share::All)[ways].to_vec()
 }
 
 fn restart_all(rig: &mut Rig) -> Result<()> {
     rig.cluster.ids().into_iter().try_for_each(|id| rig.cluster.start_node(id))
 }
 
-/// The store cannot grow, and new data arrives that it would have to grow for.
+fn crash_again_and_again(rig: &mut Rig, node: u32, rng: &mut impl Rng) -> Result<()> {
+    for _ in 0..5 {
+        rig.cluster.kill(&[node])?;
+        rig.cluster.start_node(node)?;
+        pass(Duration::from_millis(rng.random_range(2..16_u64).pow(2)))?;
+    }
+    rig.cluster.kill(&[node])
+}
+
+fn kill_amid_holes(rig: &mut Rig, node: u32, rng: &mut impl Rng) -> Result<()> {
+    let (from, share) = (Some(Host::Node(node)), Share::Path(rng.random()));
+    let heal = lose(
+        rig,
+        rig.cluster.ids().into_iter().map(|id| Loss { from, to: Some(Host::Node(id)), share }).collect(),
+    )?;
+    pass(Duration::from_millis(100))?;
+    rig.cluster.kill(&[node])?;
+    heal(rig)
+}
+
+fn flap(rig: &mut Rig, rng: &mut impl Rng) -> Result<()> {
+    let nodes = rig.cluster.ids();
+    (0..6).try_for_each(|_| {
+        let heal = lose(rig, some_way(Host::Node(nodes[rng.random_range(0..nodes.len())]), None, rng))?;
+        pass(Duration::from_millis(rng.random_range(300..500)))?;
+        heal(rig)
+    })
+}
+
+/// The store cannot grow, and is given new data until it would have to.
 fn fill_disk(rig: &mut Rig, node: u32) -> Result<Cure> {
-    let cold = |rig: &Rig, verb| {
-        (0..rig.shape.chunks).flat_map(|chunk| rig.cold(verb, chunk, 16)).collect::<Vec<_>>()
-    };
+    let held = admin::chunks(VOLUME)?.into_iter().filter(|chunk| chunk.replicas.contains(&node));
+    let cold: Vec<_> = held.flat_map(|chunk| rig.cold(Verb::Write, chunk.index, 55)).collect();
     rig.cluster.disk(node).fill()?;
-    let writes = rig.load.submit(cold(rig, Verb::Write))?;
+    let (mut written, mut writes, mut full) = (Vec::new(), Vec::new(), false);
+    for some in cold.chunks(8) {
+        let mut tickets = rig.load.submit(some.to_vec())?;
+        wait_for("C11: writes are served, or the node says that it is full", || {
+            let ended = tickets.ended_within(Duration::from_millis(100)).len();
+            full = admin::node(node)?.full;
+            Ok(full || ended == some.len())
+        })?;
+        written.extend(some.iter().map(|write| write.1.clone()));
+        writes.push(tickets);
+        if full {
+            break;
+        }
+    }
+    rig.tally.add("full disks that their node reported", full.into());
     cure(move |rig| {
-        rig.tally.add("full disks that their node reported", admin::node(node)?.full.into());
         rig.cluster.disk(node).make_room()?;
-        writes.ended()?;
-        rig.load.perform(cold(rig, Verb::Read).into_iter().chain(cold(rig, Verb::Trim)))
+        writes.into_iter().try_for_each(|tickets| tickets.ended().map(drop))?;
+        let again = |verb| written.iter().map(move |span| Request(verb, span.clone()));
+        rig.load.perform(again(Verb::Read).chain(again(Verb::Trim)))
     })
 }
 

@@ -17,7 +17,7 @@ use parvol_faults::{Address, MIB, Tally, check, nemesis, scenarios};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 /// How many faults one cluster endures: enough to meet every kind.
-const ROUND: u64 = 40;
+const ROUND: u64 = 50;
 /// How many the short run's one round has.
 const SHORT_ROUND: u64 = 8;
 

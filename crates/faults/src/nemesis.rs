@@ -20,6 +20,7 @@ use crate::rig::{CRUISE, Rig, Shape};
 /// They take a node's service away, and nothing that it knows.
 const OUTAGES: &[Fault] = &[
     Kill,
+    CrashLoop,
     Pause,
     Reboot,
     CutOff,
@@ -30,11 +31,14 @@ const OUTAGES: &[Fault] = &[
     PacketLoss,
     BadPath,
     KillAmidHoles,
+    GarbledPackets,
+    Flapping,
     HungDisk,
 ];
 /// They take what a node knows, or its proof of that. Only one replica of a chunk may suffer one at a time.
 const LOSSES: &[Fault] = &[FailedDisk, PowerLoss, WipedDisk, OldDisk, FlippedBits, LostForGood];
-const NEW_OWNERS: &[Fault] = &[KillGateway, Takeover, TakeoverFromPaused, TakeoverFromCutOff];
+const NEW_OWNERS: &[Fault] =
+    &[KillGateway, KillGatewayTwice, Takeover, TakeoverFromPaused, TakeoverFromCutOff];
 const OTHERS: &[Fault] = &[FullDisk, Drain, KillEveryNode, PowerLossEverywhere, KillManager];
 
 /// Inflicts at least that many faults on a new cluster of five nodes.
@@ -137,9 +141,8 @@ fn nodes_struck(fault: Fault) -> u32 {
 fn restarts(fault: Fault, victim: u32, node: u32) -> bool {
     match fault {
         KillEveryNode | PowerLossEverywhere => true,
-        Kill | KillAmidHoles | Reboot | FailedDisk | PowerLoss | WipedDisk | OldDisk | LostForGood => {
-            victim == node
-        }
+        Kill | CrashLoop | KillAmidHoles | Reboot | FailedDisk | PowerLoss | WipedDisk | OldDisk
+        | LostForGood => victim == node,
         _ => false,
     }
 }

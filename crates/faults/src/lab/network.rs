@@ -64,6 +64,8 @@ pub enum Share {
     Connection(Ports),
     /// All of half the connections, chosen by a hash with this seed, as when one of two paths fails.
     Path(u32),
+    /// None is dropped, but one in a hundred has a byte changed behind the back of TCP's checksum.
+    Garbled,
 }
 
 /// A connection's ports: the sender's, then the receiver's.
@@ -113,7 +115,10 @@ impl Network {
     }
 
     pub fn restore(&mut self, losses: &[Loss]) -> Result<()> {
-        self.losses.retain(|loss| !losses.contains(loss));
+        // Two faults may have the same loss, which then lasts until both are cured.
+        for loss in losses {
+            self.losses.iter().position(|other| other == loss).map(|at| self.losses.remove(at));
+        }
         self.apply()
     }
 
@@ -124,6 +129,7 @@ impl Network {
                 host.map(|host| write!(rules, "ip {field} {} ", host.ip())).transpose()?;
             }
             match share {
+                Share::Garbled => writeln!(rules, "numgen random mod 100 == 0 @th,1024,8 set 0x55"),
                 Share::All => writeln!(rules, "drop"),
                 Share::Percent(percent) => writeln!(rules, "numgen random mod 100 < {percent} drop"),
                 Share::Connection((from, to)) => writeln!(rules, "tcp sport {from} tcp dport {to} drop"),

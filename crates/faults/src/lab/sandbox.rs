@@ -51,7 +51,7 @@ pub fn run(dir: &Path, parvol: &Path, arguments: &[String], stop: &AtomicBool) -
         bail!("its logs and history are in {}", dir.display());
     }
     fs::remove_dir_all(dir).ok();
-    Ok(serde_json::from_slice(&tally.context("it was interrupted")?)?)
+    Ok(serde_json::from_slice(&tally.ok().context("it was interrupted")?)?)
 }
 
 /// The other side of [`run`]. The job is interrupted when its input closes, as it does if the parent dies.
