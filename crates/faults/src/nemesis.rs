@@ -41,9 +41,14 @@ const NEW_OWNERS: &[Fault] =
     &[KillGateway, KillGatewayTwice, Takeover, TakeoverFromPaused, TakeoverFromCutOff];
 const OTHERS: &[Fault] = &[FullDisk, Drain, KillEveryNode, PowerLossEverywhere, KillManager];
 
-/// Inflicts at least that many faults on a new cluster of five nodes.
+/// Inflicts at least that many faults on a new cluster of five nodes, with TLS if the seed is even.
 pub fn round(seed: u64, faults: u64) -> Result<Tally> {
-    let plan = Plan { nodes: 5, repair_wait: Some(Duration::from_secs(4)), ..Plan::default() };
+    let plan = Plan {
+        nodes: 5,
+        tls: seed.is_multiple_of(2),
+        repair_wait: Some(Duration::from_secs(4)),
+        ..Plan::default()
+    };
     let shape = Shape { workload: Workload { seed, ..Shape::default().workload }, ..Shape::default() };
     Rig::run(&plan, shape, |rig| {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

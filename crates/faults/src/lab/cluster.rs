@@ -21,6 +21,7 @@ pub struct Plan {
     pub capacity_mib: u64,
     /// Whether the disks are loop devices, which can hang, fail and fill.
     pub breakable_disks: bool,
+    pub tls: bool,
     pub repair_wait: Option<Duration>,
     /// More lines for each node's file.
     pub node_settings: &'static str,
@@ -33,9 +34,22 @@ impl Default for Plan {
             racks: None,
             capacity_mib: 768,
             breakable_disks: true,
+            tls: false,
             repair_wait: None,
             node_settings: "",
         }
+    }
+}
+
+impl Plan {
+    /// Issues a credential if the cluster has TLS, and gives the line that names it.
+    fn credential(&self, role: &str) -> Result<String> {
+        if !self.tls {
+            return Ok(String::new());
+        }
+        let directory = format!("{}-tls", role.replace(' ', "-"));
+        admin::run(&format!("tls issue {role} --authority ca --out {directory}"))?;
+        Ok(format!("credential = '{directory}'\n"))
     }
 }
 
@@ -54,13 +68,14 @@ impl Cluster {
         let network = Network::build((1..=plan.nodes).map(Host::Node).chain(others))?;
         let mut cluster = Self { network, nodes: BTreeMap::new(), manager: None, disks: BTreeMap::new() };
 
+        admin::run("tls init ca")?;
         let manager = Host::Manager.address();
         let managers = format!("managers = ['{manager}']\n");
         let wait = plan.repair_wait.map(|wait| format!("repair_wait = '{}ms'", wait.as_millis()));
         let settings =
             format!("listen = '{manager}'\nmetadata = 'manager.redb'\n{}", wait.unwrap_or_default());
-        fs::write("manager.toml", settings)?;
-        fs::write("client.toml", &managers)?;
+        fs::write("manager.toml", plan.credential("manager")? + &settings)?;
+        fs::write("client.toml", plan.credential("admin")? + &managers)?;
         cluster.start_manager()?;
 
         for id in 1..=plan.nodes {
@@ -75,7 +90,7 @@ impl Cluster {
                 disk.witness,
                 plan.node_settings
             );
-            fs::write(format!("{host}.toml"), settings)?;
+            fs::write(format!("{host}.toml"), plan.credential(&format!("node {id}"))? + &settings)?;
             cluster.disks.insert(id, disk);
             cluster.start_node(id)?;
         }
