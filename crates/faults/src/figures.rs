@@ -179,7 +179,7 @@ fn rebuild(rig: &mut Rig) -> Result<()> {
     let (copied, began) = (admin::total("copy_bytes", &[1])?, Instant::now());
     admin::run("node remove 1 --no-wait")?;
     let (mut waits, mut rates) = (Vec::new(), Vec::new());
-    while admin::node(1)?.replicas > 0 {
+    while admin::nodes()?.iter().any(|node| node.id == 1 && node.replicas > 0) {
         ensure!(began.elapsed() < PATIENCE, "the rebuild did not end");
         let (more, rate) = append(rig, Duration::from_millis(250))?;
         waits.extend(more);

@@ -46,10 +46,11 @@ impl Holes {
         Ok(cure)
     }
 
-    /// Afterwards only the leader has a page in every chunk, and a later append has been acknowledged.
-    pub fn strand(&self, rig: &mut Rig) -> Result<(Cure, Tickets)> {
+    /// Afterwards only the leader has a page in every chunk. The followers have a later append that
+    /// overlaps it, and so cannot have been acknowledged, and yet later ones that have been.
+    pub fn strand(&self, rig: &mut Rig) -> Result<(Cure, [Tickets; 2])> {
         let cure = lose(rig, self.pages[1].clone())?;
-        let stranded = write(rig, self.chunks.iter(), 4, PAGE)?;
+        let stranded = [write(rig, self.chunks.iter(), 4, PAGE)?, write(rig, self.chunks.iter(), 4, APPEND)?];
         for _ in 0..3 {
             write(rig, self.chunks.iter(), 5, APPEND)?.served()?;
         }

@@ -21,7 +21,7 @@ pub fn holes() -> Result<Tally> {
         let first_cure = holes.interleave(rig)?;
         let (second_cure, stranded) = holes.strand(rig)?;
         rig.cluster.kill(&[1])?;
-        stranded.served()?;
+        stranded.into_iter().try_for_each(|writes| writes.served().map(drop))?;
         rig.load.sweep()?;
         let met = || Ok(admin::total("holes_filled", &[1])? > 0 && admin::total("holes_skipped", &[1])? > 0);
         wait_for("the elections are known to have filled holes and skipped others", met)?;
