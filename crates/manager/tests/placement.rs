@@ -2,7 +2,7 @@
 
 mod world;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use parvol_manager::api::{Health, Location, NodeView};
@@ -130,4 +130,34 @@ fn replicas_share_a_host_only_where_there_are_fewer_than_three() {
     world.pass(REPAIR_WAIT);
     assert_eq!(most_sharing(&world, |location| Some(&location.host)), 1);
     assert!(world.status().problems.concat().contains("no other node can take"));
+}
+
+/// The figures of `journal/placement.md`, for the present `CELL_NODES`.
+#[test]
+#[ignore = "it measures and checks nothing"]
+fn figures() {
+    let mut world = World::in_racks(30, 20);
+    fill(&mut world, 400);
+    let all =
+        |world: &World| (0..400).flat_map(|number| world.chunks(&format!("v{number}"))).collect::<Vec<_>>();
+    let peers = world.nodes.keys().map(|&id| world.cluster.orders(id, 0).unwrap().peers.len()).sum::<usize>();
+    let triples = all(&world).into_iter().map(|chunk| chunk.replicas).collect::<BTreeSet<_>>().len();
+    println!("peers {:.1}", peers as f64 / 600.0);
+    println!("a second failure costs a majority {:.1}%", peers as f64 / 6.0 / 599.0);
+    println!("three at once lose a chunk {:.3}%", triples as f64 * 600.0 / (600.0 * 599.0 * 598.0));
+    for victim in [7, 207, 407] {
+        world.node(victim).up = false;
+        world.pass(REPAIR_WAIT / 2);
+        let (before, moves) = (all(&world), world.moves);
+        world.pass(REPAIR_WAIT);
+        let mut sent = BTreeMap::<_, usize>::new();
+        for chunk in before.iter().filter(|chunk| chunk.replicas.contains(&NodeId(victim))) {
+            *sent.entry(chunk.leader).or_default() += 1;
+        }
+        let (sources, busiest) = (sent.len(), sent.values().max().unwrap());
+        println!(
+            "node {victim} lost: {sources} sources, the busiest sends {busiest}, {} moves",
+            world.moves - moves
+        );
+    }
 }

@@ -9,13 +9,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parvol_manager::api::{Attach, Create, Owner, Tag};
+use parvol_manager::api::{Attach, Create, Farewell, Owner, Tag};
 use parvol_manager::cluster::Policy;
 use parvol_manager::metadata::{Embedded, Entry, Etcd, Op, Store, StoreError, Transaction};
 use parvol_manager::remote::{CallError, Managers};
 use parvol_manager::server::Server;
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, TRANSACTION_BYTES, TRANSACTION_OPS};
-use parvol_types::{DiskId, Epoch, NodeId};
+use parvol_types::{DiskId, Epoch, Incarnation, NodeId};
 use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -37,6 +37,7 @@ on_both_stores!(
     a_standby_takes_over_with_everything_that_was_decided,
     a_deposed_manager_can_neither_decide_nor_give_orders,
     a_change_whose_answer_is_lost_happens_once,
+    marks_left_and_taken_all_at_once_are_each_handed_out_once,
 );
 
 fn with_embedded(test: fn(Arc<dyn Store>)) {
@@ -216,4 +217,21 @@ fn a_change_whose_answer_is_lost_happens_once(store: Arc<dyn Store>) {
     assert_eq!(managers.attach("db", &takeover(1)).unwrap().epoch, Epoch(1));
     assert!(!link.loses_an_answer.load(Ordering::SeqCst));
     assert_eq!(managers.volumes().unwrap().len(), 1);
+}
+
+fn marks_left_and_taken_all_at_once_are_each_handed_out_once(store: Arc<dyn Store>) {
+    let (_server, address) = start(store);
+    let managers = reach(&[&address]).with_timeout(PATIENCE);
+    let stop_and_start = |id: u32| {
+        let (node, disk) = (NodeId(id), DiskId(id.into()));
+        managers.heartbeat(&world::heartbeat(node, world::location(id, None), disk)).unwrap();
+        let farewell = Farewell { disk, incarnation: Incarnation(1), mark: vec![id.into()] };
+        managers.leave_farewell(node, &farewell).unwrap();
+        let taken = thread::scope(|scope| {
+            let rivals = [(); 3].map(|()| scope.spawn(|| managers.take_farewell(node).unwrap()));
+            rivals.into_iter().filter_map(|rival| rival.join().unwrap()).collect::<Vec<_>>()
+        });
+        assert_eq!(taken, [farewell]);
+    };
+    thread::scope(|scope| (1..=50).for_each(|id| drop(scope.spawn(move || stop_and_start(id)))));
 }

@@ -37,7 +37,8 @@ pub(super) struct Node {
 pub(super) struct Hearing {
     at: Time,
     edition: (Incarnation, u64),
-    stopped: bool,
+    /// Whether it has said farewell since.
+    pub stopped: bool,
     /// Without its replicas.
     pub report: NodeReport,
     pub replicas: BTreeMap<(ChunkId, ReplicaId), ReplicaReport>,
@@ -141,20 +142,13 @@ impl Cluster {
         Heard::Current
     }
 
-    /// Keeps the mark of a node that is shutting down cleanly. [`Self::see_off`] follows.
+    /// Keeps the mark of a node that is shutting down cleanly, and counts it as down at once.
     pub fn keep_farewell(&self, id: NodeId, farewell: Farewell) -> Result<Vec<Change>, Rejection> {
         let record = &self.node(id)?.record;
         if record.disk != farewell.disk || farewell.mark.len() > MAX_NAME_BYTES {
             return Err(Rejection::BadNode);
         }
         Ok(vec![Change::Node(id, NodeRecord { farewell: Some(farewell), ..record.clone() })])
-    }
-
-    /// Counts a node as down at once, since it said that it was stopping.
-    pub fn see_off(&mut self, id: NodeId) {
-        if let Some(heard) = self.nodes.get_mut(&id).and_then(|node| node.heard.as_mut()) {
-            heard.stopped = true;
-        }
     }
 
     /// Hands a starting node its mark, once: from then on the mark would lag, and must clear nobody.

@@ -14,6 +14,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 
 use parvol_tls::Credential;
+use parvol_types::limits::TRANSACTION_OPS;
 use tokio::runtime::Runtime;
 
 use self::seat::{Seat, VIGIL};
@@ -75,7 +76,7 @@ impl Server {
 fn runtime(listener: TcpListener) -> io::Result<(Runtime, tokio::net::TcpListener)> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(4)
-        .max_blocking_threads(32)
+        .max_blocking_threads(TRANSACTION_OPS)
         .thread_name("http")
         .enable_all()
         .build()?;

@@ -239,28 +239,12 @@ async fn orders(active: Active, Path(id): Path<NodeId>, Query(seen): Query<Tag>)
 
 async fn keep_farewell(active: Active, Path(id): Path<NodeId>, body: Bytes) -> Answer {
     let Some(farewell) = unpack(&body) else { return Ok(garbled()) };
-    let keep = move |tenure: &Tenure| {
-        let see_off = |cluster: &mut Cluster, _| {
-            cluster.see_off(id);
-            Ok(())
-        };
-        tenure.decide(|cluster, _| cluster.keep_farewell(id, farewell), see_off)
-    };
-    pack(active.block(keep).await?)
+    let keep = move |cluster: &Cluster, _| Ok((cluster.keep_farewell(id, farewell)?, ()));
+    pack(active.block(move |tenure| tenure.edit(id, keep)).await?)
 }
 
 async fn take_farewell(active: Active, Path(id): Path<NodeId>) -> Answer {
-    let take = move |tenure: &Tenure| {
-        let mut taken = None;
-        let decide = |cluster: &Cluster, _| {
-            let changes;
-            (changes, taken) = cluster.take_farewell(id);
-            Ok(changes)
-        };
-        tenure.decide(decide, |_, _| Ok(()))?;
-        Ok(taken)
-    };
-    pack(active.block(take).await?)
+    pack(active.block(move |tenure| tenure.edit(id, move |cluster, _| Ok(cluster.take_farewell(id)))).await?)
 }
 
 fn json(value: impl Serialize) -> Answer {

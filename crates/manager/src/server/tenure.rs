@@ -1,13 +1,14 @@
 //! One manager's time in the seat: the cluster in memory, kept in step with the store.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parvol_types::Time;
+use parvol_types::limits::TRANSACTION_OPS;
+use parvol_types::{NodeId, Time};
 use tokio::sync::watch;
 
 use super::seat::Seat;
@@ -28,6 +29,9 @@ pub enum Denial {
     Unavailable(String),
 }
 
+/// A decision that reads and changes one node's record and nothing else.
+type Edit = Box<dyn FnOnce(&Cluster, Time) -> Vec<Change> + Send>;
+
 pub struct Tenure {
     pub seat: Seat,
     store: Arc<dyn Store>,
@@ -35,6 +39,7 @@ pub struct Tenure {
     cluster: Mutex<Cluster>,
     /// Held from a decision until it is applied. Reports and reads go on while the store works.
     deciding: Mutex<()>,
+    edits: Mutex<Vec<(NodeId, Edit)>>,
     editions: Mutex<HashMap<Topic, watch::Sender<u64>>>,
     nudge: SyncSender<()>,
     ended: AtomicBool,
@@ -61,6 +66,7 @@ impl Tenure {
             began: Instant::now(),
             cluster: Mutex::new(cluster),
             deciding: Mutex::default(),
+            edits: Mutex::default(),
             editions: Mutex::default(),
             nudge,
             ended: AtomicBool::new(false),
@@ -104,6 +110,37 @@ impl Tenure {
             self.update(|cluster, _| cluster.apply(revision, changes));
         }
         Ok(self.update(outcome)?)
+    }
+
+    /// Like [`Self::decide`], for a decision about one node's record alone. Those that are waiting share a
+    /// transaction, since all the nodes of a cluster stop or start at once. Blocks.
+    pub fn edit<T: Send + 'static>(
+        &self,
+        node: NodeId,
+        edit: impl FnOnce(&Cluster, Time) -> Result<(Vec<Change>, T), Rejection> + Send + 'static,
+    ) -> Result<T, Denial> {
+        let (sender, answers) = mpsc::channel();
+        let edit = move |cluster: &Cluster, now| {
+            let mut changes = Vec::new();
+            let answer = edit(cluster, now).map(|mut made| {
+                changes.append(&mut made.0);
+                made.1
+            });
+            sender.send(answer).ok();
+            changes
+        };
+        lock(&self.edits).push((node, Box::new(edit)));
+        let waiting = |cluster: &Cluster, now| {
+            let (mut edits, mut nodes) = (lock(&self.edits), HashSet::new());
+            let batch = edits.extract_if(.., |(node, _)| nodes.insert(*node)).take(TRANSACTION_OPS);
+            Ok(batch.flat_map(|(_, edit)| edit(cluster, now)).collect())
+        };
+        // The answer is looked for between decisions, when whatever was decided has been stored.
+        loop {
+            if let Some(answer) = self.decide(waiting, |_, _| answers.try_recv().ok().transpose())? {
+                return Ok(answer);
+            }
+        }
     }
 
     /// Takes in a heartbeat that changes no record, or gives it back for [`Self::admit`].
