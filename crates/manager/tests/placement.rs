@@ -8,6 +8,8 @@ use std::time::Instant;
 use parvol_manager::api::{Health, Location, NodeView};
 use parvol_types::NodeId;
 use parvol_types::limits::{CELL_NODES, GIB};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use world::{REPAIR_WAIT, World, location};
 
 fn fill(world: &mut World, volumes: usize) {
@@ -130,6 +132,30 @@ fn replicas_share_a_host_only_where_there_are_fewer_than_three() {
     world.pass(REPAIR_WAIT);
     assert_eq!(most_sharing(&world, |location| Some(&location.host)), 1);
     assert!(world.status().problems.concat().contains("no other node can take"));
+}
+
+/// `settle` fails if the manager goes on moving replicas for ever.
+#[test]
+fn balancing_ends_in_clusters_of_any_shape() {
+    for seed in 0..12 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut world, racks) = (World::new(3), random.random_range(1..=6));
+        for number in 0..6 {
+            for _ in 0..random.random_range(0..30) {
+                let id = world.nodes.len() as u32 + 1;
+                let mut place = location(id, Some(random.random_range(0..racks)));
+                place.host = format!("{:?}-{}", place.rack, random.random_range(0..8));
+                world.add(id, place, random.random_range(1..=4) * 1000 * GIB);
+            }
+            world.create(&format!("v{number}"), random.random_range(1..100)).unwrap();
+            world.settle();
+            let victim = random.random_range(3..=world.nodes.len() as u32);
+            world.node(victim).up = victim == 3;
+            world.pass(REPAIR_WAIT);
+        }
+        assert_eq!(world.status().health, Health::Ok, "seed {seed}");
+        assert_eq!(most_sharing(&world, |location| location.rack.as_ref().or(Some(&location.host))), 1);
+    }
 }
 
 /// The figures of `journal/placement.md`, for the present `CELL_NODES`.

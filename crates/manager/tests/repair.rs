@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parvol_manager::api::{Duty, Farewell, Health, NodeState};
 use parvol_manager::cluster::{Policy, Rejection};
+use parvol_types::limits::GIB;
 use parvol_types::{ClusterId, DiskId, Incarnation, NodeId, TrustId};
 use rand::{Rng, SeedableRng};
 use world::{REPAIR_WAIT, World};
@@ -86,6 +87,41 @@ fn a_new_member_that_dies_midway_is_replaced_in_turn() {
     world.copying = true;
     world.settle();
     assert_whole(&world);
+}
+
+/// Begins to move a replica of one of two chunks from the three nodes to a fourth.
+fn moving_to_a_fourth_node() -> World {
+    let mut world = with_volume(3, 2);
+    world.copying = false;
+    world.add(4, world::location(4, None), 4000 * GIB);
+    world.settle();
+    assert_eq!(world.moves, 1);
+    world
+}
+
+#[test]
+fn a_healthy_replica_is_not_given_up_for_a_new_member_that_is_merely_down() {
+    let mut world = moving_to_a_fourth_node();
+    (world.node(4).up, world.copying) = (false, true);
+    world.pass(REPAIR_WAIT);
+    assert!(
+        world
+            .nodes
+            .values()
+            .take(3)
+            .flat_map(|node| node.disk.replicas.values())
+            .all(|held| held.replica.serial <= 3)
+    );
+    assert_whole(&world);
+}
+
+#[test]
+fn a_copy_to_a_node_that_fills_up_goes_elsewhere() {
+    let mut world = moving_to_a_fourth_node();
+    world.node(4).full = true;
+    world.add(5, world::location(5, None), 4000 * GIB);
+    world.settle();
+    assert!(world.chunks("db").iter().all(|chunk| !chunk.replicas.contains(&NodeId(4))));
 }
 
 #[test]

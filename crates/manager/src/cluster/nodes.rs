@@ -57,6 +57,10 @@ impl Node {
         self.heard.as_ref().filter(|heard| !heard.stopped && now - heard.at < DOWN_AFTER)
     }
 
+    pub fn is_full(&self, now: Time) -> bool {
+        self.live(now).is_some_and(|heard| heard.report.full)
+    }
+
     /// How many replicas its present disk should hold.
     pub fn load(&self) -> usize {
         self.targeted.get(&self.record.disk).copied().unwrap_or(0)

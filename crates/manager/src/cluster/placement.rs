@@ -98,7 +98,7 @@ impl Placer {
                 serves: record.duty == Duty::Serve,
                 counts: record.duty == Duty::Serve && !cluster.is_dead(now, node),
                 up: live.is_some(),
-                full: live.is_some_and(|heard| heard.report.full),
+                full: node.is_full(now),
                 load: node.load(),
                 preferred: node.preferred,
                 sending: 0,

@@ -52,10 +52,9 @@ impl Cluster {
 
     /// One for each chunk that has any, the most endangered first.
     fn needs(&self, now: Time) -> Vec<Need<'_>> {
-        let troubled = self
-            .nodes
-            .values()
-            .filter(|node| node.lost() > 0 || node.record.duty != Duty::Serve || self.is_dead(now, node));
+        let troubled = self.nodes.values().filter(|node| {
+            node.lost() > 0 || node.record.duty != Duty::Serve || node.is_full(now) || self.is_dead(now, node)
+        });
         let chunks: BTreeSet<ChunkId> = troubled.flat_map(|node| node.chunks.keys()).copied().collect();
         let mut needs: Vec<_> = chunks.into_iter().filter_map(|chunk| self.need(now, chunk)).collect();
         needs.sort_by_key(|need| need.serving.in_sync);
@@ -81,7 +80,9 @@ impl Cluster {
             };
             record.target.iter().find(gone).or_else(|| record.target.iter().find(unwanted))
         } else {
-            Some(record.newest()).filter(|member| gone(member) || serving.has_refused(record, member))
+            let stuck = |joiner: &Member| self.nodes[&joiner.replica.node].is_full(now) && !follows(joiner);
+            Some(record.newest())
+                .filter(|member| gone(member) || stuck(member) || serving.has_refused(record, member))
         }?;
         Some(Need { chunk, member, serving })
     }

@@ -82,9 +82,14 @@ impl Tenure {
         let mut cluster = lock(&self.cluster);
         let stirs = cluster.stirs();
         let result = update(&mut cluster, self.now());
-        let editions = lock(&self.editions);
-        for edition in cluster.take_news().iter().filter_map(|topic| editions.get(topic)) {
-            edition.send_modify(|edition| *edition += 1);
+        let mut editions = lock(&self.editions);
+        for topic in cluster.take_news() {
+            if let Some(edition) = editions.get(&topic) {
+                edition.send_modify(|edition| *edition += 1);
+            }
+            if !cluster.has(topic) {
+                editions.remove(&topic);
+            }
         }
         if cluster.stirs() != stirs {
             self.nudge.try_send(()).ok();

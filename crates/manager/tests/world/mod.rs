@@ -19,6 +19,7 @@ pub const REPAIR_WAIT: Duration = Duration::from_secs(60);
 pub struct Node {
     pub up: bool,
     pub suspect: bool,
+    pub full: bool,
     pub location: Location,
     pub capacity_bytes: u64,
     pub trust: TrustId,
@@ -110,6 +111,7 @@ impl World {
         let node = Node {
             up: true,
             suspect: false,
+            full: false,
             location,
             capacity_bytes,
             trust: TrustId(disk.id.0),
@@ -276,6 +278,7 @@ impl World {
         let node = &self.nodes[&id];
         let mut beat = heartbeat(id, node.location.clone(), node.disk.id);
         (beat.report.trust, beat.report.capacity_bytes) = (node.trust, node.capacity_bytes);
+        beat.report.full = node.full;
         for (&chunk, held) in &node.disk.replicas {
             let (reached, in_sync) = (&self.groups[&chunk].reached, self.in_sync(chunk));
             let leader =
