@@ -83,7 +83,7 @@ fn a_takeover_names_the_chunks_that_it_waits_for() {
 fn dev_keeps_its_ports_and_its_data_and_stops_everything() {
     let mut cluster = Cluster::start("--attach db");
     let uri = format!("nbd+unix:///db?socket={}", cluster.path("db.sock").display());
-    wait_until("the volume is attached", || try_qemu_io(&uri, &["write -P 9 0 1M"]));
+    qemu_io(&uri, &["write -P 9 0 1M"]);
     let configs =
         |cluster: &Cluster| ["client.toml", "node-3.toml"].map(|name| fs::read(cluster.path(name)).unwrap());
     let before = configs(&cluster);
@@ -97,6 +97,18 @@ fn dev_keeps_its_ports_and_its_data_and_stops_everything() {
     cluster.start_again("");
     assert_eq!(configs(&cluster), before);
     qemu_io(&cluster.attach("db", "").uri, &["read -P 9 0 1M"]);
+}
+
+#[test]
+fn dev_comes_back_without_a_node_that_cannot_start() {
+    let mut cluster = Cluster::start("");
+    cluster.run("volume create db --size 1G");
+    cluster.stop();
+    fs::remove_dir_all(cluster.path("node-2")).unwrap();
+    fs::write(cluster.path("node-2"), "not a directory").unwrap();
+    cluster.start_again("");
+    assert!(fs::read_to_string(cluster.path("dev.log")).unwrap().contains("node-2 has ended: cannot use"));
+    assert_eq!(cluster.json("status")["health"], "degraded");
 }
 
 #[test]

@@ -13,9 +13,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use parvol_manager::api::{Create, NodeState};
 use parvol_manager::remote::{CallError, Managers};
+use parvol_types::NodeId;
 use parvol_types::limits::{DEFAULT_CHUNK_BYTES, GIB};
 use signal_hook::consts::SIGCHLD;
 use signal_hook::iterator::Signals;
+use tracing::warn;
 
 use self::layout::Layout;
 use self::processes::Processes;
@@ -65,17 +67,16 @@ impl Launcher {
         // The manager comes first and goes last, since nodes leave their marks with it.
         self.until(MANAGER_START, |launcher| {
             for name in &launcher.layout.managers {
-                launcher.processes.ensure(name, &["manager", "run"], name)?;
+                launcher.processes.ensure(name, &["manager", "run"])?;
+                launcher.processes.check(name)?;
             }
             Ok(launcher.managers.ping().err().map(|error| error.to_string()))
         })?;
         self.until(NODE_START, Self::start_nodes)?;
         self.await_leaders()?;
-        let client = self.dir.join("client.toml");
-        let (managers, credential) =
-            (self.layout.manager_addresses.clone(), self.layout.admin_credential.clone());
-        config::write(&client, &ClientConfig { managers, credential })?;
         let uri = volume.map(|name| self.attach(name)).transpose()?;
+        let client = self.dir.join("client.toml");
+        config::write(&client, &self.client_config())?;
 
         let dashboard =
             self.managers.with_patience(PATIENCE).status().map(|status| admin::dashboard(&status).to_owned());
@@ -97,19 +98,35 @@ impl Launcher {
         Ok(())
     }
 
-    /// Gives what is still awaited.
+    /// Gives what is still awaited. A cluster that has run before starts without a node that no longer
+    /// can, as a real one would.
     fn start_nodes(&mut self) -> Result<Option<String>> {
         for name in &self.layout.nodes {
-            self.processes.ensure(name, &["node", "run"], name)?;
+            self.processes.ensure(name, &["node", "run"])?;
         }
-        let nodes = self.managers.nodes().unwrap_or_default();
-        let awaited = |id: &u32| match nodes.iter().find(|node| node.id.0 == *id) {
-            Some(node) => node.state == NodeState::Down,
-            // A node that was removed is not listed, but it is known.
-            None => !self.managers.node((*id).into()).is_ok_and(|node| node.state == NodeState::Removed),
+        let listed = match self.managers.nodes() {
+            Ok(listed) => listed,
+            Err(error) => return Ok(Some(error.to_string())),
         };
-        let late = (1..=self.layout.nodes.len() as u32).find(awaited);
-        Ok(late.map(|id| format!("node {id} does not report; see node-{id}.log")))
+        let mut failures = Vec::new();
+        for (id, name) in (1..).map(NodeId).zip(&self.layout.nodes) {
+            // A node that was removed is not listed, but it is known.
+            let known =
+                listed.iter().find(|node| node.id == id).cloned().or_else(|| self.managers.node(id).ok());
+            match (self.processes.check(name), known.map(|node| node.state)) {
+                (Err(failure), None) => return Err(failure),
+                (Err(failure), Some(_)) => failures.push(failure),
+                (Ok(()), None | Some(NodeState::Down)) => {
+                    return Ok(Some(format!("{name} does not report; see {name}.log")));
+                }
+                (Ok(()), Some(_)) => {}
+            }
+        }
+        if failures.len() == self.layout.nodes.len() {
+            return Err(failures.swap_remove(0));
+        }
+        failures.iter().for_each(|failure| warn!("{failure}"));
+        Ok(None)
     }
 
     fn await_leaders(&mut self) -> Result<()> {
@@ -124,6 +141,11 @@ impl Launcher {
         })
     }
 
+    fn client_config(&self) -> ClientConfig {
+        let Layout { manager_addresses, admin_credential, .. } = &self.layout;
+        ClientConfig { managers: manager_addresses.clone(), credential: admin_credential.clone() }
+    }
+
     /// Gives the volume's URI.
     fn attach(&mut self, name: &str) -> Result<String> {
         if let Err(CallError::NotFound(_)) = self.managers.volume(name) {
@@ -133,19 +155,17 @@ impl Launcher {
         }
         let socket = self.dir.join(format!("{name}.sock"));
         let socket = socket.to_str().context("the directory's name must be UTF-8")?;
+        config::write(&self.dir.join(format!("{GATEWAY}.toml")), &self.client_config())?;
         let pid_file = format!("--pid-file={}/{GATEWAY}.pid", self.dir.display());
-        self.processes.ensure(
-            GATEWAY,
-            &["attach", name, "--force", "--socket", socket, &pid_file],
-            "client",
-        )?;
-        self.until(NODE_START, |_| {
+        self.processes.ensure(GATEWAY, &["attach", name, "--force", "--socket", socket, &pid_file])?;
+        self.until(NODE_START, |launcher| {
+            launcher.processes.check(GATEWAY)?;
             Ok(UnixStream::connect(socket).err().map(|_| format!("{name} is not ready; see {GATEWAY}.log")))
         })?;
         Ok(format!("nbd+unix:///{name}?socket={socket}"))
     }
 
-    /// Waits until `awaited` gives nothing. Fails if it takes too long, a process ends or a signal comes.
+    /// Waits until `awaited` gives nothing. Fails if it takes too long or a signal comes.
     fn until(
         &mut self,
         limit: Duration,
@@ -155,7 +175,7 @@ impl Launcher {
         while let Some(reason) = awaited(self)? {
             self.stopping |= self.signals.pending().any(|signal| signal != SIGCHLD);
             ensure!(!self.stopping && start.elapsed() < limit, "{reason}");
-            self.processes.check()?;
+            self.processes.reap();
             thread::sleep((start.elapsed() / 20).clamp(Duration::from_millis(5), Duration::from_millis(250)));
         }
         Ok(())
@@ -163,8 +183,8 @@ impl Launcher {
 
     fn idle(&mut self) {
         while !self.stopping {
-            for (name, status) in self.processes.reap() {
-                tracing::warn!("{name} has ended ({status}), and is not restarted");
+            for name in self.processes.reap() {
+                self.processes.check(&name).unwrap_or_else(|end| warn!("{end}; it is not restarted"));
             }
             self.stopping = self.signals.wait().any(|signal| signal != SIGCHLD);
         }

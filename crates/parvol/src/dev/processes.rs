@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::env;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -23,23 +23,25 @@ pub struct Processes {
     dir: PathBuf,
     /// Those started here that have not been seen to end.
     children: BTreeMap<String, Child>,
+    /// Those that have, and how.
+    ended: BTreeMap<String, ExitStatus>,
 }
 
 impl Processes {
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.to_owned(), children: BTreeMap::new() }
+        Self { dir: dir.to_owned(), children: BTreeMap::new(), ended: BTreeMap::new() }
     }
 
-    /// Starts `parvol ARGUMENTS --config DIR/CONFIG.toml` under this name, unless it is running.
-    pub fn ensure(&mut self, name: &str, arguments: &[&str], config: &str) -> Result<()> {
-        if self.pid(name).is_some() {
+    /// Starts `parvol ARGUMENTS --config DIR/NAME.toml`, unless it runs or has run.
+    pub fn ensure(&mut self, name: &str, arguments: &[&str]) -> Result<()> {
+        if self.ended.contains_key(name) || self.pid(name).is_some() {
             return Ok(());
         }
         let log = File::options().create(true).append(true).open(self.file(name, "log"))?;
         let child = Command::new(env::current_exe()?)
             .args(arguments)
             .arg("--config")
-            .arg(self.file(config, "toml"))
+            .arg(self.file(name, "toml"))
             .arg("--supervised")
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
@@ -50,25 +52,26 @@ impl Processes {
         Ok(())
     }
 
-    /// Collects the processes that have ended, and says how each did.
-    pub fn reap(&mut self) -> Vec<(String, String)> {
-        let mut ended = Vec::new();
-        self.children.retain(|name, child| match child.try_wait() {
-            Ok(Some(status)) => {
-                ended.push((name.clone(), status.to_string()));
-                false
-            }
-            _ => true,
+    /// Collects the processes that have ended, and names them.
+    pub fn reap(&mut self) -> Vec<String> {
+        let mut names = Vec::new();
+        self.children.retain(|name, child| {
+            let Ok(Some(status)) = child.try_wait() else { return true };
+            self.ended.insert(name.clone(), status);
+            names.push(name.clone());
+            false
         });
-        ended
+        names
     }
 
-    /// Fails, with its last words, if a process has ended.
-    pub fn check(&mut self) -> Result<()> {
-        let Some((name, status)) = self.reap().into_iter().next() else { return Ok(()) };
-        let log = fs::read_to_string(self.file(&name, "log")).unwrap_or_default();
-        let words = log.lines().last().and_then(|line| line.strip_prefix("parvol: "));
-        bail!("{name} did not start: {}", words.unwrap_or(&format!("it ended with {status}; see its log")))
+    /// Fails, with its last words, if the process has been seen to end.
+    pub fn check(&self, name: &str) -> Result<()> {
+        let Some(status) = self.ended.get(name) else { return Ok(()) };
+        let log = fs::read_to_string(self.file(name, "log")).unwrap_or_default();
+        match log.lines().last().and_then(|line| line.strip_prefix("parvol: ")) {
+            Some(words) => bail!("{name} has ended: {words}"),
+            None => bail!("{name} has ended ({status})"),
+        }
     }
 
     /// Stops these together, and waits until they have gone.
