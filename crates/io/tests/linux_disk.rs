@@ -145,20 +145,14 @@ fn victim_setting_marks() {
     }
 }
 
-const RACED_BYTES: usize = 1 << 20;
-
 #[test]
-fn no_write_of_a_killed_process_lands_after_its_successor_has_the_disk() {
+fn a_restart_waits_out_a_process_that_was_killed_while_writing() {
     let directory = on_disk();
-    let path = directory.path().join("log");
     for _ in 0..3 {
         kill_during("victim_writing", directory.path(), || {
-            let mut disk = Reactor::new().unwrap().open_disk(&path).unwrap();
-            disk.submit(0, DiskOp::Write { offset: 0, bytes: filled(BLOCK, 2), sync: false });
-            disk.wait().unwrap().result.unwrap();
+            let mut disk = Reactor::new().unwrap().open_disk(&directory.path().join("log")).unwrap();
+            assert_eq!(*read(&mut disk, 0, BLOCK).unwrap(), [1; BLOCK]);
         });
-        let mut disk = Reactor::new().unwrap().open_disk(&path).unwrap();
-        assert_eq!(*read(&mut disk, 0, BLOCK).unwrap(), [2; BLOCK]);
     }
 }
 
@@ -167,7 +161,7 @@ fn no_write_of_a_killed_process_lands_after_its_successor_has_the_disk() {
 fn victim_writing() {
     let Some(directory) = std::env::var_os("VICTIM_DIRECTORY") else { return };
     let mut disk = Reactor::new().unwrap().open_disk(&Path::new(&directory).join("log")).unwrap();
-    let bytes = filled(RACED_BYTES, 1);
+    let bytes = filled(1 << 20, 1);
     let write = || DiskOp::Write { offset: 0, bytes: bytes.clone(), sync: false };
     (0..64).for_each(|_| disk.submit(0, write()));
     disk.wait();

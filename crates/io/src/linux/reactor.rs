@@ -73,7 +73,6 @@ impl Reactor {
     pub fn open_disk(&mut self, path: &Path) -> Result<DirectDisk, OpenError> {
         let disk = DirectDisk::open(path)?;
         self.sockets.wake_on(&*disk.ring.borrow()).map_err(OpenError::at(path))?;
-        self.sockets.wake_on(&disk.ring.borrow().aio_bell).map_err(OpenError::at(path))?;
         self.rings.retain(|ring| ring.strong_count() > 0);
         self.rings.push(Rc::downgrade(&disk.ring));
         Ok(disk)
@@ -113,13 +112,11 @@ impl Reactor {
                     self.rings.iter().filter_map(Weak::upgrade).any(|ring| ring.borrow().is_busy());
                 now + self.poller.window(now, disk_busy)
             });
-            timeout = if now < poll_until || self.sockets.has_work() {
-                static YIELD: std::sync::LazyLock<bool> =
-                    std::sync::LazyLock::new(|| std::env::var_os("PARVOL_YIELD").is_some());
-                self.poller.pause(now);
-                if *YIELD {
-                    std::thread::yield_now();
-                }
+            timeout = if self.sockets.has_work() {
+                Some(Duration::ZERO)
+            } else if now < poll_until {
+                std::thread::yield_now();
+                self.poller.note_yield(now, self::now());
                 Some(Duration::ZERO)
             } else {
                 deadline.map(|deadline| deadline - now)

@@ -21,25 +21,6 @@ const SUBMISSION_SLOTS: u32 = 64;
 /// that takes longer than the copy.
 const COPY_INLINE_BYTES: usize = 1 << 20;
 
-/// Ways of making a write durable, chosen by `PARVOL_SYNC` while they are being compared.
-#[derive(Clone, Copy, PartialEq)]
-enum Mode {
-    Dsync,
-    Aio,
-    WriteThenSync,
-    WriteThenBlockingSync,
-}
-
-static MODE: std::sync::LazyLock<Mode> =
-    std::sync::LazyLock::new(|| match std::env::var("PARVOL_SYNC").as_deref() {
-        Ok("aio") => Mode::Aio,
-        Ok("separate") => Mode::WriteThenSync,
-        Ok("blocking") => Mode::WriteThenBlockingSync,
-        _ => Mode::Dsync,
-    });
-
-const SHARED_SYNC: u64 = u64::MAX;
-
 struct Job {
     token: u64,
     op: DiskOp,
@@ -65,7 +46,7 @@ impl Job {
             }
             DiskOp::Write { offset, bytes, sync } => opcode::Write::new(fd, bytes[done..].as_ptr(), len)
                 .offset(*offset + done as u64)
-                .rw_flags(if *sync && *MODE == Mode::Dsync { libc::RWF_DSYNC } else { 0 })
+                .rw_flags(if *sync { libc::RWF_DSYNC } else { 0 })
                 .build(),
             DiskOp::Sync => opcode::Fsync::new(fd).flags(FsyncFlags::DATASYNC).build(),
         }
@@ -81,10 +62,6 @@ pub struct Ring {
     /// Owns the memory that the kernel is using.
     flying: Slab<Job>,
     done: VecDeque<Completion>,
-    aio: u64,
-    pub aio_bell: std::os::fd::OwnedFd,
-    unsynced: Vec<Job>,
-    syncing: Vec<Job>,
 }
 
 impl Ring {
@@ -96,26 +73,7 @@ impl Ring {
         let cooperative = builder.clone().setup_coop_taskrun().build(SUBMISSION_SLOTS);
         let ring = cooperative.or_else(|_| builder.build(SUBMISSION_SLOTS))?;
         let (waiting, flying, done) = Default::default();
-        let mut aio = 0u64;
-        if *MODE == Mode::Aio {
-            // SAFETY: it writes one word.
-            assert_eq!(unsafe { libc::syscall(libc::SYS_io_setup, DISK_DEPTH, &raw mut aio) }, 0);
-        }
-        let aio_bell = rustix::event::eventfd(0, rustix::event::EventfdFlags::CLOEXEC)?;
-        let (unsynced, syncing) = Default::default();
-        Ok(Self {
-            ring,
-            file,
-            size_bytes,
-            in_memory,
-            waiting,
-            flying,
-            done,
-            aio,
-            aio_bell,
-            unsynced,
-            syncing,
-        })
+        Ok(Self { ring, file, size_bytes, in_memory, waiting, flying, done })
     }
 
     /// As of the writes that have finished. Asking the kernel would make it stamp the next write
@@ -137,9 +95,7 @@ impl Ring {
         self.reap();
         while self.flying.len() < DISK_DEPTH && !self.waiting.is_empty() {
             self.fill();
-            if *MODE != Mode::Aio {
-                self.enter(0);
-            }
+            self.enter(0);
             self.reap();
         }
         !self.done.is_empty()
@@ -154,7 +110,7 @@ impl Ring {
 
     pub fn wait(&mut self) -> Option<Completion> {
         while !self.turn() && self.is_busy() {
-            self.enter(usize::from(*MODE != Mode::Aio));
+            self.enter(1);
         }
         self.done.pop_front()
     }
@@ -169,23 +125,6 @@ impl Ring {
                 continue;
             }
             let key = self.flying.insert(job);
-            if let (Mode::Aio, DiskOp::Write { offset, bytes, .. }) = (*MODE, &self.flying[key].op) {
-                let (fd, bell) = (self.file.as_raw_fd() as u64, self.aio_bell.as_raw_fd() as u64);
-                let (address, len) = (bytes.as_ptr() as u64, bytes.len() as u64);
-                let iocb = [
-                    key as u64,
-                    (libc::RWF_DSYNC as u64) << 32,
-                    1 | fd << 32,
-                    address,
-                    len,
-                    *offset,
-                    0,
-                    1 | bell << 32,
-                ];
-                // SAFETY: that is the layout of an iocb, and `flying` owns the bytes.
-                assert_eq!(unsafe { libc::syscall(libc::SYS_io_submit, self.aio, 1, &iocb.as_ptr()) }, 1);
-                continue;
-            }
             let entry = self.flying[key].entry(Fd(self.file.as_raw_fd())).user_data(key as u64);
             // SAFETY: the entry points into heap memory that `flying` owns, and that nothing touches
             // or frees until its completion has been reaped; `drop` waits for that.
@@ -215,46 +154,9 @@ impl Ring {
     }
 
     fn reap(&mut self) {
-        if *MODE == Mode::Aio && self.is_busy() {
-            let (mut events, now) = ([[0u64; 4]; 16], [0u64; 2]);
-            // SAFETY: those are the layouts of io_event and timespec.
-            let count =
-                unsafe { libc::syscall(libc::SYS_io_getevents, self.aio, 0, 16, &raw mut events, &now) };
-            for event in &events[..count.max(0) as usize] {
-                let job = self.flying.remove(event[0] as usize);
-                assert_eq!(event[2], job.len() as u64);
-                self.finish(job, Ok(()));
-            }
-        }
-        self.reap_ring();
-        if !self.unsynced.is_empty() && self.syncing.is_empty() {
-            self.syncing = std::mem::take(&mut self.unsynced);
-            if *MODE == Mode::WriteThenBlockingSync {
-                self.file.sync_data().expect("an experiment");
-                self.synced();
-            } else {
-                self.waiting.push_front(Job { token: SHARED_SYNC, op: DiskOp::Sync, done_bytes: 0 });
-            }
-        }
-    }
-
-    fn synced(&mut self) {
-        std::mem::take(&mut self.syncing).into_iter().for_each(|job| self.finish(job, Ok(())));
-    }
-
-    fn reap_ring(&mut self) {
         loop {
             let Some(entry) = self.ring.completion().next() else { return };
             let mut job = self.flying.remove(entry.user_data() as usize);
-            if *MODE != Mode::Dsync {
-                assert_eq!(entry.result() as usize, job.len());
-                if job.token == SHARED_SYNC {
-                    self.synced()
-                } else {
-                    self.unsynced.push(job)
-                }
-                continue;
-            }
             match usize::try_from(entry.result()) {
                 Err(_) => self.finish(job, Err(io::Error::from_raw_os_error(-entry.result()))),
                 Ok(len) if job.done_bytes + len == job.len() => self.finish(job, Ok(())),

@@ -1,0 +1,47 @@
+use super::*;
+
+fn at(micros: u64) -> Time {
+    Time { nanos: micros * 1000 }
+}
+
+/// Whether it polls after each of these events.
+fn polls_after(poller: &mut Poller, micros: impl Iterator<Item = u64>) -> Vec<bool> {
+    let polls = |now| {
+        poller.note_event(now);
+        !poller.window(now, false).is_zero()
+    };
+    micros.map(at).map(polls).collect()
+}
+
+#[test]
+fn heartbeats_never_make_it_poll() {
+    let rounds = (0..100).flat_map(|round| (0..80).map(move |peer| round * 100_000 + peer * 10));
+    assert!(!polls_after(&mut Poller::default(), rounds).contains(&true));
+}
+
+#[test]
+fn it_polls_under_load_and_stops_soon_after() {
+    let mut poller = Poller::default();
+    let polls = polls_after(&mut poller, (0..4000).map(|event| event * 250));
+    assert!(!polls[200..].contains(&false));
+    assert!(poller.window(at(1_060_000), false).is_zero());
+}
+
+#[test]
+fn a_stray_stall_changes_nothing_and_repeated_ones_make_it_sleep_for_a_while() {
+    let mut poller = Poller::default();
+    poller.note_yield(at(0), at(60_000_000));
+    assert_eq!(poller.window(at(60_000_000), true), WINDOW);
+
+    let mut now = at(60_000_000);
+    let mut stalled = Duration::ZERO;
+    while now < at(160_000_000) {
+        let next = now + LONGEST_STALL;
+        if !poller.window(now, true).is_zero() {
+            poller.note_yield(now, next);
+            stalled += LONGEST_STALL;
+        }
+        now = next;
+    }
+    assert!((400..=600).contains(&stalled.as_millis()), "{stalled:?} of 100 s");
+}
