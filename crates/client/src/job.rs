@@ -6,6 +6,7 @@
 
 use std::mem::take;
 
+use parvol_types::meters::VolumeMeters;
 use parvol_types::request::{BorderId, Decision, Op, Outcome, Refusal};
 use parvol_types::{Range, Time};
 use parvol_wire::{Answer, Ask, Payload};
@@ -230,6 +231,24 @@ impl Job {
 
     pub fn is_overdue(&self) -> bool {
         self.overdue
+    }
+
+    /// Counts it, if it has just ended well and its caller still waits.
+    pub fn record_success(&self, now: Time, meters: &mut VolumeMeters) {
+        if !self.has_ended() || self.overdue || self.result.is_err() {
+            return;
+        }
+        match self.kind {
+            Kind::Extents => {}
+            Kind::Read => {
+                meters.reads.record(now - self.submitted);
+                meters.read_bytes += self.pieces.iter().map(|piece| piece.range.len).sum::<u64>();
+            }
+            Kind::Write | Kind::BorderWrite | Kind::Zero => {
+                meters.writes.record(now - self.submitted);
+                meters.write_bytes += self.data_bytes;
+            }
+        }
     }
 
     /// What to tell the caller of a job that has ended.

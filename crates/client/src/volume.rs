@@ -7,6 +7,7 @@ use std::time::Duration;
 use parvol_io::{Net, NetEvent};
 use parvol_types::control::Layout;
 use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, MAX_REQUEST_BYTES};
+use parvol_types::meters::VolumeMeters;
 use parvol_types::request::Refusal;
 use parvol_types::{Epoch, Time};
 use parvol_wire::{Answer, Ask};
@@ -76,6 +77,7 @@ pub struct Volume {
     awaited: Load,
     overdue: Load,
     completions: VecDeque<Completion>,
+    meters: VolumeMeters,
 }
 
 impl Volume {
@@ -99,6 +101,7 @@ impl Volume {
             awaited: Load::default(),
             overdue: Load::default(),
             completions: VecDeque::new(),
+            meters: VolumeMeters::default(),
         })
     }
 
@@ -115,6 +118,12 @@ impl Volume {
     /// The chunks that have left a request unanswered for `patience` or longer.
     pub fn stalled_chunks(&self, now: Time, patience: Duration) -> Vec<u32> {
         self.sessions.router.stalled_chunks(now, patience)
+    }
+
+    /// What the attachment has measured of its requests.
+    pub fn meters(&self, now: Time) -> VolumeMeters {
+        let oldest_wait = self.jobs.values().next().map_or(Duration::ZERO, |job| now - job.submitted);
+        VolumeMeters { in_flight: self.jobs.len() as u64, oldest_wait, ..self.meters.clone() }
     }
 
     /// The layout in use.
@@ -188,7 +197,7 @@ impl Volume {
     pub fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
         self.sessions.router.handle(now, net, event);
         while let Some(answered) = self.sessions.router.poll() {
-            self.answered(answered);
+            self.answered(now, answered);
         }
     }
 
@@ -235,7 +244,7 @@ impl Volume {
         }
     }
 
-    fn answered(&mut self, answered: Answered) {
+    fn answered(&mut self, now: Time, answered: Answered) {
         let (chunk, id) = (answered.chunk, answered.request);
         if let Ask::Command(command) = &answered.ask {
             self.sessions.answered(chunk, command.seq);
@@ -247,7 +256,9 @@ impl Volume {
             _ => {}
         }
         if let Some(id) = id {
-            self.jobs.get_mut(&id).expect("a call has a job").answered(answered, &mut self.sessions);
+            let job = self.jobs.get_mut(&id).expect("a call has a job");
+            job.answered(answered, &mut self.sessions);
+            job.record_success(now, &mut self.meters);
             self.retire_if_ended(id);
         } else if let (Ok(Answer::Outcome(outcome)), None) = (answered.result, self.stopped) {
             self.takeover.answered(chunk, &answered.ask, outcome, &mut self.sessions);
@@ -279,6 +290,7 @@ impl Volume {
             && now >= job.submitted + timeout
         {
             self.completions.push_back(Completion { id, result: Err(job.time_out(&mut self.sessions)) });
+            self.meters.failures += 1;
             self.awaited.remove(job);
             self.overdue.add(job);
             self.next_to_time_out = RequestId(id.0 + 1);
@@ -296,7 +308,9 @@ impl Volume {
             self.overdue.remove(&job);
         } else {
             self.awaited.remove(&job);
-            self.completions.push_back(Completion { id, result: job.into_result() });
+            let result = job.into_result();
+            self.meters.failures += u64::from(result.is_err());
+            self.completions.push_back(Completion { id, result });
         }
     }
 }

@@ -244,6 +244,11 @@ impl Group {
         matches!(self.role, Role::Leader(_)) && self.serving_leader().is_ok()
     }
 
+    /// Whether some slot before this one is not yet durable here.
+    pub fn has_hole_before(&self, index: Index) -> bool {
+        self.log.accepted.stored.prefix().0 + 1 < index.0
+    }
+
     /// The slots that it has applied.
     pub fn applied(&self) -> &crate::Marks<Index> {
         &self.log.applied

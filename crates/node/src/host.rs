@@ -8,7 +8,7 @@ use parvol_io::{Disk, Net, Witness};
 use parvol_store::ReadId;
 use parvol_types::control::NodeCounters;
 use parvol_types::limits::{HEADROOM_BYTES, NODE_COPIES};
-use parvol_types::{ChunkId, DiskId, EntryId, Index, Range, ReplicaId, Time, TrustId};
+use parvol_types::{ChunkId, DiskId, EntryId, Histogram, Index, Range, ReplicaId, Time, TrustId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -28,6 +28,9 @@ pub(crate) struct Host {
     pub trust: TrustId,
     pub peers: Peers,
     pub counters: NodeCounters,
+    pub started: Time,
+    pub write_times: Histogram,
+    pub read_times: Histogram,
     /// The store's reads in flight.
     pub reads: BTreeMap<ReadId, Reading>,
     /// What those reads will return, and what requests hold while they wait.

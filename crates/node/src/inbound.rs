@@ -237,7 +237,7 @@ fn from_client(
     frame: Frame<Request>,
 ) {
     let Request { tag, chunk, ask } = frame.header;
-    let client = Client { conn, tag };
+    let client = Client { conn, tag, asked_at: turn.host.now };
     if ask == Ask::Ping {
         client.answer(turn, Ok(Answer::Pong));
     } else if chunk.volume != volume || !access::may_ask(turn.net.standing(conn), &ask) {

@@ -88,6 +88,9 @@ impl Node {
                 trust: found.trust,
                 peers: Default::default(),
                 counters: NodeCounters::default(),
+                started: now,
+                write_times: Default::default(),
+                read_times: Default::default(),
                 reads: Default::default(),
                 held_bytes: 0,
                 blocked: Default::default(),
@@ -273,7 +276,7 @@ fn on_store_event(
     match event {
         Event::Appended { chunk, id } => {
             if let Some(replica) = replicas.touch(chunk) {
-                replica.on_appended(id);
+                replica.on_appended(turn.host, id);
             }
         }
         Event::Saved { chunk, ticket } => {

@@ -3,6 +3,7 @@
 use parvol_consensus::State;
 use parvol_types::control::{Assignment, NodeReport, Orders};
 use parvol_types::limits::MAX_CHUNK_BYTES;
+use parvol_types::meters::NodeMeters;
 
 use crate::Node;
 use crate::replica::Replica;
@@ -102,6 +103,12 @@ impl Node {
             full: self.host.is_full(),
             replicas: self.replicas.iter().map(Replica::report).collect(),
             counters: self.host.counters,
+            meters: NodeMeters {
+                uptime: self.host.now - self.host.started,
+                writes: self.host.write_times.clone(),
+                reads: self.host.read_times.clone(),
+                store: self.host.store.meters(),
+            },
         }
     }
 }

@@ -240,7 +240,8 @@ impl Replica {
         self.store_payload(turn, payload);
     }
 
-    pub fn on_appended(&mut self, id: EntryId) {
+    pub fn on_appended(&mut self, host: &mut Host, id: EntryId) {
+        host.counters.entries_past_holes += u64::from(self.group.has_hole_before(id.index));
         self.group.handle_appended(id);
     }
 

@@ -66,6 +66,7 @@ pub struct Compaction {
     reading: BTreeMap<ReadId, Patch>,
     /// The waste that the last sweep could do nothing about, which must not start another.
     stubborn: u64,
+    pub moved_bytes: u64,
 }
 
 impl Compaction {
@@ -133,6 +134,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         let unchanged = self.state.map(patch.chunk).extents(patch.span()).eq(patch.extents.iter().copied());
         match answer {
             Ok(payload) if unchanged && !self.failed && self.may_borrow(patch.blocks()) => {
+                self.compaction.moved_bytes += payload.len() as u64;
                 // Each new extent inherits the stamps of those that it replaces.
                 self.put_in_background(patch.chunk, byte_range(patch.span()).offset, &payload, Index(0));
             }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use parvol_io::{Disk, DiskOp};
 use parvol_types::limits::{BATCHES_IN_FLIGHT, KIB, SECTOR_BYTES};
-use parvol_types::{ChunkId, EntryId, Time};
+use parvol_types::{ChunkId, EntryId, Histogram, Time};
 
 use crate::batch::{self, Header};
 use crate::device::{Device, Purpose, joined};
@@ -91,6 +91,10 @@ pub struct Lanes {
     /// What reads must take from memory, by block.
     unwritten: BTreeMap<u32, Bytes>,
     backlog_bytes: u64,
+    /// When the batches that have just ended began. Only the next launch is told the time.
+    landed: Vec<Time>,
+    pub sync_times: Histogram,
+    pub written_bytes: u64,
 }
 
 impl Lanes {
@@ -210,6 +214,7 @@ impl Lanes {
         device: &mut Device<impl Disk>,
         now: Time,
     ) {
+        self.landed.drain(..).for_each(|started| self.sync_times.record(now - started));
         for (index, lane) in self.lanes.iter_mut().enumerate() {
             let depth = DEPTHS[if awaited { index.min(LARGE) } else { index }];
             while lane.in_flight < depth
@@ -252,7 +257,9 @@ impl Lanes {
         if flight.writes > 0 {
             return Vec::new();
         }
-        let Flight { lane, batch, .. } = self.flights.remove(&key).expect("the batch is in flight");
+        let Flight { lane, batch, started, .. } = self.flights.remove(&key).expect("the batch is in flight");
+        self.landed.push(started);
+        self.written_bytes += batch.payload_bytes;
         self.lanes[lane].in_flight -= 1;
         self.backlog_bytes -= batch.payload_bytes;
         for (block, bytes) in batch.parts {

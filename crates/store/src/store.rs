@@ -8,6 +8,7 @@ use parvol_io::{Disk, Witness};
 use parvol_types::limits::{
     MAX_CHUNK_BYTES, MAX_ENTRY_HEADER_BYTES, MAX_REQUEST_BYTES, MAX_STATE_BYTES, SECTOR_BYTES,
 };
+use parvol_types::meters::StoreMeters;
 use parvol_types::{ChunkId, EntryId, Index, Range, Time};
 
 use crate::checkpoint::Checkpoints;
@@ -181,6 +182,17 @@ impl<D: Disk, W: Witness> Store<D, W> {
             file_bytes: self.space.total() * BLOCK_BYTES,
             capacity_bytes: capacity * BLOCK_BYTES,
             full: self.room_blocks() + (capacity - self.space.total()) < self.growth.wanted_blocks().max(1),
+        }
+    }
+
+    /// What it has measured since it was opened.
+    pub fn meters(&self) -> StoreMeters {
+        StoreMeters {
+            syncs: self.lanes.sync_times.clone(),
+            written_bytes: self.lanes.written_bytes,
+            compacted_bytes: self.compaction.moved_bytes,
+            file_bytes: self.space.total() * BLOCK_BYTES,
+            waste_bytes: self.state.totals.waste_sectors * parvol_types::limits::SECTOR_BYTES,
         }
     }
 

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::meters::NodeMeters;
 use crate::{ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, ReplicaId, Term, TrustId, VolumeId};
 
 /// Where a node listens.
@@ -113,6 +114,8 @@ pub struct NodeReport {
     pub replicas: Vec<ReplicaReport>,
     /// What it has done since it started.
     pub counters: NodeCounters,
+    /// How that went.
+    pub meters: NodeMeters,
 }
 
 /// What a node says of one replica. It does not change while the group is healthy.
@@ -167,6 +170,8 @@ pub struct NodeCounters {
     pub holes_filled: u64,
     /// Slots that a merge made no-ops.
     pub holes_skipped: u64,
+    /// Entries that became durable here while an earlier one was not.
+    pub entries_past_holes: u64,
     /// Entries read back from the log for another replica.
     pub entries_resent: u64,
     /// Passes of streamed copies finished as the source.

@@ -2,12 +2,15 @@
 
 pub mod access;
 pub mod control;
+mod histogram;
 mod ids;
 pub mod limits;
+pub mod meters;
 mod range;
 pub mod request;
 mod time;
 
+pub use histogram::Histogram;
 pub use ids::*;
 pub use range::Range;
 pub use time::Time;

@@ -181,3 +181,12 @@ pub const TRANSACTION_BYTES: usize = 1400 * KIB as usize;
 pub const CELL_NODES: usize = 32;
 /// The largest body that a manager or one of its clients reads.
 pub const MAX_CONTROL_BYTES: usize = 64 * MIB as usize;
+
+// Measurements
+
+/// The buckets of a histogram. They reach from 4 µs to a minute.
+pub const HISTOGRAM_BUCKETS: usize = 92;
+/// How many seconds of the cluster's rates a manager keeps for plots.
+pub const HISTORY_SECONDS: usize = 300;
+/// How many recent events it keeps.
+pub const RECENT_EVENTS: usize = 100;

@@ -18,9 +18,15 @@ fn a_stalled_chunk_waits_for_ever_and_holds_up_no_other() {
     assert_eq!(rig.ask(write(CHUNK, 512, 2)), DONE);
     rig.pass(millis(600_000));
     assert_eq!(rig.owner.volume.stalled_chunks(rig.now(), millis(1000)), [0]);
+    let meters = rig.owner.volume.meters(rig.now());
+    assert_eq!((meters.writes.count(), meters.in_flight), (1, 2));
+    assert!(meters.oldest_wait >= millis(600_000));
     rig.script.leaders[0] = Some(NODES[1]);
     assert_eq!((rig.ending(stalled), rig.ending(zeroing)), (DONE, DONE));
     assert_eq!(rig.ask(read(CHUNK, 512)), data(512, 2));
+    let meters = rig.owner.volume.meters(rig.now());
+    assert_eq!((meters.writes.count(), meters.write_bytes, meters.read_bytes), (3, 1024, 512));
+    assert!(meters.writes.sum() >= millis(1_200_000) && meters.reads.sum() < millis(1000));
 }
 
 #[test]

@@ -66,6 +66,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         full: false,
         replicas: Vec::new(),
         counters: NodeCounters::default(),
+        meters: Default::default(),
     };
     Heartbeat { location, incarnation: Incarnation(1), version: 0, since: None, gone: Vec::new(), report }
 }

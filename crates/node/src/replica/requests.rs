@@ -28,6 +28,7 @@ const PARK_RETRY: Duration = Duration::from_millis(5);
 pub(crate) struct Client {
     pub conn: Conn,
     pub tag: u64,
+    pub asked_at: Time,
 }
 
 impl Client {
@@ -40,7 +41,6 @@ struct Request {
     client: Client,
     ask: Ask,
     payload: Payload,
-    expires: Time,
 }
 
 /// A read whose blocks are chosen, and that waits for them or for its round.
@@ -63,7 +63,7 @@ pub(super) struct Requests {
 impl Replica {
     pub fn on_request(&mut self, turn: &mut Turn, client: Client, ask: Ask, payload: Payload) {
         turn.host.pace.note_foreground(turn.host.now);
-        self.serve(turn, Request { client, ask, payload, expires: turn.host.now + PARK });
+        self.serve(turn, Request { client, ask, payload });
     }
 
     /// Tries the parked requests again. Returns whether any got further.
@@ -211,7 +211,7 @@ type Started = (Round, Answer, Option<ReadId>);
 impl Requests {
     fn park_or_refuse(&mut self, turn: &mut Turn, request: Request, refusal: Refusal) {
         let host = &mut *turn.host;
-        if host.now < request.expires
+        if host.now < request.client.asked_at + PARK
             && self.parked.len() < REPLICA_REQUESTS
             && host.held_bytes < NODE_HELD_BYTES
         {
@@ -225,6 +225,7 @@ impl Requests {
     pub fn on_answer(&mut self, turn: &mut Turn, asked: Asked, outcome: Outcome) {
         if let Some(client) = self.admitted.remove(&asked) {
             turn.host.counters.writes += 1;
+            turn.host.write_times.record(turn.host.now - client.asked_at);
             client.answer(turn, Ok(Answer::Outcome(outcome)));
         }
     }
@@ -267,7 +268,10 @@ impl Requests {
             client.answer(turn, Err(Refusal::Busy));
             return true;
         }
-        turn.host.counters.reads += u64::from(answer == Answer::Data);
+        if answer == Answer::Data {
+            turn.host.counters.reads += 1;
+            turn.host.read_times.record(turn.host.now - client.asked_at);
+        }
         turn.host.counters.read_bytes += payload.len() as u64;
         parvol_wire::send_with(
             turn.net,

@@ -74,6 +74,25 @@ fn a_short_absence_is_caught_up_from_the_log() {
     cluster.check();
     let leader = cluster.counters(0);
     assert_eq!((leader.copies, leader.entries_resent, leader.elections), (0, 200, 1));
+    let meters = cluster.report(0).meters;
+    assert_eq!((meters.writes.count(), meters.reads.count()), (leader.writes, leader.reads));
+    assert_eq!(meters.store.written_bytes, 200 * PAGE);
+    assert!(!meters.store.syncs.sum().is_zero() && !meters.writes.sum().is_zero());
+}
+
+#[test]
+fn entries_pass_holes_only_when_several_are_in_flight() {
+    let mut cluster = Cluster::start(1, |_| {});
+    let passed = |cluster: &Cluster| (0..3).map(|at| cluster.counters(at).entries_past_holes).sum::<u64>();
+    cluster.settle();
+    let before = passed(&cluster);
+    for page in 0..20 {
+        cluster.write([page]);
+        cluster.settle();
+    }
+    assert_eq!(passed(&cluster), before);
+    cluster.write(0..200);
+    assert!(passed(&cluster) > before);
 }
 
 #[test]

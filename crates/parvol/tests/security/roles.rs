@@ -131,6 +131,7 @@ fn only_a_node_speaks_as_that_node() {
         full: false,
         replicas: Vec::new(),
         counters: Default::default(),
+        meters: Default::default(),
     };
     let location = Location { address: cluster.address("node-2"), host: "elsewhere".into(), rack: None };
     let empty_disk = Heartbeat {

@@ -1,0 +1,56 @@
+//! What nodes and gateways measure of themselves, since they started. Nothing decides by it.
+//!
+//! Every duration is a difference of times that the event loop was told anyway.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Histogram;
+
+/// A node's measurements, beside its counters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeMeters {
+    /// How long it has run.
+    pub uptime: Duration,
+    /// From a leader's taking a command to its answer.
+    pub writes: Histogram,
+    /// The same for reads.
+    pub reads: Histogram,
+    /// Its store's.
+    pub store: StoreMeters,
+}
+
+/// A store's measurements.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreMeters {
+    /// From the start of a batch's write until it is durable.
+    pub syncs: Histogram,
+    /// The payload that it has written. What exceeds the file's growth went into space used before.
+    pub written_bytes: u64,
+    /// The part of that which compaction moved.
+    pub compacted_bytes: u64,
+    /// The present size of its file.
+    pub file_bytes: u64,
+    /// The space that partly overwritten pieces pin and do not use, at present.
+    pub waste_bytes: u64,
+}
+
+/// An attachment's measurements.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeMeters {
+    /// From taking a write, a trim or a zeroing to its success.
+    pub writes: Histogram,
+    /// The same for reads.
+    pub reads: Histogram,
+    /// The data of those writes.
+    pub write_bytes: u64,
+    /// The data of those reads.
+    pub read_bytes: u64,
+    /// Requests that were taken, and then failed or timed out.
+    pub failures: u64,
+    /// The requests in progress at present.
+    pub in_flight: u64,
+    /// How long the oldest of them has waited. A stall shows here long before it does in a histogram.
+    pub oldest_wait: Duration,
+}
