@@ -80,9 +80,7 @@ impl Control {
 
     /// Returns whether the manager took the mark.
     pub fn keep_farewell(&mut self, node: NodeId, farewell: Farewell) -> bool {
-        self.decide(|cluster| cluster.keep_farewell(node, farewell))
-            .map(|cluster| cluster.see_off(node))
-            .is_some()
+        self.decide(|cluster| cluster.keep_farewell(node, farewell)).is_some()
     }
 
     pub fn take_farewell(&mut self, node: NodeId) -> Option<CleanMark> {
