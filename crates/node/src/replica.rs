@@ -35,7 +35,7 @@ pub(crate) struct Replica {
     copies: Vec<copy_out::Outgoing>,
     incoming: Option<copy_in::Incoming>,
     mending: Option<Box<mend::Mending>>,
-    last_mended: Option<Range>,
+    mended_at: Option<Time>,
     steering: steering::Steering,
 }
 
@@ -58,7 +58,7 @@ impl Replica {
             copies: Vec::new(),
             incoming: None,
             mending: None,
-            last_mended: None,
+            mended_at: None,
         }
     }
 
@@ -78,7 +78,7 @@ impl Replica {
         loop {
             self.poll(turn);
             let (admitted, ended) = (self.retry_parked(turn), self.advance_copies(turn));
-            if !admitted && !ended && !self.expire_incoming(turn.host.now) {
+            if !admitted && !ended && !self.expire_incoming(turn) {
                 break;
             }
         }
@@ -295,6 +295,7 @@ impl Replica {
         self.group.handle_disconnect(node);
         self.timer.forget_failures();
         self.fail_copies_to(node);
+        self.fail_copy_from(host, node);
         self.steering.on_peer_changed(host, node);
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parvol_client::Request;
 use parvol_types::control::ReplicaReport;
-use parvol_types::limits::REPLICAS;
+use parvol_types::limits::{MIB, REPLICAS};
 use parvol_types::{ChunkId, NodeId, Range};
 use parvol_wire::{Answer, Ask};
 
@@ -15,11 +15,15 @@ use crate::{Fault, Probe, Simulation, Violation};
 
 /// How long anything that is promised may take. Speed is the benchmarks' business.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// On top of that, for each chunk. The manager may repair them one at a time.
+const PATIENCE_PER_CHUNK: Duration = Duration::from_secs(1);
 const GLANCE: Duration = Duration::from_millis(10);
 /// Longer than any wait that a group keeps no timer for.
 const QUIET_FOR: Duration = Duration::from_secs(6);
 /// How long the operator waits before vouching for a disk.
 const TRUST_AFTER: Duration = Duration::from_secs(15);
+/// What an empty store may still use: its journal shrinks only as it is written.
+const JOURNAL_BYTES: u64 = 4 * MIB;
 
 impl Simulation {
     /// Runs until a condition holds, or for so long. Returns whether it holds.
@@ -47,7 +51,8 @@ impl Simulation {
     ) -> Result<(), Violation> {
         act_as("audit", 0);
         tracing::trace!(awaited, "waits");
-        if self.run_until(PATIENCE, holds)? {
+        let chunks = self.plan.volumes.len() as u64 * self.plan.volumes.iter().max().unwrap_or(&0);
+        if self.run_until(PATIENCE + PATIENCE_PER_CHUNK * chunks as u32, holds)? {
             Ok(())
         } else {
             Err(Violation::Stuck { awaited, state: self.describe() })
@@ -145,6 +150,15 @@ impl Simulation {
         self.demand_answers()
     }
 
+    /// Deletes every volume. Whatever the faults were, their space must come back.
+    pub(crate) fn demand_space_back(&mut self) -> Result<(), Violation> {
+        self.volumes().into_iter().for_each(|volume| self.delete(volume));
+        self.demand("the space of deleted volumes", |simulation| {
+            let mut nodes = simulation.machines.iter().filter_map(|machine| machine.running.as_ref());
+            nodes.all(|running| running.node.report().used_bytes <= JOURNAL_BYTES)
+        })
+    }
+
     fn groups(&self) -> BTreeMap<ChunkId, Vec<ReplicaReport>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for running in self.machines.iter().filter_map(|machine| machine.running.as_ref()) {
@@ -167,8 +181,7 @@ impl Simulation {
     }
 
     fn is_quiet(&self) -> bool {
-        let mut nodes = self.machines.iter().filter_map(|machine| machine.running.as_ref());
-        nodes.all(|running| running.node.busy_groups() == 0) && self.is_whole()
+        self.busy_groups() == 0 && self.is_whole()
     }
 
     /// The leaders' bytes have been read and judged, so equal replicas are right ones.

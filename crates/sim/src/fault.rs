@@ -18,7 +18,6 @@ use crate::workload::CHUNK_BYTES;
 use crate::{Probe, Simulation, sectors};
 
 const MOST_GATEWAYS: usize = 8;
-const MOST_CHUNKS: u64 = 12;
 
 macro_rules! faults {
     ($($(#[$doc:meta])* $name:ident,)*) => {
@@ -302,7 +301,7 @@ impl Simulation {
     fn grow(&mut self) -> Option<()> {
         let (now, volume) = (self.now(), self.any_volume());
         let size_bytes = self.control.attachment(now, volume)?.layout.size_bytes + CHUNK_BYTES;
-        let most_chunks = MOST_CHUNKS.min(self.plan.volumes.iter().max()? + 2);
+        let most_chunks = self.plan.volumes.iter().max()? + 2;
         (size_bytes <= most_chunks * CHUNK_BYTES).then_some(())?;
         self.control.decide(|cluster| cluster.resize(now, &volume.to_string(), size_bytes)).map(drop)
     }

@@ -17,7 +17,7 @@ use crate::recorder::{act_as, count};
 use crate::{Plan, Rng, Violation};
 
 pub(crate) const PORT: u16 = 7000;
-const AMPLE_BYTES: u64 = 96 * MIB;
+const AMPLE_BYTES: u64 = 512 * MIB;
 const RESTART_AFTER: Duration = Duration::from_millis(300);
 
 pub(crate) struct Machine {

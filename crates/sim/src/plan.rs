@@ -56,7 +56,7 @@ impl Plan {
     /// What a seed draws.
     pub fn draw(seed: u64) -> Self {
         let rng = &mut Rng::seed_from_u64(seed);
-        let most_chunks = one_of(rng, [2, 2, 4, 10]);
+        let most_chunks = if rng.random_ratio(1, 50) { 100 } else { one_of(rng, [2, 2, 4, 10]) };
         let volumes: Vec<u64> =
             (0..one_of(rng, [1, 1, 2, 3])).map(|_| rng.random_range(1..=most_chunks)).collect();
         let share = one_of(rng, [0.1, 0.25, 0.5, 1.0]);

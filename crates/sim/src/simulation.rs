@@ -167,6 +167,15 @@ impl Simulation {
         self.machines[node.0 as usize - 1].running.as_ref()?.node.group(chunk)
     }
 
+    /// How many groups wait for something, on all nodes.
+    pub fn busy_groups(&self) -> usize {
+        self.machines
+            .iter()
+            .filter_map(|machine| machine.running.as_ref())
+            .map(|it| it.node.busy_groups())
+            .sum()
+    }
+
     /// Kills a volume's gateways.
     pub fn detach(&mut self, volume: VolumeId) {
         self.gateways.retain(|gateway| gateway.id != volume);

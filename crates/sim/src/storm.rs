@@ -55,7 +55,7 @@ impl Simulation {
                 self.audit()?;
             }
         }
-        Ok(())
+        self.demand_space_back()
     }
 
     fn rage(&mut self, storm: &mut Storm) -> Result<(), Violation> {

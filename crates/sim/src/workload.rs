@@ -4,7 +4,7 @@
 //! into *arenas*, which lie across each border and at the two ends of a volume.
 
 use parvol_client::Request;
-use parvol_types::limits::{KIB, MIB, MIN_CHUNK_BYTES, SECTOR_BYTES};
+use parvol_types::limits::{KIB, MAX_REQUEST_BYTES, MIB, MIN_CHUNK_BYTES, SECTOR_BYTES};
 use parvol_types::{Range, VolumeId};
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
@@ -37,9 +37,13 @@ pub struct Workload {
 
 impl Workload {
     pub(crate) fn draw(rng: &mut Rng, chunks: u64) -> Self {
-        let widest = if chunks <= 4 { 2 * MIB } else { 8 * MIB / chunks.next_power_of_two() };
+        let widest = match chunks {
+            ..=2 if rng.random_ratio(1, 8) => MAX_REQUEST_BYTES / 2,
+            ..=4 => 2 * MIB,
+            _ => (8 * MIB / chunks.next_power_of_two()).max(64 * KIB),
+        };
         Self {
-            reach_bytes: one_of(rng, [64 * KIB, 256 * KIB, widest, widest]),
+            reach_bytes: one_of(rng, [64 * KIB, 256 * KIB, widest, widest]).min(widest),
             depth: one_of(rng, [4, 16, 64, 64, 64, 200]),
             kinds: [100, one_of(rng, [5, 30, 100]), one_of(rng, [0, 3, 20]), one_of(rng, [0, 2, 10])],
             sizes: [

@@ -175,3 +175,27 @@ fn a_mend_does_not_undo_what_a_copy_has_brought() -> Outcome {
     cluster.heal()?;
     cluster.audit()
 }
+
+/// Each would take one of its node's few places for seconds, from copies that a majority depends on.
+#[test]
+fn copies_that_wait_for_their_turn_are_not_begun_to_a_node_that_is_gone() -> Outcome {
+    let mut plan = Plan { volumes: vec![40], ..Plan::plain(1) };
+    (plan.node.group.retain_entries, plan.node.copy_bytes_per_second) = (0, MIB);
+    let mut cluster = Simulation::start(plan)?;
+    cluster.demand_answers()?;
+    cluster.inflict(Fault::Kill, NodeId(1));
+    cluster.burst(2000);
+    cluster.demand_answers()?;
+
+    cluster.run_for(Duration::from_secs(1))?;
+    cluster.burst(20);
+    cluster.cure(Fault::Kill, NodeId(1));
+    let is_copying = |cluster: &mut Simulation| {
+        let mut groups = (0..40).filter_map(|index| cluster.group(NodeId(1), ChunkId { index, ..CHUNK }));
+        groups.any(|group| group.is_receiving_copy())
+    };
+    cluster.demand("the first copies", is_copying)?;
+    cluster.inflict(Fault::Kill, NodeId(1));
+    assert!(cluster.run_until(Duration::from_secs(7), |cluster| cluster.busy_groups() == 0)?);
+    Ok(())
+}

@@ -2,7 +2,7 @@
 
 use parvol_consensus::Checkpoint;
 use parvol_types::limits::MAX_COUNTER;
-use parvol_types::{Index, Range, ReplicaId, Term, Time};
+use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
 use parvol_wire::Payload;
 
 use super::Replica;
@@ -12,6 +12,7 @@ use crate::peers::Lane;
 use crate::{CopyMessage, Piece, Talk};
 
 /// The pass that this replica last agreed to.
+#[derive(Clone, Copy)]
 pub(super) struct Incoming {
     from: ReplicaId,
     id: u64,
@@ -113,13 +114,25 @@ impl Replica {
         self.send(turn, to, Lane::Control, Talk::Copy(id, reply), &Payload::EMPTY);
     }
 
-    /// Returns whether a pass was given up, so that the group applies again.
-    pub(super) fn expire_incoming(&mut self, now: Time) -> bool {
-        let expired = self.incoming.take_if(|incoming| incoming.expires <= now).is_some();
-        if expired {
-            self.group.abandon_copy();
+    /// Replies to a node are dropped while it is silent, and its leader would wait long for them.
+    pub(super) fn fail_copy_from(&mut self, host: &Host, node: NodeId) {
+        if let Some(incoming) = &mut self.incoming
+            && incoming.from.node == node
+            && host.peers.is_up(node)
+        {
+            incoming.expires = host.now;
         }
-        expired
+    }
+
+    /// Returns whether a pass was given up, so that the group applies again.
+    pub(super) fn expire_incoming(&mut self, turn: &mut Turn) -> bool {
+        let Some(Incoming { from, id, .. }) =
+            self.incoming.filter(|incoming| incoming.expires <= turn.host.now)
+        else {
+            return false;
+        };
+        self.reply_to_copy(turn, from, id, CopyMessage::Refused);
+        true
     }
 
     pub(super) fn incoming_deadline(&self) -> Option<Time> {

@@ -121,6 +121,9 @@ impl Replica {
         copies.retain_mut(|copy| {
             let (now, is_due) = (turn.host.now, copy.due <= turn.host.now);
             match &mut copy.stage {
+                Stage::Queued if !turn.host.peers.is_up(copy.to.node) => {
+                    (copy.stage, copy.due, copy.changed) = (Stage::Failed, now, None);
+                }
                 Stage::Queued if turn.host.pace.has_vacancy() || copy.changed.is_some() => {
                     self.begin_pass(turn, copy)
                 }

@@ -3,8 +3,8 @@
 //! That replica's blocks will do if it has applied every entry that this one has applied to the
 //! range. They may be newer: such entries are final, and will be applied here too.
 //!
-//! A leader whose damage cannot be mended, or comes straight back, gives way: reads and copies wait
-//! for it, and the other two may be sound.
+//! A leader whose damage cannot be mended, keeps coming or holds up a read for long gives way:
+//! reads and copies wait for it, and the other two may be sound.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,6 +24,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// A follower learns of the last commits about this soon.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(40);
 const ATTEMPTS: usize = 6;
+/// More damage this soon after a mend shows a failing disk.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(1);
 
 /// The ranges that wait to be mended. One that is dropped is found again by a read or the scrub.
 pub(super) struct Mending {
@@ -32,6 +34,8 @@ pub(super) struct Mending {
     asked: Option<u64>,
     attempts: usize,
     due: Time,
+    /// Whose turn it is to be asked. One that has helped is asked first for the next range.
+    source: usize,
 }
 
 impl Mending {
@@ -50,10 +54,12 @@ impl Mending {
 
 impl Replica {
     pub(super) fn mend(&mut self, host: &Host, damaged: &[Range]) {
-        if self.last_mended.take_if(|mended| damaged.iter().any(|range| range.overlaps(*mended))).is_some() {
+        if self.mended_at.is_some_and(|mended_at| host.now - mended_at < RELAPSE_WITHIN) {
             self.give_way();
         }
-        let new = || Box::new(Mending { ranges: VecDeque::new(), asked: None, attempts: 0, due: host.now });
+        let new = || {
+            Box::new(Mending { ranges: VecDeque::new(), asked: None, attempts: 0, due: host.now, source: 1 })
+        };
         let ranges = &mut self.mending.get_or_insert_with(new).ranges;
         for range in damaged {
             let end = range.end().min(self.chunk_bytes);
@@ -66,7 +72,7 @@ impl Replica {
         }
     }
 
-    fn give_way(&mut self) {
+    pub(super) fn give_way(&mut self) {
         if self.group.is_leader() {
             tracing::warn!(chunk = %self.chunk, "giving up the lead, since damage here is not being mended");
             self.group.withdraw();
@@ -114,13 +120,14 @@ impl Replica {
             self.mending = None;
             return;
         };
+        mending.source += usize::from(mending.attempts > 0);
         mending.attempts += 1;
         (mending.asked, mending.due) = (None, host.now + ASK_AGAIN_AFTER);
         let mut sources: Vec<ReplicaId> =
             self.group.peers().filter(|peer| host.peers.is_up(peer.node)).collect();
         sources.sort_unstable();
         sources.dedup();
-        let Some(&source) = sources.get(mending.attempts % sources.len().max(1)) else { return };
+        let Some(&source) = sources.get(mending.source % sources.len().max(1)) else { return };
 
         let id = host.rng.random();
         (mending.asked, mending.due) = (Some(id), host.now + ANSWER_WITHIN);
@@ -165,7 +172,7 @@ impl Replica {
                 tracing::info!(chunk = %self.chunk, ?range, source = %from, "mended");
                 host.store.install(self.chunk, range.offset, payload.into_bytes(), stamp);
                 host.counters.damage_mended += 1;
-                self.last_mended = Some(range);
+                self.mended_at = Some(host.now);
                 mending.pass_on();
             }
             _ => (mending.asked, mending.due) = (None, host.now + ASK_AGAIN_AFTER),
