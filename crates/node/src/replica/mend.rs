@@ -3,8 +3,8 @@
 //! That replica's blocks will do if it has applied every entry that this one has applied to the
 //! range. They may be newer: such entries are final, and will be applied here too.
 //!
-//! A leader whose damage cannot be mended, keeps coming or holds up a read for long gives way:
-//! reads and copies wait for it, and the other two may be sound.
+//! A leader whose damage cannot be mended, or keeps coming, gives way: reads and copies wait for
+//! it, and the other two may be sound.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -72,7 +72,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn give_way(&mut self) {
+    fn give_way(&mut self) {
         if self.group.is_leader() {
             tracing::warn!(chunk = %self.chunk, "giving up the lead, since damage here is not being mended");
             self.group.withdraw();

@@ -110,12 +110,6 @@ impl Replica {
                 self.group.wake();
                 // Waiting is of use only if an election can be held here.
                 if leader.is_none() && self.group.timer(&turn.links()).is_some() {
-                    if let Ask::Read { range, .. } = *ask
-                        && request.expires <= turn.host.now
-                        && self.is_mending_within(range)
-                    {
-                        self.give_way();
-                    }
                     self.requests.park_or_refuse(turn, request, refusal);
                 } else {
                     client.answer(turn, Err(refusal));
