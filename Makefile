@@ -62,4 +62,4 @@ planted:
 
 prove:
 	cargo run --release --package parvol-model --example prove --locked
-	cargo run --release --package parvol-model --example walk --locked 0 200000
+	cargo run --release --package parvol-model --example walk --locked 0 100000

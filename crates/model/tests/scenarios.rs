@@ -3,7 +3,7 @@
 //! Every step is checked against the promises, so each `?` is an assertion.
 
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};
-use parvol_model::{Envelope, Link, Setup, Sight, Step, Violation, World, sectors};
+use parvol_model::{Envelope, Link, Packet, Setup, Sight, Step, Violation, World, sectors};
 use parvol_types::{EntryId, Index, Range, Term};
 
 const A: usize = 0;
@@ -211,5 +211,52 @@ fn a_target_may_come_to_want_both_a_voter_and_its_successor() -> Result<(), Viol
     world.set_target(&[A, D, C])?;
     world.heal()?;
     assert_eq!(voters(&world, D), [0, 2, 3]);
+    Ok(())
+}
+
+#[test]
+fn a_rolled_back_candidate_does_not_win_twice_with_the_same_votes() -> Result<(), Violation> {
+    let mut world = world()?;
+    world.step(Step::Backup(B))?;
+    world.step(Step::Stand(B, Term(2)))?;
+    let votes = world.run_if(|envelope| envelope.to != B)?;
+    for wins in [true, false] {
+        votes.iter().for_each(|vote| world.post(vote.clone()));
+        world.run_if(|envelope| envelope.to == B)?;
+        assert_eq!(world.group(B).unwrap().is_leader(), wins);
+        [Step::Restore(B), Step::Start(B), Step::Stand(B, Term(2))]
+            .into_iter()
+            .try_for_each(|it| world.step(it))?;
+        world.run_among(&[B])?;
+    }
+    world.heal()
+}
+
+#[test]
+fn an_abandoned_copy_does_not_undo_an_entry_that_was_applied_past_a_hole() -> Result<(), Violation> {
+    let mut world = world()?;
+    // C never gets slot 1. B applies slots 1 and 2 and releases them, and C applies 2 and 3.
+    [P, Q, Q].into_iter().try_for_each(|page| world.write(A, page).map(drop))?;
+    let passes = |envelope: &Envelope| !(envelope.to == C && carries(envelope, 1));
+    let held = world.run_if(|envelope| passes(envelope) && !carries(envelope, 3))?;
+    (0..2).try_for_each(|_| world.step(Step::Timeout(A)))?;
+    world.run_among(&[A, B])?;
+    world.step(Step::Compact(B))?;
+    held.into_iter().for_each(|envelope| world.post(envelope));
+    world.run_if(passes)?;
+    world.step(Step::Timeout(A))?;
+    world.run_if(|envelope| passes(envelope) && envelope.to != B)?;
+    assert_eq!((world.blocks(B), world.blocks(C)), (vec![1, 2], vec![0, 3]));
+
+    // B leads for a moment, and sends C its older Q. The end of the copy is lost.
+    world.step(Step::Stand(B, Term(2)))?;
+    world.run_if(|envelope| envelope.to != A && !matches!(envelope.packet, Packet::Piece(_, 3, _)))?;
+    assert_eq!(world.blocks(C), [1, 2]);
+
+    // A still has the log, so no other copy puts that right.
+    world.step(Step::Crash(B))?;
+    world.elect(A, 3, &[A, C])?;
+    world.heal()?;
+    assert_eq!(world.blocks(C), [1, 3]);
     Ok(())
 }
