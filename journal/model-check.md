@@ -34,7 +34,7 @@ a scenario in `crates/model/tests/scenarios.rs` or `crates/consensus/tests/inter
 | A target that came to want both a voter and its successor left four voters for good. | The successor goes back to learning. |
 
 The lies found two ways to make a replica save a state that it would refuse to open: a term, and a
-slot, at the counter's limit. Neither is now passed.
+slot, at the counter's limit. Neither limit can now be passed.
 
 The liveness check was itself wrong once. It demanded a leader when the voters' only copy of an entry
 was damaged and another voter was suspect. Stalling is right there (C9, C10), so in that case alone
