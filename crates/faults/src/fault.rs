@@ -29,6 +29,8 @@ pub enum Fault {
     /// It cannot talk to one other node.
     CutFromPeer,
     CutFromGateway,
+    /// The manager takes it for dead while it serves.
+    CutFromManager,
     PacketLoss,
     /// Half of its connections go dead, old and new, while the others work.
     BadPath,
@@ -48,6 +50,8 @@ pub enum Fault {
     /// It stays away until its replicas have been rebuilt elsewhere, and returns with a new disk.
     LostForGood,
     Drain,
+    /// The volume grows by part of a chunk, which the load uses from its next owner on.
+    Resize,
     KillEveryNode,
     PowerLossEverywhere,
     KillManager,
@@ -85,6 +89,7 @@ impl Fault {
             Self::Deaf => lose(rig, vec![Loss { from: None, to: Some(host), share: Share::All }]),
             Self::CutFromPeer => lose(rig, some_way(host, Some(Host::Node(peer)), rng)),
             Self::CutFromGateway => lose(rig, some_way(host, Some(rig.gateway_host()), rng)),
+            Self::CutFromManager => lose(rig, some_way(host, Some(Host::Manager), rng)),
             Self::PacketLoss => {
                 lose(rig, Loss::both_ways(host, None, Share::Percent(rng.random_range(1..=10))))
             }
@@ -114,6 +119,10 @@ impl Fault {
                     wait_for("the node is drained", || Ok(admin::node(node)?.state == "drained"))?;
                     admin::run(&format!("node resume {node}")).map(drop)
                 })
+            }
+            Self::Resize => {
+                let mebibytes = admin::volume(VOLUME)?.size / (1 << 20) + 40;
+                admin::run(&format!("volume resize {VOLUME} --size {mebibytes}M")).and(cure(|_| Ok(())))
             }
             Self::KillEveryNode => cluster.kill(&cluster.ids()).and(cure(restart_all)),
             Self::PowerLossEverywhere => cluster.cut_power(&cluster.ids()).and(cure(restart_all)),
@@ -187,7 +196,8 @@ fn flap(rig: &mut Rig, rng: &mut impl Rng) -> Result<()> {
 
 /// The store cannot grow, and is given new data until it would have to.
 fn fill_disk(rig: &mut Rig, node: u32) -> Result<Cure> {
-    let held = admin::chunks(VOLUME)?.into_iter().filter(|chunk| chunk.replicas.contains(&node));
+    let chunks = admin::chunks(VOLUME)?.into_iter().take(rig.shape.chunks as usize);
+    let held = chunks.filter(|chunk| chunk.replicas.contains(&node));
     let cold: Vec<_> = held.flat_map(|chunk| rig.cold(Verb::Write, chunk.index, 55)).collect();
     rig.cluster.disk(node).fill()?;
     let (mut written, mut writes, mut full) = (Vec::new(), Vec::new(), false);

@@ -28,6 +28,7 @@ const OUTAGES: &[Fault] = &[
     Deaf,
     CutFromPeer,
     CutFromGateway,
+    CutFromManager,
     PacketLoss,
     BadPath,
     KillAmidHoles,
@@ -39,17 +40,23 @@ const OUTAGES: &[Fault] = &[
 const LOSSES: &[Fault] = &[FailedDisk, PowerLoss, WipedDisk, OldDisk, FlippedBits, LostForGood];
 const NEW_OWNERS: &[Fault] =
     &[KillGateway, KillGatewayTwice, Takeover, TakeoverFromPaused, TakeoverFromCutOff];
-const OTHERS: &[Fault] = &[FullDisk, Drain, KillEveryNode, PowerLossEverywhere, KillManager];
+const OTHERS: &[Fault] = &[FullDisk, Drain, Resize, KillEveryNode, PowerLossEverywhere, KillManager];
 
-/// Inflicts at least that many faults on a new cluster of five nodes, with TLS if the seed is even.
+/// Inflicts at least that many faults on a new cluster. Of consecutive seeds, every second has TLS, every
+/// third has three nodes and not five, and every fifth has a gateway that gives up on requests quickly.
 pub fn round(seed: u64, faults: u64) -> Result<Tally> {
     let plan = Plan {
-        nodes: 5,
+        nodes: if seed.is_multiple_of(3) { 3 } else { 5 },
         tls: seed.is_multiple_of(2),
         repair_wait: Some(Duration::from_secs(4)),
+        node_settings: "scrub_pause = '10s'",
         ..Plan::default()
     };
-    let shape = Shape { workload: Workload { seed, ..Shape::default().workload }, ..Shape::default() };
+    let shape = Shape {
+        workload: Workload { seed, ..Shape::default().workload },
+        io_timeout: seed.is_multiple_of(5).then_some(Duration::from_millis(300)),
+        ..Shape::default()
+    };
     Rig::run(&plan, shape, |rig| {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         // Dealt like cards, so that a round meets every kind before it meets one again.
@@ -58,6 +65,7 @@ pub fn round(seed: u64, faults: u64) -> Result<Tally> {
         while rig.tally.get("faults") < faults {
             if deck.is_empty() {
                 deck = [OUTAGES, LOSSES, NEW_OWNERS, OTHERS].concat();
+                deck.retain(|fault| plan.nodes > 3 || ![LostForGood, Drain].contains(fault));
                 deck.shuffle(&mut rng);
             }
             let first = deck.pop().expect("it was dealt");
@@ -122,7 +130,8 @@ fn endure(rig: &mut Rig, episode: &[Fault], mut whole: bool, rng: &mut impl Rng)
         cure(rig)?;
     }
     rig.expect_service()?;
-    let may_fail = episode.iter().any(|fault| NEW_OWNERS.contains(fault) || *fault == FullDisk);
+    let may_fail = rig.shape.io_timeout.is_some()
+        || episode.iter().any(|fault| NEW_OWNERS.contains(fault) || *fault == FullDisk);
     ensure!(may_fail || rig.load.totals().failed == failed, "C7: requests failed instead of waiting");
     let hurried = episode.iter().all(is_light) && rng.random_bool(0.4);
     if !hurried {
@@ -134,7 +143,7 @@ fn endure(rig: &mut Rig, episode: &[Fault], mut whole: bool, rng: &mut impl Rng)
 
 fn nodes_struck(fault: Fault) -> u32 {
     match fault {
-        KillManager | Drain => 0,
+        KillManager | Drain | Resize => 0,
         _ if NEW_OWNERS.contains(&fault) => 0,
         // A full disk may stall new writes (C11).
         KillEveryNode | PowerLossEverywhere | FullDisk => 2,

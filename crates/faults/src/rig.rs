@@ -166,8 +166,8 @@ impl Rig {
     pub fn expect_service(&mut self) -> Result<()> {
         self.wait_until_attached()?;
         [Verb::Read, Verb::Write].into_iter().try_for_each(|verb| {
-            let served = self.probe(verb, 0..self.shape.chunks)?.served();
-            served.map(drop).with_context(|| format!("C7: a {verb:?} did not resume"))
+            let probes = (0..self.shape.chunks).map(|chunk| Request(verb, self.middle(chunk, PAGE)));
+            self.load.perform(probes).with_context(|| format!("C7: a {verb:?} did not resume"))
         })
     }
 

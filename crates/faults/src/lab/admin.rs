@@ -37,6 +37,12 @@ pub struct Node {
 }
 
 #[derive(Debug, Deserialize)]
+pub struct Volume {
+    pub size: u64,
+    pub chunks: Vec<Chunk>,
+}
+
+#[derive(Debug, Deserialize)]
 pub struct Chunk {
     pub index: u64,
     pub leader: Option<u32>,
@@ -90,10 +96,10 @@ pub fn total(counter: &str, except: &[u32]) -> Result<u64> {
     Ok(nodes()?.iter().filter(|node| !except.contains(&node.id)).map(|node| node.count(counter)).sum())
 }
 
-pub fn chunks(volume: &str) -> Result<Vec<Chunk>> {
-    #[derive(Deserialize)]
-    struct Volume {
-        chunks: Vec<Chunk>,
-    }
-    Ok(ask::<Volume>(&format!("volume show {volume}"))?.chunks)
+pub fn volume(name: &str) -> Result<Volume> {
+    ask(&format!("volume show {name}"))
+}
+
+pub fn chunks(name: &str) -> Result<Vec<Chunk>> {
+    Ok(volume(name)?.chunks)
 }

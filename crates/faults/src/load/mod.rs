@@ -109,10 +109,16 @@ impl Load {
         Ok(Tickets { answers, count, ended: Vec::new() })
     }
 
-    /// Has these requests served, a few at a time.
+    /// Has these requests served, a few at a time. One that fails is repeated; the history keeps the error.
     pub fn perform(&self, requests: impl IntoIterator<Item = Request>) -> Result<()> {
         let requests: Vec<_> = requests.into_iter().collect();
-        requests.chunks(16).try_for_each(|some| self.submit(some.to_vec())?.served().map(drop))
+        requests.chunks(16).map(<[_]>::to_vec).try_for_each(|mut left| {
+            wait_for("requests stop failing", || {
+                let ended = self.submit(left.drain(..))?.ended()?;
+                left.extend(ended.into_iter().filter(|it| !it.answer.is_success()).map(|it| it.request));
+                Ok(left.is_empty())
+            })
+        })
     }
 
     /// Zeroes all that the workload can reach.

@@ -69,10 +69,6 @@ pub fn io_timeout() -> Result<Tally> {
             ensure!(probes.iter().all(|probe| !probe.answer.is_success()), "C1: a write needed no majority");
             wait_for("the load's requests fail", || Ok(rig.load.totals().failed >= failed + 64))?;
             cures.into_iter().try_for_each(|cure| cure(rig))?;
-            wait_for("requests are served again", || {
-                let probes = rig.probe(Verb::Read, 0..rig.shape.chunks)?.ended()?;
-                Ok(probes.iter().all(|probe| probe.answer.is_success()))
-            })?;
             rig.settle()?;
         }
         Ok(())
