@@ -194,32 +194,34 @@ fn flap(rig: &mut Rig, rng: &mut impl Rng) -> Result<()> {
     })
 }
 
-/// The store cannot grow, and is given new data until it would have to.
+/// The store cannot grow, and is given new data until it, or another that has reached its capacity, is full.
 fn fill_disk(rig: &mut Rig, node: u32) -> Result<Cure> {
     let chunks = admin::chunks(VOLUME)?.into_iter().take(rig.shape.chunks as usize);
     let held = chunks.filter(|chunk| chunk.replicas.contains(&node));
     let cold: Vec<_> = held.flat_map(|chunk| rig.cold(Verb::Write, chunk.index, 55)).collect();
     rig.cluster.disk(node).fill()?;
-    let (mut written, mut writes, mut full) = (Vec::new(), Vec::new(), false);
+    let (mut batches, mut full) = (Vec::new(), false);
     for some in cold.chunks(8) {
-        let mut tickets = rig.load.submit(some.to_vec())?;
-        wait_for("C11: writes are served, or the node says that it is full", || {
-            let ended = tickets.ended_within(Duration::from_millis(100)).len();
-            full = admin::node(node)?.full;
+        let mut writes = rig.load.submit(some.to_vec())?;
+        wait_for("C11: writes end, or a node says that it is full", || {
+            let ended = writes.ended_within(Duration::from_millis(100)).len();
+            full = admin::nodes()?.iter().any(|node| node.full);
             Ok(full || ended == some.len())
         })?;
-        written.extend(some.iter().map(|write| write.1.clone()));
-        writes.push(tickets);
+        batches.push((some.to_vec(), writes));
         if full {
             break;
         }
     }
-    rig.tally.add("full disks that their node reported", full.into());
+    rig.tally.add("full disks that a node reported", full.into());
     cure(move |rig| {
         rig.cluster.disk(node).make_room()?;
-        writes.into_iter().try_for_each(|tickets| tickets.ended().map(drop))?;
-        let again = |verb| written.iter().map(move |span| Request(verb, span.clone()));
-        rig.load.perform(again(Verb::Read).chain(again(Verb::Trim)))
+        // The last batch may be waiting for the room that trimming the others makes.
+        batches.into_iter().try_for_each(|(requests, writes)| {
+            writes.ended()?;
+            let again = |verb| requests.iter().map(move |write| Request(verb, write.1.clone()));
+            rig.load.perform(again(Verb::Read).chain(again(Verb::Trim)))
+        })
     })
 }
 

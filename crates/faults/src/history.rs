@@ -126,6 +126,11 @@ impl Exchange {
         self.request.1.clone()
     }
 
+    /// Whether the two went down one wire, and so reached the gateway in the order of sending.
+    pub fn shares_connection(&self, other: &Self) -> bool {
+        (self.owner, self.connection) == (other.owner, other.connection)
+    }
+
     /// What a read returned, and where. Nothing for any other request.
     pub fn runs(&self) -> impl Iterator<Item = (Range<u64>, Content)> {
         let runs = if let Answer::Data(runs) = &self.answer { runs.as_slice() } else { &[] };

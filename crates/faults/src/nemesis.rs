@@ -3,7 +3,7 @@
 //! The seed fixes the faults, their victims and their lengths. What the cluster is doing at that instant
 //! is up to the machine, so a run cannot be replayed exactly; the simulator's can.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -16,6 +16,8 @@ use crate::lab::cluster::Plan;
 use crate::lab::{admin, pass};
 use crate::load::Workload;
 use crate::rig::{CRUISE, Rig, Shape};
+
+const SLOW: Duration = Duration::from_secs(4);
 
 /// They take a node's service away, and nothing that it knows.
 const OUTAGES: &[Fault] = &[
@@ -48,6 +50,7 @@ pub fn round(seed: u64, faults: u64) -> Result<Tally> {
     let plan = Plan {
         nodes: if seed.is_multiple_of(3) { 3 } else { 5 },
         tls: seed.is_multiple_of(2),
+        capacity_mib: 256,
         repair_wait: Some(Duration::from_secs(4)),
         node_settings: "scrub_pause = '10s'",
         ..Plan::default()
@@ -116,7 +119,7 @@ fn endure(rig: &mut Rig, episode: &[Fault], mut whole: bool, rng: &mut impl Rng)
     pass(Duration::from_millis(*[20, 200, 500, 1000, 2000, 5000].choose(rng).expect("there are some")))?;
     if whole && episode.iter().map(|&fault| nodes_struck(fault)).sum::<u32>() <= 1 && rng.random_bool(0.8) {
         rig.note("expecting service");
-        rig.expect_service().context("while a majority of every chunk was well")?;
+        expect_service(rig, episode, "during").context("while a majority of every chunk was well")?;
         rig.tally.add("faults during which every chunk served", episode.len() as u64);
     }
 
@@ -129,7 +132,7 @@ fn endure(rig: &mut Rig, episode: &[Fault], mut whole: bool, rng: &mut impl Rng)
         rig.note(format_args!("curing {fault:?}"));
         cure(rig)?;
     }
-    rig.expect_service()?;
+    expect_service(rig, episode, "after")?;
     let may_fail = rig.shape.io_timeout.is_some()
         || episode.iter().any(|fault| NEW_OWNERS.contains(fault) || *fault == FullDisk);
     ensure!(may_fail || rig.load.totals().failed == failed, "C7: requests failed instead of waiting");
@@ -139,6 +142,21 @@ fn endure(rig: &mut Rig, episode: &[Fault], mut whole: bool, rng: &mut impl Rng)
         rig.settle()?;
     }
     Ok(!hurried)
+}
+
+/// A slow recovery breaks no promise, but deserves a look.
+fn expect_service(rig: &mut Rig, episode: &[Fault], when: &str) -> Result<()> {
+    let began = Instant::now();
+    rig.expect_service()?;
+    if began.elapsed() > SLOW {
+        eprintln!(
+            "slow    round {}: {:.1?} until service {when} {episode:?}",
+            rig.shape.workload.seed,
+            began.elapsed()
+        );
+        rig.tally.add(&format!("waits for service of over {SLOW:?}"), 1);
+    }
+    Ok(())
 }
 
 fn nodes_struck(fault: Fault) -> u32 {

@@ -24,7 +24,7 @@ pub fn run(steps: &[Step], sequence: &[StepId]) -> Result<(), Violation> {
             right &= !changes
                 .iter()
                 .filter_map(change)
-                .any(|it| it.sent() > step.sent() && it.shares_connection(step));
+                .any(|it| it.sent() > step.sent() && it.exchange.shares_connection(step.exchange));
             latest_read.update(&step.span, |latest| *latest = Some(id).max(*latest));
         } else {
             right &= latest_read.get(&step.span).iter().all(|&read| read < Some(id));

@@ -28,7 +28,10 @@ pub fn collect(steps: &[Step], order: &mut Order) -> Result<Vec<Demand>, Violati
             let meanwhile =
                 (id..steps.len() as StepId).take_while(|&later| steps[later as usize].sent() < step.by);
             let rivals: Vec<_> = open.iter().copied().chain(meanwhile).filter(touches).collect();
-            for &rival in rivals.iter().filter(|&&rival| steps[rival as usize].shares_connection(step)) {
+            for &rival in rivals
+                .iter()
+                .filter(|&&rival| steps[rival as usize].exchange.shares_connection(step.exchange))
+            {
                 order.link(rival.min(id), rival.max(id));
             }
             demands.extend(demands_of(steps, id, &settled.get(&step.span), &rivals)?);
@@ -36,7 +39,7 @@ pub fn collect(steps: &[Step], order: &mut Order) -> Result<Vec<Demand>, Violati
         }
         for earlier in open.iter().copied().filter(touches) {
             let first = &steps[earlier as usize];
-            if !first.shares_connection(step) {
+            if !first.exchange.shares_connection(step.exchange) {
                 return Err(
                     Breach::Unjudgeable.shown_by("two connections raced", [first.exchange, step.exchange])
                 );

@@ -28,10 +28,6 @@ impl Step<'_> {
         self.exchange.sent
     }
 
-    pub fn shares_connection(&self, other: &Self) -> bool {
-        (self.exchange.owner, self.exchange.connection) == (other.exchange.owner, other.exchange.connection)
-    }
-
     /// What a change leaves in its sectors.
     pub fn content(&self) -> Content {
         if self.verb() == Verb::Write { Content::Of(self.sent()) } else { Content::Zeroes }
@@ -95,8 +91,8 @@ fn by_chunk(Range { start, end }: Range<u64>, chunk: u64) -> impl Iterator<Item 
         .map(move |index| start.max(index * chunk)..end.min((index + 1) * chunk))
 }
 
-/// Zeroes do not name their trim. One that was left open is taken to have landed, unless a read that came
-/// after it, or after a write that had to follow it, found older data. A wrong guess can only fail a history.
+/// Zeroes do not name their trim. One that was left open is taken to have landed, unless a read that had
+/// to follow it found older data. A wrong guess can only fail a history.
 fn was_missed(trim: &Step, later: &[&Exchange]) -> bool {
     later.iter().any(|read| {
         let found = |wanted: &dyn Fn(Moment) -> bool| {
@@ -105,6 +101,8 @@ fn was_missed(trim: &Step, later: &[&Exchange]) -> bool {
         };
         overlap(&read.span(), &trim.span)
             && found(&|write| write < trim.sent())
-            && (trim.by < read.sent || found(&|write| write > trim.sent()))
+            && (trim.by < read.sent
+                || read.shares_connection(trim.exchange)
+                || found(&|write| write > trim.sent()))
     })
 }

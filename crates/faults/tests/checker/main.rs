@@ -138,6 +138,18 @@ fn an_outcome_that_flips_either_way() {
 }
 
 #[test]
+fn a_trim_that_timed_out_may_have_vanished_under_a_read_that_waited_for_it() {
+    let story = |last| {
+        let open = Story::new().write(10..11, 0..1).add(20..40, Verb::Trim, 0..1, Answer::Error(5));
+        let mut story = open.read(30..50, 0, &[A]).read(60..61, 0, &[last]);
+        story.0.exchanges[2].connection = 0;
+        story
+    };
+    assert_eq!(story(A).breach(), None);
+    assert!(story(Zeroes).breach().is_some());
+}
+
+#[test]
 fn a_fenced_write() {
     let story = |answer, seen| {
         Story::new().add(10..11, Verb::Write, 0..1, answer).takeover(5).read(20..21, 0, &[seen])
