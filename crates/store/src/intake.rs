@@ -40,9 +40,7 @@ impl Intake {
     pub fn refill(&mut self, spare: u64, segments: usize, space: &mut Space) -> bool {
         let goal = self.coming.blocks() + self.shortfall(spare);
         for _ in segments..INTAKE_SEGMENTS {
-            if self.coming.blocks() >= goal
-                || (*crate::cleaning::ENABLED && space.empty_segments() < crate::cleaning::LEAST_EMPTY)
-            {
+            if self.coming.blocks() >= goal {
                 break;
             }
             // A whole segment if it can be spared, since writes join up only within a run.

@@ -123,14 +123,6 @@ impl Journal {
         self.urgent.extend(urgent.then_some(self.issued));
     }
 
-    pub fn hurry(&mut self) {
-        self.urgent.extend((self.issued > self.durable).then_some(self.issued));
-    }
-
-    pub fn segments(&self) -> impl Iterator<Item = u32> {
-        self.pages.iter().flatten().map(|&block| Run::block(block).segment())
-    }
-
     pub fn is_awaited(&self) -> bool {
         !self.urgent.is_empty()
     }
@@ -203,14 +195,12 @@ impl Journal {
     }
 
     fn allocate(&mut self, mirror: usize, space: &mut Space) -> io::Result<u32> {
-        let run = self.mirrors[mirror]
-            .take_or_claim(1, if *crate::cleaning::ENABLED { 256 } else { CLAIM_BLOCKS }, space)
-            .ok_or_else(|| {
-                io::Error::new(
-                    io::ErrorKind::StorageFull,
-                    "metadata has outgrown its reserve; raise the capacity",
-                )
-            })?;
+        let run = self.mirrors[mirror].take_or_claim(1, CLAIM_BLOCKS, space).ok_or_else(|| {
+            io::Error::new(
+                io::ErrorKind::StorageFull,
+                "metadata has outgrown its reserve; raise the capacity",
+            )
+        })?;
         Ok(run.start)
     }
 }

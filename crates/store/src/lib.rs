@@ -15,7 +15,6 @@
 
 mod batch;
 mod checkpoint;
-mod cleaning;
 mod compaction;
 mod device;
 mod growth;

@@ -28,7 +28,6 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.launch(now);
         self.space.reclaim(self.journal.durable());
         self.compact();
-        self.clean();
         self.launch(now);
         self.journal.notice(now);
         if !self.journal.is_writing() {
@@ -39,12 +38,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
                 self.commit(now);
             }
         }
-        let room = if *crate::cleaning::ENABLED && self.space.empty_segments() < 64 {
-            0
-        } else {
-            self.room_blocks()
-        };
-        self.growth.turn(room, &self.space, &mut self.device, now);
+        self.growth.turn(self.room_blocks(), &self.space, &mut self.device, now);
     }
 
     /// When to [`Store::poll`] and [`Store::flush`] again even if the disk is silent. It may have passed.
@@ -130,7 +124,6 @@ impl<D: Disk, W: Witness> Store<D, W> {
             (Purpose::Read(id, run), outcome) => {
                 let answer =
                     self.reads.done(id, run, outcome.ok().flatten(), &mut self.space, &mut self.device);
-                let answer = answer.and_then(|answer| self.offer_to_cleaning(id, answer));
                 let answer = answer.and_then(|answer| self.offer_to_compaction(id, answer));
                 self.events.extend(answer.map(|result| Event::Read { id, result }));
             }

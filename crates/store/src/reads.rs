@@ -64,7 +64,7 @@ impl Reads {
         }
         stored.iter().for_each(|extent| space.pin(extent.piece.run()));
         // The header of a batch between two pieces is cheaper to read than to avoid.
-        read.waiting = plan(stored, if *crate::cleaning::ENABLED { SEGMENT_BLOCKS } else { 1 });
+        read.waiting = plan(stored, 1);
         (id, self.advance(id, read, device))
     }
 

@@ -75,7 +75,6 @@ impl<D: Disk, W: Witness> Store<D, W> {
             space,
             journal,
             checkpoints,
-            cleaning: Default::default(),
             compaction: Default::default(),
             lanes: Default::default(),
             reads: Default::default(),

@@ -53,15 +53,6 @@ impl Space {
         self.free
     }
 
-    pub fn empty_segments(&self) -> usize {
-        self.ranked.iter().rev().take(64).take_while(|(rank, _)| *rank == 65).count()
-    }
-
-    /// The segments that are partly used, the emptiest first.
-    pub fn emptiest(&self) -> impl Iterator<Item = u32> {
-        self.ranked.iter().rev().filter(|(rank, _)| *rank < 65).map(|&(_, Reverse(segment))| segment)
-    }
-
     /// About how much of the free space is in long runs.
     pub fn roomy(&self) -> u64 {
         self.roomy_segments * u64::from(SEGMENT_BLOCKS)

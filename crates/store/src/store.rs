@@ -37,7 +37,6 @@ pub struct Store<D, W> {
     pub(crate) space: Space,
     pub(crate) journal: Journal,
     pub(crate) checkpoints: Checkpoints,
-    pub(crate) cleaning: crate::cleaning::Cleaning,
     pub(crate) compaction: Compaction,
     pub(crate) lanes: Lanes,
     pub(crate) reads: Reads,
@@ -155,8 +154,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// makes the file grow if it can, so unless [`Usage::full`], ask again in a moment.
     pub fn has_room(&self, payload_bytes: u64) -> bool {
         let blocks = blocks_for(payload_bytes);
-        let waits = *crate::cleaning::ENABLED && self.space.empty_segments() < crate::cleaning::LEAST_EMPTY;
-        let fits = blocks <= self.room_blocks() && !waits;
+        let fits = blocks <= self.room_blocks();
         if !fits {
             self.growth.refused(blocks);
         }
