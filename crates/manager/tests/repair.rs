@@ -8,7 +8,7 @@ use std::time::Duration;
 use parvol_manager::api::{Duty, Farewell, Health, NodeState};
 use parvol_manager::cluster::{Policy, Rejection};
 use parvol_types::limits::GIB;
-use parvol_types::{ClusterId, DiskId, Incarnation, NodeId, TrustId};
+use parvol_types::{ClusterId, DiskId, Incarnation, NodeId, ReplicaId, TrustId};
 use rand::{Rng, SeedableRng};
 use world::{REPAIR_WAIT, World};
 
@@ -135,6 +135,20 @@ fn a_written_off_voter_is_reinstated_if_its_successor_dies_and_there_is_no_other
     world.pass(REPAIR_WAIT);
     let chunk = &world.chunks("db")[0];
     assert_eq!((&chunk.replicas, &chunk.in_sync), (&first, &first));
+
+    // Had the group just finished the move, it would not take the voter back.
+    let leader = chunk.leader.unwrap();
+    world.node(joiner.0).up = true;
+    world.settle();
+    let mut beat = world.heartbeat(leader);
+    let group = beat.report.replicas[0].leading.as_mut().unwrap();
+    group.voters.retain(|voter| voter.node != first[0]);
+    group.voters.push(ReplicaId { node: joiner, serial: 4 });
+    (group.generation, group.in_sync) = (2, group.voters.clone());
+    world.cluster.hear(world.now, beat);
+    world.decide(|cluster, now| Ok(cluster.repair(now))).unwrap();
+    let chunk = &world.chunks("db")[0];
+    assert_eq!((&chunk.replicas, &chunk.leaving), (&chunk.in_sync, &vec![first[0]]));
 }
 
 #[test]

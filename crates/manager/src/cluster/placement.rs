@@ -112,6 +112,7 @@ impl Placer {
             if let Some(serving) = cluster.serving(now, chunk, record)
                 && placer[joiner.replica.node].is_welcoming()
                 && !cluster.is_lost(joiner)
+                && !serving.has_refused(record, joiner)
             {
                 placer.site_mut(serving.leader).sending += 1;
                 placer.site_mut(joiner.replica.node).receiving += 1;

@@ -55,7 +55,8 @@ impl Cluster {
         let troubled = self.nodes.values().filter(|node| {
             node.lost() > 0 || node.record.duty != Duty::Serve || node.is_full(now) || self.is_dead(now, node)
         });
-        let chunks: BTreeSet<ChunkId> = troubled.flat_map(|node| node.chunks.keys()).copied().collect();
+        let chunks: BTreeSet<ChunkId> =
+            troubled.flat_map(|node| node.chunks.keys()).chain(&self.moving).copied().collect();
         let mut needs: Vec<_> = chunks.into_iter().filter_map(|chunk| self.need(now, chunk)).collect();
         needs.sort_by_key(|need| need.serving.in_sync);
         needs
@@ -116,9 +117,10 @@ impl Cluster {
         })?;
         let (from, to) = (need.serving.leader, in_the_way.replica.node);
         let mut next = if need.serving.report.voters.contains(&in_the_way.replica) {
-            // A group can tell that it has removed a member only if that is older than the rest.
-            let is_older = in_the_way.replica.serial < need.member.replica.serial;
-            is_older.then(|| placer.replace_with(record, need.member, from, *in_the_way))?
+            // A group can tell that it has removed a member only if that is older than the rest. After
+            // a refusal it has nobody to put in this one's place.
+            let is_safe = in_the_way.replica.serial < need.member.replica.serial || refused.is_some();
+            is_safe.then(|| placer.replace_with(record, need.member, from, *in_the_way))?
         } else {
             let has_room = placer[to].receiving < self.policy.copies_per_node;
             // It may have been promoted since that report, so the other two must be able to do without it.
