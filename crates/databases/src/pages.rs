@@ -2,11 +2,13 @@
 //! arrives in one request, so this compares the gateway's trace with where the pages lie.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::cluster::Cluster;
 use crate::database::Database;
@@ -24,6 +26,9 @@ pub struct Options {
     /// Make ext4 with bigalloc and clusters of 16 KiB, so that no page lies in two places
     #[arg(long)]
     bigalloc: bool,
+    /// Leave the database only scattered free space, as on a file system that has aged
+    #[arg(long)]
+    fragment: bool,
 }
 
 /// A piece of a file that is contiguous on the volume.
@@ -41,6 +46,9 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
         cluster.run_on_device(Command::new("/sbin/mkfs.ext4").args(["-b4096", "-Obigalloc", "-C16384"]))?;
     }
     let host = cluster.mount("--format --log trace")?;
+    if options.fragment {
+        fragment(host.path())?;
+    }
     Database::create(site, engine, host.path())?;
     let database = Database::start(site, engine, host.path(), Commits::Durable)?;
     let (data, before) = (database.home.data.clone(), host.process.log().len());
@@ -67,6 +75,20 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
         engine.name()
     );
     Ok(())
+}
+
+/// Takes all the free space, and gives it back in pieces of an odd number of blocks.
+fn fragment(root: &Path) -> Result<()> {
+    const STRIDE: u64 = 32 * BLOCK_BYTES;
+    let file = File::create(root.join("ballast"))?;
+    let free = rustix::fs::fstatvfs(&file)?;
+    let bytes = free.f_bavail * free.f_frsize;
+    fallocate(&file, FallocateFlags::empty(), 0, bytes)?;
+    let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    for piece in 0..bytes / STRIDE {
+        fallocate(&file, punch, piece * STRIDE, STRIDE - BLOCK_BYTES)?;
+    }
+    Ok(file.sync_all()?)
 }
 
 /// The offset and the length of a write in the trace.

@@ -27,6 +27,8 @@ impl Mount {
     fn begin(cluster: &Cluster, arguments: &str) -> Self {
         let name = format!("mount {:08x}", rand::random::<u32>());
         let (point, pid_file) = (cluster.path(&name), cluster.path(&format!("{name}.id")));
+        // If root made it, only root could read it.
+        File::create(&pid_file).unwrap();
         let mut command = as_root(PARVOL);
         command.args(["mount", "db", "--driver=fuse"]).arg(&point).args(arguments.split_whitespace());
         command.arg("--config").arg(cluster.path("client.toml")).arg("--pid-file").arg(&pid_file);
@@ -199,4 +201,15 @@ fn a_mount_that_is_taken_over_or_killed_loses_nothing_that_was_synced() {
     let third = Mount::start(&cluster, "--force");
     assert!(third.load("first") == data && third.load("second") == data);
     assert!(!third.point.join("refused").exists());
+}
+
+#[test]
+fn a_mount_whose_nbdfuse_dies_says_so_and_releases_the_volume() {
+    let (cluster, data) = (cluster(), noise());
+    let mut mount = Mount::start(&cluster, "--format");
+    mount.save("kept", &data).unwrap();
+    let server = mount.server().file_name().unwrap().display().to_string();
+    succeed(as_root("sh").args(["-c", &format!("kill -KILL {server}")]));
+    mount.ends(false, "nbdfuse ended");
+    assert!(Mount::start(&cluster, "").load("kept") == data);
 }
