@@ -5,6 +5,7 @@
 //! a caller sends is passed up before its standing is known.
 
 mod admission;
+mod records;
 mod session;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

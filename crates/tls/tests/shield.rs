@@ -147,3 +147,36 @@ fn no_credential_can_be_given_the_name_of_a_node_or_replace_an_authority() {
     assert!(matches!(Authority::create(home.path()), Err(FileError::Exists(_))));
     assert!(matches!(authority.issue(&terms(Role::Viewer, &[]), home.path()), Err(FileError::Exists(_))));
 }
+
+/// Both ends on one thread, so its processor time is the cost of one hop, whatever else the machine does.
+#[test]
+#[ignore = "a measurement"]
+fn cost_of_one_hop() {
+    let cpu_ns = || {
+        let stat = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+        stat.split(' ').next().unwrap().parse::<f64>().unwrap()
+    };
+    let mut data = vec![0; 64 << 20];
+    rand::rng().fill_bytes(&mut data);
+    let data = Bytes::from(data);
+    let (mut ends, [dialled, accepted]) = call(2);
+    if std::env::var("PARVOL_TLS_DESIGN").is_ok_and(|design| design == "clear") {
+        ends.iter_mut().for_each(|end| end.shield = Shield::default());
+    }
+    (0..100).for_each(|_| ends.iter_mut().for_each(End::turn));
+    for (bytes, depth) in [(4 << 10, 1), (16 << 10, 16)] {
+        let (start, mut pieces) = (cpu_ns(), (0..data.len()).step_by(bytes).cycle());
+        for _ in 0..32_000 / depth {
+            ends[1].net().inbox(accepted).unwrap().clear();
+            for at in pieces.by_ref().take(depth) {
+                ends[0].net().send_copy(dialled, &[0; 64]);
+                ends[0].net().send(dialled, data.slice(at..at + bytes));
+            }
+            until(&mut ends, |[_, end]| {
+                end.net().inbox(accepted).unwrap().len() >= (bytes + 64) * depth - 1024
+            });
+            ends[1].events.clear();
+        }
+        print!("{bytes} B: {:.1} us  ", (cpu_ns() - start) / 32e6);
+    }
+}
