@@ -67,7 +67,6 @@ impl Credential {
             .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(resolver);
         server.session_storage = Arc::new(NoServerSessionStorage {});
-        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
         server.send_tls13_tickets = 0;
 
         let (client, server) = (Arc::new(client), Arc::new(server));

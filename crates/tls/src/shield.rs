@@ -5,7 +5,6 @@
 //! a caller sends is passed up before its standing is known.
 
 mod admission;
-mod records;
 mod session;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,7 +14,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use parvol_io::{Conn, Net, NetEvent, Reactor};
 use parvol_types::access::Standing;
-use parvol_types::limits::HANDSHAKES_PER_TURN;
+use parvol_types::limits::{HANDSHAKES_PER_TURN, SEAL_BYTES, SOCKET_TURN_BYTES};
 use parvol_types::{NodeId, Time};
 
 pub use self::admission::Callers;
@@ -225,7 +224,10 @@ impl<N: Net> Net for Shielded<'_, N> {
         let Self { shield: Shield { sessions, unsealed, events, .. }, net } = self;
         unsealed.retain(|&conn| {
             let session = sessions.get_mut(&conn).expect("a session is forgotten everywhere");
-            if net.unsent_bytes(conn) == 0 {
+            for _ in 0..SOCKET_TURN_BYTES / SEAL_BYTES {
+                if !session.can_seal() || net.unsent_bytes(conn) > 0 {
+                    break;
+                }
                 // One at a time, so that the first is on its way while the next is encrypted.
                 net.send(conn, session.seal());
                 net.flush();

@@ -159,12 +159,15 @@ fn cost_of_one_hop() {
     let mut data = vec![0; 64 << 20];
     rand::rng().fill_bytes(&mut data);
     let data = Bytes::from(data);
-    let (mut ends, [dialled, accepted]) = call(2);
-    if std::env::var("PARVOL_TLS_DESIGN").is_ok_and(|design| design == "clear") {
-        ends.iter_mut().for_each(|end| end.shield = Shield::default());
-    }
-    (0..100).for_each(|_| ends.iter_mut().for_each(End::turn));
-    for (bytes, depth) in [(4 << 10, 1), (16 << 10, 16)] {
+    for (tls, bytes, depth) in
+        [(false, 4 << 10, 1), (true, 4 << 10, 1), (false, 16 << 10, 16), (true, 16 << 10, 16)]
+    {
+        let (mut ends, [dialled, accepted]) = call(2);
+        if !tls {
+            ends.iter_mut().for_each(|end| end.shield = Shield::default());
+        }
+        (0..100).for_each(|_| ends.iter_mut().for_each(End::turn));
+        ends[1].net().expect(accepted, (bytes + 64) * depth);
         let (start, mut pieces) = (cpu_ns(), (0..data.len()).step_by(bytes).cycle());
         for _ in 0..32_000 / depth {
             ends[1].net().inbox(accepted).unwrap().clear();
@@ -172,11 +175,9 @@ fn cost_of_one_hop() {
                 ends[0].net().send_copy(dialled, &[0; 64]);
                 ends[0].net().send(dialled, data.slice(at..at + bytes));
             }
-            until(&mut ends, |[_, end]| {
-                end.net().inbox(accepted).unwrap().len() >= (bytes + 64) * depth - 1024
-            });
+            until(&mut ends, |[_, end]| end.net().inbox(accepted).unwrap().len() >= (bytes + 64) * depth);
             ends[1].events.clear();
         }
-        print!("{bytes} B: {:.1} us  ", (cpu_ns() - start) / 32e6);
+        println!("TLS {tls}, {depth} of {bytes} B at a time: {:.1} us each", (cpu_ns() - start) / 32e6);
     }
 }

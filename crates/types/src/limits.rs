@@ -52,7 +52,8 @@ pub const MANAGER_CONNECTIONS: usize = 16 * 1024;
 /// The longest head of a request to a manager, and the longest body of any but a node's report.
 pub const MAX_API_REQUEST_BYTES: usize = 32 << 10;
 /// The most that is encrypted for one connection before the socket has taken the last of it.
-pub const SEAL_BYTES: usize = SOCKET_TURN_BYTES;
+/// Four times as much doubles the cost of each byte (journal/tls.md).
+pub const SEAL_BYTES: usize = 64 << 10;
 /// The longest file of keys or certificates.
 pub const MAX_PEM_BYTES: u64 = MIB;
 

@@ -10,14 +10,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConnection, Connection, ServerConnection};
 
 use super::admission::Refused;
-use super::records::{self, Direction};
 use crate::Credential;
-
-/// Which design is measured: `batch` for small batches, `records` for records of our own.
-static DESIGN: std::sync::LazyLock<(bool, bool)> = std::sync::LazyLock::new(|| {
-    let design = std::env::var("PARVOL_TLS_DESIGN").unwrap_or_default();
-    (design.contains("batch"), design.contains("records"))
-});
 
 /// The most pieces that are encrypted at a time.
 const PIECES: usize = 128;
@@ -26,9 +19,6 @@ const FRAMING_BYTES: usize = 512;
 
 pub struct Session {
     tls: Connection,
-    spare: Option<Connection>,
-    records: Option<(Direction, Direction)>,
-    partial: Vec<u8>,
     pub standing: Standing,
     pub inbox: BytesMut,
     /// The inbox as it is shown until the caller has been admitted.
@@ -48,22 +38,19 @@ impl Session {
     /// Nothing is sent or received until the other end has shown that it has this name.
     pub fn calling(credential: &Credential, name: ServerName<'static>, standing: Standing) -> Self {
         let tls = ClientConnection::new(credential.client_config(), name).expect("the settings are ours");
-        Self::new(tls.into(), standing, credential)
+        Self::new(tls.into(), standing)
     }
 
     pub fn answering(credential: &Credential) -> Self {
         let tls = ServerConnection::new(credential.server_config()).expect("the settings are ours");
-        Self::new(tls.into(), Standing::Stranger, credential)
+        Self::new(tls.into(), Standing::Stranger)
     }
 
-    fn new(mut tls: Connection, standing: Standing, credential: &Credential) -> Self {
+    fn new(mut tls: Connection, standing: Standing) -> Self {
         // All that it is given is taken out again at once.
         tls.set_buffer_limit(None);
         Self {
             tls,
-            spare: DESIGN.1.then(|| ServerConnection::new(credential.server_config()).expect("ours").into()),
-            records: None,
-            partial: Vec::new(),
             standing,
             inbox: BytesMut::new(),
             nothing: BytesMut::new(),
@@ -98,34 +85,26 @@ impl Session {
 
     /// Whether [`Self::seal`] would give anything.
     pub fn can_seal(&self) -> bool {
-        self.tls.wants_write()
-            || (self.unsealed_bytes() > 0 && (self.records.is_some() || !self.tls.is_handshaking()))
+        self.tls.wants_write() || (self.unsealed_bytes() > 0 && !self.tls.is_handshaking())
     }
 
     /// The next bytes for the socket. Small pieces share a record.
     pub fn seal(&mut self) -> Bytes {
-        self.take_over();
-        let batch_bytes = if DESIGN.0 { 64 << 10 } else { SEAL_BYTES };
-        if self.records.is_none() && self.tls.is_handshaking() {
+        if self.tls.is_handshaking() {
             return self.take_records(0);
         }
         self.push(Bytes::new());
         let (mut slices, mut count, mut total) = ([IoSlice::new(&[]); PIECES], 0, 0);
         for piece in self.pieces.iter().take(PIECES) {
-            slices[count] = IoSlice::new(&piece[..piece.len().min(batch_bytes - total)]);
+            slices[count] = IoSlice::new(&piece[..piece.len().min(SEAL_BYTES - total)]);
             total += slices[count].len();
             count += 1;
-            if total == batch_bytes {
+            if total == SEAL_BYTES {
                 break;
             }
         }
         // It fails only once the session has, and then these bytes have nowhere to go.
-        let own = self.records.as_mut().map(|(sending, _)| sending.seal(&slices[..count], total));
-        let mut taken = if own.is_some() {
-            total
-        } else {
-            self.tls.writer().write_vectored(&slices[..count]).unwrap_or(total)
-        };
+        let mut taken = self.tls.writer().write_vectored(&slices[..count]).unwrap_or(total);
         self.piece_bytes -= taken;
         while let Some(piece) = self.pieces.front_mut().filter(|_| taken > 0) {
             let part = taken.min(piece.len());
@@ -138,56 +117,13 @@ impl Session {
         if self.pieces.is_empty() && self.copied.capacity() > FRAMING_BYTES {
             self.copied = BytesMut::new();
         }
-        own.map_or_else(|| self.take_records(total), Bytes::from)
-    }
-
-    fn take_over(&mut self) {
-        let is_ready = |_: &mut _| {
-            self.standing != Standing::Stranger && !self.tls.is_handshaking() && !self.tls.wants_write()
-        };
-        if let Some(spare) = self.spare.take_if(is_ready) {
-            let secrets =
-                std::mem::replace(&mut self.tls, spare).dangerous_extract_secrets().expect("enabled");
-            self.records = Some((Direction::new(secrets.tx), Direction::new(secrets.rx)));
-        }
-    }
-
-    fn open_records(&mut self, sealed: &mut BytesMut) -> Result<(), Refused> {
-        self.inbox.reserve(sealed.len() + self.partial.len());
-        while !sealed.is_empty() && self.has_room() {
-            let len = records::length(sealed);
-            if self.partial.is_empty() && len <= sealed.len() {
-                self.open_record(&sealed[..len])?;
-                sealed.advance(len);
-                continue;
-            }
-            let part = sealed.len().min(records::length(&self.partial) - self.partial.len());
-            self.partial.extend_from_slice(&sealed[..part]);
-            sealed.advance(part);
-            if self.partial.len() == records::length(&self.partial) {
-                let record = std::mem::take(&mut self.partial);
-                self.open_record(&record)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn open_record(&mut self, mut record: &[u8]) -> Result<(), Refused> {
-        if let Some((_, receiving)) = &mut self.records {
-            return Ok(receiving.open(record, &mut self.inbox)?);
-        }
-        while !record.is_empty() && self.tls.read_tls(&mut record)? > 0 {
-            let start = self.inbox.len();
-            self.inbox.resize(start + self.tls.process_new_packets()?.plaintext_bytes_to_read(), 0);
-            std::io::Read::read_exact(&mut self.tls.reader(), &mut self.inbox[start..])?;
-        }
-        Ok(())
+        self.take_records(total)
     }
 
     /// The last bytes for the socket, which tell the other end why if it was refused.
     pub fn finish(mut self) -> Bytes {
         let last = self.seal();
-        if self.unsealed_bytes() == 0 && self.records.is_none() {
+        if self.unsealed_bytes() == 0 {
             self.tls.send_close_notify();
         }
         [last, self.take_records(0)].concat().into()
@@ -208,11 +144,6 @@ impl Session {
     /// Decrypts until `sealed` is empty or the inbox is full. Gives whether the inbox has grown.
     pub fn open(&mut self, sealed: &mut BytesMut) -> Result<bool, Refused> {
         let before = self.inbox.len();
-        if DESIGN.1 {
-            self.take_over();
-            self.open_records(sealed)?;
-            return Ok(self.inbox.len() > before);
-        }
         while !sealed.is_empty() && self.has_room() {
             match self.tls.read_tls(&mut &sealed[..])? {
                 // The other end has said goodbye, and its socket will follow.
