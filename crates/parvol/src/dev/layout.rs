@@ -1,14 +1,16 @@
 //! The configuration files of a `parvol dev` directory. What an earlier run wrote is kept, ports above all.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use parvol_tls::Role;
 use parvol_types::NodeId;
 use parvol_types::limits::GIB;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use serde::de::DeserializeOwned;
 
 use super::credentials::Credentials;
@@ -26,11 +28,13 @@ pub struct Layout {
     pub manager_addresses: Vec<String>,
     pub nodes: Vec<String>,
     pub admin_credential: Option<PathBuf>,
+    _reserved_ports: Vec<OwnedFd>,
 }
 
 pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
     let mut managers: Vec<ManagerConfig> = existing(dir, manager_name)?;
     let mut nodes: Vec<NodeConfig> = existing(dir, node_name)?;
+    let mut reserved = Vec::new();
     let mut taken = managers.iter().map(|m| m.listen).chain(nodes.iter().map(|node| node.listen)).collect();
 
     let (etcd, etcd_prefix) = match managers.first() {
@@ -46,7 +50,7 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
     ensure!(!embedded || manager_count == 1, "several managers must share their metadata; pass --etcd URL");
     for number in managers.len() as u32 + 1..=manager_count {
         managers.push(ManagerConfig {
-            listen: free_address(&mut taken)?,
+            listen: free_address(&mut taken, &mut reserved)?,
             advertise: None,
             credential: None,
             etcd_credential: managers.first().and_then(|first| first.etcd_credential.clone()),
@@ -62,7 +66,7 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
     for id in nodes.len() as u32 + 1..=options.nodes.unwrap_or(3) {
         nodes.push(NodeConfig {
             id: NodeId(id),
-            listen: free_address(&mut taken)?,
+            listen: free_address(&mut taken, &mut reserved)?,
             advertise: None,
             managers: Vec::new(),
             credential: None,
@@ -84,6 +88,7 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
     let credentials = Credentials::open(dir, options.tls)?;
     let absolute = |path: &Option<PathBuf>| path.as_deref().map(path::absolute).transpose();
     let layout = Layout {
+        _reserved_ports: reserved,
         admin_credential: credentials.ensure("admin", Role::Admin)?,
         managers: (1..=managers.len() as u32).map(manager_name).collect(),
         manager_addresses: managers.iter().map(|manager| manager.listen.to_string()).collect(),
@@ -126,9 +131,20 @@ fn existing<T: DeserializeOwned>(dir: &Path, name: fn(u32) -> String) -> Result<
     paths.take_while(|path| path.exists()).map(|path| config::read(&path)).collect()
 }
 
-fn free_address(taken: &mut BTreeSet<SocketAddr>) -> Result<SocketAddr> {
+fn free_address(taken: &mut BTreeSet<SocketAddr>, reserved: &mut Vec<OwnedFd>) -> Result<SocketAddr> {
     PORTS
         .map(|_| SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(PORTS))))
-        .find(|&address| taken.insert(address) && TcpListener::bind(address).is_ok())
+        .find(|&address| {
+            taken.insert(address) && reserve(address).map(|socket| reserved.push(socket)).is_ok()
+        })
         .context("there is no free port on loopback; stop another cluster first")
+}
+
+/// Holds a port against other launchers, which bind as this does, and not against the process that
+/// will listen there, which allows reuse.
+fn reserve(address: SocketAddr) -> rustix::io::Result<OwnedFd> {
+    let socket = net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    net::bind(&socket, &address)?;
+    net::sockopt::set_socket_reuseaddr(&socket, true)?;
+    Ok(socket)
 }
