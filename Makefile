@@ -11,6 +11,8 @@ run:
 test: lint planted
 	scripts/need curl etcd-server fio libnbd-bin python3-libnbd qemu-utils
 	scripts/need busybox-static e2fsprogs qemu-system-x86
+	scripts/need chromium chromium-driver python3-jsonschema
+	scripts/unpack prometheus prometheus
 	scripts/unpack guest linux-image-cloud-amd64 nbd-client
 	scripts/unpack postgresql postgresql postgresql-client
 	cargo test --workspace --locked

@@ -1,5 +1,7 @@
 //! What a manager is asked and what it answers. Nodes speak postcard, and everyone else JSON.
 
+mod overview;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -7,6 +9,9 @@ use parvol_tls::Grant;
 use parvol_types::control::{Layout, NodeCounters, NodeReport};
 use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, VolumeId};
 use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
 
 /// How often a node reports when nothing changes.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -14,9 +19,10 @@ pub const HEARTBEAT: Duration = Duration::from_secs(1);
 pub const LONG_POLL: Duration = Duration::from_secs(5);
 
 /// Where a node is.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Location {
     /// Its data port.
+    #[schema(value_type = String)]
     pub address: SocketAddr,
     /// Its machine.
     pub host: String,
@@ -62,7 +68,7 @@ pub struct Farewell {
 }
 
 /// Names one edition of something that is long-polled.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams)]
 pub struct Tag {
     /// The tenure of the manager that issued it. Zero before the first answer.
     #[serde(default)]
@@ -76,7 +82,7 @@ pub struct Tag {
 }
 
 /// Makes a volume.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Create {
     /// Its name.
     pub name: String,
@@ -89,14 +95,14 @@ pub struct Create {
 }
 
 /// Grows a volume.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Resize {
     /// Its new size in bytes.
     pub size: u64,
 }
 
 /// Deletes a volume.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
 pub struct Delete {
     /// Even if it has an owner.
     #[serde(default)]
@@ -104,7 +110,7 @@ pub struct Delete {
 }
 
 /// Makes a gateway the owner of a volume.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Attach {
     /// The gateway.
     pub owner: Owner,
@@ -113,7 +119,7 @@ pub struct Attach {
 }
 
 /// A gateway.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Owner {
     /// How an operator would find it.
     pub name: String,
@@ -122,7 +128,7 @@ pub struct Owner {
 }
 
 /// A volume's layout and its latest epoch, read at one moment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Attachment {
     /// The epoch.
     pub epoch: Epoch,
@@ -132,18 +138,28 @@ pub struct Attachment {
     pub layout: Layout,
     /// What nodes ask for under TLS. Only the owner is sent it, when it attaches.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
     pub grant: Option<Grant>,
 }
 
+/// A volume's layout, and the tag to wait for the next one with.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Edition {
+    /// The tag.
+    pub tag: Tag,
+    /// The layout and the epoch.
+    pub attachment: Attachment,
+}
+
 /// Gives up a volume. It does nothing if the volume has had a later owner.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Release {
     /// The owner's epoch.
     pub epoch: Epoch,
 }
 
 /// What the operator wants of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Duty {
     /// Hold a share of the replicas.
@@ -155,7 +171,7 @@ pub enum Duty {
 }
 
 /// The cluster in one word, from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
     /// Every node is up, and every chunk has three replicas in sync.
@@ -167,7 +183,7 @@ pub enum Health {
 }
 
 /// The cluster on one screen.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     /// In one word.
     pub health: Health,
@@ -187,12 +203,14 @@ pub struct Status {
     pub used_bytes: u64,
     /// What the copies under way have left to send.
     pub copy_bytes_left: u64,
+    /// Present while replicas are being rebuilt, moved or caught up.
+    pub repair: Option<Repair>,
     /// What is wrong and what is being done about it, a sentence each, the worst first.
     pub problems: Vec<String>,
 }
 
 /// How many chunks are in each condition.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ChunkCounts {
     /// All of them.
     pub total: usize,
@@ -205,7 +223,7 @@ pub struct ChunkCounts {
 }
 
 /// How many nodes are in each condition.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeCounts {
     /// All that have not been removed.
     pub total: usize,
@@ -216,7 +234,7 @@ pub struct NodeCounts {
 }
 
 /// A node in one word.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {
     /// It reports, and takes replicas.
@@ -234,7 +252,7 @@ pub enum NodeState {
 }
 
 /// One node.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NodeView {
     /// Its number.
     pub id: NodeId,
@@ -262,7 +280,7 @@ pub struct NodeView {
 }
 
 /// One volume, without its chunks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct VolumeSummary {
     /// Its name.
     pub name: String,
@@ -281,7 +299,7 @@ pub struct VolumeSummary {
 }
 
 /// One volume.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct VolumeView {
     /// All but its chunks.
     #[serde(flatten)]
@@ -291,7 +309,7 @@ pub struct VolumeView {
 }
 
 /// One chunk.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ChunkView {
     /// Its position in the volume.
     pub index: u32,
@@ -306,7 +324,7 @@ pub struct ChunkView {
 }
 
 /// The body of every answer that is not a success.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Failure {
     /// One sentence for the operator.
     pub error: String,

@@ -2,12 +2,15 @@
 //!
 //! [`cluster`] makes every decision, with no socket, file, clock or thread. [`metadata`] keeps what
 //! it decides, in an embedded file or in etcd. [`server`] joins the two behind the HTTP [`api`],
-//! which nodes, gateways and the command line call through [`remote`].
+//! which nodes, gateways and the command line call through [`remote`]. [`observatory`] and [`metrics`]
+//! show it all to people.
 
 pub mod api;
 pub mod cluster;
 mod https;
 pub mod metadata;
+pub mod metrics;
+pub mod observatory;
 pub mod remote;
 pub mod reporter;
 pub mod server;

@@ -14,8 +14,8 @@ use serde::de::DeserializeOwned;
 use ureq::http::{Method, Request, Response, StatusCode, header};
 
 use crate::api::{
-    Attach, Attachment, Create, Duty, Failure, Farewell, Heard, Heartbeat, LONG_POLL, NodeView, Owner,
-    Release, Resize, Status, Tag, VolumeSummary, VolumeView,
+    Attach, Attachment, Create, Duty, Edition, Failure, Farewell, GatewayReport, Heard, Heartbeat, LONG_POLL,
+    NodeView, Overview, Owner, Release, Resize, Status, Tag, VolumeSummary, VolumeView,
 };
 use crate::cluster::check_name;
 use crate::https;
@@ -104,6 +104,11 @@ impl Managers {
         self.get("status")
     }
 
+    /// The status, the rates of every node and volume, and recent events.
+    pub fn overview(&self) -> Result<Overview, CallError> {
+        self.get("overview")
+    }
+
     /// Every volume.
     pub fn volumes(&self) -> Result<Vec<VolumeSummary>, CallError> {
         self.get("volumes")
@@ -146,7 +151,13 @@ impl Managers {
 
     /// Waits a while for a layout other than the one `seen`. The default tag gets one at once.
     pub fn layout(&self, volume: VolumeId, seen: Tag) -> Result<Option<(Tag, Attachment)>, CallError> {
-        from_json(&self.long_poll(&format!("layouts/{volume}"), seen)?)
+        let edition: Option<Edition> = from_json(&self.long_poll(&format!("layouts/{volume}"), seen)?)?;
+        Ok(edition.map(|edition| (edition.tag, edition.attachment)))
+    }
+
+    /// Reports as a volume's gateway.
+    pub fn report(&self, volume: VolumeId, report: &GatewayReport) -> Result<(), CallError> {
+        self.post_packed(&format!("layouts/{volume}/report"), report)
     }
 
     /// Every node.

@@ -6,23 +6,16 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use clap::error::ErrorKind;
-use clap::{ArgGroup, Args, Parser, Subcommand, ValueEnum};
+use clap::{ArgGroup, Args, CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
 use parvol_types::limits::DEFAULT_CHUNK_BYTES;
 
 use crate::config::Ordering;
+use crate::examples;
 use crate::size::Size;
-
-const EXAMPLES: &str = "Examples:
-  parvol dev --dir demo &
-  export PARVOL_CONFIG=demo/client.toml
-  parvol volume create db --size 2T
-  parvol attach db --socket db.sock &
-  nbdinfo 'nbd+unix:///db?socket=db.sock'
-  parvol status";
 
 /// A replicated block volume for databases
 #[derive(Debug, Parser)]
-#[command(name = "parvol", version, after_help = EXAMPLES)]
+#[command(name = "parvol", version)]
 pub struct Cli {
     #[command(subcommand)]
     pub command: Command,
@@ -54,8 +47,18 @@ pub struct Global {
 pub enum Command {
     /// Run a whole cluster on this machine, in the foreground
     Dev(Dev),
-    /// Say whether anything is wrong, and what is being done about it
-    Status,
+    /// Say whether anything is wrong, what is being done about it and how long that will take
+    Status {
+        /// First wait up to this long for health to be ok and for copying to end, and fail otherwise
+        #[arg(long, value_name = "DURATION", value_parser = duration)]
+        wait: Option<Duration>,
+    },
+    /// Watch the rates and latencies of volumes and nodes, until Ctrl-C
+    Top {
+        /// Print all of them once, as it does anyway without a terminal
+        #[arg(long)]
+        once: bool,
+    },
     /// Make, inspect and delete volumes
     #[command(subcommand)]
     Volume(VolumeCommand),
@@ -152,6 +155,9 @@ pub struct Attach {
     /// Fail a request that has waited this long, such as 30s [default: wait for ever]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     pub io_timeout: Option<Duration>,
+    /// Serve /metrics for Prometheus on this address; the active manager relays them in any case
+    #[arg(long, value_name = "ADDR")]
+    pub metrics: Option<SocketAddr>,
     /// Write this process's id to a file
     #[arg(long, value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
@@ -175,6 +181,9 @@ pub struct Mount {
     /// How the kernel reaches the volume [default: nbd if the kernel has it]
     #[arg(long)]
     pub driver: Option<Driver>,
+    /// Serve /metrics for Prometheus on this address; the active manager relays them in any case
+    #[arg(long, value_name = "ADDR")]
+    pub metrics: Option<SocketAddr>,
     /// Write this process's id to a file
     #[arg(long, value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
@@ -187,6 +196,7 @@ impl Mount {
             name: self.name.clone(),
             socket: Some(socket.to_owned()),
             force: self.force,
+            metrics: self.metrics,
             pid_file: self.pid_file.clone(),
             ..Attach::default()
         }
@@ -305,7 +315,6 @@ pub enum TlsCommand {
         dir: PathBuf,
     },
     /// Issue a credential, or renew one
-    #[command(after_help = "Example:\n  parvol tls issue node 7 --authority ca --out node-7")]
     Issue(Issue),
 }
 
@@ -350,7 +359,8 @@ pub enum Holder {
 
 /// A mistake is one sentence like any other failure. A request for help is answered here, and exits.
 pub fn parse() -> Result<Cli> {
-    Cli::try_parse().map_err(|error| {
+    let matches = examples::add(Cli::command()).try_get_matches();
+    matches.and_then(|matches| Cli::from_arg_matches(&matches)).map_err(|error| {
         if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
             error.exit();
         }

@@ -60,6 +60,8 @@ pub struct NodeConfig {
     pub scrub_pause: Option<Duration>,
     /// Where the witness is kept. It must be in memory, so that it goes when the machine does.
     pub witness_dir: Option<PathBuf>,
+    /// A port of its own for Prometheus. The active manager relays its metrics in any case.
+    pub metrics: Option<SocketAddr>,
     pub pid_file: Option<PathBuf>,
 }
 

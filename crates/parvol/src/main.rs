@@ -4,6 +4,7 @@ mod admin;
 mod cli;
 mod config;
 mod dev;
+mod examples;
 mod mailbox;
 mod mount;
 mod output;
@@ -38,7 +39,9 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Dev(options) => dev::run(options),
         Command::Attach(options) => roles::gateway::run(global, options),
         Command::Mount(options) => mount::run(global, options),
-        Command::Status => admin()?.status(),
+        Command::Status { wait: None } => admin()?.status(),
+        Command::Status { wait: Some(limit) } => admin()?.wait_until_settled(*limit),
+        Command::Top { once } => admin()?.top(*once),
         Command::Volume(command) => match command {
             VolumeCommand::Create { name, size, chunk_size } => admin()?.create(name, *size, *chunk_size),
             VolumeCommand::Verify { name } => admin()?.verify(name),

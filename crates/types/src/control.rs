@@ -9,15 +9,18 @@ use crate::{ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, ReplicaId, Term, T
 
 /// Where a node listens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 pub struct NodeAddress {
     /// The node.
     pub node: NodeId,
     /// Its data port, for peers and gateways alike.
+    #[cfg_attr(feature = "schema", schema(value_type = String))]
     pub address: SocketAddr,
 }
 
 /// All that a gateway needs to use a volume, with or without a manager.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 pub struct Layout {
     /// The cluster, which nodes check when a gateway connects.
     pub cluster: ClusterId,
@@ -153,6 +156,7 @@ pub struct LeaderReport {
 
 /// What a node has done since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 pub struct NodeCounters {
     /// Commands answered as leader.
     pub writes: u64,

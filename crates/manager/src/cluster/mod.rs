@@ -5,6 +5,7 @@
 
 mod balance;
 mod cells;
+mod glance;
 mod groups;
 mod nodes;
 mod orders;
@@ -22,9 +23,11 @@ use std::time::Duration;
 
 use parvol_types::{ChunkId, ClusterId, NodeId, Time, VolumeId};
 
+pub use self::glance::{Backlog, Glance, VolumeGlance};
 use self::nodes::Node;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
 pub use self::rejection::Rejection;
+pub(crate) use self::status::{plural, roughly};
 pub use self::volumes::check_name;
 
 /// The operator's settings.
@@ -74,6 +77,8 @@ pub struct Cluster {
     deleted: BTreeSet<VolumeId>,
     /// The chunks with a member leaving.
     moving: BTreeSet<ChunkId>,
+    /// How many of those have lost it since this manager started.
+    moved: usize,
     news: BTreeSet<Topic>,
     stirs: u64,
 }
@@ -96,6 +101,7 @@ impl Cluster {
             names: BTreeMap::new(),
             deleted: BTreeSet::new(),
             moving: BTreeSet::new(),
+            moved: 0,
             news: BTreeSet::new(),
             stirs: 0,
         }
@@ -187,6 +193,7 @@ impl Cluster {
     fn put_chunk(&mut self, id: ChunkId, record: ChunkRecord) {
         let volume = self.volumes.get_mut(&id.volume).expect("a chunk has a volume");
         let old = mem::replace(&mut volume.chunks[id.index as usize], record.clone());
+        self.moved += usize::from(!old.leaving.is_empty() && record.leaving.is_empty());
         self.unlink(id, &old);
         self.link(id, &record);
         self.news.insert(Topic::Layout(id.volume));

@@ -13,7 +13,7 @@ use super::{ChunkRecord, Cluster};
 use crate::api::{ChunkCounts, Duty, Health, NodeCounts, Status};
 
 /// How many sentences of one kind fit on a screen beside the others.
-const SENTENCES: usize = 6;
+const SENTENCES: usize = 4;
 
 /// Why a chunk has no leader, the worst first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +54,7 @@ impl Cluster {
             let count = plural(chunks.degraded, "chunk");
             problems.push(format!("{count} can serve, but with fewer than three replicas in sync."));
         }
+        problems.extend(abridge(self.explain_racks(now)));
         problems.extend(abridge(present().filter_map(|(&id, node)| self.explain_node(now, id, node))));
         if total < REPLICAS {
             problems.push(format!("The cluster has {}, and a volume needs three.", plural(total, "node")));
@@ -77,6 +78,7 @@ impl Cluster {
             capacity_bytes: live().map(|heard| heard.report.capacity_bytes).fold(0, u64::saturating_add),
             used_bytes: live().map(|heard| heard.report.used_bytes).fold(0, u64::saturating_add),
             copy_bytes_left,
+            repair: None,
             problems,
         }
     }
@@ -131,6 +133,20 @@ impl Cluster {
         }
     }
 
+    /// A whole rack that is down has one cause, which a list of its nodes would hide.
+    fn explain_racks(&self, now: Time) -> impl Iterator<Item = String> {
+        let mut racks = BTreeMap::<&str, (usize, bool)>::new();
+        for node in self.nodes.values().filter(|node| !node.is_removed()) {
+            let Some(rack) = &node.record.location.rack else { continue };
+            let (nodes, any_up) = racks.entry(rack).or_default();
+            (*nodes, *any_up) = (*nodes + 1, *any_up || node.live(now).is_some());
+        }
+        let dark = racks.into_iter().filter(|&(_, (nodes, any_up))| nodes > 1 && !any_up);
+        dark.map(|(rack, (nodes, _))| {
+            format!("All {nodes} nodes of {rack} are down; check its power and its switch.")
+        })
+    }
+
     fn explain_node(&self, now: Time, id: NodeId, node: &Node) -> Option<String> {
         let replicas = plural(node.chunks.len(), "replica");
         let Some(downtime) = self.downtime(now, node) else {
@@ -171,7 +187,7 @@ fn abridge(mut sentences: impl Iterator<Item = String>) -> Vec<String> {
     kept
 }
 
-fn plural(count: usize, noun: &str) -> String {
+pub(crate) fn plural(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
@@ -179,6 +195,6 @@ fn name_nodes(nodes: &[NodeId]) -> String {
     nodes.iter().map(|node| format!("node {node}")).collect::<Vec<_>>().join(" and ")
 }
 
-fn roughly(duration: Duration) -> humantime::FormattedDuration {
+pub(crate) fn roughly(duration: Duration) -> humantime::FormattedDuration {
     humantime::format_duration(Duration::from_secs(duration.as_secs()))
 }

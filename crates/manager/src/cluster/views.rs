@@ -64,14 +64,7 @@ impl Cluster {
         };
         NodeView {
             id,
-            state: match node.record.duty {
-                Duty::Leave if node.is_removed() => NodeState::Removed,
-                Duty::Leave => NodeState::Removing,
-                Duty::Drain if node.chunks.is_empty() => NodeState::Drained,
-                _ if live.is_none() => NodeState::Down,
-                Duty::Drain => NodeState::Draining,
-                Duty::Serve => NodeState::Up,
-            },
+            state: node.state(now),
             location: node.record.location.clone(),
             cell: node.record.cell,
             replicas: node.chunks.len(),
@@ -81,6 +74,19 @@ impl Cluster {
             used_bytes: node.heard.as_ref().map_or(0, |heard| heard.report.used_bytes),
             full: node.is_full(now),
             counters: node.heard.as_ref().map(|heard| heard.report.counters).unwrap_or_default(),
+        }
+    }
+}
+
+impl Node {
+    pub fn state(&self, now: Time) -> NodeState {
+        match self.record.duty {
+            Duty::Leave if self.is_removed() => NodeState::Removed,
+            Duty::Leave => NodeState::Removing,
+            Duty::Drain if self.chunks.is_empty() => NodeState::Drained,
+            _ if self.live(now).is_none() => NodeState::Down,
+            Duty::Drain => NodeState::Draining,
+            Duty::Serve => NodeState::Up,
         }
     }
 }

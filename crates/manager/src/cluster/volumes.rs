@@ -84,6 +84,11 @@ impl Cluster {
         (record.owner.as_ref() == Some(owner)).then_some(record.epoch)
     }
 
+    /// The epoch of the volume's latest owner.
+    pub fn latest_epoch(&self, id: VolumeId) -> Option<Epoch> {
+        self.volumes.get(&id).map(|volume| volume.record.epoch)
+    }
+
     /// Lets the next `attach` go ahead without force, if this epoch is still the latest.
     pub fn release(&self, id: VolumeId, epoch: Epoch) -> Vec<Change> {
         let record = self.volumes.get(&id).map(|volume| &volume.record).filter(|r| r.epoch == epoch);

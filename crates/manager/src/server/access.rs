@@ -36,6 +36,10 @@ impl Caller {
         Some(&holder.1)
     }
 
+    pub fn is_operator(&self) -> bool {
+        matches!(self.role(), None | Some(Role::Viewer | Role::Admin))
+    }
+
     pub fn check_node(&self, node: NodeId) -> Result<(), Rejection> {
         self.role().is_none_or(|role| *role == Role::Node(node)).then_some(()).ok_or(Rejection::Forbidden)
     }

@@ -39,6 +39,14 @@ enum Party {
 pub(super) struct Crowd(Mutex<BTreeMap<Party, BTreeMap<u64, oneshot::Sender<()>>>>);
 
 impl Crowd {
+    /// When the first of the credentials in use expires.
+    pub fn first_expiry(&self, own: &Credential) -> SystemTime {
+        let crowd = lock(&self.0);
+        let first =
+            crowd.keys().find_map(|party| if let Party::Holder(at, _) = party { Some(*at) } else { None });
+        first.map_or(own.expires(), |first| first.min(own.expires()))
+    }
+
     /// A sentence on the credentials that are about to expire. Every node and gateway is always connected.
     pub fn expiry_warning(&self, own: &Credential) -> Option<String> {
         let soon = SystemTime::now() + RENEW_WITHIN;

@@ -2,9 +2,11 @@
 
 mod access;
 mod door;
+mod exporter;
 mod routes;
 mod seat;
 mod tenure;
+mod watch;
 mod window;
 
 use std::io;
@@ -17,6 +19,7 @@ use parvol_tls::Credential;
 use parvol_types::limits::TRANSACTION_OPS;
 use tokio::runtime::Runtime;
 
+pub use self::exporter::export;
 use self::seat::{Seat, VIGIL};
 use self::tenure::{Denial, Tenure, lock};
 pub use self::window::Window;
@@ -126,6 +129,7 @@ impl Manager {
             thread::scope(|scope| {
                 let planner = &tenure;
                 scope.spawn(move || planner.plan(&nudged));
+                scope.spawn(|| watch::keep(&tenure));
                 // With the store out of reach it goes on describing the cluster, which needs no store.
                 while !self.stopping.load(Ordering::SeqCst)
                     && !tenure.has_ended()

@@ -12,6 +12,7 @@ use parvol_types::{NodeId, Time};
 use tokio::sync::watch;
 
 use super::seat::Seat;
+use super::watch::Watch;
 use crate::api::{HEARTBEAT, Heard, Heartbeat};
 use crate::cluster::{Change, Cluster, Policy, Rejection, Topic};
 use crate::metadata::{Store, StoreError, schema};
@@ -34,6 +35,7 @@ type Edit = Box<dyn FnOnce(&Cluster, Time) -> Vec<Change> + Send>;
 
 pub struct Tenure {
     pub seat: Seat,
+    pub(super) watch: Watch,
     store: Arc<dyn Store>,
     began: Instant,
     cluster: Mutex<Cluster>,
@@ -62,6 +64,7 @@ impl Tenure {
         cluster.apply(seat.tenure, changes);
         Ok(Some(Self {
             seat,
+            watch: Watch::default(),
             store,
             began: Instant::now(),
             cluster: Mutex::new(cluster),
@@ -110,7 +113,9 @@ impl Tenure {
         let changes = self.read(decide)?;
         if !changes.is_empty() {
             // After a transaction in doubt, memory may differ from the store. Taking the seat anew settles it.
+            let start = Instant::now();
             let stored = self.seat.commit(&*self.store, schema::ops(&changes));
+            lock(&self.watch.decisions).record(start.elapsed());
             let revision = self.or_end(stored)?;
             self.update(|cluster, _| cluster.apply(revision, changes));
         }

@@ -1,6 +1,8 @@
 //! The commands that ask a manager something and print its answer.
 
 mod nodes;
+mod status;
+mod top;
 mod verify;
 mod volumes;
 
@@ -15,8 +17,7 @@ use serde_json::json;
 
 use crate::cli::Global;
 use crate::config::{self, ClientConfig};
-use crate::output::{report, word};
-use crate::size::Size;
+use crate::output::report;
 use crate::{process, security};
 
 /// Long enough for a standby manager to take over and hear from the nodes.
@@ -37,10 +38,6 @@ impl Admin {
         })
     }
 
-    pub fn status(&self) -> Result<()> {
-        report(self.json, &self.managers.status()?, describe)
-    }
-
     pub fn dashboard(self, port: Option<u16>) -> Result<()> {
         self.managers.status()?;
         let mut signals = process::stop_signals(false)?;
@@ -56,34 +53,4 @@ impl Admin {
 /// Where a browser finds the dashboard, or how.
 pub fn dashboard(status: &Status) -> &str {
     if status.dashboard.starts_with("https:") { "run `parvol dashboard`" } else { &status.dashboard }
-}
-
-fn describe(status: &Status) -> String {
-    let Status { chunks, nodes, .. } = status;
-    let mut lines = vec![
-        format!("health     {}", word(status.health)),
-        format!("nodes      {} up, {} down", nodes.up, nodes.down),
-        format!("volumes    {}", status.volumes),
-        format!(
-            "chunks     {}, of which {} degraded and {} leaderless",
-            chunks.total, chunks.degraded, chunks.leaderless
-        ),
-        format!(
-            "space      {} used of {}",
-            Size(status.used_bytes).roughly(),
-            Size(status.capacity_bytes).roughly()
-        ),
-        format!("dashboard  {}", dashboard(status)),
-    ];
-    if status.copy_bytes_left > 0 {
-        lines.push(format!(
-            "copying    {} left in the copies under way",
-            Size(status.copy_bytes_left).roughly()
-        ));
-    }
-    if !status.problems.is_empty() {
-        lines.push(String::new());
-        lines.extend(status.problems.iter().cloned());
-    }
-    lines.join("\n")
 }

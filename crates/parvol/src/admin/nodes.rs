@@ -4,12 +4,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use indicatif::{ProgressBar, ProgressStyle};
 use parvol_manager::api::{Duty, NodeState};
 use parvol_types::NodeId;
 use serde_json::json;
 
-use super::Admin;
+use super::{Admin, status};
 use crate::cli::Evacuation;
 use crate::output::{list, report, table, word};
 use crate::size::Size;
@@ -69,13 +68,17 @@ impl Admin {
 
     fn watch_it_empty(&self, id: NodeId) -> Result<usize> {
         let total = self.replicas_left(id)?;
-        let style = ProgressStyle::with_template("{bar:40} {pos}/{len} replicas moved, about {eta} left")?;
-        let bar = ProgressBar::new(total as u64).with_style(style);
+        let bar = status::repair_bar()?;
+        bar.set_length(total as u64);
         let (mut left, mut progressed) = (total, Instant::now());
         while left > 0 {
             thread::sleep(Duration::from_millis(100));
             let before = std::mem::replace(&mut left, self.replicas_left(id)?);
             bar.set_position(total.saturating_sub(left) as u64);
+            if !bar.is_hidden() {
+                let forecast = self.next_status()?.repair.map(status::forecast).unwrap_or_default();
+                bar.set_message(format!("{left} replicas to move; {forecast}"));
+            }
             if left != before {
                 progressed = Instant::now();
             } else if progressed.elapsed() > STUCK {

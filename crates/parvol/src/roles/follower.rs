@@ -1,9 +1,10 @@
 //! A gateway's thread that listens to the managers, and keeps its credential and its grant fresh.
 
+use std::sync::mpsc::SyncSender;
 use std::thread;
 use std::time::Duration;
 
-use parvol_manager::api::{Attachment, Owner, Tag};
+use parvol_manager::api::{Attachment, GatewayReport, Owner, Tag};
 use parvol_manager::remote::{CallError, Managers};
 use parvol_tls::{Credential, Grant};
 use parvol_types::access::VolumeKey;
@@ -18,6 +19,7 @@ pub enum News {
     /// What to show on later connections.
     Renewed(Credential, Box<Grant>),
     Deleted,
+    Measure(SyncSender<GatewayReport>),
     Stop,
 }
 

@@ -13,16 +13,18 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use parvol_client::{Options, State, Volume};
 use parvol_io::{Reactor, now};
-use parvol_manager::api::{self, Attachment, Owner};
+use parvol_manager::api::{self, Attachment, GatewayReport, Owner};
+use parvol_manager::metrics::Page;
 use parvol_nbd::Gateway;
 use parvol_tls::{Callers, Shield};
-use parvol_types::Time;
 use parvol_types::access::VolumeKey;
+use parvol_types::{Epoch, Time};
 use rustix::net::{AddressFamily, SocketType};
 use serde_json::json;
 use tracing::{error, info, warn};
 
 use super::follower::{Follower, News};
+use super::metrics;
 use crate::admin::Admin;
 use crate::cli::{Attach, Global};
 use crate::mailbox::{self, Mailbox};
@@ -51,6 +53,8 @@ struct Session<'a> {
     shield: Shield,
     gateway: Gateway,
     news: Receiver<News>,
+    epoch: Epoch,
+    began: Time,
     state: State,
     /// The chunks that the operator was last told of, and when to look again.
     awaited: (Vec<u32>, Time),
@@ -83,6 +87,13 @@ pub fn serve(
     let (mailbox, news) = Mailbox::of(&reactor);
     let stopper = mailbox.clone();
     mailbox::spawn("stops", move || stops.for_each(|()| _ = stopper.send(News::Stop)))?;
+    if let Some(address) = options.metrics {
+        let (mailbox, name) = (mailbox.clone(), options.name.clone());
+        metrics::export(global, address, managers.credential(), move || {
+            let meters = metrics::ask(&mailbox, News::Measure)?.meters;
+            Some(Page { gateways: vec![(name.clone(), meters)], ..Page::default() })
+        })?;
+    }
     if options.force {
         check_endpoint(options)?;
     }
@@ -95,13 +106,28 @@ pub fn serve(
     let is_guarded = options.listen.is_some() && !global.insecure;
     let callers = if is_guarded { Callers::UsersOf(volume) } else { Callers::Anyone };
     let shield = Shield::new(managers.credential().cloned(), grant, callers);
+    let reporting = (managers.with_patience(Duration::ZERO), mailbox.clone());
     let follower =
         Follower { managers: managers.with_patience(Duration::ZERO), volume, owner: request.owner, mailbox };
     let served = mailbox::spawn("layout", move || follower.run()).and_then(|()| {
+        mailbox::spawn("report", move || metrics::report(reporting.0, volume.volume, &reporting.1))?;
         let volume = Volume::attach(layout, epoch, Options { io_timeout: options.io_timeout })?;
         let (gateway, state) = (Gateway::new(&options.name, volume), State::Attaching);
         let awaited = (Vec::new(), now() + COMPLAIN_AFTER);
-        Session { options, tell, reactor, shield, gateway, news, state, awaited, stop_by: None }.serve()
+        Session {
+            options,
+            tell,
+            reactor,
+            shield,
+            gateway,
+            news,
+            epoch,
+            began: now(),
+            state,
+            awaited,
+            stop_by: None,
+        }
+        .serve()
     });
     if let Err(error) = managers.with_patience(Duration::from_secs(2)).release(volume.volume, epoch) {
         warn!("the volume was not released, so the next attach will need --force: {error}");
@@ -147,6 +173,10 @@ impl Session<'_> {
             }
             News::Renewed(credential, grant) => self.shield.renew(credential, *grant),
             News::Deleted => bail!("volume {} has been deleted", self.options.name),
+            News::Measure(reply) => {
+                let meters = self.gateway.volume().meters(now);
+                reply.send(GatewayReport { epoch: self.epoch, uptime: now - self.began, meters }).ok();
+            }
             News::Stop => {
                 self.reactor.net().stop_listening();
                 self.gateway.shut_down();

@@ -3,4 +3,5 @@
 mod follower;
 pub mod gateway;
 pub mod manager;
+mod metrics;
 pub mod node;

@@ -25,6 +25,8 @@ pub enum Request {
     Obey(Box<Orders>),
     /// Answer with [`Control::deliver`].
     Report,
+    /// The same, for a scrape.
+    Measure(SyncSender<NodeReport>),
     Stop,
 }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use parvol_io::{Disk, MappedWitness, Reactor, Witness, now};
 use parvol_manager::api::{Farewell, Location};
+use parvol_manager::metrics::{NodeFigures, Page};
 use parvol_manager::remote::Managers;
 use parvol_manager::reporter::Reporter;
 use parvol_node::{CleanMark, Config, Disobeyed, Node, StoreOptions};
@@ -20,6 +21,7 @@ use parvol_types::{Incarnation, NodeId};
 use tracing::{error, info, warn};
 
 use self::control::{Control, Request};
+use super::metrics;
 use crate::cli::Global;
 use crate::config::{self, NodeConfig, Ordering};
 use crate::mailbox::Mailbox;
@@ -46,6 +48,13 @@ pub fn run(global: &Global) -> Result<()> {
     let (mailbox, requests) = Mailbox::of(&reactor);
     mailbox.forward(process::stop_signals(global.supervised)?, || Request::Stop)?;
     let _pid_file = config.pid_file.as_ref().map(|path| PidFile::claim(&base.join(path))).transpose()?;
+    if let Some(address) = config.metrics {
+        let mailbox = mailbox.clone();
+        metrics::export(global, address, credential.as_ref(), move || {
+            let report = metrics::ask(&mailbox, Request::Measure)?;
+            Some(Page { nodes: vec![NodeFigures::new(&report, &report.replicas)], ..Page::default() })
+        })?;
+    }
 
     let mut node = open(&config, base, &mut reactor, &managers)?;
     let listening = reactor.net().listen_tcp(config.listen);
@@ -84,6 +93,7 @@ fn serve(
                     Err(disobeyed) => error!("{disobeyed}"),
                 },
                 Request::Report => control.deliver(node.report()),
+                Request::Measure(reply) => _ = reply.send(node.report()),
                 Request::Stop => return Ok(()),
             }
         }

@@ -1,0 +1,99 @@
+//! What can be said of the cluster without a walk over its chunks, and so every second.
+
+use std::collections::BTreeMap;
+
+use parvol_types::control::NodeReport;
+use parvol_types::{Epoch, NodeId, Time, VolumeId};
+
+use super::Cluster;
+use super::nodes::Node;
+use crate::api::{Duty, NodeState};
+use crate::metrics::NodeFigures;
+
+/// The cluster at one moment.
+#[derive(Clone, Debug, Default)]
+pub struct Glance {
+    /// Every node, removed or not, and its last report if it is up. The report has no replicas.
+    pub nodes: BTreeMap<NodeId, (NodeState, Option<NodeReport>)>,
+    /// Every volume.
+    pub volumes: BTreeMap<VolumeId, VolumeGlance>,
+    /// What repair and balancing have before them.
+    pub backlog: Backlog,
+}
+
+/// One volume.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VolumeGlance {
+    /// Its name.
+    pub name: String,
+    /// Its size.
+    pub size_bytes: u64,
+    /// The epoch of its latest owner.
+    pub epoch: Epoch,
+    /// Its owner, if it is attached.
+    pub owner: Option<String>,
+}
+
+/// The replicas that have yet to be placed anew.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Backlog {
+    /// How many there are.
+    pub replicas: usize,
+    /// How many of them no copy has been begun for.
+    pub unbegun: usize,
+    /// What a replica holds on average.
+    pub replica_bytes: u64,
+    /// How many moves this manager has seen end.
+    pub moved: usize,
+}
+
+impl Cluster {
+    /// The cluster at this moment.
+    pub fn glance(&self, now: Time) -> Glance {
+        let node = |node: &Node| (node.state(now), node.live(now).map(|heard| heard.report.clone()));
+        let volumes = self.volumes.iter().map(|(&id, volume)| {
+            let (record, name) = (&volume.record, volume.record.name.clone());
+            let owner = record.owner.as_ref().map(|owner| owner.name.clone());
+            (id, VolumeGlance { name, size_bytes: record.size_bytes, epoch: record.epoch, owner })
+        });
+        Glance {
+            nodes: self.nodes.iter().map(|(&id, each)| (id, node(each))).collect(),
+            volumes: volumes.collect(),
+            backlog: self.backlog(now),
+        }
+    }
+
+    /// What the nodes that are up would each tell Prometheus.
+    pub fn node_figures(&self, now: Time) -> Vec<NodeFigures> {
+        let live = self.nodes.values().filter_map(|node| node.live(now));
+        live.map(|heard| NodeFigures::new(&heard.report, heard.replicas.values())).collect()
+    }
+
+    /// What repair and balancing have before them.
+    pub fn backlog(&self, now: Time) -> Backlog {
+        let is_leaving = |node: &Node| node.record.duty != Duty::Serve || self.is_dead(now, node);
+        let unwanted = |node: &Node| node.lost() + if is_leaving(node) { node.load() } else { 0 };
+        let mut waiting = self.nodes.values().map(unwanted).sum();
+        if waiting == 0 && self.policy.rebalance && !self.moving.is_empty() {
+            waiting = self.shortfall(self.nodes.values().filter(|node| !is_leaving(node)));
+        }
+        let copying = self.moving.iter().filter_map(|&chunk| self.serving(now, chunk, self.chunk(chunk)));
+        let begun = copying.filter(|serving| serving.report.copy_bytes_left > 0).count();
+        let live = self.nodes.values().filter_map(|node| node.live(now));
+        let (bytes, held) = live.fold((0u64, 0), |(bytes, held), heard| {
+            (bytes.saturating_add(heard.report.used_bytes), held + heard.replicas.len())
+        });
+        let replicas = waiting + self.moving.len();
+        let replica_bytes = bytes / held.saturating_sub(self.moving.len()).max(1) as u64;
+        Backlog { replicas, unbegun: replicas - begun, replica_bytes, moved: self.moved }
+    }
+
+    /// How many replicas the nodes lack that have clearly less than their share.
+    fn shortfall<'a>(&self, nodes: impl Iterator<Item = &'a Node> + Clone) -> usize {
+        let load: usize = nodes.clone().map(Node::load).sum();
+        let capacity: f64 = nodes.clone().map(|node| node.record.capacity_bytes as f64).sum();
+        let share = |node: &Node| (load as f64 * node.record.capacity_bytes as f64 / capacity) as usize;
+        let short = nodes.filter(|node| node.load() * 10 < share(node) * 9);
+        short.map(|node| share(node) - node.load()).sum()
+    }
+}

@@ -1,0 +1,77 @@
+//! How far repair has come, and how long the rest will take.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use parvol_types::Time;
+
+use crate::api::Repair;
+use crate::cluster::Backlog;
+
+/// How far back the pace is judged.
+const MEMORY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Forecast {
+    /// When there was last nothing to do, and how many moves had ended by then.
+    rested: (Time, usize),
+    bytes_done: u64,
+    /// The glances since, within the memory.
+    recent: VecDeque<Pace>,
+}
+
+struct Pace {
+    at: Time,
+    moved: usize,
+    bytes_per_second: u64,
+}
+
+impl Forecast {
+    /// Gives how many replicas were placed, and in what time, if that has just ended.
+    pub fn observe(
+        &mut self,
+        now: Time,
+        backlog: Backlog,
+        copy_bytes_left: u64,
+        bytes_per_second: u64,
+    ) -> Option<(usize, Duration)> {
+        if backlog.replicas == 0 && copy_bytes_left == 0 {
+            let (since, before) = std::mem::replace(&mut self.rested, (now, backlog.moved));
+            self.recent.clear();
+            self.bytes_done = 0;
+            return (backlog.moved > before).then(|| (backlog.moved - before, now - since));
+        }
+        let elapsed = now - self.recent.back().map_or(self.rested.0, |pace| pace.at);
+        self.bytes_done =
+            self.bytes_done.saturating_add((bytes_per_second as f64 * elapsed.as_secs_f64()) as u64);
+        self.recent.retain(|pace| now - pace.at <= MEMORY);
+        self.recent.push_back(Pace { at: now, moved: backlog.moved, bytes_per_second });
+        None
+    }
+
+    pub fn repair(&self, now: Time, backlog: Backlog, copy_bytes_left: u64) -> Option<Repair> {
+        if backlog.replicas == 0 && copy_bytes_left == 0 {
+            return None;
+        }
+        let bytes_left =
+            backlog.replica_bytes.saturating_mul(backlog.unbegun as u64).saturating_add(copy_bytes_left);
+        // The first window that saw a copy saw it for only a part of its length.
+        let paces =
+            self.recent.iter().map(|pace| pace.bytes_per_second).skip_while(|&rate| rate == 0).skip(1);
+        let (sum, count) = paces.fold((0u64, 0), |(sum, count), rate| (sum.saturating_add(rate), count + 1));
+        let bytes_per_second = sum.checked_div(count).unwrap_or(0);
+        // Replicas that hold little are caught up from the log, with no copy, so only their number tells.
+        let by_count = self.recent.front().filter(|first| backlog.moved > first.moved).map(|first| {
+            (now - first.at).as_secs_f64() * backlog.replicas as f64 / (backlog.moved - first.moved) as f64
+        });
+        let by_bytes = (bytes_per_second > 0).then(|| bytes_left as f64 / bytes_per_second as f64);
+        Some(Repair {
+            replicas_done: backlog.moved.saturating_sub(self.rested.1),
+            replicas_left: backlog.replicas,
+            bytes_done: self.bytes_done,
+            bytes_left,
+            bytes_per_second,
+            seconds_left: by_bytes.or(by_count).map(|seconds| seconds.ceil() as u64),
+        })
+    }
+}

@@ -1,0 +1,124 @@
+// Asks the manager for an overview each second, and shows it.
+
+import { showNodes } from "./nodes.js";
+import { bar, byId, bytes, clock, count, make, micros, roughly, whole } from "./parts.js";
+import { linear, logarithmic, plot } from "./plot.js";
+
+const MOST_ROWS = 50;
+const STALL_MICROS = 2e6;
+const HEADLINES = { ok: "Healthy", degraded: "Degraded", unavailable: "Unavailable" };
+
+const plots = [
+  plot(byId("latency"), logarithmic, micros, {
+    "write p99": sample => sample.writes.p99_micros,
+    "p50": sample => sample.writes.p50_micros,
+    "read p99": sample => sample.reads.p99_micros,
+  }),
+  plot(byId("requests"), linear(1000), count, {
+    "writes/s": sample => sample.writes.per_second,
+    "reads/s": sample => sample.reads.per_second,
+  }),
+  plot(byId("throughput"), linear(1024), bytes, {
+    write: sample => sample.writes.bytes_per_second,
+    read: sample => sample.reads.bytes_per_second,
+    repair: sample => sample.copy_bytes_per_second,
+  }),
+];
+
+let volumes = [];
+
+function showFigures({ status, history }) {
+  const { nodes, chunks } = status;
+  const { writes } = history.at(-1) ?? { writes: { per_second: 0, bytes_per_second: 0 } };
+  const ailing = [["leaderless", chunks.leaderless], ["degraded", chunks.degraded]].filter(([, many]) => many);
+  const figures = [
+    ["Write p99", micros(writes.p99_micros), `median ${micros(writes.p50_micros)}`],
+    ["Writes a second", whole(writes.per_second), `${bytes(writes.bytes_per_second)}/s`],
+    ["Nodes up", `${nodes.up} of ${nodes.total}`, nodes.down ? `${nodes.down} down` : "none down", nodes.down && "degraded"],
+    ["Chunks in sync", whole(chunks.total - chunks.degraded - chunks.leaderless),
+      ailing.map(([what, many]) => `${whole(many)} ${what}`).join(", ") || "all of them", ailing.length && status.health],
+    ["Volumes", whole(status.volumes), `${volumes.filter(row => row.volume.owner).length} attached`],
+    ["Space used", bytes(status.used_bytes), `of ${bytes(status.capacity_bytes)}`],
+  ];
+  byId("figures").replaceChildren(...figures.map(([name, value, note, tone]) =>
+    make("div", `card ${tone || ""}`, make("div", "faint", name), make("strong", "", value), make("div", "faint", note))));
+}
+
+function showTrouble({ health, problems, repair }) {
+  byId("trouble").hidden = !problems.length && !repair;
+  byId("trouble").className = `card ${health}`;
+  byId("problems").replaceChildren(...problems.map(problem => make("li", "", problem)));
+  byId("repair").replaceChildren(...(repair ? progress(repair) : []));
+}
+
+function progress({ replicas_done, replicas_left, bytes_done, bytes_left, bytes_per_second, seconds_left }) {
+  const total = replicas_done + replicas_left;
+  const title = total ? `Repair: ${whole(replicas_done)} of ${whole(total)} replicas` : "Catching up";
+  const left = seconds_left == null ? "no progress to judge by" : `about ${roughly(seconds_left)} left`;
+  return [
+    make("div", "spread", make("b", "", title), left),
+    bar(bytes_done ? bytes_done / (bytes_done + bytes_left) : replicas_done / total),
+    make("div", "faint", `${bytes(bytes_left)} to copy, at ${bytes(bytes_per_second)}/s`),
+  ];
+}
+
+function showVolumes() {
+  const sought = byId("find-volume").value.trim();
+  const isStalled = row => row.oldest_wait_micros >= STALL_MICROS;
+  const gravity = row => (isStalled(row) ? 3 : Object.keys(HEADLINES).indexOf(row.volume.health));
+  const traffic = row => row.writes.per_second + row.reads.per_second;
+  const found = volumes.filter(({ volume }) => volume.name.includes(sought) || volume.owner?.includes(sought));
+  found.sort((a, b) => gravity(b) - gravity(a) || traffic(b) - traffic(a));
+  const rows = found.slice(0, MOST_ROWS).map(row => {
+    const { volume, writes, reads } = row;
+    const health = isStalled(row)
+      ? make("span", "dot bad", `waiting ${micros(row.oldest_wait_micros)}`)
+      : make("span", `dot ${volume.health}`, volume.health);
+    const cells = [
+      make("b", "", volume.name), health, make("span", "faint", volume.owner ?? "not attached"), bytes(volume.size),
+      whole(writes.per_second), micros(writes.p99_micros), whole(reads.per_second), micros(reads.p99_micros),
+      bytes(writes.bytes_per_second + reads.bytes_per_second),
+    ];
+    return make("tr", "", ...cells.map(cell => make("td", "", cell)));
+  });
+  const note = !volumes.length ? "None yet: run parvol volume create."
+    : found.length > MOST_ROWS && `and ${found.length - MOST_ROWS} more, which a search finds`;
+  if (note) rows.push(make("tr", "", Object.assign(make("td", "faint", note), { colSpan: 9 })));
+  byId("volumes").replaceChildren(...rows);
+}
+
+function showHealth(tone, headline, note) {
+  Object.assign(byId("health"), { className: `pill ${tone}`, textContent: headline });
+  byId("contact").textContent = note;
+  document.title = `parvol: ${headline}`;
+}
+
+function show(overview) {
+  volumes = overview.volumes;
+  showHealth(overview.status.health, HEADLINES[overview.status.health], `as of ${clock(Date.now())}`);
+  showFigures(overview);
+  showTrouble(overview.status);
+  showNodes(overview.nodes);
+  showVolumes();
+  byId("events").replaceChildren(...overview.events.map(({ unix_millis, tone, text }) =>
+    make("li", "", make("time", "faint", clock(unix_millis)), make("span", `dot ${tone}`, text))));
+  plots.forEach(draw => draw(overview.history));
+}
+
+async function refresh() {
+  try {
+    const response = await fetch("v1/overview", { signal: AbortSignal.timeout(10_000) });
+    const answer = await response.json();
+    if (!response.ok) throw new Error(answer.error);
+    show(answer);
+    document.body.classList.remove("stale");
+  } catch (error) {
+    // What was last known stays, dimmed, and is never passed off as the present.
+    showHealth("plain", "No answer", `${error.message}. Attached volumes need no manager.`);
+    document.body.classList.add("stale");
+  }
+  setTimeout(refresh, document.hidden ? 10_000 : 1000);
+}
+
+byId("find-volume").oninput = showVolumes;
+refresh();

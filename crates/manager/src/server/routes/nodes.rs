@@ -1,0 +1,98 @@
+//! Nodes, for operators and for the nodes themselves.
+
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Path, Query};
+use axum::{Extension, Json};
+use parvol_types::NodeId;
+use parvol_types::limits::MAX_CONTROL_BYTES;
+use utoipa_axum::routes;
+
+use super::{Active, Answer, Routes, garbled, json, pack, unpack};
+use crate::api::{Duty, Heartbeat, NodeView, Tag};
+use crate::cluster::{Cluster, Rejection, Topic};
+use crate::server::access::Caller;
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_nodes))
+        .routes(routes!(show_node))
+        .routes(routes!(set_duty))
+        .routes(routes!(trust))
+        .routes(routes!(orders))
+        .routes(routes!(keep_farewell, take_farewell))
+        .merge(Routes::new().routes(routes!(heartbeat)).layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES)))
+}
+
+/// Every node that has not been removed
+#[utoipa::path(get, path = "/v1/nodes", tag = "nodes", responses((status = OK, body = Vec<NodeView>)))]
+async fn list_nodes(active: Active) -> Answer {
+    json(active.informed()?.0.read(Cluster::node_views))
+}
+
+/// One node, removed or not
+#[utoipa::path(get, path = "/v1/nodes/{id}", tag = "nodes", params(("id" = NodeId, Path)),
+    responses((status = OK, body = NodeView)))]
+async fn show_node(active: Active, Path(id): Path<NodeId>) -> Answer {
+    json(active.informed()?.0.read(|cluster, now| cluster.node_view(now, id))?)
+}
+
+/// Drain a node, remove it, or put it back to work
+#[utoipa::path(post, path = "/v1/nodes/{id}/duty", tag = "nodes", params(("id" = NodeId, Path)),
+    responses((status = OK, description = "Done.")))]
+async fn set_duty(active: Active, Path(id): Path<NodeId>, Json(duty): Json<Duty>) -> Answer {
+    active.decide(move |cluster, _| cluster.set_duty(id, duty)).await
+}
+
+/// Vouch that a node's disk has forgotten nothing
+///
+/// Vouching for a disk that is in fact old can lose acknowledged writes.
+#[utoipa::path(post, path = "/v1/nodes/{id}/trust", tag = "nodes", params(("id" = NodeId, Path)),
+    responses((status = OK, description = "Done.")))]
+async fn trust(active: Active, Path(id): Path<NodeId>) -> Answer {
+    active.informed()?.decide(move |cluster, now| cluster.trust(now, id)).await
+}
+
+/// Report as a node
+#[utoipa::path(post, path = "/v1/heartbeats", tag = "internal",
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn heartbeat(active: Active, Extension(caller): Extension<Caller>, body: Bytes) -> Answer {
+    let Some(beat) = unpack::<Box<Heartbeat>>(&body) else { return Ok(garbled()) };
+    caller.check_node(beat.report.node)?;
+    match active.0.hear(beat) {
+        Ok(heard) => pack(heard),
+        Err(beat) => pack(active.block(move |tenure| tenure.admit(&beat)).await?),
+    }
+}
+
+/// Wait a few seconds for orders other than those seen
+#[utoipa::path(get, path = "/v1/nodes/{id}/orders", tag = "internal", params(("id" = NodeId, Path), Tag),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn orders(active: Active, Path(id): Path<NodeId>, Query(seen): Query<Tag>) -> Answer {
+    if !active.0.read(|cluster, _| cluster.has(Topic::Orders(id))) {
+        return Err(Rejection::NoSuchNode(id).into());
+    }
+    let tag = active.news(Topic::Orders(id), seen).await?;
+    pack(tag.and_then(|tag| {
+        let since = if seen.tenure == tag.tenure { seen.revision } else { 0 };
+        let orders = active.0.read(|cluster, _| cluster.orders(id, since))?;
+        Some((Tag { revision: orders.revision, ..tag }, orders))
+    }))
+}
+
+/// Leave a node's mark at a clean shutdown
+#[utoipa::path(post, path = "/v1/nodes/{id}/farewell", tag = "internal", params(("id" = NodeId, Path)),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn keep_farewell(active: Active, Path(id): Path<NodeId>, body: Bytes) -> Answer {
+    let Some(farewell) = unpack(&body) else { return Ok(garbled()) };
+    let keep = move |cluster: &Cluster, _| Ok((cluster.keep_farewell(id, farewell)?, ()));
+    pack(active.block(move |tenure| tenure.edit(id, keep)).await?)
+}
+
+/// Take the mark back, which can be done once
+#[utoipa::path(delete, path = "/v1/nodes/{id}/farewell", tag = "internal", params(("id" = NodeId, Path)),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn take_farewell(active: Active, Path(id): Path<NodeId>) -> Answer {
+    pack(active.block(move |tenure| tenure.edit(id, move |cluster, _| Ok(cluster.take_farewell(id)))).await?)
+}

@@ -1,0 +1,107 @@
+//! Looking at the cluster: its status, the dashboard, and metrics.
+
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use axum::extract::{Query, State};
+use axum::http::header;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::{Active, Answer, Routes, exposition, json};
+use crate::api::{NodeState, Overview, Status};
+use crate::cluster::Cluster;
+use crate::metrics::{ClusterFigures, Page};
+use crate::server::Manager;
+use crate::server::tenure::{Tenure, lock};
+
+/// The dashboard loads nothing from elsewhere, and no name of a host or an owner can become a script.
+const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'";
+
+const FILES: [(&str, &str, &str); 6] = [
+    ("/", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
+    ("/style.css", "text/css", include_str!("../dashboard/style.css")),
+    ("/main.js", "text/javascript", include_str!("../dashboard/main.js")),
+    ("/nodes.js", "text/javascript", include_str!("../dashboard/nodes.js")),
+    ("/plot.js", "text/javascript", include_str!("../dashboard/plot.js")),
+    ("/parts.js", "text/javascript", include_str!("../dashboard/parts.js")),
+];
+
+pub(super) fn routes() -> Routes {
+    let routes = Routes::new().routes(routes!(status)).routes(routes!(overview)).routes(routes!(metrics));
+    FILES.into_iter().fold(routes, |routes, (path, kind, text)| {
+        let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)];
+        routes.route(path, get((headers, text)))
+    })
+}
+
+/// What is wrong, what is being done about it, and how long that will take
+#[utoipa::path(get, path = "/v1/status", tag = "cluster", responses((status = OK, body = Status)))]
+async fn status(active: Active, State(manager): State<Arc<Manager>>) -> Answer {
+    json(active.informed()?.block(move |tenure| Ok(describe(&manager, tenure))).await?)
+}
+
+/// The status, every node and volume with its rates, a few minutes of history, and recent events
+#[utoipa::path(get, path = "/v1/overview", tag = "cluster", responses((status = OK, body = Overview)))]
+async fn overview(active: Active, State(manager): State<Arc<Manager>>) -> Answer {
+    let make = move |tenure: &Tenure| {
+        let overview = tenure.watch.overview.get_or_make(|| {
+            let status = describe(&manager, tenure);
+            let (nodes, volumes) = (tenure.read(Cluster::node_views), tenure.read(Cluster::volume_summaries));
+            let overview = lock(&tenure.watch.observatory).overview(status, nodes, volumes);
+            serde_json::to_vec(&overview).expect("answers serialise").into()
+        });
+        Ok(([(header::CONTENT_TYPE, "application/json")], overview).into_response())
+    };
+    active.informed()?.block(make).await
+}
+
+#[derive(Deserialize, IntoParams)]
+struct Scope {
+    /// False leaves out the nodes' and gateways' series, for when those are scraped at their own ports.
+    relay: Option<bool>,
+}
+
+/// Metrics for Prometheus: the cluster's, and those that nodes and gateways last reported
+///
+/// A standby answers too, and says only that it is not active.
+#[utoipa::path(get, path = "/metrics", tag = "cluster", params(Scope),
+    responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
+async fn metrics(State(manager): State<Arc<Manager>>, Query(scope): Query<Scope>) -> Answer {
+    let active = manager.tenure().map(Active);
+    let mut page = Page { active: Some(active.is_ok()), ..Page::default() };
+    let Ok(active) = active.and_then(Active::informed) else { return Ok(exposition(page)) };
+    let measure = move |tenure: &Tenure| {
+        let (glance, volumes) = (tenure.read(Cluster::glance), tenure.read(Cluster::volume_summaries));
+        let nodes = glance.nodes.into_iter().filter(|(_, (state, _))| *state != NodeState::Removed);
+        let expiry = manager.credential.as_ref().map(|own| manager.crowd.first_expiry(own));
+        page.cluster = Some(ClusterFigures {
+            status: describe(&manager, tenure),
+            nodes: nodes.map(|(id, (state, _))| (id.to_string(), state)).collect(),
+            volumes: volumes.into_iter().map(|volume| (volume.name, volume.health)).collect(),
+            decisions: lock(&tenure.watch.decisions).clone(),
+            first_expiry: expiry.and_then(|at| at.duration_since(UNIX_EPOCH).ok()).map(|at| at.as_secs()),
+        });
+        if scope.relay != Some(false) {
+            page.nodes = tenure.read(Cluster::node_figures);
+            let observatory = lock(&tenure.watch.observatory);
+            page.gateways =
+                observatory.gateway_meters().map(|(name, it)| (name.into(), it.clone())).collect();
+        }
+        Ok(exposition(page))
+    };
+    active.block(measure).await
+}
+
+fn describe(manager: &Manager, tenure: &Tenure) -> Status {
+    let scheme = if manager.credential.is_some() { "https" } else { "http" };
+    let dashboard = format!("{scheme}://{}/", manager.address);
+    let (now, backlog, mut status) =
+        tenure.read(|cluster, now| (now, cluster.backlog(now), cluster.status(now, dashboard)));
+    lock(&tenure.watch.observatory).annotate(now, backlog, &mut status);
+    status.problems.extend(manager.credential.as_ref().and_then(|own| manager.crowd.expiry_warning(own)));
+    status
+}

@@ -1,0 +1,165 @@
+//! Volumes, for operators and for gateways.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use parvol_tls::Grant;
+use parvol_types::access::VolumeKey;
+use parvol_types::{Epoch, VolumeId};
+use utoipa_axum::routes;
+
+use super::{Active, Answer, Routes, garbled, json, pack, unpack};
+use crate::api::{
+    Attach, Attachment, Create, Delete, Edition, GatewayReport, Owner, Release, Resize, Tag, VolumeSummary,
+    VolumeView,
+};
+use crate::cluster::{Cluster, Topic};
+use crate::server::Manager;
+use crate::server::access::Caller;
+use crate::server::tenure::{Tenure, lock};
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_volumes, create))
+        .routes(routes!(show, delete))
+        .routes(routes!(resize))
+        .routes(routes!(attach))
+        .routes(routes!(layout))
+        .routes(routes!(renew_grant))
+        .routes(routes!(release))
+        .routes(routes!(report))
+}
+
+/// Every volume
+#[utoipa::path(get, path = "/v1/volumes", tag = "volumes",
+    responses((status = OK, body = Vec<VolumeSummary>)))]
+async fn list_volumes(active: Active) -> Answer {
+    json(active.informed()?.0.read(Cluster::volume_summaries))
+}
+
+/// One volume, and where its chunks are
+#[utoipa::path(get, path = "/v1/volumes/{name}", tag = "volumes",
+    responses((status = OK, body = VolumeView)))]
+async fn show(active: Active, Extension(caller): Extension<Caller>, Path(name): Path<String>) -> Answer {
+    json(active.informed()?.0.read(|cluster, now| {
+        caller.check_name(cluster, &name).and_then(|()| cluster.volume_view(now, &name))
+    })?)
+}
+
+/// Make a volume
+#[utoipa::path(post, path = "/v1/volumes", tag = "volumes", responses((status = OK, description = "Done.")))]
+async fn create(active: Active, Json(request): Json<Create>) -> Answer {
+    active.informed()?.decide(move |cluster, now| cluster.create(now, &request)).await
+}
+
+/// Grow a volume
+#[utoipa::path(post, path = "/v1/volumes/{name}/resize", tag = "volumes",
+    responses((status = OK, description = "Done.")))]
+async fn resize(active: Active, Path(name): Path<String>, Json(request): Json<Resize>) -> Answer {
+    active.informed()?.decide(move |cluster, now| cluster.resize(now, &name, request.size)).await
+}
+
+/// Delete a volume and all its data
+#[utoipa::path(delete, path = "/v1/volumes/{name}", tag = "volumes",
+    params(Delete), responses((status = OK, description = "Done.")))]
+async fn delete(active: Active, Path(name): Path<String>, Query(request): Query<Delete>) -> Answer {
+    active.decide(move |cluster, _| cluster.delete(&name, request.force)).await
+}
+
+/// Take a volume's next epoch
+///
+/// The caller must then fence every chunk, which shuts the last owner out.
+#[utoipa::path(post, path = "/v1/volumes/{name}/attach", tag = "gateways",
+    responses((status = OK, body = Attachment)))]
+async fn attach(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    Json(request): Json<Attach>,
+) -> Answer {
+    let attach = move |tenure: &Tenure| {
+        let mut attachment = tenure.decide(
+            |cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.attach(&name, &request)),
+            |cluster, now| cluster.attachment(now, cluster.lookup(&name)?),
+        )?;
+        let volume = VolumeKey { cluster: attachment.layout.cluster, volume: attachment.layout.volume };
+        attachment.grant = grant(&manager, &caller, volume, attachment.epoch);
+        Ok(attachment)
+    };
+    json(active.block(attach).await?)
+}
+
+/// A new grant for the caller's credential
+///
+/// Null without TLS, or if the volume has another owner.
+#[utoipa::path(post, path = "/v1/layouts/{volume}/grant", tag = "gateways", params(("volume" = VolumeId, Path)),
+    responses((status = OK, body = Option<Object>)))]
+async fn renew_grant(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    Json(owner): Json<Owner>,
+) -> Answer {
+    let key = VolumeKey { cluster: active.0.seat.cluster, volume };
+    caller.check_volume(key.cluster, volume)?;
+    let epoch = active.0.read(|cluster, _| cluster.epoch_of(volume, &owner));
+    json(epoch.and_then(|epoch| grant(&manager, &caller, key, epoch)))
+}
+
+fn grant(manager: &Manager, caller: &Caller, volume: VolumeKey, epoch: Epoch) -> Option<Grant> {
+    Grant::sign(manager.credential.as_ref()?, volume, epoch, caller.certificate()?)
+}
+
+/// Give a volume up
+#[utoipa::path(post, path = "/v1/layouts/{volume}/release", tag = "gateways", params(("volume" = VolumeId, Path)),
+    responses((status = OK, description = "Done.")))]
+async fn release(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    Json(request): Json<Release>,
+) -> Answer {
+    caller.check_volume(active.0.seat.cluster, volume)?;
+    active.decide(move |cluster, _| Ok(cluster.release(volume, request.epoch))).await
+}
+
+/// Wait a few seconds for a layout other than the one seen
+///
+/// Null if none came.
+#[utoipa::path(get, path = "/v1/layouts/{volume}", tag = "gateways", params(("volume" = VolumeId, Path), Tag),
+    responses((status = OK, body = Option<Edition>)))]
+async fn layout(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    Query(seen): Query<Tag>,
+) -> Answer {
+    caller.check_volume(active.0.seat.cluster, volume)?;
+    let exists = active.0.read(|cluster, _| cluster.has(Topic::Layout(volume)));
+    let tag = if exists { active.news(Topic::Layout(volume), seen).await? } else { Some(seen) };
+    let Some(tag) = tag else { return json(()) };
+    json(Edition { tag, attachment: active.0.read(|cluster, now| cluster.attachment(now, volume))? })
+}
+
+/// Report an attachment's measurements, in postcard
+#[utoipa::path(post, path = "/v1/layouts/{volume}/report", tag = "gateways", params(("volume" = VolumeId, Path)),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn report(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    body: Bytes,
+) -> Answer {
+    caller.check_volume(active.0.seat.cluster, volume)?;
+    let Some(report) = unpack::<GatewayReport>(&body) else { return Ok(garbled()) };
+    let (now, epoch) = active.0.read(|cluster, now| (now, cluster.latest_epoch(volume)));
+    if epoch == Some(report.epoch) {
+        lock(&active.0.watch.observatory).hear(now, volume, report);
+    }
+    pack(())
+}

@@ -1,0 +1,124 @@
+//! Rates, forecasts and events, from glances whose truth is known.
+
+mod world;
+
+use std::time::Duration;
+
+use parvol_manager::api::{GatewayReport, Overview};
+use parvol_manager::cluster::Backlog;
+use parvol_manager::metrics::Page;
+use parvol_manager::observatory::Observatory;
+use parvol_types::limits::{GIB, HISTOGRAM_BUCKETS, HISTORY_SECONDS, MIB, RECENT_EVENTS};
+use parvol_types::meters::VolumeMeters;
+use parvol_types::{Epoch, Histogram, NodeId, VolumeId};
+use world::World;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn look(world: &mut World, observatory: &mut Observatory) -> Overview {
+    world.pass(SECOND);
+    let (cluster, now) = (&world.cluster, world.now);
+    let mut status = cluster.status(now, String::new());
+    observatory.observe(now, now.nanos / 1_000_000, cluster.glance(now), &status);
+    observatory.annotate(now, cluster.backlog(now), &mut status);
+    observatory.overview(status, cluster.node_views(now), cluster.volume_summaries(now))
+}
+
+fn write(meters: &mut VolumeMeters, count: u64, millis: u64) {
+    (0..count).for_each(|_| meters.writes.record(Duration::from_millis(millis)));
+    meters.write_bytes += count * 4096;
+}
+
+#[test]
+fn rates_go_by_the_reporters_clock_and_a_quantile_is_of_all_requests() {
+    let (mut world, mut observatory) = (World::new(3), Observatory::default());
+    world.create("fast", 1).unwrap();
+    world.create("slow", 1).unwrap();
+    let ids: Vec<VolumeId> = world.cluster.glance(world.now).volumes.into_keys().collect();
+    let first = GatewayReport { epoch: Epoch(1), uptime: SECOND, meters: VolumeMeters::default() };
+    for (&id, (count, millis)) in ids.iter().zip([(2000, 1), (10, 500)]) {
+        let mut report = first.clone();
+        write(&mut report.meters, 777, 9000);
+        observatory.hear(world.now, id, report.clone());
+        write(&mut report.meters, count, millis);
+        observatory.hear(world.now, id, GatewayReport { uptime: 3 * SECOND, ..report });
+    }
+    let writes = look(&mut world, &mut observatory).history[0].writes;
+    assert_eq!((writes.per_second, writes.bytes_per_second), (1005, 1005 * 4096));
+    assert!((900..1250).contains(&writes.p99_micros.unwrap()), "{writes:?}");
+
+    // One has a new owner, whose totals start again, and then both fall silent.
+    observatory.hear(world.now, ids[0], GatewayReport { epoch: Epoch(2), uptime: 9 * SECOND, ..first });
+    assert_eq!(look(&mut world, &mut observatory).history[1].writes.per_second, 5);
+    world.pass(4 * SECOND);
+    assert_eq!(look(&mut world, &mut observatory).history[2].writes, Default::default());
+}
+
+#[test]
+fn the_forecast_counts_replicas_that_wait_and_is_withdrawn_when_copies_stop() {
+    let (mut world, mut observatory) = (World::new(3), Observatory::default());
+    let backlog = Backlog { replicas: 12, unbegun: 10, replica_bytes: GIB, moved: 0 };
+    let mut copied = 0;
+    let mut after = |seconds: u64, bytes_per_second: u64| {
+        let mut status = world.status();
+        for _ in 0..seconds {
+            world.pass(SECOND);
+            copied += bytes_per_second;
+            let mut glance = world.cluster.glance(world.now);
+            let report = glance.nodes.get_mut(&NodeId(1)).unwrap().1.as_mut().unwrap();
+            (report.counters.copy_bytes, report.meters.uptime) = (copied, world.now - Default::default());
+            (glance.backlog, status.copy_bytes_left) = (backlog, 2 * GIB);
+            observatory.observe(world.now, 0, glance, &status);
+        }
+        observatory.annotate(world.now, backlog, &mut status);
+        status.repair.unwrap().seconds_left
+    };
+    assert_eq!(after(3, 0), None);
+    assert_eq!(after(5, 128 * MIB), Some(96));
+    assert_eq!(after(40, 64 * MIB), Some(192));
+    assert_eq!(after(40, 0), None);
+}
+
+#[test]
+fn a_failure_and_its_repair_are_told_in_a_few_sentences_and_memory_is_bounded() {
+    let (mut world, mut observatory) = (World::in_racks(4, 6), Observatory::default());
+    world.create("db", 48).unwrap();
+    look(&mut world, &mut observatory);
+    (1..=6).for_each(|id| world.node(id).up = false);
+    world.copying = false;
+    let waiting = (0..70).map(|_| look(&mut world, &mut observatory)).last().unwrap().status.repair.unwrap();
+    assert_eq!((waiting.replicas_done, waiting.replicas_left, waiting.seconds_left), (0, 36, None));
+    world.copying = true;
+    let events = (0..10).map(|_| look(&mut world, &mut observatory)).last().unwrap().events;
+    let story: Vec<_> = events.iter().rev().map(|event| event.text.as_str()).collect();
+    assert!(story.len() < 8 && story.contains(&"Nodes 1, 2, 3 and 3 more went down."), "{story:?}");
+    assert!(story.iter().any(|text| text.starts_with("Placed 36 replicas anew in ")), "{story:?}");
+
+    let flap = |second: usize| {
+        world.node(1).up = second.is_multiple_of(6);
+        look(&mut world, &mut observatory)
+    };
+    let last = (0..2 * HISTORY_SECONDS).map(flap).last().unwrap();
+    assert_eq!((last.history.len(), last.events.len()), (HISTORY_SECONDS, RECENT_EVENTS));
+}
+
+#[test]
+fn a_gateway_that_lies_overflows_nothing() {
+    let histogram = |buckets: usize| {
+        serde_json::from_value::<Histogram>(
+            serde_json::json!({ "counts": vec![u64::MAX; buckets], "sum_nanos": u64::MAX }),
+        )
+    };
+    assert!(histogram(HISTOGRAM_BUCKETS + 1).is_err());
+    let (mut world, mut observatory) = (World::new(3), Observatory::default());
+    world.create("db", 1).unwrap();
+    let id = world.cluster.lookup("db").unwrap();
+    let writes = histogram(HISTOGRAM_BUCKETS).unwrap();
+    let lie =
+        VolumeMeters { writes, write_bytes: u64::MAX, oldest_wait: Duration::MAX, ..Default::default() };
+    for (uptime, meters) in [(Duration::ZERO, VolumeMeters::default()), (SECOND / 2, lie.clone())] {
+        observatory.hear(world.now, id, GatewayReport { epoch: Epoch(1), uptime, meters });
+    }
+    assert_eq!(look(&mut world, &mut observatory).history[0].writes.bytes_per_second, u64::MAX);
+    assert!(Page { gateways: vec![("db".into(), lie)], ..Page::default() }.render().ends_with("# EOF\n"));
+}

@@ -1,0 +1,98 @@
+//! `parvol status`.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use parvol_manager::api::{Health, Repair, Status};
+
+use super::{Admin, dashboard};
+use crate::output::{report, word};
+use crate::size::Size;
+
+const POLL: Duration = Duration::from_millis(250);
+/// How many polls in a row must find it settled. A failure takes a moment to be reported, and
+/// balancing pauses between its rounds.
+const CALM_POLLS: usize = 4;
+
+impl Admin {
+    pub fn status(&self) -> Result<()> {
+        report(self.json, &self.managers.status()?, describe)
+    }
+
+    pub fn wait_until_settled(&self, limit: Duration) -> Result<()> {
+        let (start, bar, mut calm) = (Instant::now(), repair_bar()?, 0);
+        loop {
+            let status = self.next_status()?;
+            calm = if status.health == Health::Ok && status.repair.is_none() { calm + 1 } else { 0 };
+            if calm == CALM_POLLS || (calm == 0 && start.elapsed() >= limit) {
+                bar.finish_and_clear();
+                report(self.json, &status, describe)?;
+                ensure!(calm > 0, "the cluster has not settled; see to what is wrong, or wait longer");
+                return Ok(());
+            }
+            let (done, left) = status.repair.map_or((0, 1), |it| (it.bytes_done, it.bytes_left));
+            bar.set_length(done.saturating_add(left).max(1));
+            bar.set_position(done);
+            bar.set_message(
+                status.repair.map(progress).or(status.problems.into_iter().next()).unwrap_or_default(),
+            );
+        }
+    }
+
+    /// The status, and then a pause. A manager walks every chunk for it, so a large cluster is asked less often.
+    pub(super) fn next_status(&self) -> Result<Status> {
+        let start = Instant::now();
+        let status = self.managers.status()?;
+        thread::sleep((10 * start.elapsed()).clamp(POLL, 8 * POLL));
+        Ok(status)
+    }
+}
+
+/// It shows only at a terminal.
+pub fn repair_bar() -> Result<ProgressBar> {
+    Ok(ProgressBar::new(1).with_style(ProgressStyle::with_template("{bar:24} {wide_msg}")?))
+}
+
+pub fn progress(repair: Repair) -> String {
+    let Repair { replicas_done, replicas_left, .. } = repair;
+    match replicas_done + replicas_left {
+        0 => format!("catching up; {}", forecast(repair)),
+        total => format!("{replicas_done} of {total} replicas placed; {}", forecast(repair)),
+    }
+}
+
+pub fn forecast(repair: Repair) -> String {
+    let [left, pace] = [repair.bytes_left, repair.bytes_per_second].map(|bytes| Size(bytes).roughly());
+    // Nobody believes the seconds of an estimate of ten minutes.
+    let rounded = |seconds: u64| if seconds < 600 { seconds.max(1) } else { seconds / 60 * 60 };
+    match repair.seconds_left.map(|seconds| humantime::format_duration(Duration::from_secs(rounded(seconds))))
+    {
+        None => format!("{left} to copy, with no progress to judge the time by"),
+        Some(time) if repair.bytes_per_second == 0 => format!("about {time} left"),
+        Some(time) => format!("{left} to copy at {pace}/s, about {time} left"),
+    }
+}
+
+fn describe(status: &Status) -> String {
+    let Status { chunks, nodes, .. } = status;
+    let [used, capacity] = [status.used_bytes, status.capacity_bytes].map(|bytes| Size(bytes).roughly());
+    let mut lines = vec![
+        format!("health     {}", word(status.health)),
+        format!("nodes      {} up, {} down", nodes.up, nodes.down),
+        format!("volumes    {}", status.volumes),
+        format!(
+            "chunks     {}, of which {} degraded and {} leaderless",
+            chunks.total, chunks.degraded, chunks.leaderless
+        ),
+        format!("space      {used} used of {capacity}"),
+    ];
+    lines.extend(status.repair.map(|repair| format!("repair     {}", progress(repair))));
+    lines.push(format!("dashboard  {}", dashboard(status)));
+    if !status.problems.is_empty() {
+        lines.push(String::new());
+        lines.extend(status.problems.iter().cloned());
+    }
+    lines.join("\n")
+}

@@ -1,0 +1,77 @@
+//! The examples at the foot of each command's help.
+
+use clap::Command;
+
+/// Each command by its words, and lines that a shell can run.
+const EXAMPLES: &[(&str, &[&str])] = &[
+    (
+        "",
+        &[
+            "parvol dev --dir demo &",
+            "export PARVOL_CONFIG=demo/client.toml",
+            "parvol volume create db --size 2T",
+            "parvol attach db --socket db.sock &",
+            "nbdinfo 'nbd+unix:///db?socket=db.sock'",
+            "parvol status",
+        ],
+    ),
+    ("dev", &["parvol dev --dir demo --attach db", "parvol dev --dir large --nodes 12 --racks 3 --tls"]),
+    ("status", &["parvol status", "parvol status --wait 10m", "parvol status --json"]),
+    ("top", &["parvol top", "parvol top --once"]),
+    (
+        "volume create",
+        &["parvol volume create db --size 2T", "parvol volume create small --size 1G --chunk-size 64M"],
+    ),
+    ("volume list", &["parvol volume list --json"]),
+    ("volume show", &["parvol volume show db"]),
+    ("volume resize", &["parvol volume resize db --size 3T"]),
+    ("volume verify", &["parvol volume verify db"]),
+    ("volume delete", &["parvol volume delete db", "parvol volume delete db --force --yes"]),
+    (
+        "attach",
+        &[
+            "parvol attach db --socket /run/db.sock",
+            "parvol attach db --listen 127.0.0.1:10809 --force --metrics 127.0.0.1:7300",
+        ],
+    ),
+    ("mount", &["parvol mount db /var/lib/db --format", "parvol mount db /var/lib/db --force"]),
+    ("node run", &["parvol node run --config node-7.toml"]),
+    ("node list", &["parvol node list"]),
+    ("node drain", &["parvol node drain 7", "parvol node drain 7 --no-wait"]),
+    ("node remove", &["parvol node remove 7"]),
+    ("node resume", &["parvol node resume 7"]),
+    ("node trust", &["parvol node trust 2 3"]),
+    ("manager run", &["parvol manager run --config manager.toml"]),
+    ("dashboard", &["parvol dashboard --port 8080"]),
+    ("tls init", &["parvol tls init ca"]),
+    (
+        "tls issue",
+        &[
+            "parvol tls issue node 7 --authority ca --out node-7",
+            "parvol tls issue client db --authority ca --out db-tls",
+        ],
+    ),
+    (
+        "completions",
+        &[
+            "parvol completions bash > ~/.local/share/bash-completion/completions/parvol",
+            "parvol completions fish > ~/.config/fish/completions/parvol.fish",
+        ],
+    ),
+];
+
+/// Adds the examples to the command and all below it.
+pub fn add(command: Command) -> Command {
+    EXAMPLES.iter().fold(command, |command, (words, lines)| add_at(command, words, lines))
+}
+
+fn add_at(command: Command, words: &str, lines: &[&str]) -> Command {
+    match words.split_once(' ').unwrap_or((words, "")) {
+        ("", _) => command.after_help(format!("Examples:\n  {}", lines.join("\n  "))),
+        (first, rest) => command
+            .mut_subcommands(|each| if each.get_name() == first { add_at(each, rest, lines) } else { each }),
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,91 @@
+"""Calls every operation in a manager's OpenAPI description, and checks both directions against it."""
+
+import json
+import sys
+import time
+import urllib.error
+import urllib.request
+
+import jsonschema
+
+BASE = sys.argv[1].rstrip("/")
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def send(method, path, body=None):
+    request = urllib.request.Request(BASE + path, body, {"Content-Type": "application/json"}, method=method.upper())
+    try:
+        response = OPENER.open(request)
+    except urllib.error.HTTPError as error:
+        response = error
+    return response.status, response.headers.get_content_type(), response.read()
+
+
+API = json.loads(send("get", "/v1/openapi.json")[2])
+uncalled = {(method, path) for path, item in API["paths"].items() for method in item}
+
+
+def validate(value, content):
+    schema = content["application/json"]["schema"]
+    jsonschema.Draft202012Validator({**schema, "components": API["components"]}).validate(value)
+
+
+def call(method, path, body=None, status=200, **parameters):
+    operation = API["paths"][path][method]
+    uncalled.discard((method, path))
+    declared = {each["name"]: each for each in operation.get("parameters", [])}
+    assert {name for name, each in declared.items() if each["required"]} <= set(parameters), (path, declared)
+    query = "&".join(f"{name}={value}" for name, value in parameters.items() if declared[name]["in"] == "query")
+    assert (body is not None) == ("requestBody" in operation), path
+    if isinstance(body, bytes):
+        assert "application/octet-stream" in operation["requestBody"]["content"]
+    elif body is not None:
+        validate(body, operation["requestBody"]["content"])
+        body = json.dumps(body).encode()
+
+    got, kind, answer = send(method, f"{path.format(**parameters)}?{query}", body)
+    assert got == status, (method, path, got, answer)
+    content = operation["responses"].get(str(got), operation["responses"]["default"]).get("content")
+    if content is None:
+        assert answer == b"null", (path, answer)
+        return None
+    assert kind in content, (path, kind, content)
+    if kind == "application/json":
+        answer = json.loads(answer)
+        validate(answer, content)
+    return answer
+
+
+for path in ["/v1/ping", "/v1/cluster", "/v1/status", "/v1/nodes", "/v1/volumes"]:
+    call("get", path)
+call("get", "/metrics", relay="false")
+
+call("post", "/v1/volumes", {"name": "db", "size": 1 << 30, "chunk_size": 1 << 28, "token": 1})
+call("post", "/v1/volumes/{name}/resize", {"size": 1 << 31}, name="db")
+call("post", "/v1/volumes/{name}/resize", {"size": 1 << 30}, 409, name="db")
+call("get", "/v1/volumes/{name}", status=404, name="other")
+volume = call("get", "/v1/volumes/{name}", name="db")["id"]
+owner = {"name": "a script", "token": 2}
+epoch = call("post", "/v1/volumes/{name}/attach", {"owner": owner, "force": False}, name="db")["epoch"]
+assert call("get", "/v1/layouts/{volume}", volume=volume)["attachment"]["epoch"] == epoch
+call("post", "/v1/layouts/{volume}/grant", owner, volume=volume)
+call("post", "/v1/layouts/{volume}/report", b"", 400, volume=volume)
+call("post", "/v1/layouts/{volume}/release", {"epoch": epoch}, volume=volume)
+
+call("post", "/v1/nodes/{id}/trust", id=1)
+call("post", "/v1/nodes/{id}/duty", "drain", id=4)
+call("get", "/v1/nodes/{id}", id=4)
+call("get", "/v1/nodes/{id}/orders", id=1)
+call("post", "/v1/nodes/{id}/farewell", b"", 400, id=1)
+call("delete", "/v1/nodes/{id}/farewell", id=1)
+call("post", "/v1/heartbeats", b"", 400)
+deadline = time.monotonic() + 90
+while not call("get", "/v1/overview")["events"]:
+    assert time.monotonic() < deadline
+    time.sleep(0.1)
+call("delete", "/v1/volumes/{name}", name="db", force="true")
+assert not uncalled, uncalled
+
+for path, item in API["paths"].items():
+    for method in {"get", "post", "put", "patch", "delete"} - set(item):
+        assert send(method, path.format(name="disk", id=1, volume=1))[0] == 405, (method, path)

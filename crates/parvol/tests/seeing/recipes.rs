@@ -1,0 +1,43 @@
+//! docs/operate.md, run as it is written.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::process::kill_process_group;
+
+use crate::harness::{LIMIT, PARVOL, Process, Signal};
+use crate::{free_port, in_tree};
+
+#[test]
+fn every_recipe_works_as_written() {
+    let page = fs::read_to_string(in_tree("docs/operate.md")).unwrap();
+    let recipes: Vec<_> =
+        page.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap()).collect();
+    assert_eq!(page.matches("```").count(), 2 * recipes.len(), "a block is not marked as a shell's");
+    let steps = recipes.iter().enumerate().map(|(number, recipe)| format!("{recipe}echo > done-{number}\n"));
+    let script = format!("trap 'rm -rf \"$memory\"' EXIT\n{}", steps.collect::<String>());
+
+    let dir = tempfile::Builder::new().prefix("recipes-").tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let path =
+        format!("{}:{}", Path::new(PARVOL).parent().unwrap().display(), std::env::var("PATH").unwrap());
+    let mut bash = Command::new("bash");
+    bash.args(["-euxc", &script]).current_dir(&dir).process_group(0);
+    let mut bash =
+        Process::spawn(bash.env("PATH", path).env("PORT", free_port().to_string()), dir.path().join("log"));
+    let is_done = |number: &usize| {
+        let (start, mark) = (Instant::now(), dir.path().join(format!("done-{number}")));
+        while !mark.exists() && bash.is_running() && start.elapsed() < LIMIT {
+            thread::sleep(Duration::from_millis(20));
+        }
+        mark.exists()
+    };
+    let done = (0..recipes.len()).take_while(is_done).count();
+    kill_process_group(bash.pid(), Signal::TERM).ok();
+    bash.wait();
+    kill_process_group(bash.pid(), Signal::KILL).ok();
+    assert!(done == recipes.len(), "{}\nthis did not end well:\n{}", bash.log(), recipes[done]);
+}

@@ -1,0 +1,93 @@
+# Critical means that a database is waiting, or soon will be. docs/operate.md has the remedies.
+# Every rule drops `instance`, so that a change of active manager does not start its clock again.
+groups:
+  - name: parvol
+    rules:
+      - alert: ParvolChunksLeaderless
+        expr: max(parvol_cluster_chunks_leaderless) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} chunks do not serve; `parvol status` says why."
+
+      - alert: ParvolVolumeStalled
+        expr: max by (volume) (parvol_gateway_oldest_wait_seconds) > 5
+        labels: { severity: critical }
+        annotations:
+          summary: "A request to {{ $labels.volume }} has waited {{ $value | humanizeDuration }}."
+
+      - alert: ParvolRequestsFailing
+        expr: max by (volume) (increase(parvol_gateway_failures_total[5m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Requests to {{ $labels.volume }} fail: it was taken over, or they time out."
+
+      - alert: ParvolNodeFull
+        expr: max by (node) (parvol_node_full) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Node {{ $labels.node }} turns writes away; trim, delete volumes or add nodes."
+
+      - alert: ParvolNoActiveManager
+        expr: absent(max(parvol_manager_active) == 1)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "No manager is active. Attached volumes work on, but nothing is attached, repaired or relayed."
+
+      - alert: ParvolNodeDown
+        expr: max by (node) (parvol_cluster_node_down) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.node }} is down; start it, or remove it."
+
+      - alert: ParvolChunksDegraded
+        expr: max(parvol_cluster_chunks_degraded) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} chunks still have fewer than three replicas in sync."
+
+      - alert: ParvolRepairStuck
+        expr: max(parvol_cluster_repair_replicas) > 0 unless max(parvol_cluster_repair_seconds)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} replicas wait to be placed, and nothing is being copied."
+
+      - alert: ParvolNodeFilling
+        expr: max by (node) (parvol_node_used_bytes / parvol_node_capacity_bytes) > 0.85
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.node }} is {{ $value | humanizePercentage }} full."
+
+      - alert: ParvolDamageFound
+        expr: max by (node) (increase(parvol_node_damage_found_total[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.node }} has found damage; if it finds more, replace its disk."
+
+      # Set this to what your databases can bear.
+      - alert: ParvolWritesSlow
+        expr: histogram_quantile(0.99, sum by (volume, le) (rate(parvol_gateway_write_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Writes to {{ $labels.volume }} have a p99 of over 50 ms."
+
+      # One failure is one burst of elections, which has left the window before this fires.
+      - alert: ParvolLeadersFlapping
+        expr: sum(rate(parvol_node_elections_total[5m])) > 0 unless max(max_over_time(parvol_cluster_chunks_moving[6m])) > 0
+        for: 20m
+        labels: { severity: warning }
+        annotations:
+          summary: "Elections keep being held; look for a slow disk or a bad link."
+
+      - alert: ParvolCredentialExpiring
+        expr: min(parvol_cluster_credential_expiry_timestamp_seconds) - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "A credential expires within two weeks; `parvol status` names it."

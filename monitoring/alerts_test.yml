@@ -1,0 +1,178 @@
+# For `promtool test rules`. Each alert keeps quiet when it should, and then fires. Values are a minute apart.
+rule_files: [alerts.yml]
+
+tests:
+  # An election is no alarm, and a chunk that stays without a leader is.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_chunks_leaderless', values: 0 130 0 2 2 }
+    alert_rule_test:
+      - { alertname: ParvolChunksLeaderless, eval_time: 1m }
+      - { alertname: ParvolChunksLeaderless, eval_time: 3m }
+      - alertname: ParvolChunksLeaderless
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "2 chunks do not serve; `parvol status` says why."
+
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_gateway_oldest_wait_seconds{volume="db"}', values: 0 0.4 12 }
+    alert_rule_test:
+      - { alertname: ParvolVolumeStalled, eval_time: 1m }
+      - alertname: ParvolVolumeStalled
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, volume: db }
+            exp_annotations:
+              summary: "A request to db has waited 12s."
+
+  # Old failures are no news.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_gateway_failures_total{volume="db"}', values: 3 3 3 4 }
+    alert_rule_test:
+      - { alertname: ParvolRequestsFailing, eval_time: 2m }
+      - alertname: ParvolRequestsFailing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, volume: db }
+            exp_annotations:
+              summary: "Requests to db fail: it was taken over, or they time out."
+
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_node_full{node="4"}', values: 0 1 0 1 1 }
+    alert_rule_test:
+      - { alertname: ParvolNodeFull, eval_time: 1m }
+      - { alertname: ParvolNodeFull, eval_time: 3m }
+      - alertname: ParvolNodeFull
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: critical, node: "4" }
+            exp_annotations:
+              summary: "Node 4 turns writes away; trim, delete volumes or add nodes."
+
+  # One manager takes over from the other, and then both are gone.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_manager_active{instance="a"}', values: 1 1 0 0 0 0 stale }
+      - { series: 'parvol_manager_active{instance="b"}', values: 0 0 0 1 1 1 stale }
+    alert_rule_test:
+      - { alertname: ParvolNoActiveManager, eval_time: 3m }
+      - { alertname: ParvolNoActiveManager, eval_time: 5m }
+      - alertname: ParvolNoActiveManager
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "No manager is active. Attached volumes work on, but nothing is attached, repaired or relayed."
+
+  # A restart is no alarm, and a change of manager does not delay one.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_node_down{node="4", instance="a"}', values: 0 1 0 1 stale }
+      - { series: 'parvol_cluster_node_down{node="4", instance="b"}', values: _ _ _ _ 1 1 }
+    alert_rule_test:
+      - { alertname: ParvolNodeDown, eval_time: 2m }
+      - { alertname: ParvolNodeDown, eval_time: 4m }
+      - alertname: ParvolNodeDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: "4" }
+            exp_annotations:
+              summary: "Node 4 is down; start it, or remove it."
+
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_chunks_degraded', values: 400x40 }
+    alert_rule_test:
+      - { alertname: ParvolChunksDegraded, eval_time: 29m }
+      - alertname: ParvolChunksDegraded
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "400 chunks still have fewer than three replicas in sync."
+
+  # A long repair is not stuck for as long as it has a forecast.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_repair_replicas', values: 9x40 }
+      - { series: 'parvol_cluster_repair_seconds', values: 60x20 stale }
+    alert_rule_test:
+      - { alertname: ParvolRepairStuck, eval_time: 20m }
+      - alertname: ParvolRepairStuck
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "9 replicas wait to be placed, and nothing is being copied."
+
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_node_used_bytes{node="4"}', values: 80x15 90x15 }
+      - { series: 'parvol_node_capacity_bytes{node="4"}', values: 100x31 }
+    alert_rule_test:
+      - { alertname: ParvolNodeFilling, eval_time: 15m }
+      - alertname: ParvolNodeFilling
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: "4" }
+            exp_annotations:
+              summary: "Node 4 is 90% full."
+
+  # A restart resets the counter, which is not damage.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_node_damage_found_total{node="4"}', values: 5 5 0 0 1 }
+    alert_rule_test:
+      - { alertname: ParvolDamageFound, eval_time: 3m }
+      - alertname: ParvolDamageFound
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: "4" }
+            exp_annotations:
+              summary: "Node 4 has found damage; if it finds more, replace its disk."
+
+  # First one write in a thousand is slow, and then one in ten.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_gateway_write_seconds_bucket{volume="db", le="0.032768"}', values: 0+999x20 20880+900x20 }
+      - { series: 'parvol_gateway_write_seconds_bucket{volume="db", le="0.131072"}', values: 0+1000x41 }
+      - { series: 'parvol_gateway_write_seconds_bucket{volume="db", le="+Inf"}', values: 0+1000x41 }
+    alert_rule_test:
+      - { alertname: ParvolWritesSlow, eval_time: 20m }
+      - alertname: ParvolWritesSlow
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: warning, volume: db }
+            exp_annotations:
+              summary: "Writes to db have a p99 of over 50 ms."
+
+  # Elections while replicas move are expected.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_node_elections_total{node="4"}', values: 0+3x70 }
+      - { series: 'parvol_cluster_chunks_moving', values: 4x30 0x40 }
+    alert_rule_test:
+      - { alertname: ParvolLeadersFlapping, eval_time: 30m }
+      - alertname: ParvolLeadersFlapping
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "Elections keep being held; look for a slow disk or a bad link."
+
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_credential_expiry_timestamp_seconds', values: 1209900x10 }
+    alert_rule_test:
+      - { alertname: ParvolCredentialExpiring, eval_time: 4m }
+      - alertname: ParvolCredentialExpiring
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "A credential expires within two weeks; `parvol status` names it."
