@@ -94,12 +94,11 @@ fn partners(first: Fault) -> Vec<Fault> {
 
 /// Inflicts the faults, lets them last, and cures them. Says whether the cluster is then known to be whole:
 /// now and then the next fault finds it still catching up.
-fn endure(rig: &mut Rig, episode: &[Fault], mut whole: bool, rng: &mut impl Rng) -> Result<bool> {
+fn endure(rig: &mut Rig, episode: &[Fault], whole: bool, rng: &mut impl Rng) -> Result<bool> {
     let is_light =
         |fault: &Fault| OUTAGES.contains(fault) || NEW_OWNERS.contains(fault) || *fault == KillManager;
     if !whole && !episode.iter().all(is_light) {
         rig.settle()?;
-        whole = true;
     }
     let mut nodes = rig.cluster.ids();
     nodes.shuffle(rng);
@@ -117,7 +116,7 @@ fn endure(rig: &mut Rig, episode: &[Fault], mut whole: bool, rng: &mut impl Rng)
     }
     rig.tally.add("pairs of faults", episode.len() as u64 - 1);
     pass(Duration::from_millis(*[20, 200, 500, 1000, 2000, 5000].choose(rng).expect("there are some")))?;
-    if whole && episode.iter().map(|&fault| nodes_struck(fault)).sum::<u32>() <= 1 && rng.random_bool(0.8) {
+    if episode.iter().map(|&fault| nodes_struck(fault)).sum::<u32>() <= 1 && rng.random_bool(0.8) {
         rig.note("expecting service");
         expect_service(rig, episode, "during").context("while a majority of every chunk was well")?;
         rig.tally.add("faults during which every chunk served", episode.len() as u64);

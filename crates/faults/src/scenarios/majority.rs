@@ -75,6 +75,31 @@ pub fn io_timeout() -> Result<Tally> {
     })
 }
 
+/// A node was away too long for the log, and is halfway through its copies when another fails. It and the
+/// third are a majority, so I/O must resume.
+pub fn interrupted_catch_up() -> Result<Tally> {
+    let plan = Plan { capacity_mib: 384, node_settings: "copy_rate = '32M'", ..Plan::default() };
+    Rig::run(&plan, Shape { chunks: 4, ..Shape::default() }, |rig| {
+        for (away, fault) in [(3, Fault::Kill), (2, Fault::CutOff), (1, Fault::HungDisk)] {
+            rig.amid_surge(|rig| rig.cluster.kill(&[away]))?;
+            (0..8).try_for_each(|turn| rig.load.perform(rig.cold(Verb::Write, turn % 4, 40)))?;
+            rig.cluster.start_node(away)?;
+            wait_for("a copy is under way", || Ok(admin::status()?.copy_bytes_left > 0))?;
+            let source = admin::chunks(VOLUME)?
+                .iter()
+                .find(|chunk| !chunk.in_sync.contains(&away))
+                .and_then(|it| it.leader);
+            let source = source.context("no chunk is catching up")?;
+            let cure = fault.inflict(rig, source, source, &mut rand::rng())?;
+            rig.expect_service().with_context(|| format!("after the source's {fault:?}"))?;
+            rig.load.sweep()?;
+            cure(rig)?;
+            rig.settle()?;
+        }
+        Ok(())
+    })
+}
+
 /// A follower that comes back, however it left, causes no election.
 pub fn returning_node() -> Result<Tally> {
     Rig::run(&Plan::default(), Shape { chunks: 1, ..Shape::default() }, |rig| {

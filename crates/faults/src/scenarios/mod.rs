@@ -43,6 +43,7 @@ pub const ALL: &[Scenario] = &[
     scenario("no-majority", true, majority::no_majority),
     scenario("io-timeout", false, majority::io_timeout),
     scenario("returning-node", false, majority::returning_node),
+    scenario("interrupted-catch-up", false, majority::interrupted_catch_up),
     scenario("old-disk", true, memory::old_disk),
     scenario("crash-and-shutdown", true, memory::crash_and_shutdown),
     scenario("power-loss", true, memory::power_loss),
