@@ -46,6 +46,11 @@ impl Holes {
         Ok(cure)
     }
 
+    /// Afterwards no page gets through to either follower, though pings and all else do.
+    pub fn stop_pages(&self, rig: &mut Rig) -> Result<Cure> {
+        lose(rig, self.pages.concat())
+    }
+
     /// Afterwards only the leader has a page in every chunk. The followers have a later append that
     /// overlaps it, and so cannot have been acknowledged, and yet later ones that have been.
     pub fn strand(&self, rig: &mut Rig) -> Result<(Cure, [Tickets; 2])> {
@@ -68,10 +73,10 @@ fn carriers(rig: &Rig, from: Host, to: Host, chunks: &[u64], size: u64) -> Resul
     let before = network::traffic(from, to)?;
     write(rig, chunks.iter().cycle().take(SAMPLES), 1, size)?.served()?;
     let (bytes, mut gains) = ((SAMPLES * SECTOR_BYTES) as u64 * size, Vec::new());
-    wait_for("the follower has been sent the writes", || {
+    wait_for("the follower has been sent most of the writes", || {
         let gain = |(ports, sent): (_, u64)| (ports, sent - before.get(&ports).unwrap_or(&0));
         gains = network::traffic(from, to)?.into_iter().map(gain).collect();
-        Ok(gains.iter().map(|(_, gain)| gain).sum::<u64>() >= bytes)
+        Ok(gains.iter().map(|(_, gain)| gain).sum::<u64>() >= bytes / 2)
     })?;
     gains.retain(|&(_, gain)| gain >= bytes / 8);
     ensure!(!gains.is_empty(), "no connection from {from} to {to} stands out");

@@ -10,6 +10,8 @@ use super::process::{shell, shell_output};
 
 /// Every host has a port of this number.
 pub const PORT: u16 = 7400;
+/// So many that TCP takes minutes to give a connection up, as it always does before Linux 6.15.
+const RETRIES: u8 = 255;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Host {
@@ -103,7 +105,8 @@ impl Network {
             shell(&format!(
                 "touch {namespace}; unshare --net={namespace} true
                  ip link add {host} up master switch type veth peer name wire netns ./{namespace}
-                 nsenter --net={namespace} sh -ec 'ip link set lo up; ip address add {ip}/24 dev wire; ip link set wire up'"
+                 nsenter --net={namespace} sh -ec 'ip link set lo up; ip address add {ip}/24 dev wire; ip link set wire up'
+                 nsenter --net={namespace} sh -ec 'echo {RETRIES} >/proc/sys/net/ipv4/tcp_retries2'"
             ))?;
         }
         Ok(Self { losses: Vec::new() })

@@ -10,6 +10,7 @@ use crate::fault::Fault;
 use crate::history::Verb;
 use crate::holes::Holes;
 use crate::lab::cluster::Plan;
+use crate::lab::network::{self, Host, Loss, Share};
 use crate::lab::{admin, pass, wait_for};
 use crate::rig::{CRUISE, Rig, Shape, VOLUME};
 
@@ -55,6 +56,23 @@ pub fn no_majority() -> Result<Tally> {
         writes.served()?;
         reads.served()?;
         rig.cluster.start_node(pair[1])
+    })
+}
+
+/// The path of some connections dies for good, first a leader's and then the gateway's, while pings get
+/// through. New connections would work.
+pub fn dead_connections() -> Result<Tally> {
+    Rig::run(&Plan::default(), Shape::default(), |rig| {
+        let led = admin::chunks(VOLUME)?.into_iter().filter(|chunk| chunk.leader == Some(1));
+        let holes = Holes::survey(rig, 1, &led.map(|chunk| chunk.index).collect::<Vec<_>>())?;
+        let _for_good = holes.stop_pages(rig)?;
+        rig.expect_service().context("with a leader's connections dead")?;
+
+        let (from, to) = (rig.gateway_host(), Host::Node(1));
+        let busiest = network::traffic(from, to)?.into_iter().max_by_key(|&(_, bytes)| bytes);
+        let share = Share::Connection(busiest.context("the gateway has no connection")?.0);
+        rig.cluster.network.lose(&[Loss { from: Some(from), to: Some(to), share }])?;
+        rig.expect_service().context("with a gateway's connection dead")
     })
 }
 

@@ -41,6 +41,7 @@ pub const ALL: &[Scenario] = &[
     scenario("longest-writes", false, owners::longest_writes),
     scenario("takeover-waits", true, owners::takeover_waits),
     scenario("no-majority", true, majority::no_majority),
+    scenario("dead-connections", true, majority::dead_connections),
     scenario("io-timeout", false, majority::io_timeout),
     scenario("returning-node", false, majority::returning_node),
     scenario("interrupted-catch-up", false, majority::interrupted_catch_up),

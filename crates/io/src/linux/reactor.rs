@@ -101,6 +101,7 @@ impl Reactor {
             self.sockets.wait(timeout);
             let news = self.sockets.turn() | self.turn_disks() | self.waker.take();
             let now = now();
+            self.sockets.abandon_dead_paths(now);
             if news {
                 return self.poller.note_event(now);
             }

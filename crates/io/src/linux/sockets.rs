@@ -8,21 +8,26 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use parvol_types::Time;
 use parvol_types::limits::{ACCEPTS_PER_TURN, INBOX_BYTES, SOCKET_TURN_BYTES};
 use rustix::event::epoll::{self, Event, EventData, EventFlags};
 use rustix::io::Errno;
+use rustix::net::Shutdown;
 use slab::Slab;
 
 use super::inbox::{Blocks, Received};
 use super::listener::Listener;
 use super::outbox::Outbox;
-use super::tcp;
+use super::tcp::{self, Delivery};
 use crate::{Conn, Net, NetEvent};
 
 /// A `Conn` is a serial number above the slot in the table. Serial 0 names what is not a connection.
 const SLOT_BITS: u32 = 20;
 const OUTSIDER: u64 = 0;
 const LISTENERS: u64 = 1;
+
+/// How long a dialled connection may go without an acknowledgment, and how often it is looked at.
+const DELIVERY: Duration = Duration::from_secs(1);
 
 const READABLE: EventFlags = EventFlags::IN.union(EventFlags::RDHUP).union(EventFlags::ET);
 const HUNG_UP: EventFlags = EventFlags::RDHUP.union(EventFlags::HUP).union(EventFlags::ERR);
@@ -45,6 +50,10 @@ struct Connection {
     broken: bool,
     /// Waiting for room in the socket.
     blocked: bool,
+    /// We made it, so its owner can make another.
+    dialled: bool,
+    /// It is in `Sockets::watched`.
+    watched: bool,
 }
 
 #[derive(Default)]
@@ -81,6 +90,8 @@ pub struct Sockets {
     active: Vec<Conn>,
     /// Connections with something to flush, in the order that they were first sent to.
     unflushed: VecDeque<Conn>,
+    /// Dialled connections that have sent something, with the time to see whether it arrived.
+    watched: VecDeque<(Time, Conn)>,
     events: VecDeque<NetEvent>,
 }
 
@@ -95,6 +106,7 @@ impl Sockets {
             blocks: Blocks::default(),
             active: Vec::new(),
             unflushed: VecDeque::new(),
+            watched: VecDeque::new(),
             events: VecDeque::new(),
         })
     }
@@ -171,6 +183,22 @@ impl Sockets {
             self.events.extend(it.receive(&mut self.blocks));
         }
         !self.events.is_empty()
+    }
+
+    /// Closes dialled connections whose path has died. Pings on another connection may still get through,
+    /// and TCP alone would go on trying for up to a quarter of an hour, where a new connection may work at
+    /// once. It sets no deadline: whoever awaits an answer wakes often enough.
+    pub(super) fn abandon_dead_paths(&mut self, now: Time) {
+        while let Some(&(_, conn)) = self.watched.front().filter(|&&(due, _)| due <= now) {
+            self.watched.pop_front();
+            let Some(it) = self.table.get_mut(conn) else { continue };
+            let Some(socket) = &it.socket else { continue };
+            match tcp::delivery(socket, DELIVERY) {
+                Delivery::Done if !it.blocked => it.watched = false,
+                Delivery::Done | Delivery::UnderWay => self.watched.push_back((now + DELIVERY, conn)),
+                Delivery::Hopeless => _ = rustix::net::shutdown(socket, Shutdown::Both),
+            }
+        }
     }
 
     /// Whether [`Self::turn`] has work that epoll will not announce.
@@ -261,12 +289,15 @@ impl Connection {
 
 impl Net for Sockets {
     fn connect(&mut self, address: SocketAddr) -> Conn {
-        tcp::connect(address).and_then(|socket| self.adopt(Some(socket))).unwrap_or_else(|error| {
+        let dialled = tcp::connect(address).and_then(|socket| self.adopt(Some(socket)));
+        let conn = dialled.unwrap_or_else(|error| {
             tracing::debug!("cannot connect to {address}: {error}");
             let conn = self.adopt(None).expect("only a socket can be refused");
             self.events.push_back(NetEvent::Closed(conn));
             conn
-        })
+        });
+        self.table.get_mut(conn).expect("it was just adopted").dialled = true;
+        conn
     }
 
     fn send_copy(&mut self, conn: Conn, bytes: &[u8]) {
@@ -284,6 +315,9 @@ impl Net for Sockets {
     fn flush(&mut self) {
         while let Some(conn) = self.unflushed.pop_front() {
             let Some(it) = self.table.get_mut(conn) else { continue };
+            if it.dialled && !std::mem::replace(&mut it.watched, true) {
+                self.watched.push_back((super::now() + DELIVERY, conn));
+            }
             match it.send(&self.epoll) {
                 Ok(drained) => self.events.extend(drained.then_some(NetEvent::Drained(conn))),
                 Err(_) => {

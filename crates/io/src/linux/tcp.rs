@@ -54,6 +54,31 @@ pub fn tune(socket: &OwnedFd) -> io::Result<()> {
     Ok(())
 }
 
+/// What has become of the bytes that a socket was given.
+pub enum Delivery {
+    Done,
+    /// Perhaps slowly, or held up by a peer that does not read.
+    UnderWay,
+    /// They have been sent again and again, and the other machine has acknowledged nothing.
+    Hopeless,
+}
+
+/// `TCP_USER_TIMEOUT` would be simpler, but also gives up on a peer that only pushes back.
+pub fn delivery(socket: &OwnedFd, patience: Duration) -> Delivery {
+    // SAFETY: it holds only integers, for which zero is valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (value, mut len) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: the pointer and length describe `info`, which the kernel only writes during the call.
+    unsafe { libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut len) };
+    if info.tcpi_retransmits >= 2 && Duration::from_millis(info.tcpi_last_ack_recv.into()) >= patience {
+        Delivery::Hopeless
+    } else if info.tcpi_unacked > 0 || info.tcpi_backoff > 0 {
+        Delivery::UnderWay
+    } else {
+        Delivery::Done
+    }
+}
+
 /// False if the kernel does not have the option or take the value.
 fn set(socket: &OwnedFd, option: i32, value: i32) -> bool {
     let (value, len) = ((&raw const value).cast(), size_of::<i32>() as libc::socklen_t);
