@@ -79,6 +79,34 @@ fn three_old_disks_fail_the_audit() -> Outcome {
     Ok(())
 }
 
+/// The leader sleeps through a takeover, and wakes to the old owner's reads and to no other news.
+fn read_from_a_deposed_leader(mut plan: Plan) -> Outcome {
+    plan.workload.kinds = [0, 1, 0, 0];
+    let (mut cluster, [leader, followers @ ..]) = start(plan)?;
+    followers.into_iter().for_each(|follower| cut(&cluster, leader, follower));
+    cluster.inflict(Fault::Pause, leader);
+    cluster.attach(VOLUME, None);
+    write(&mut cluster, PAGE)?;
+
+    cluster.burst(10);
+    cluster.run_for(Duration::from_millis(1))?;
+    cluster.cure(Fault::Pause, leader);
+    cluster.demand_answers()
+}
+
+#[test]
+fn a_deposed_leader_serves_no_read_to_a_fenced_owner() -> Outcome {
+    read_from_a_deposed_leader(Plan::plain(1))
+}
+
+#[cfg(feature = "planted-faults")]
+#[test]
+fn a_deposed_leader_that_asks_nobody_is_caught() {
+    let mut plan = Plan::plain(1);
+    plan.node.group.planted = Some(parvol_consensus::Fault::ReadUnconfirmed);
+    assert!(matches!(read_from_a_deposed_leader(plan), Err(Violation::Unfenced(_))));
+}
+
 #[test]
 fn full_disks_still_elect_fence_read_and_trim() -> Outcome {
     for seed in 0..8 {

@@ -1,0 +1,90 @@
+# The simulator
+
+`crates/sim` runs the client, node, store and manager code that ships, on the virtual network, clock and
+drives of `io::virt`. `make soak` plays new seeds, and `cargo run -p parvol-sim -- replay SEED` tells the
+story of one. A seed replays exactly on the commit that it failed on, and on no other, so each bug
+becomes a scenario and no seed is pinned.
+
+## Decisions
+
+**The checker does not search.** Owners follow each other and one owner's overlaps take effect as issued,
+so the order is given. Only whether each unanswered change is in or out is open. Each sector of data names
+its write and its place; a read walks back through the changes and settles outcomes; none may be settled
+both ways. That is linear in the history, and it stops a run at the first wrong answer. It is sound, and
+complete but for one case: zeroes that either of two unanswered trims could have made settle neither.
+
+**A process runs only when a real loop would wake**, for news or at its own deadline, by a clock with its
+own offset and a rate up to 40% off. Stepping everyone at every event would hide each forgotten wake-up.
+
+**Traffic comes in bursts, and faults land in them.** Timeouts need tens of virtual seconds, and steady load
+for that long would take minutes. Data goes only near chunk borders, where overlaps and border writes are.
+A seed is about 43 virtual seconds and half a second of one core.
+
+**The manager is the real one**: `Cluster` and `Reporter`, with a list for a store and late deliveries for
+HTTP. A scripted one would have been quicker, and would have missed bugs 5 and 6.
+
+**The fault model is the contract's.** Any faults may combine, but between two audits only one node loses
+data (wiped, rolled back, lost), and only one is ever damaged. After each storm one node stays broken and,
+if the others can vote, every request must be answered, half of the time without a manager. The simulated
+operator vouches for a disk that lost power only if a peer has lost data and 15 s have not healed it (C9).
+
+**Every log line counts as reached**, so a branch needs no counter for the fixed seeds to prove it taken.
+
+## What it found
+
+| | Bug | Mend | Kept out by |
+|---|---|---|---|
+| 1 | **Replicas diverged for good.** A follower in the midst of a copy found a new piece damaged and mended it from the third replica, which lagged. The copy then vouched for the old bytes. | During a copy the source must have applied all that the range shows. | `a_mend_does_not_undo_what_a_copy_has_brought` |
+| 2 | A dead voter's replacement that died as it was promoted left two of four: a stall for good, with two sound replicas. It was known and thought rare, and was most of the 16 failures in the first 1,600 seeds. | Four voters count as the old three *and* the new three. Removing the dead voter first was the other choice; it stalls instead if that voter was only late. | `a_replacement_that_dies_as_it_is_promoted_…` |
+| 3 | A damaged leader that could reach only a laggard could neither mend nor copy, and kept the lead. | It steps down and lets the others stand first. | `a_damaged_leader_that_reaches_only_a_laggard_gives_way` |
+| 4 | A leader whose every read failed mended for ever. Giving way only when the *same* range failed again was not enough: one seed took 28 s and one never ended. | It gives way on any damage within a second of a mend. | `a_leader_that_can_read_nothing_gives_way` |
+| 5 | With nowhere else to put a copy, the manager destroyed a healthy voter that had returned. One more loss then left one of three. | The voter is reinstated, and a leader never takes back one that it has removed. | `a_written_off_voter_is_reinstated_…`, `a_target_goes_back_to_a_voter_…` |
+| 6 | That mend had a race, judged all but impossible and met once in 10,000 seeds: a group that had just removed the voter was never looked at again. | Every moving chunk is looked at. | the same test |
+| 7 | Queued copies began to a node that was gone. Each held one of the node's four places for 5 s, ahead of copies that a majority depended on. | They fail at once. | `copies_that_wait_for_their_turn_…` |
+| 8 | A follower's replies to a copy were dropped while it thought its leader silent, and the leader waited 5 s. | The follower ends the pass when it hears the leader again. | seeds only |
+| 9 | A node that refused large writes for lack of room did not count as full, so it neither said so nor released its logs. | The store is told of the refusal. | `full_disks_still_elect_fence_read_and_trim` |
+| 10 | One lie about the term made a replica save a state that its node could not start from. | No election beyond the limit. | `tests/fuzz.rs` |
+
+No seed has found a wrong answer to a client. Bug 1 would have become one at the next election. It showed
+only once followers were made to look for their damage, by asking them for digests: scrubs are too slow.
+
+Three failures were the simulator's own. It stopped the manager before a new chunk's replicas had been made;
+it allowed 60 s for repairing 86 chunks one at a time; and it allowed an empty store 1 MiB, less than its journal.
+
+## The soak
+
+At `cbc7aa5`, with all of these mended, seeds 2,000,000 to 2,009,999 passed: 118 virtual hours in 434 s on 10
+threads of a machine that was busy with other work. The 10,000 seeds before those had found bug 6.
+
+| Reached | Times |
+|---|---|
+| Faults | 889,416 |
+| Changes acknowledged; reads checked | 10,802,942; 3,933,573 |
+| Elections; those that met holes | 357,682; 4,445 |
+| Holes filled from a voter; made no-ops | 6,036; 9,331 |
+| Passes of copies; ranges mended; suspects cleared | 184,674; 234,608; 214,586 |
+| Border writes that a takeover kept; aborted | 2,641; 4,633 |
+| Outages outlasted; disks that the operator vouched for | 10,445; 10,423 |
+
+The fuzz test passed 3,000 seeds of garbage and lies, within 256 MiB for the whole cluster.
+
+## Can it fail?
+
+`tests/history.rs` feeds the checker each kind of wrong history, and rolling back all three disks fails a
+whole run. With the mistakes of `consensus`'s `planted-faults`:
+
+| Mistake | Caught by |
+|---|---|
+| `IgnoreLookBehind`, `ApplyDuplicate`, `SkipCheckpointed` | seed 0 |
+| `RetryOverSuccessor` | seed 23 |
+| `AckBeforeSync`, `SuspectVotes` | seed 49 |
+| `ReadUnconfirmed` | a scenario; no seed in a run that was cut short |
+| `NoSeal`, `AbortWithoutEntry` | **nothing in 1,500 seeds** |
+| `ChangeBeforeBarrier` | not measured |
+
+Those need messages to overtake each other in ways that streams seldom allow. They are `parvol-model`'s to catch.
+
+## Not simulated
+
+The NBD server, TLS, HTTP, etcd and the Linux side of `io`. Disks and the network have latency and no
+bandwidth. A stall is found only if it lasts a minute. Opening a store takes no virtual time.
