@@ -21,8 +21,9 @@ test: lint planted
 	target/debug/parvol-faults run --short
 
 # For example: make bench ARGS="--chunk-size 64M --rounds 5 --seconds 30 steady"
+# Slow replicas and lost packets, as root or through sudo: make bench ARGS="--blocking --size 512M"
 bench:
-	scripts/need fio libnbd-bin
+	scripts/need ethtool fio iproute2 libnbd-bin nftables util-linux
 	cargo build --release --locked --package parvol --package parvol-bench
 	exec target/release/parvol-bench $(ARGS)
 	$(if $(ARGS),,$(MAKE) bench-databases)

@@ -6,10 +6,11 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use serde::Serialize;
+use rustix::process::{Pid, Signal};
+use serde::{Deserialize, Serialize};
 
 use crate::options::Options;
-use crate::process::{Child, cpu_seconds};
+use crate::process::{Child, await_that, cpu_seconds};
 
 const VOLUME: &str = "bench";
 
@@ -27,6 +28,13 @@ impl Cpu {
         let each = |seconds: f64| seconds * 1e6 / requests as f64;
         Self { nodes: each(self.nodes - earlier.nodes), gateway: each(self.gateway - earlier.gateway) }
     }
+}
+
+/// A chunk's replicas, as the manager last heard.
+#[derive(Deserialize)]
+pub struct Group {
+    pub leader: Option<u32>,
+    pub in_sync: Vec<u32>,
 }
 
 pub struct Cluster {
@@ -88,11 +96,39 @@ impl Cluster {
 
     /// In seconds. An error if a process has died, since two nodes would flatter the figures.
     pub fn cpu(&self) -> Result<Cpu> {
-        let node = |id| -> Result<f64> {
-            cpu_seconds(fs::read_to_string(self.parvol.data.join(format!("node-{id}.pid")))?.trim().parse()?)
-        };
+        let node = |id| cpu_seconds(self.pid(id)?);
         let nodes = (1..=3).map(|id| node(id).with_context(|| format!("node {id} is not running")));
         Ok(Cpu { nodes: nodes.sum::<Result<_>>()?, gateway: cpu_seconds(self.gateway.pid())? })
+    }
+
+    /// That of the first chunk.
+    pub fn group(&self) -> Result<Group> {
+        let said = self.parvol.start(&["volume", "show", VOLUME, "--json"])?.finish(Duration::from_secs(60))?;
+        Ok(serde_json::from_value(serde_json::from_str::<serde_json::Value>(&said)?["chunks"][0].take())?)
+    }
+
+    pub fn store(&self, node: u32) -> PathBuf {
+        self.parvol.data.join(format!("node-{node}/store"))
+    }
+
+    pub fn signal(&self, node: u32, signal: Signal) -> Result<()> {
+        let pid = Pid::from_raw(self.pid(node)?.try_into()?).context("no process has the id 0")?;
+        Ok(rustix::process::kill_process(pid, signal)?)
+    }
+
+    pub fn stop_node(&self, node: u32) -> Result<()> {
+        let pid = self.pid(node)?;
+        self.signal(node, Signal::TERM)?;
+        await_that("the node has stopped", || Ok(cpu_seconds(pid).is_err()))
+    }
+
+    pub fn start_node(&self, node: u32) -> Result<Child> {
+        let config = format!("--config={}/node-{node}.toml", self.parvol.data.display());
+        self.parvol.start(&["node", "run", &config])
+    }
+
+    fn pid(&self, node: u32) -> Result<u32> {
+        Ok(fs::read_to_string(self.parvol.data.join(format!("node-{node}.pid")))?.trim().parse()?)
     }
 
     pub fn compare_replicas(&self) -> Result<()> {

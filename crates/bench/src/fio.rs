@@ -12,7 +12,7 @@ use crate::process::Child;
 use crate::report::Figures;
 use crate::target::Target;
 use crate::verify::Issued;
-use crate::workload::{Job, Stream, Workload};
+use crate::workload::{Job, Stream};
 
 /// Every 4 KiB written is new random data under a header that names its place and its write, and
 /// every read is checked against that header.
@@ -34,23 +34,23 @@ impl Fio<'_> {
         self.invoke(target, &job, self.size_bytes / (10 << 20)).map(drop)
     }
 
-    pub fn run(&self, target: &Target, workload: Workload) -> Result<Vec<Figures>> {
+    pub fn run(&self, target: &Target, jobs: &[Job]) -> Result<Vec<Figures>> {
         let mut arguments = format!("--time_based --runtime={}", self.seconds);
-        for job in workload.jobs() {
+        for &job in jobs {
             // fio would append to it.
             let _ = fs::remove_file(self.log(job.stream));
             arguments += &self.describe(job);
         }
         let output = self.invoke(target, &arguments, self.seconds)?;
         let figures =
-            workload.jobs().into_iter().enumerate().map(|(at, job)| figures(job, &output["jobs"][at]));
+            jobs.iter().enumerate().map(|(at, &job)| figures(job, &output["jobs"][at]));
         figures.collect::<Option<_>>().context("fio completed nothing, or its report has an unknown form")
     }
 
     /// The writes of the last run, as fio logged them.
-    pub fn issued(&self, workload: Workload) -> Result<Issued> {
+    pub fn issued(&self, jobs: &[Job]) -> Result<Issued> {
         let mut issued = Issued::default();
-        for job in workload.jobs() {
+        for &job in jobs {
             issued.add_job(&fs::read_to_string(self.log(job.stream))?)?;
         }
         Ok(issued)

@@ -1,6 +1,7 @@
 //! Runs database workloads through fio on a volume and on a written local file, in turn, so that
 //! both meet the same disk in the same mood.
 
+mod blocking;
 mod cluster;
 mod fio;
 mod options;
@@ -33,6 +34,9 @@ fn main() -> ExitCode {
 }
 
 fn bench(options: &Options) -> Result<()> {
+    if options.blocking.is_wanted {
+        blocking::isolate()?;
+    }
     process::catch_signals()?;
     std::fs::create_dir_all(&options.dir)
         .with_context(|| format!("cannot make {}", options.dir.display()))?;
@@ -41,6 +45,9 @@ fn bench(options: &Options) -> Result<()> {
     // Sockets need short paths, witnesses need memory, and fio's logs must not disturb the disk.
     let scratch = tempfile::Builder::new().prefix("parvol-bench").tempdir_in("/dev/shm")?;
     let fio = Fio { scratch: scratch.path(), size_bytes: options.size, seconds: options.seconds };
+    if options.blocking.is_wanted {
+        return blocking::bench(options, data.path(), &fio, durable);
+    }
 
     let mut targets = Target::all(options, data.path(), scratch.path(), durable)?;
     for target in &mut targets {
@@ -68,11 +75,11 @@ fn bench(options: &Options) -> Result<()> {
 
 fn measure(fio: &Fio, target: &mut Target, workload: Workload) -> Result<Run> {
     let before = target.cpu()?;
-    let streams = fio.run(target, workload)?;
+    let streams = fio.run(target, &workload.jobs())?;
     let requests: u64 = streams.iter().map(|stream| stream.requests).sum();
     let cpu_us = before.zip(target.cpu()?).map(|(before, after)| after.per_request_since(before, requests));
     if workload != Workload::Read {
-        target.check(&fio.issued(workload)?)?;
+        target.check(&fio.issued(&workload.jobs())?)?;
     }
     Ok(Run { workload, target: target.name.clone(), streams, cpu_us })
 }
@@ -82,7 +89,7 @@ fn check_directory(options: &Options) -> Result<bool> {
     const TMPFS: u64 = 0x0102_1994;
     let found = rustix::fs::statfs(&options.dir)?;
     let free = found.f_bavail * found.f_bsize as u64;
-    let clusters = options.binaries().len() as u64 * (1 + u64::from(options.tls));
+    let clusters = options.binaries().len() as u64 * (1 + u64::from(options.tls || options.blocking.is_wanted));
     let needed = options.size + 3 * options.node_capacity() * clusters;
     ensure!(
         free >= needed + needed / 16,

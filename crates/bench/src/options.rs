@@ -7,7 +7,7 @@ use clap::Parser;
 use crate::workload::Workload;
 
 /// Runs database workloads through fio on a three-node volume and on a local file, in turn
-#[derive(Debug, Parser)]
+#[derive(Clone, Debug, Parser)]
 pub struct Options {
     /// Which workloads
     #[arg(default_values = ["commit", "steady", "busy", "pages", "read"])]
@@ -45,6 +45,8 @@ pub struct Options {
     /// Print every run's figures as JSON
     #[arg(long)]
     pub json: bool,
+    #[command(flatten)]
+    pub blocking: crate::blocking::Settings,
 }
 
 impl Options {

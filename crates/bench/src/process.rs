@@ -24,6 +24,17 @@ pub fn catch_signals() -> Result<()> {
     Ok(())
 }
 
+/// Waits until the condition holds.
+pub fn await_that(what: &str, mut holds: impl FnMut() -> Result<bool>) -> Result<()> {
+    let start = Instant::now();
+    while !holds()? {
+        ensure!(!INTERRUPTED.load(Ordering::Relaxed), "interrupted");
+        ensure!(start.elapsed() < Duration::from_secs(90), "waited in vain until {what}");
+        std::thread::sleep(POLL);
+    }
+    Ok(())
+}
+
 pub struct Child {
     child: std::process::Child,
     name: String,

@@ -11,7 +11,7 @@ use crate::target::LOCAL;
 use crate::workload::{Stream, Workload};
 
 /// A target that takes less of the offered rate has an easier job, so its waits do not count.
-const DELIVERED: f64 = 0.98;
+pub const DELIVERED: f64 = 0.98;
 
 /// One stream in one run.
 #[derive(Debug, Serialize)]
@@ -39,7 +39,7 @@ pub struct Run {
 
 impl Run {
     /// The least share of its offered rate that any stream got.
-    fn delivered(&self) -> f64 {
+    pub fn delivered(&self) -> f64 {
         let share = |it: &Figures| it.offered_per_second.map(|offered| it.per_second / f64::from(offered));
         self.streams.iter().filter_map(share).fold(1.0, f64::min)
     }
@@ -93,14 +93,14 @@ fn rows(workload: Workload) -> Vec<Row> {
 }
 
 #[derive(Clone, Copy)]
-struct Spread {
-    least: f64,
-    median: f64,
-    most: f64,
+pub struct Spread {
+    pub least: f64,
+    pub median: f64,
+    pub most: f64,
 }
 
 impl Spread {
-    fn of(values: impl Iterator<Item = f64>) -> Option<Self> {
+    pub fn of(values: impl Iterator<Item = f64>) -> Option<Self> {
         let mut values: Vec<_> = values.collect();
         values.sort_by(f64::total_cmp);
         let (least, most, count) = (*values.first()?, *values.last()?, values.len());

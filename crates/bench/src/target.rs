@@ -49,7 +49,7 @@ impl Target {
         Self { name: LOCAL.into(), fio_arguments, export: None, cluster: None }
     }
 
-    fn export(name: String, uri: String, size_bytes: u64, cluster: Option<Cluster>) -> Self {
+    pub fn export(name: String, uri: String, size_bytes: u64, cluster: Option<Cluster>) -> Self {
         let fio_arguments = vec!["--ioengine=nbd".into(), format!("--uri={uri}")];
         Self { name, fio_arguments, export: Some((uri, Contents::unknown(size_bytes))), cluster }
     }

@@ -1,0 +1,69 @@
+//! A loopback of our own that carries Ethernet's small packets, and loses some as they arrive.
+
+use std::env;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde_json::Value;
+
+const ISOLATED: &str = "PARVOL_BENCH_ISOLATED";
+
+/// Starts this program again as root in namespaces of its own, unless that is done. So it never
+/// touches the machine's firewall, and its mounts end with it.
+pub fn isolate() -> Result<()> {
+    if env::var_os(ISOLATED).is_some() {
+        return Ok(());
+    }
+    let mut command = Command::new(if rustix::process::geteuid().is_root() { "env" } else { "sudo" });
+    command.args(["unshare", "--net", "--mount", "env", &format!("{ISOLATED}=1")]);
+    Err(command.arg(env::current_exe()?).args(env::args_os().skip(1)).exec()).context("cannot become root")
+}
+
+/// With offloads on, one packet would be a whole page, or several.
+pub fn prepare() -> Result<()> {
+    let is_new = run("ip", &["-o", "link", "show", "up"])?.is_empty();
+    ensure!(is_new, "this is not a new network namespace: unset {ISOLATED}");
+    run("ip", &["link", "set", "lo", "mtu", "1500", "up"])?;
+    run("ethtool", &["--offload", "lo", "tso", "off", "gso", "off", "gro", "off"]).map(drop)
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Packets {
+    pub arrived: u64,
+    pub dropped: u64,
+}
+
+/// Drops TCP packets at random while `work` runs, and counts them. A packet dropped on its way out
+/// would not do: TCP is told of that, and sends it again at once.
+pub fn with_loss<T>(per_thousand: u32, work: impl FnOnce() -> Result<T>) -> Result<(T, Packets)> {
+    // Without loss the rules still run, so that every condition pays for them.
+    let rules = format!(
+        "table inet loss {{
+            counter arrived {{}}
+            counter dropped {{}}
+            chain input {{
+                type filter hook input priority 0
+                meta l4proto tcp counter name arrived numgen random mod 1000 < {per_thousand} counter name dropped drop
+            }}
+        }}"
+    );
+    run("nft", &[&rules])?;
+    let done = work();
+    let packets = Packets { arrived: count("arrived")?, dropped: count("dropped")? };
+    run("nft", &["delete table inet loss"])?;
+    Ok((done?, packets))
+}
+
+fn count(counter: &str) -> Result<u64> {
+    let listing: Value = serde_json::from_str(&run("nft", &["--json", "list counter inet loss", counter])?)?;
+    listing["nftables"][1]["counter"]["packets"].as_u64().context("nft lists counters in an unknown form")
+}
+
+fn run(program: &str, arguments: &[&str]) -> Result<String> {
+    let output = Command::new(program).args(arguments).output();
+    let output = output.with_context(|| format!("cannot run {program}"))?;
+    ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(String::from_utf8(output.stdout)?)
+}
