@@ -103,7 +103,8 @@ impl Cluster {
 
     /// That of the first chunk.
     pub fn group(&self) -> Result<Group> {
-        let said = self.parvol.start(&["volume", "show", VOLUME, "--json"])?.finish(Duration::from_secs(60))?;
+        let said =
+            self.parvol.start(&["volume", "show", VOLUME, "--json"])?.finish(Duration::from_secs(60))?;
         Ok(serde_json::from_value(serde_json::from_str::<serde_json::Value>(&said)?["chunks"][0].take())?)
     }
 

@@ -42,8 +42,7 @@ impl Fio<'_> {
             arguments += &self.describe(job);
         }
         let output = self.invoke(target, &arguments, self.seconds)?;
-        let figures =
-            jobs.iter().enumerate().map(|(at, &job)| figures(job, &output["jobs"][at]));
+        let figures = jobs.iter().enumerate().map(|(at, &job)| figures(job, &output["jobs"][at]));
         figures.collect::<Option<_>>().context("fio completed nothing, or its report has an unknown form")
     }
 

@@ -89,7 +89,8 @@ fn check_directory(options: &Options) -> Result<bool> {
     const TMPFS: u64 = 0x0102_1994;
     let found = rustix::fs::statfs(&options.dir)?;
     let free = found.f_bavail * found.f_bsize as u64;
-    let clusters = options.binaries().len() as u64 * (1 + u64::from(options.tls || options.blocking.is_wanted));
+    let clusters =
+        options.binaries().len() as u64 * (1 + u64::from(options.tls || options.blocking.is_wanted));
     let needed = options.size + 3 * options.node_capacity() * clusters;
     ensure!(
         free >= needed + needed / 16,

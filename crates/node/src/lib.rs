@@ -9,6 +9,7 @@
 
 mod access;
 mod config;
+mod detour;
 mod host;
 mod inbound;
 mod message;

@@ -1,6 +1,6 @@
 //! What nodes say to each other.
 
-use parvol_consensus::{Checkpoint, Message};
+use parvol_consensus::{Body, Checkpoint, Message};
 use parvol_types::{ChunkId, Index, NodeId, Range, ReplicaId, Term};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,12 @@ pub enum PeerMessage {
         /// What is said.
         talk: Talk,
     },
+}
+
+impl PeerMessage {
+    pub(crate) fn is_ack(&self) -> bool {
+        matches!(self, Self::Group { talk: Talk::Consensus(Message { body: Body::Ack(_), .. }), .. })
+    }
 }
 
 /// What one replica says to another.

@@ -10,11 +10,12 @@ use std::time::Duration;
 use parvol_consensus::Links;
 use parvol_io::{Conn, Net};
 use parvol_types::control::NodeAddress;
-use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_LANE_BYTES};
+use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_LANE_BYTES, SPARE_BACKLOG_BYTES};
 use parvol_types::{NodeId, Time};
 use parvol_wire::{Hello, Payload};
 
 use crate::PeerMessage;
+use crate::detour::Detour;
 
 const BUSY_PING: Duration = Duration::from_millis(50);
 const IDLE_PING: Duration = Duration::from_secs(2);
@@ -35,7 +36,13 @@ pub(crate) enum Lane {
     Page,
     Large,
     Repair,
+    /// Where acks go during a [`Detour`].
+    SpareAcks,
+    /// The same for small entries.
+    SpareSmall,
 }
+
+const LANES: usize = Lane::SpareSmall as usize + 1;
 
 impl Lane {
     pub fn for_payload(bytes: u64) -> Self {
@@ -58,7 +65,9 @@ enum Health {
 
 struct Peer {
     address: SocketAddr,
-    lanes: [Option<Conn>; 5],
+    lanes: [Option<Conn>; LANES],
+    acks: Detour,
+    small: Detour,
     health: Health,
     /// When the unanswered ping left.
     asked: Option<Time>,
@@ -66,7 +75,7 @@ struct Peer {
     busy_until: Time,
     redial_after: Duration,
     /// The payload of entries that groups were allowed to send and that is not yet queued, by lane.
-    reserved: [u64; 5],
+    reserved: [u64; LANES],
 }
 
 #[derive(Default)]
@@ -128,10 +137,25 @@ impl Peers {
             peer.next_ping = now;
             self.next_due = Some(now);
         }
-        if let Some(conn) = self.dial(net, to, lane)
+        let way = peer.spare_for(net, now, lane, message).unwrap_or(lane);
+        if let Some(conn) = self.dial(net, to, way)
             && (lane != Lane::Control || net.unsent_bytes(conn) as u64 <= PEER_BACKLOG_BYTES)
         {
             parvol_wire::send_with(net, conn, message, payload);
+        }
+    }
+
+    /// A small entry may be waiting for a lost packet. Those that follow take the other connection.
+    pub fn divert_entries(&mut self, node: NodeId, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.small.switch(now);
+        }
+    }
+
+    /// The same for acks.
+    pub fn divert_acks(&mut self, node: NodeId, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.acks.switch(now);
         }
     }
 
@@ -259,14 +283,26 @@ impl Peer {
     fn new(address: SocketAddr, now: Time) -> Self {
         Self {
             address,
-            lanes: [None; 5],
+            lanes: [None; LANES],
+            acks: Detour::default(),
+            small: Detour::default(),
             health: Health::Up,
             asked: None,
             next_ping: now,
             busy_until: now,
             redial_after: FIRST_REDIAL,
-            reserved: [0; 5],
+            reserved: [0; LANES],
         }
+    }
+
+    fn spare_for(&self, net: &dyn Net, now: Time, lane: Lane, message: &PeerMessage) -> Option<Lane> {
+        let spare = match lane {
+            Lane::Control if self.acks.is_taken(now) && message.is_ack() => Lane::SpareAcks,
+            Lane::Small if self.small.is_taken(now) => Lane::SpareSmall,
+            _ => return None,
+        };
+        let unsent = self.lanes[spare as usize].map_or(0, |conn| net.unsent_bytes(conn));
+        (unsent as u64 <= SPARE_BACKLOG_BYTES).then_some(spare)
     }
 
     fn due(&self, timeout: Duration) -> Time {
@@ -299,7 +335,7 @@ impl Links for PeerLinks<'_> {
     fn is_drained(&self, node: NodeId) -> bool {
         self.peers.peers.get(&node).is_none_or(|peer| {
             let for_entries = peer.lanes[..Lane::Repair as usize].iter().flatten();
-            peer.reserved == [0; 5]
+            peer.reserved == [0; LANES]
                 && for_entries.map(|&conn| self.net.unsent_bytes(conn)).sum::<usize>() == 0
         })
     }

@@ -235,6 +235,9 @@ impl Replica {
                 return;
             }
             host.pace.note_foreground(host.now);
+            if Lane::for_payload(bytes) == Lane::Small && self.group.has_stored(entry.id) {
+                host.peers.divert_acks(from.node, host.now);
+            }
         }
         self.group.handle_message(from, message);
         self.store_payload(turn, payload);

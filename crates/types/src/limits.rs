@@ -43,7 +43,7 @@ pub const HANDSHAKES_PER_TURN: usize = 4 * ACCEPTS_PER_TURN;
 pub const STRANGERS: usize = 1024;
 /// The same for a gateway's NBD clients that have yet to choose an export.
 pub const NBD_STRANGERS: usize = 256;
-/// The most connections to a node for one volume, or from one peer. Each needs five.
+/// The most connections to a node for one volume, or from one peer. Each needs up to seven.
 pub const CALLER_CONNECTIONS: usize = 16;
 /// The most connections to a manager with one credential. The oldest makes room.
 pub const CREDENTIAL_CONNECTIONS: usize = 1024;
@@ -98,6 +98,8 @@ pub const DISK_BACKLOG_BYTES: u64 = 32 * MIB;
 pub const REPAIR_BACKLOG_BYTES: u64 = 8 * MIB;
 /// The most that waits on one connection to a peer, but for the last entry.
 pub const PEER_BACKLOG_BYTES: u64 = 16 * MIB;
+/// The same for a spare connection.
+pub const SPARE_BACKLOG_BYTES: u64 = MIB;
 /// A node stops reading from a client that has left this much unread, and refuses its reads.
 pub const CLIENT_UNSENT_BYTES: u64 = 64 * MIB;
 /// The most space that new writes leave free for elections and repair.

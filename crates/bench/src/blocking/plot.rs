@@ -14,7 +14,8 @@ const COLOURS: [RGBColor; 2] = [RGBColor(0, 114, 178), RGBColor(213, 94, 0)];
 const FONT: &str = "sans-serif";
 
 pub fn draw(results: &Results, path: &Path) -> Result<()> {
-    let cases: Vec<_> = results.cases().into_iter().filter(|case| case.workload == Workload::Steady).collect();
+    let cases: Vec<_> =
+        results.cases().into_iter().filter(|case| case.workload == Workload::Steady).collect();
     let p99_ms = |case, ordering| results.spread(case, ordering, Trial::p99_us).median / 1e3;
     let highest = cases.iter().flat_map(|&case| ORDERINGS.map(|it| p99_ms(case, it))).fold(10.0, f64::max);
 
@@ -24,8 +25,10 @@ pub fn draw(results: &Results, path: &Path) -> Result<()> {
     let body = page.titled(&format!("The p99 wait of a log append under steady{place}"), (FONT, 22))?;
     let conditions: BTreeSet<_> = cases.iter().map(|case| case.condition).collect();
     for (panel, condition) in body.split_evenly((2, 3)).iter().zip(conditions) {
-        let depths = (0.8..f64::from(FULL_DEPTH) * 1.25).log_scale().with_key_points(vec![1.0, 8.0, 32.0, 64.0]);
-        let waits = (0.1..highest * 1.5).log_scale().with_key_points(vec![0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0]);
+        let depths =
+            (0.8..f64::from(FULL_DEPTH) * 1.25).log_scale().with_key_points(vec![1.0, 8.0, 32.0, 64.0]);
+        let waits =
+            (0.1..highest * 1.5).log_scale().with_key_points(vec![0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0]);
         let mut chart = ChartBuilder::on(panel)
             .caption(condition.to_string(), (FONT, 17))
             .margin(12)
@@ -51,7 +54,11 @@ pub fn draw(results: &Results, path: &Path) -> Result<()> {
                 .label(ordering)
                 .legend(move |(x, y)| PathElement::new([(x, y), (x + 16, y)], style));
         }
-        chart.configure_series_labels().position(SeriesLabelPosition::UpperLeft).label_font((FONT, 13)).draw()?;
+        chart
+            .configure_series_labels()
+            .position(SeriesLabelPosition::UpperLeft)
+            .label_font((FONT, 13))
+            .draw()?;
     }
     Ok(page.present()?)
 }

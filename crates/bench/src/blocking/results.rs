@@ -64,7 +64,12 @@ impl Trial {
 impl fmt::Display for Trial {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { case, run, packets, delayed } = self;
-        write!(f, "{case} {run}, p99.9 {:.0} us; {} dropped, {delayed} delayed", self.p999_us(), packets.dropped)
+        write!(
+            f,
+            "{case} {run}, p99.9 {:.0} us; {} dropped, {delayed} delayed",
+            self.p999_us(),
+            packets.dropped
+        )
     }
 }
 
@@ -117,7 +122,8 @@ impl Results {
         let values: [fn(&Trial) -> f64; 3] =
             [|trial| trial.run.streams[0].p50_us, Trial::p99_us, Trial::pages_per_second];
         let rows = self.cases().into_iter().map(|case| {
-            let medians = values.iter().flat_map(|value| ORDERINGS.map(|it| self.spread(case, it, value).median));
+            let medians =
+                values.iter().flat_map(|value| ORDERINGS.map(|it| self.spread(case, it, value).median));
             let labels = [case.workload.to_string(), case.condition.to_string(), case.depth.to_string()];
             labels.into_iter().chain(medians.map(|median| format!("{median:.0}"))).collect()
         });
@@ -136,7 +142,10 @@ impl Results {
                 format!("{:.0}", spread(|trial| trial.run.streams[0].max_us).most),
                 format!("{:.0}", spread(Trial::pages_per_second).median),
                 format!("{:.0}", spread(|trial| trial.packets.dropped as f64).median),
-                format!("{:.2}", spread(|it| 100.0 * it.packets.dropped as f64 / it.packets.arrived as f64).median),
+                format!(
+                    "{:.2}",
+                    spread(|it| 100.0 * it.packets.dropped as f64 / it.packets.arrived as f64).median
+                ),
             ]
         });
         table(&header, 1, rows)
@@ -156,7 +165,10 @@ impl fmt::Display for Results {
         writeln!(f, "Waits are of log appends under steady, and of pages when those run flat out.")?;
         writeln!(f, "\n{}\n\n{}\n", self.comparison(), self.tails())?;
         for case in self.cases().into_iter().filter(|case| case.is_judged()) {
-            case.condition.goals().iter().try_for_each(|&goal| writeln!(f, "{}", self.verdict(case, goal)))?;
+            case.condition
+                .goals()
+                .iter()
+                .try_for_each(|&goal| writeln!(f, "{}", self.verdict(case, goal)))?;
         }
         if !self.durable {
             writeln!(f, "! The directory is on tmpfs: NOTHING WAS DURABLE.")?;

@@ -179,7 +179,7 @@ impl Filesystem for Relay {
 
     /// Not delayed: the kernel holds up all writes to a FUSE file during a sync, as no disk would.
     fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _datasync: bool, reply: ReplyEmpty) {
-        conclude(self.file.sync_all(), reply);
+        self.later(0, |_| conclude(self.file.sync_all(), reply));
     }
 
     fn fallocate(

@@ -1,10 +1,11 @@
 //! The leader sends entries, counts acks, and commits each entry by itself.
 
-use parvol_types::{Index, ReplicaId};
+use parvol_types::request::Command;
+use parvol_types::{EntryId, Index, ReplicaId};
 
 use super::leadership::Progress;
 use super::{Group, Role, send};
-use crate::{Ack, Body, Effect, Links, Marks, Notice, Ordering, Stage};
+use crate::{Ack, Action, Body, Effect, Entry, Links, Marks, Notice, Ordering, Stage};
 
 impl Group {
     /// Sends each follower what it lacks. New entries and catch-up from the log are one thing.
@@ -60,6 +61,31 @@ impl Group {
             self.checkpoint_and_release(index);
             self.replicate(links);
         }
+    }
+
+    /// Sends a command's entry again to the followers that have yet to acknowledge it, without waiting
+    /// for a timeout. To them it is a duplicate like any other.
+    pub fn repeat(&mut self, command: &Command, links: &mut impl Links) {
+        let Ok(leader) = self.serving_leader() else { return };
+        let unapplied = (self.log.applied.prefix().0 + 1..=leader.last.0).rev().map(Index);
+        let action = Action::Command(command.seq, command.op);
+        let is_it = |entry: &&Entry| entry.action == action && !self.log.is_damaged(entry.id);
+        let Some(entry) = unapplied.filter_map(|index| self.log.at(index)).find(is_it) else {
+            return;
+        };
+        let (index, mut repeats) = (entry.id.index, Vec::new());
+        for peer in leader.voters().filter(|peer| index <= peer.sent && !peer.stored.contains(index)) {
+            if links.is_up(peer.id.node) && links.reserve(peer.id.node, entry.payload_bytes()) {
+                let notice = Notice { committed: leader.committed.clone(), base: self.log.base };
+                repeats.push(send(self.term, peer.id, Body::Append(entry.clone(), notice)));
+            }
+        }
+        self.effects.append(&mut repeats);
+    }
+
+    /// Whether this replica has synced the entry.
+    pub fn has_stored(&self, id: EntryId) -> bool {
+        self.log.accepted.lineage.keeps(id) && self.log.accepted.stored.contains(id.index)
     }
 
     pub(super) fn on_ack(&mut self, from: ReplicaId, ack: &Ack) {

@@ -17,6 +17,7 @@ use parvol_wire::{Answer, Ask, Payload, Response};
 
 use super::Replica;
 use crate::host::{Host, Purpose, Turn};
+use crate::peers::Lane;
 
 /// How long a request waits for an election, a predecessor, room or a mend before it is refused.
 const PARK: Duration = Duration::from_millis(200);
@@ -135,8 +136,20 @@ impl Replica {
             return Err(Refusal::Busy);
         }
         let admission = self.group.submit(command)?;
+        if admission == Admission::Pending && Lane::for_payload(bytes) == Lane::Small {
+            self.repeat(turn, command);
+        }
         self.admit(turn, client, Asked::Command(command.epoch, command.seq), admission, payload);
         Ok(())
+    }
+
+    /// A gateway repeats a log append that is late, which makes it the timer for this hop as well.
+    fn repeat(&mut self, turn: &mut Turn, command: &Command) {
+        let (peers, now) = (&mut turn.host.peers, turn.host.now);
+        self.group.peers().for_each(|peer| peers.divert_entries(peer.node, now));
+        self.group.repeat(command, &mut turn.links());
+        // The entry that is read must not be released by an effect that comes before.
+        self.store_payload(turn, &Payload::EMPTY);
     }
 
     fn admit(

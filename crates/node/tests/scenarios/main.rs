@@ -66,6 +66,19 @@ fn a_leader_whose_disk_hangs_commits_on_its_followers_and_is_replaced() {
 }
 
 #[test]
+fn a_log_append_goes_round_any_one_connection_that_stands_still() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.kill(2);
+    for append in 0..200 {
+        let stall = SECOND / 5;
+        cluster.machines[append as usize % 2].host.stall_one(stall);
+        cluster.submit(Request::Write { offset: append * 4096, data: vec![1; 4096].into() });
+        assert_eq!(cluster.reply_within(stall / 2), Some(Reply::Done), "append {append}");
+        cluster.run_within(2 * stall, |_| false);
+    }
+}
+
+#[test]
 fn a_short_absence_is_caught_up_from_the_log() {
     let mut cluster = Cluster::start(1, |_| {});
     cluster.kill(2);
