@@ -122,3 +122,23 @@ fn a_gateway_that_lies_overflows_nothing() {
     assert_eq!(look(&mut world, &mut observatory).history[0].writes.bytes_per_second, u64::MAX);
     assert!(Page { gateways: vec![("db".into(), lie)], ..Page::default() }.render().ends_with("# EOF\n"));
 }
+
+#[test]
+fn the_backlog_is_what_then_moves_also_where_racks_keep_nodes_uneven() {
+    let mut world = World::in_racks(3, 2);
+    world.create("db", 8).unwrap();
+    let lost = world.cluster.node_view(world.now, NodeId(1)).unwrap().replicas;
+    (world.node(1).up, world.copying) = (false, false);
+    world.pass(2 * world::REPAIR_WAIT);
+    assert_eq!(world.cluster.backlog(world.now).replicas, lost);
+
+    let mut world = World::new(4);
+    world.create("db", 100).unwrap();
+    world.copying = false;
+    world.add(5, world::location(5, None), 4000 * GIB);
+    world.pass(SECOND);
+    let expected = world.cluster.backlog(world.now).replicas;
+    world.copying = true;
+    world.pass(SECOND);
+    assert!(world.moves.abs_diff(expected) <= 3, "{expected} were expected, and {} moved", world.moves);
+}

@@ -7,6 +7,7 @@ use parvol_types::{Epoch, NodeId, Time, VolumeId};
 
 use super::Cluster;
 use super::nodes::Node;
+use super::records::Member;
 use crate::api::{Duty, NodeState};
 use crate::metrics::NodeFigures;
 
@@ -74,7 +75,11 @@ impl Cluster {
         let is_leaving = |node: &Node| node.record.duty != Duty::Serve || self.is_dead(now, node);
         let unwanted = |node: &Node| node.lost() + if is_leaving(node) { node.load() } else { 0 };
         let mut waiting = self.nodes.values().map(unwanted).sum();
-        if waiting == 0 && self.policy.rebalance && !self.moving.is_empty() {
+        // Repair can leave nodes uneven for good, as racks demand, so only balancing goes by their shares.
+        let is_sound =
+            |member: &Member| !self.is_lost(member) && !is_leaving(&self.nodes[&member.replica.node]);
+        let is_balancing = self.moving.iter().all(|&chunk| self.chunk(chunk).leaving.iter().all(is_sound));
+        if waiting == 0 && !self.moving.is_empty() && is_balancing {
             waiting = self.shortfall(self.nodes.values().filter(|node| !is_leaving(node)));
         }
         let copying = self.moving.iter().filter_map(|&chunk| self.serving(now, chunk, self.chunk(chunk)));
