@@ -1,0 +1,121 @@
+# Fault tests: derive the order, and make holes on purpose
+
+`crates/faults` was written as an independent check, from the promises and not from the code. It uses none of parvol's
+crates: only the command line, and an NBD client of its own. Every number here was taken on a 32-core machine that was
+very busy with other work, with a load average of 40 to 400.
+
+## What is promised, and what checks it
+
+| Promise | Check |
+|---|---|
+| Acknowledged writes stay, also through power loss everywhere (C1) | all that was ever written is read back after faults; `holes`, `power-loss` |
+| No stale read, also from a cut-off leader or for a fenced owner (C2, C8) | the checker; `deposed-leader`, whose leader never times out |
+| Overlaps keep wire order (C3), and reads do too ([nbd.md](../docs/nbd.md)) | the checker; `holes` |
+| Writes are atomic up to 32 MiB and across borders, trims within a chunk (C4) | the checker; `longest-writes` |
+| Outcomes never flip, and replicas converge (C5) | the checker; `io-timeout`; `volume verify` after faults |
+| After a takeover the old owner is refused and says so; `EPERM` changed nothing; a takeover names what it waits for (C6) | the checker; five kinds of takeover; `takeover-waits` |
+| Requests wait and do not fail; other chunks go on; I/O resumes (C7) | no error without `--io-timeout`; every chunk must serve during a fault of one node and after any; `no-majority`, `interrupted-catch-up`, `dead-connections` |
+| A node that returns unseats nobody | `returning-node` |
+| Old and empty disks wait; a crash or clean shutdown does not; power loss waits for `node trust` (C9) | `old-disk` (four ways), `crash-and-shutdown`, `power-loss` |
+| Damage is never returned, is mended, and is not absence; EIO retires the disk (C10) | flipped bits, garbled packets; `repair-on-read`, `scrub`, `every-copy-damaged`, `failed-disk` |
+| A full disk still reads, trims, deletes and elects (C11) | `full-store`, `full-file-system`; random full disks |
+| No manager is needed (C12) | `no-manager`; a dead manager beside other faults |
+| Repair survives its source, target and manager, and keeps racks apart; drain and remove (C13) | `interrupted-repair`; random lost and drained nodes |
+| Nothing is exposed by accident, and nonsense harms nobody (C14, C15) | `strangers`; no process may ever end by itself |
+
+Not checked here, and left to other tests: etcd and several managers, what each credential may do, block status, `parvol mount`,
+and the loss of a drive's own cache. A power cut here is a shutdown of the file system and the loss of the witness.
+
+## Why not Porcupine
+
+A general checker searches for a linearization, in time exponential in the requests in flight: 64 here. The usual escape is
+to check each sector alone, which cannot see a torn write. And linearizability is too weak anyway: two writes in flight
+may take effect in either order, which C3 forbids. So Porcupine was not tried.
+
+Our problem is easier. Each sector names its write, and the order of overlapping writes is promised. A read then has to lie
+between the write that it saw and the next, and the history is right if these links and the clock make no cycle. The
+checker's answer does not rest on that argument: it lays the requests out in one order and replays them on a plain array.
+So whatever passes is linearizable, as one register the size of the volume. A history of 9.7 million writes took about a minute.
+
+- It agrees with a twin that tries every order on 50,000 small random histories, of which 17,626 are wrong.
+- It names a planted stale read, lost write, torn write, swapped overlap, flipped outcome, fenced write and fenced read.
+- The price: the load never has overlapping writes in flight on *different* connections, since no client can know their
+  order of arrival. Reads race freely. A history with such a race fails as one that cannot be judged.
+
+Mistakes were also switched on in the real binary, to see the whole apparatus fail:
+
+| Mistake | Caught by |
+|---|---|
+| a suspect replica votes | `old-disk`: a lost write |
+| apply ignores the look-behind | the first round of random faults, and `holes`: swapped overlaps |
+| a duplicate is applied again | the first round: a torn write |
+| reads are not confirmed | at first nothing; now `deposed-leader` |
+| a retry lands over its successor | at first nothing; now `holes` |
+| no seal; an abort without an entry | **not** by a round of 40 faults |
+| a no-op below a voter's checkpoint | **not** by `holes` |
+
+The last three need orders of events that real processes seldom give. The model check catches them (`make planted`).
+
+## Findings
+
+**A dead connection stalled its chunks for as long as TCP cared to retry.** Each pair of processes has several connections,
+and only one carries pings. When the path of another died, as when one of two routes fails, the peer looked well and
+nothing gave up. It showed as one wait of 15.7 s among some 2,800 faults. That is the kernel's limit with our cap on the
+retransmission timeout; before Linux 6.15 there is no cap, and the limit is a quarter of an hour. Now `io` closes a dialled
+connection that is retransmitting and has had no acknowledgment for a second. `TCP_USER_TIMEOUT` was rejected because it
+also fires on a peer that merely pushes back. The test hosts now retry for minutes, and `dead-connections`, which failed
+after 90 s, passes in 5.
+
+**A node that turned writes away said that it was not full**, and `status` said ok, when it had some room but less than the
+write. The simulator had found the same minutes before, and its mend passes here.
+
+No run showed wrong data. The other findings were against the tests:
+
+- *Elections met no holes.* In 363 random faults, 1 of 1,323 elections did, and none of 2,340 when a leader of 130 loaded
+  chunks failed. On a healthy network entries arrive in order. Now one follower's connection for pages and the other's for
+  appends are cut just before the fault. Every write is still acknowledged, and every election must fill a hole.
+- *A deposed leader stepped down before it could serve a stale read*, so a timeout was hiding the safeguard under test.
+- *Random full disks were seldom full* (2 of 11), since the store had grown already. Now all are.
+- *Three false alarms*, in the first rounds with `--io-timeout`. Zeroes do not name their trim, so the checker has to guess
+  whether one that timed out has landed, and it overlooked that a later read on the same connection settles the matter. With
+  that mended, the three recorded histories replay correctly. A wrong guess can fail a history, never pass one.
+
+## Counts
+
+The last run, after the mend: all 21 scenarios, and seeds 120 to 131 on loop devices over tmpfs. Earlier versions passed
+2,790 faults, 543 of them on the real disk.
+
+| | |
+|---|---|
+| Faults, of 33 kinds | 604, of which 404 in pairs |
+| Faults during which every chunk had to serve | 288 |
+| Reads judged | 1,243,754 |
+| Writes acknowledged, and those across a border | 1,791,925 and 155,866 |
+| Writes left open, and those seen to have landed | 11,113 and 1,939 |
+| Requests refused to a fenced owner | 16,824 |
+| Elections, and those that met holes | at least 2,351 and 49 |
+| Verifications | 445 |
+| Violations | 0 |
+
+## How long clients wait
+
+`make failover`, with default settings, three nodes and one shared disk: medians of three runs, with ranges, in ms. The
+load average was 45 to 85, and the disk so contended that only 4,000 to 9,000 pages a second were delivered, whether 12,000
+were offered (steady) or all that would go (flat out). Each wait runs from just before the fault until all 130 chunks that
+the node led have acknowledged a new write.
+
+| | Goal | Steady | Flat out |
+|---|---|---|---|
+| Killed | 500 | 266 (132 to 462) | 84 (68 to 146) |
+| Paused | 1,000 | 443 (428 to 451) | 506 (465 to 522) |
+| Cut off | 1,000 | 491 (427 to 532) | 448 (445 to 450) |
+| Disk hangs (on loop devices) | 1,000 | 843 (795 to 845) | 779 (778 to 833) |
+
+Of the 3,121 elections, 3,120 met a hole. Each hole was filled from the other follower's log, and none became a no-op.
+
+| | Goal | Measured |
+|---|---|---|
+| Takeover of 200 chunks, until the first write | 1 s | 16 ms (14 to 18) |
+| Elections in 10 minutes of pages | 0 | 0, but on tmpfs, at 16,192 pages/s |
+| Restart, until every chunk serves | 3 s with 10 GiB | 287 ms (280 to 919), but with 3 GiB |
+| Log p99 during a rebuild | 2x | not settled: 2.85x at 232 MB/s on tmpfs; 0.73x at 120 MB/s on the disk, whose "quiet" p99 was 73 ms |
