@@ -66,6 +66,9 @@ pub trait Disk {
     /// Starts an operation, at the latest when the event loop next turns.
     fn submit(&mut self, token: u64, op: DiskOp);
 
+    /// Starts what has been submitted now, ahead of whatever else the loop has queued.
+    fn hurry(&mut self) {}
+
     /// A finished operation, if there is one.
     fn poll(&mut self) -> Option<Completion>;
 
@@ -97,6 +100,10 @@ impl Disk for Box<dyn Disk> {
 
     fn submit(&mut self, token: u64, op: DiskOp) {
         (**self).submit(token, op);
+    }
+
+    fn hurry(&mut self) {
+        (**self).hurry();
     }
 
     fn poll(&mut self) -> Option<Completion> {

@@ -17,7 +17,7 @@ pub enum NetEvent {
     Accepted(Conn),
     /// The inbox has grown.
     Received(Conn),
-    /// Everything queued has left, after a time when the socket would take no more.
+    /// Everything queued has left, after a flush that left some behind.
     Drained(Conn),
     /// It failed, was refused, or was closed by the other end. Follows any last `Received`.
     /// Once this has been polled the connection is gone, with its inbox.
@@ -57,7 +57,8 @@ pub trait Net {
     /// Queues bytes without copying them.
     fn send(&mut self, conn: Conn, bytes: Bytes);
 
-    /// Hands what is queued to the sockets. The event loop also does so each time it turns.
+    /// Hands what is queued to the sockets, though much may take several turns. The event loop also
+    /// does so each time it turns.
     fn flush(&mut self);
 
     /// How many queued bytes the socket has not taken. The caller bounds this.

@@ -124,6 +124,18 @@ fn a_long_message_is_moved_a_few_times_at_most() {
 }
 
 #[test]
+fn a_short_message_leaves_at_once_however_much_bulk_was_queued_before() {
+    let mut reactor = reactor();
+    let [bulk, other, short] = [(); 3].map(|()| accepted(&mut reactor));
+    reactor.net().send(bulk.1, noise(1 << 20));
+    reactor.net().send(other.1, noise(16 << 10));
+    reactor.net().send(short.1, noise(4096));
+    reactor.net().flush();
+    assert_eq!([other.1, short.1].map(|conn| reactor.net().unsent_bytes(conn)), [16 << 10, 0]);
+    assert_eq!(next(&mut reactor), Drained(other.1));
+}
+
+#[test]
 fn a_backlog_ends_in_drained() {
     let mut reactor = reactor();
     let (mut peer, conn) = accepted(&mut reactor);

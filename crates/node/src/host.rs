@@ -40,6 +40,8 @@ pub(crate) struct Host {
     /// Whoever waited for a replica that has been destroyed.
     pub abandoned: Vec<Client>,
     pub pace: CopyPace,
+    /// When it last took on a log append or a read, which a client is likely to be waiting for.
+    pub last_awaited: Time,
     /// Empty between uses, and kept for its memory.
     pub effects: Vec<Effect>,
 }

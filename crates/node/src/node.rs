@@ -7,7 +7,7 @@ use parvol_consensus::{Group, Recovered};
 use parvol_io::{Disk, Net, NetEvent, Witness};
 use parvol_store::{CleanMark, Event, RecoveredChunk};
 use parvol_types::control::NodeCounters;
-use parvol_types::limits::NODE_RETAIN_BYTES;
+use parvol_types::limits::{KIB, NODE_RETAIN_BYTES};
 use parvol_types::request::Refusal;
 use parvol_types::{ChunkId, ClusterId, Incarnation, NodeId, Time};
 use parvol_wire::{Caller, Hello};
@@ -26,6 +26,10 @@ use crate::{Config, StoreOptions};
 const HOUSEKEEPING: Duration = Duration::from_millis(25);
 /// How often it tries again to send to a peer that is behind, or to read from a caller that it holds.
 const BACKLOG_RETRY: Duration = Duration::from_millis(1);
+/// With this much waiting for the disk, a page waits far longer than it takes to wake the loop.
+const STREAM_BYTES: u64 = 64 * KIB;
+/// How long after a log append or a read the node expects it to be under way, or another to come.
+const AWAITED_FOR: Duration = Duration::from_millis(5);
 
 /// Why a node did not start.
 #[derive(Debug, thiserror::Error)]
@@ -96,6 +100,7 @@ impl Node {
                 blocked: Default::default(),
                 abandoned: Vec::new(),
                 pace: Default::default(),
+                last_awaited: Time::default(),
                 effects: Vec::new(),
             },
             replicas: Replicas::default(),
@@ -168,7 +173,8 @@ impl Node {
         self.scrub.advance(turn.host, &self.replicas);
         let worked = self.replicas.advance(turn);
 
-        // A follower's copy is the longer way to a majority, so the network goes before the disk.
+        // The longer way starts first. For a read that is the disk, and for a write a follower's copy.
+        turn.host.store.disk_mut().hurry();
         turn.net.flush();
         turn.host.store.flush(now);
 
@@ -198,6 +204,12 @@ impl Node {
         .into_iter()
         .flatten()
         .min()
+    }
+
+    /// Whether all its work is a queue of pages, which would gain nothing if the loop polled.
+    pub fn is_streaming(&self) -> bool {
+        self.host.store.backlog_bytes() >= STREAM_BYTES
+            && self.host.now - self.host.last_awaited >= AWAITED_FOR
     }
 
     /// Finishes the disk's work and stops. The mark lets the next start vote at once, even after the

@@ -129,6 +129,9 @@ impl Replica {
             Effect::Send { to, message } => self.send_message(turn, to, message),
             Effect::Append(entry) => {
                 assert_eq!(entry.payload_bytes(), payload.len() as u64);
+                if Lane::for_payload(entry.payload_bytes()) == Lane::Small {
+                    turn.host.last_awaited = turn.host.now;
+                }
                 store.append(chunk, entry.id, saved::encode(&entry), payload.bytes().clone());
             }
             Effect::Store { entry, range, stamp } => {

@@ -30,13 +30,7 @@ pub struct Device<D> {
 
 /// A write of `parts`, each padded to whole blocks, from `block` on.
 pub fn write_op<'a>(block: u32, parts: impl Iterator<Item = &'a [u8]> + Clone, sync: bool) -> DiskOp {
-    let padded = |part: &[u8]| part.len().next_multiple_of(BLOCK_BYTES as usize);
-    let mut buffer = Buffer::zeroed(parts.clone().map(padded).sum());
-    let mut at = 0;
-    for part in parts {
-        buffer[at..at + part.len()].copy_from_slice(part);
-        at += padded(part);
-    }
+    let buffer = Buffer::padded(parts, BLOCK_BYTES as usize);
     DiskOp::Write { offset: Run::block(block).offset_bytes(), bytes: Bytes::from_owner(buffer), sync }
 }
 

@@ -8,6 +8,9 @@ use crate::record::Position;
 
 /// Bounds the work of one turn of the event loop, even after a whole chunk is removed.
 const RELEASES_PER_TURN: usize = 2048;
+/// A turn takes on this many, and more only in proportion to a long queue. Every commit of the journal
+/// frees hundreds, and a log append must not wait for them all.
+const RELEASES_AT_LEISURE: usize = 16;
 
 /// A segment that is seven eighths free, in which most batches are one write.
 const ROOMY_RANK: u8 = 57;
@@ -95,7 +98,7 @@ impl Space {
 
     /// Unpins some of what no crash can bring back.
     pub fn reclaim(&mut self, durable: Position) {
-        for _ in 0..RELEASES_PER_TURN {
+        for _ in 0..(self.releases.len() / 256).clamp(RELEASES_AT_LEISURE, RELEASES_PER_TURN) {
             let Some(&(_, run)) = self.releases.front().filter(|_| self.can_reclaim(durable)) else { break };
             self.releases.pop_front();
             self.unpin(run);

@@ -24,8 +24,12 @@ pub const DEFAULT_CHUNK_BYTES: u64 = 10 * GIB;
 
 /// Receiving pauses when a connection's inbox holds this much, unless a longer message is expected.
 pub const INBOX_BYTES: usize = 256 << 10;
-/// The most that one connection sends or receives before the others have their turn.
+/// The most that one system call sends, and that TLS encrypts for one connection in a turn.
 pub const SOCKET_TURN_BYTES: usize = 256 << 10;
+/// A transfer up to this long, such as a log append or some acks, goes before all longer ones.
+pub const SHORT_TRANSFER_BYTES: usize = 12 << 10;
+/// A loop looks for short transfers again once its longer ones have moved this much.
+pub const BULK_TURN_BYTES: usize = 64 << 10;
 /// The size of the blocks of memory that a process's connections receive into.
 pub const RECEIVE_BLOCK_BYTES: usize = 512 << 10;
 /// How many used blocks a process keeps to use again.

@@ -100,6 +100,10 @@ impl Disk for DirectDisk {
         self.ring.borrow_mut().queue(token, op);
     }
 
+    fn hurry(&mut self) {
+        self.ring.borrow_mut().turn();
+    }
+
     fn poll(&mut self) -> Option<Completion> {
         self.ring.borrow_mut().poll()
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 
 use bytes::BytesMut;
-use parvol_types::limits::{RECEIVE_BLOCK_BYTES, RECEIVE_BLOCKS, SOCKET_TURN_BYTES};
+use parvol_types::limits::{BULK_TURN_BYTES, RECEIVE_BLOCK_BYTES, RECEIVE_BLOCKS};
 use rustix::io::Result;
 use rustix::net::RecvFlags;
 
@@ -66,7 +66,7 @@ impl Blocks {
 
 fn append(socket: &OwnedFd, to: &mut BytesMut, room: usize) -> Result<Received> {
     let spare = to.spare_capacity_mut();
-    let asked = room.min(spare.len()).min(SOCKET_TURN_BYTES);
+    let asked = room.min(spare.len()).min(BULK_TURN_BYTES);
     let ((filled, _), _) = rustix::net::recv(socket, &mut spare[..asked], RecvFlags::empty())?;
     let bytes = filled.len();
     // SAFETY: the kernel has just filled that many bytes at the start of the spare capacity.

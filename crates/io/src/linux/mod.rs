@@ -1,5 +1,6 @@
 //! The seam's Linux side: sockets under epoll, disks under io_uring, one thread waiting for both.
 
+mod connection;
 mod direct;
 mod error;
 mod inbox;
@@ -7,6 +8,7 @@ mod listener;
 mod lock;
 mod outbox;
 mod polling;
+mod ration;
 mod reactor;
 mod ring;
 mod sockets;

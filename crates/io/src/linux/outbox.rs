@@ -50,8 +50,8 @@ impl Outbox {
         self.pieces.push_back(Piece::Shared(bytes));
     }
 
-    /// Sends until it is empty, the socket is full, or `most` bytes have gone.
-    pub fn send(&mut self, socket: &OwnedFd, most: usize) -> Result<()> {
+    /// Sends until it is empty, the socket is full, or `most` bytes have gone. True if it is full.
+    pub fn send(&mut self, socket: &OwnedFd, most: usize) -> Result<bool> {
         let rest = self.len.saturating_sub(most);
         while self.len > rest {
             let mut slices = [IoSlice::new(&[]); PIECES];
@@ -67,10 +67,10 @@ impl Outbox {
             }?;
             self.advance(sent);
             if sent < offered {
-                break;
+                return Ok(true);
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Tells how many slices it filled, and with how many bytes.

@@ -114,6 +114,7 @@ impl Reactor {
                 now + self.poller.window(now, disk_busy)
             });
             timeout = if self.sockets.has_work() {
+                self.sockets.flush();
                 Some(Duration::ZERO)
             } else if now < poll_until {
                 std::thread::yield_now();

@@ -9,15 +9,17 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use parvol_types::Time;
-use parvol_types::limits::{ACCEPTS_PER_TURN, INBOX_BYTES, SOCKET_TURN_BYTES};
+use parvol_types::limits::ACCEPTS_PER_TURN;
 use rustix::event::epoll::{self, Event, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::net::Shutdown;
 use slab::Slab;
 
-use super::inbox::{Blocks, Received};
+use super::connection::{Connection, READABLE};
+use super::inbox::Blocks;
 use super::listener::Listener;
 use super::outbox::Outbox;
+use super::ration::{self, Ration};
 use super::tcp::{self, Delivery};
 use crate::{Conn, Net, NetEvent};
 
@@ -29,32 +31,7 @@ const LISTENERS: u64 = 1;
 /// How long a dialled connection may go without an acknowledgment, and how often it is looked at.
 const DELIVERY: Duration = Duration::from_secs(1);
 
-const READABLE: EventFlags = EventFlags::IN.union(EventFlags::RDHUP).union(EventFlags::ET);
 const HUNG_UP: EventFlags = EventFlags::RDHUP.union(EventFlags::HUP).union(EventFlags::ERR);
-
-#[derive(Default)]
-struct Connection {
-    id: u64,
-    /// `None` once `Closed` is on its way to the owner.
-    socket: Option<OwnedFd>,
-    inbox: BytesMut,
-    expected_bytes: usize,
-    outbox: Outbox,
-    /// The socket may hold bytes, and epoll will not say so again.
-    readable: bool,
-    /// It is in `Sockets::active`.
-    active: bool,
-    /// The peer has finished or failed, so read on until the socket says which.
-    hung_up: bool,
-    /// A send failed. What has arrived is still delivered.
-    broken: bool,
-    /// Waiting for room in the socket.
-    blocked: bool,
-    /// We made it, so its owner can make another.
-    dialled: bool,
-    /// It is in `Sockets::watched`.
-    watched: bool,
-}
 
 #[derive(Default)]
 struct Table(Slab<Connection>);
@@ -88,8 +65,9 @@ pub struct Sockets {
     blocks: Blocks,
     /// Connections that are readable or whose inbox holds memory.
     active: Vec<Conn>,
-    /// Connections with something to flush, in the order that they were first sent to.
+    /// Connections with something to flush and room for it, the longest kept waiting first.
     unflushed: VecDeque<Conn>,
+    ration: Ration,
     /// Dialled connections that have sent something, with the time to see whether it arrived.
     watched: VecDeque<(Time, Conn)>,
     events: VecDeque<NetEvent>,
@@ -106,6 +84,7 @@ impl Sockets {
             blocks: Blocks::default(),
             active: Vec::new(),
             unflushed: VecDeque::new(),
+            ration: Ration::default(),
             watched: VecDeque::new(),
             events: VecDeque::new(),
         })
@@ -162,12 +141,12 @@ impl Sockets {
                 it.mark_readable(&mut self.active);
             }
             if flags.contains(EventFlags::OUT) {
-                self.unflushed.push_back(conn);
+                it.mark_unflushed(&mut self.unflushed);
             }
         }
     }
 
-    /// Accepts, sends and receives once on every socket that is ready. True if there is news to poll.
+    /// Accepts, and receives what is short and a ration of what is not. True if there is news to poll.
     pub(super) fn turn(&mut self) -> bool {
         for _ in 0..ACCEPTS_PER_TURN {
             let Some(socket) = self.listeners.iter_mut().find_map(Listener::accept) else { break };
@@ -175,12 +154,27 @@ impl Sockets {
                 self.events.push_back(NetEvent::Accepted(conn));
             }
         }
-        self.flush();
         // Before any is read into, so that the block that they pin can be used from its start.
         self.active.retain(|&conn| self.table.get_mut(conn).is_some_and(Connection::stays_active));
+        self.ration.begin_turn();
+        let (mut bulk_waits, mut served) = (false, 0);
         for &conn in &self.active {
             let it = self.table.get_mut(conn).expect("retained");
-            self.events.extend(it.receive(&mut self.blocks));
+            if it.brings_bulk {
+                bulk_waits |= it.can_receive();
+            } else {
+                self.events.extend(it.receive(&mut self.blocks, &mut self.ration));
+            }
+        }
+        if bulk_waits && self.ration.admits_bulk(!self.unflushed.is_empty()) {
+            while served < self.active.len() && self.ration.has_more() {
+                let it = self.table.get_mut(self.active[served]).expect("retained");
+                if it.brings_bulk {
+                    self.events.extend(it.receive(&mut self.blocks, &mut self.ration));
+                }
+                served += 1;
+            }
+            self.active.rotate_left(served);
         }
         !self.events.is_empty()
     }
@@ -201,10 +195,11 @@ impl Sockets {
         }
     }
 
-    /// Whether [`Self::turn`] has work that epoll will not announce.
+    /// Whether there is work that epoll will not announce.
     pub(super) fn has_work(&self) -> bool {
-        let can_receive = |&conn| self.table.get(conn).is_some_and(|it| it.readable && it.room() > 0);
+        let can_receive = |&conn| self.table.get(conn).is_some_and(Connection::can_receive);
         !self.events.is_empty()
+            || !self.unflushed.is_empty()
             || self.active.iter().any(can_receive)
             || self.listeners.iter().any(Listener::has_work)
     }
@@ -224,66 +219,30 @@ impl Sockets {
     fn outbox(&mut self, conn: Conn, adding_bytes: usize) -> Option<&mut Outbox> {
         let it = self.table.get_mut(conn).filter(|it| adding_bytes > 0 && !it.broken)?;
         if it.outbox.len() == 0 {
-            self.unflushed.push_back(conn);
+            it.mark_unflushed(&mut self.unflushed);
         }
         Some(&mut it.outbox)
     }
-}
 
-impl Connection {
-    fn room(&self) -> usize {
-        self.expected_bytes.max(INBOX_BYTES).saturating_sub(self.inbox.len())
-    }
-
-    fn mark_readable(&mut self, active: &mut Vec<Conn>) {
-        self.readable = self.socket.is_some();
-        if !std::mem::replace(&mut self.active, true) {
-            active.push(Conn(self.id));
+    /// Sends once. If there is more, and room for it, the connection goes to the back of the queue.
+    fn flush_one(&mut self, conn: Conn) {
+        let Some(it) = self.table.get_mut(conn) else { return };
+        if it.dialled && !std::mem::replace(&mut it.watched, true) {
+            self.watched.push_back((super::now() + DELIVERY, conn));
         }
-    }
-
-    fn stays_active(&mut self) -> bool {
-        if self.inbox.is_empty() {
-            self.inbox = BytesMut::new();
-            self.active = self.readable;
+        let queued = it.outbox.len();
+        if it.send(&self.epoll).is_err() {
+            (it.outbox, it.blocked, it.behind) = (Outbox::default(), false, false);
+            (it.broken, it.hung_up) = (true, true);
+            it.mark_readable(&mut self.active);
         }
-        self.active
-    }
-
-    fn receive(&mut self, blocks: &mut Blocks) -> Option<NetEvent> {
-        let room = self.room();
-        let socket = self.socket.as_ref().filter(|_| self.readable && room > 0)?;
-        match blocks.receive(socket, &mut self.inbox, room) {
-            Ok(Received { bytes: 1.., more }) => {
-                self.readable = more || self.hung_up;
-                Some(NetEvent::Received(Conn(self.id)))
-            }
-            Err(Errno::AGAIN) if !self.broken => {
-                self.readable = false;
-                None
-            }
-            _ => {
-                (self.socket, self.readable) = (None, false);
-                Some(NetEvent::Closed(Conn(self.id)))
-            }
+        let left = it.outbox.len();
+        self.ration.note(queued - left, ration::is_bulk(queued));
+        if std::mem::replace(&mut it.behind, left > 0) && left == 0 {
+            self.events.push_back(NetEvent::Drained(conn));
         }
-    }
-
-    /// True if that emptied a backlog.
-    fn send(&mut self, epoll: &OwnedFd) -> Result<bool, Errno> {
-        let Some(socket) = &self.socket else { return Ok(false) };
-        match self.outbox.send(socket, SOCKET_TURN_BYTES) {
-            Ok(()) | Err(Errno::AGAIN) => {}
-            Err(errno) => return Err(errno),
-        }
-        let was_blocked = std::mem::replace(&mut self.blocked, self.outbox.len() > 0);
-        // Room is asked about only when it is awaited, since a Unix socket reports it on every read
-        // by the peer. Asking again also brings the next turn of a socket that is not full.
-        if was_blocked || self.blocked {
-            let interest = if self.blocked { READABLE | EventFlags::OUT } else { READABLE };
-            epoll::modify(epoll, socket, EventData::new_u64(self.id), interest)?;
-        }
-        Ok(was_blocked && !self.blocked)
+        it.unflushed = left > 0 && it.socket.is_some() && !it.blocked;
+        self.unflushed.extend(it.unflushed.then_some(conn));
     }
 }
 
@@ -313,18 +272,17 @@ impl Net for Sockets {
     }
 
     fn flush(&mut self) {
-        while let Some(conn) = self.unflushed.pop_front() {
-            let Some(it) = self.table.get_mut(conn) else { continue };
-            if it.dialled && !std::mem::replace(&mut it.watched, true) {
-                self.watched.push_back((super::now() + DELIVERY, conn));
-            }
-            match it.send(&self.epoll) {
-                Ok(drained) => self.events.extend(drained.then_some(NetEvent::Drained(conn))),
-                Err(_) => {
-                    (it.outbox, it.blocked, it.broken, it.hung_up) = (Outbox::default(), false, true, true);
-                    it.mark_readable(&mut self.active);
-                }
-            }
+        let is_short = |it: &Connection| !ration::is_bulk(it.outbox.len());
+        let table = &self.table;
+        self.unflushed.make_contiguous().sort_by_key(|&conn| !table.get(conn).is_none_or(is_short));
+        while let Some(&conn) = self.unflushed.front()
+            && (self.ration.has_more() || self.table.get(conn).is_none_or(is_short))
+        {
+            self.unflushed.pop_front();
+            self.flush_one(conn);
+        }
+        for &conn in &self.unflushed {
+            self.table.get_mut(conn).expect("the closed ones were sorted first").behind = true;
         }
     }
 

@@ -175,6 +175,7 @@ impl Replica {
     fn start_read(&mut self, host: &mut Host, epoch: Epoch, range: Range) -> Result<Started, Refusal> {
         self.may_read(host, range)?;
         let round = self.group.read(epoch, range)?;
+        host.last_awaited = host.now;
         Ok((round, Answer::Data, Some(self.read_blocks(host, range))))
     }
 

@@ -10,7 +10,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use parvol_io::{Disk, MappedWitness, Reactor, Witness, now};
+use parvol_io::{Disk, MappedWitness, Polling, Reactor, Witness, now};
 use parvol_manager::api::{Farewell, Location};
 use parvol_manager::metrics::{NodeFigures, Page};
 use parvol_manager::remote::Managers;
@@ -101,6 +101,7 @@ fn serve(
         if std::mem::replace(&mut announced, node.report_version()) != announced {
             control.announce();
         }
+        reactor.set_polling(if node.is_streaming() { Polling::Never } else { Polling::Adaptive });
         shield.wait(reactor, node.deadline());
     }
 }
