@@ -5,6 +5,7 @@
 //! batch of its lane if that has not left yet: what is waiting is batched, and nothing waits for it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::{Disk, DiskOp};
@@ -34,8 +35,12 @@ const LARGE: usize = 2;
 /// Installs and compaction.
 const BACKGROUND: usize = 3;
 /// How many batches each lane may have in flight.
-const DEPTHS: [usize; 4] = [12, 4, 4, 1];
-const _: () = assert!(DEPTHS[SMALL] + DEPTHS[PAGES] <= BATCHES_IN_FLIGHT);
+const DEPTHS: [usize; 4] = [6, 4, 4, 1];
+/// How many full batches of pages a disk may have if it takes longer than `SLOW_DISK` over one. At the
+/// usual depth, a disk that needs 10 ms could take only 100 MB a second.
+const SLOW_DISK_DEPTH: usize = 14;
+const SLOW_DISK: Duration = Duration::from_millis(4);
+const _: () = assert!(DEPTHS[SMALL] + SLOW_DISK_DEPTH <= BATCHES_IN_FLIGHT);
 
 #[derive(Default)]
 struct Batch {
@@ -74,6 +79,15 @@ struct Lane {
     cursor: Run,
     queue: VecDeque<Batch>,
     in_flight: usize,
+}
+
+impl Lane {
+    /// Whether a full batch waits for a disk that is slow, and could be given more.
+    fn is_falling_behind(&self, flights: &BTreeMap<u64, Flight>, now: Time) -> bool {
+        self.queue.len() > 1
+            && self.in_flight < SLOW_DISK_DEPTH
+            && flights.first_key_value().is_some_and(|(_, oldest)| now - oldest.started > SLOW_DISK)
+    }
 }
 
 #[derive(Default)]
@@ -217,7 +231,7 @@ impl Lanes {
         self.landed.drain(..).for_each(|started| self.sync_times.record(now - started));
         for (index, lane) in self.lanes.iter_mut().enumerate() {
             let depth = DEPTHS[if awaited { index.min(LARGE) } else { index }];
-            while lane.in_flight < depth
+            while (lane.in_flight < depth || index == PAGES && lane.is_falling_behind(&self.flights, now))
                 && let Some(batch) = lane.queue.pop_front()
             {
                 let mut parts = Vec::with_capacity(batch.parts.len() + 1);
