@@ -1,5 +1,8 @@
 //! A slow disk: a file system of one file, mounted over a node's store, that passes each read and
 //! write on to that store after a wait. It is as deep as before, so it adds latency and nothing else.
+//!
+//! Like a disk without a volatile cache, it syncs each write and has no use for `fsync`. While one
+//! waited for an answer, FUSE would block the node's event loop in its next write, as no disk does.
 
 use std::fs::File;
 use std::io;
@@ -12,10 +15,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use fuser::{
     BackgroundSession, BsdFileFlags, Config, FileAttr, FileHandle, FileType, Filesystem, INodeNo, InitFlags,
-    KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyWrite, Request, TimeOrNow,
-    WriteFlags,
+    KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyWrite, Request, TimeOrNow, WriteFlags,
 };
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::OFlags;
 
 const DELAY: Duration = Duration::from_millis(10);
 /// As many operations as a node has in flight. Each waits on a thread of its own.
@@ -98,13 +100,6 @@ impl Relay {
     }
 }
 
-fn conclude(result: io::Result<()>, reply: ReplyEmpty) {
-    match result {
-        Ok(()) => reply.ok(),
-        Err(error) => reply.error(error.into()),
-    }
-}
-
 impl Filesystem for Relay {
     /// By default the kernel would hand over one direct write at a time.
     fn init(&mut self, _: &Request, kernel: &mut KernelConfig) -> io::Result<()> {
@@ -175,24 +170,5 @@ impl Filesystem for Relay {
                 Err(error) => reply.error(error.into()),
             }
         });
-    }
-
-    /// Not delayed: the kernel holds up all writes to a FUSE file during a sync, as no disk would.
-    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _datasync: bool, reply: ReplyEmpty) {
-        self.later(0, |_| conclude(self.file.sync_all(), reply));
-    }
-
-    fn fallocate(
-        &self,
-        _: &Request,
-        _: INodeNo,
-        _: FileHandle,
-        offset: u64,
-        len: u64,
-        mode: i32,
-        reply: ReplyEmpty,
-    ) {
-        let mode = FallocateFlags::from_bits_retain(mode as u32);
-        conclude(rustix::fs::fallocate(&self.file, mode, offset, len).map_err(Into::into), reply);
     }
 }

@@ -19,9 +19,12 @@ use crate::process::{Child, await_that};
 use crate::report::Run;
 use crate::target::Target;
 use crate::verify::Issued;
+use crate::workload::Workload;
 
 /// A follower is paused once the run is under way, so that the time to notice it is measured too.
 const PAUSE_AFTER: Duration = Duration::from_secs(1);
+/// The stores grow under their first overwrites. That would slow the healthy run, and flatter the rest.
+const WARM_UP_SECONDS: u64 = 5;
 
 pub struct Subject {
     target: Target,
@@ -45,6 +48,9 @@ impl Subject {
         eprintln!("filling {ordering}");
         fio.fill(&target)?;
         target.check(&Issued::default())?;
+        let pages = Workload::Pages.jobs();
+        Fio { seconds: WARM_UP_SECONDS, ..*fio }.run(&target, &pages)?;
+        target.check(&fio.issued(&pages)?)?;
         let leader = cluster.group()?.leader.context("the volume has no leader")?;
         let follower = leader % 3 + 1;
         Ok(Self { target, leader, follower, durable, restarted: BTreeMap::new(), slow: None, cluster })
