@@ -1,4 +1,4 @@
-.PHONY: bench faults failover run soak test lint planted prove
+.PHONY: bench faults failover run scale soak test lint planted prove
 .PHONY: bench-databases faults-databases need-databases
 
 FAULT_TOOLS = e2fsprogs iproute2 mount nftables util-linux xfsprogs
@@ -49,6 +49,12 @@ failover:
 	scripts/need $(FAULT_TOOLS)
 	cargo build --release --locked --package parvol --package parvol-faults
 	exec target/release/parvol-faults figures $(ARGS)
+
+# Up to 600 nodes and 80,000 chunks on etcd, as root or through sudo: make scale ARGS="--nodes 30"
+scale:
+	scripts/need etcd-server iproute2 mount util-linux
+	cargo build --release --locked --package parvol --package parvol-faults
+	exec target/release/parvol-faults scale $(ARGS)
 
 # New seeds for the simulator, on all cores: make soak SEEDS=1000
 SEEDS ?= 10000

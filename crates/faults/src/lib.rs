@@ -10,6 +10,7 @@
 //! | `fault`, `holes`, [`nemesis`] | the faults, and how a seed draws them |
 //! | [`scenarios`] | the promises that chance does not pin down |
 //! | [`figures`] | how long clients wait |
+//! | [`scale`] | hundreds of nodes and volumes on one machine |
 
 pub mod check;
 mod fault;
@@ -21,6 +22,7 @@ pub mod load;
 mod nbd;
 pub mod nemesis;
 mod rig;
+pub mod scale;
 pub mod scenarios;
 mod tally;
 

@@ -13,7 +13,7 @@ use parvol_faults::figures::{Effort, Figure};
 use parvol_faults::history::History;
 use parvol_faults::lab::{self, sandbox};
 use parvol_faults::load::{FLAT_OUT, Load, Mix, Workload};
-use parvol_faults::{Address, MIB, Tally, check, nemesis, scenarios};
+use parvol_faults::{Address, MIB, Tally, check, nemesis, scale, scenarios};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 /// How many faults one cluster endures: enough to meet every kind.
@@ -53,6 +53,19 @@ enum Command {
         #[command(flatten)]
         place: Place,
     },
+    /// Run clusters of up to 600 nodes and 80,000 chunks on this machine, and measure them
+    Scale {
+        /// The sizes, in nodes
+        #[arg(long, value_delimiter = ',', default_value = "3,30,150,600", value_parser = clap::value_parser!(u32).range(3..=6000))]
+        nodes: Vec<u32>,
+        #[command(flatten)]
+        place: Place,
+    },
+    /// Draw the table that `scale` printed, as SVG
+    Curves {
+        /// A file that holds the table
+        table: PathBuf,
+    },
     /// Keep a volume busy and record what it answers; this DESTROYS its data
     Load(LoadOptions),
     /// Judge what `load` recorded
@@ -65,6 +78,8 @@ enum Command {
     },
     #[command(subcommand, hide = true)]
     Inside(Job),
+    #[command(hide = true)]
+    InsideScale { nodes: u32 },
 }
 
 #[derive(Args)]
@@ -159,6 +174,12 @@ fn run(command: Command) -> Result<()> {
                 1,
             )
         }
+        Command::Scale { nodes, place } => place.run_scale(&nodes),
+        Command::Curves { table } => {
+            print!("{}", scale::curves(&fs::read_to_string(table)?)?);
+            Ok(())
+        }
+        Command::InsideScale { nodes } => sandbox::inside(|| scale::measure(nodes)),
         Command::Load(options) => load(options),
         Command::Check { history, io_timeout } => {
             let history = History::read(&history)?;
@@ -193,13 +214,31 @@ fn stop_flag() -> Result<Arc<AtomicBool>> {
 }
 
 impl Place {
-    fn run_all(&self, jobs: &[String], at_once: usize) -> Result<()> {
+    /// Becomes root. Gives the directory, and the program under test.
+    fn enter(&self) -> Result<(PathBuf, PathBuf)> {
         sandbox::become_root()?;
-        let (beside, stop) = (env::current_exe()?, stop_flag()?);
+        let beside = env::current_exe()?;
         let parvol = self.parvol.clone().unwrap_or(beside.with_file_name("parvol"));
         let parvol = parvol.canonicalize().with_context(|| format!("build {} first", parvol.display()))?;
-        let dir = self.dir.clone().unwrap_or(beside.with_file_name("faults"));
+        Ok((self.dir.clone().unwrap_or(beside.with_file_name("faults")), parvol))
+    }
 
+    fn run_scale(&self, sizes: &[u32]) -> Result<()> {
+        let ((dir, parvol), stop) = (self.enter()?, stop_flag()?);
+        fs::create_dir_all(&dir)?;
+        let mut results = Vec::new();
+        for nodes in scale::fit(sizes, &dir)? {
+            let job = ["inside-scale".to_owned(), nodes.to_string()];
+            let sandbox = dir.join(format!("scale-{nodes}-{}", std::process::id()));
+            results.push(sandbox::run(&sandbox, &parvol, &job, &stop)?);
+        }
+        fs::remove_dir(dir).ok();
+        print!("\n{}", scale::table(&results));
+        Ok(())
+    }
+
+    fn run_all(&self, jobs: &[String], at_once: usize) -> Result<()> {
+        let ((dir, parvol), stop) = (self.enter()?, stop_flag()?);
         let (queue, outcomes) = (Mutex::new(jobs.iter()), Mutex::new(Vec::new()));
         let next = || queue.lock().unwrap().next().filter(|_| !stop.load(Ordering::Relaxed));
         let work = || {

@@ -40,6 +40,8 @@ pub struct NodeConfig {
     /// A directory for all of its data, or a block device.
     pub data: PathBuf,
     pub capacity: Size,
+    /// The size of a new store. It keeps half as much ready to be written as it grows.
+    pub initial_size: Option<Size>,
     /// By default the machine's name.
     pub host: Option<String>,
     pub rack: Option<String>,

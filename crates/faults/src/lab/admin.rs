@@ -20,6 +20,8 @@ pub struct Status {
 
 #[derive(Debug, Deserialize)]
 pub struct Chunks {
+    pub total: usize,
+    pub leaderless: usize,
     pub moving: usize,
 }
 

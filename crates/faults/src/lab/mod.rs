@@ -5,6 +5,7 @@
 pub(crate) mod admin;
 pub(crate) mod cluster;
 pub(crate) mod disk;
+pub(crate) mod etcd;
 pub(crate) mod network;
 pub(crate) mod process;
 pub mod sandbox;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 use std::fs;
+use std::process::Command;
 
 use anyhow::Result;
 
@@ -24,9 +25,9 @@ pub enum Host {
 impl Host {
     pub fn ip(self) -> String {
         match self {
-            Self::Node(id) => format!("10.77.0.{id}"),
-            Self::Manager => "10.77.0.200".into(),
-            Self::Gateway(side) => format!("10.77.0.{}", 210 + side),
+            Self::Node(id) => format!("192.0.2.{id}"),
+            Self::Manager => "192.0.2.200".into(),
+            Self::Gateway(side) => format!("192.0.2.{}", 210 + side),
         }
     }
 
@@ -36,6 +37,13 @@ impl Host {
 
     pub fn namespace(self) -> String {
         format!("memory/{self}.net")
+    }
+
+    /// Runs its further arguments there.
+    pub fn enter(self) -> Command {
+        let mut command = Command::new("nsenter");
+        command.arg(format!("--net={}", self.namespace()));
+        command
     }
 }
 
@@ -99,7 +107,7 @@ pub struct Network {
 impl Network {
     pub fn build(hosts: impl Iterator<Item = Host>) -> Result<Self> {
         shell("ip link set lo up; ip link add switch address 02:00:00:00:00:01 up type bridge")?;
-        shell("ip address add 10.77.0.254/24 dev switch")?;
+        shell("ip address add 192.0.2.254/24 dev switch")?;
         for host in hosts {
             let (namespace, ip) = (host.namespace(), host.ip());
             shell(&format!(

@@ -2,8 +2,10 @@
 
 use std::fs::{self, File};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::param::clock_ticks_per_second;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::network::Host;
@@ -27,7 +29,7 @@ pub fn binary() -> Result<String> {
     std::env::var(BINARY).context("the program under test is not named")
 }
 
-/// A `parvol` that runs until it is stopped. Dropping it kills it.
+/// A program that runs until it is stopped. Dropping it kills it.
 pub struct Process {
     child: Child,
     log: String,
@@ -36,13 +38,22 @@ pub struct Process {
 }
 
 impl Process {
+    /// A `parvol` on a host of the lab's network.
     pub fn start(host: Host, arguments: &str) -> Result<Self> {
-        let log = format!("{host}.log");
+        Self::spawn(&host.to_string(), host.enter().arg(binary()?), arguments)
+    }
+
+    /// A `parvol` on the sandbox's own loopback.
+    pub fn start_here(name: &str, arguments: &str) -> Result<Self> {
+        Self::spawn(name, &mut Command::new(binary()?), arguments)
+    }
+
+    /// Its output is added to `NAME.log`.
+    pub fn spawn(name: &str, command: &mut Command, arguments: &str) -> Result<Self> {
+        let log = format!("{name}.log");
         let file = File::options().create(true).append(true).open(&log)?;
         let inherited_bytes = file.metadata()?.len() as usize;
-        let child = Command::new("nsenter")
-            .arg(format!("--net={}", host.namespace()))
-            .arg(binary()?)
+        let child = command
             .args(arguments.split_whitespace())
             .env("RUST_BACKTRACE", "1")
             .stdin(Stdio::null())
@@ -82,10 +93,27 @@ impl Process {
     }
 
     pub fn peak_memory_kib(&self) -> Result<u64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.child.id()))?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
-        Ok(peak.context("the process has gone")?.parse()?)
+        kibibytes(&format!("/proc/{}/status", self.child.id()), "VmHWM:")
     }
+
+    pub fn resident_kib(&self) -> Result<u64> {
+        kibibytes(&format!("/proc/{}/status", self.child.id()), "VmRSS:")
+    }
+
+    /// What all its threads have used, in the kernel too.
+    pub fn cpu_time(&self) -> Result<Duration> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.child.id()))?;
+        let fields = stat.rsplit_once(") ").context("the process has gone")?.1.split(' ');
+        let ticks = fields.skip(11).take(2).map(str::parse::<u32>).sum::<Result<u32, _>>()?;
+        Ok(Duration::from_secs(ticks.into()) / clock_ticks_per_second() as u32)
+    }
+}
+
+/// One line of a file like `/proc/meminfo`.
+pub fn kibibytes(path: &str, label: &str) -> Result<u64> {
+    let text = fs::read_to_string(path)?;
+    let value = text.lines().find_map(|line| line.strip_prefix(label)?.trim().strip_suffix(" kB"));
+    Ok(value.with_context(|| format!("{path} has no {label}"))?.parse()?)
 }
 
 impl Drop for Process {

@@ -10,10 +10,10 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use anyhow::{Context, Result, bail};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use crate::Tally;
-
-const TALLY: &str = "tally.json";
+const OUTCOME: &str = "outcome.json";
 /// The first process. A frozen file system is the one thing that would outlive the namespaces.
 const INIT: &str = r#""$@"; status=$?; for disk in disks/*/; do mountpoint -q "$disk" && fsfreeze -u "$disk" 2>/dev/null; done; exit $status"#;
 
@@ -27,7 +27,12 @@ pub fn become_root() -> Result<()> {
 }
 
 /// Runs this program with `arguments` in a new sandbox in `dir`. A failure leaves its logs and history there.
-pub fn run(dir: &Path, parvol: &Path, arguments: &[String], stop: &AtomicBool) -> Result<Tally> {
+pub fn run<T: DeserializeOwned>(
+    dir: &Path,
+    parvol: &Path,
+    arguments: &[String],
+    stop: &AtomicBool,
+) -> Result<T> {
     fs::remove_dir_all(dir).ok();
     fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
     let mut child = Command::new("unshare")
@@ -46,20 +51,20 @@ pub fn run(dir: &Path, parvol: &Path, arguments: &[String], stop: &AtomicBool) -
         }
         thread::sleep(Duration::from_millis(20));
     }
-    let tally = fs::read(dir.join(TALLY));
-    if tally.is_err() && !stop.load(Ordering::Relaxed) {
+    let outcome = fs::read(dir.join(OUTCOME));
+    if outcome.is_err() && !stop.load(Ordering::Relaxed) {
         bail!("its logs and history are in {}", dir.display());
     }
     fs::remove_dir_all(dir).ok();
-    Ok(serde_json::from_slice(&tally.ok().context("it was interrupted")?)?)
+    Ok(serde_json::from_slice(&outcome.ok().context("it was interrupted")?)?)
 }
 
 /// The other side of [`run`]. The job is interrupted when its input closes, as it does if the parent dies.
-pub fn inside(job: impl FnOnce() -> Result<Tally>) -> Result<()> {
+pub fn inside<T: Serialize>(job: impl FnOnce() -> Result<T>) -> Result<()> {
     anyhow::ensure!(std::os::unix::process::parent_id() == 1, "this command is only for use in a sandbox");
     thread::spawn(|| {
         io::stdin().read_to_end(&mut Vec::new()).ok();
         super::interrupt();
     });
-    Ok(fs::write(TALLY, serde_json::to_vec(&job()?)?)?)
+    Ok(fs::write(OUTCOME, serde_json::to_vec(&job()?)?)?)
 }

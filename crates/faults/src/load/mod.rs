@@ -30,6 +30,8 @@ use crate::{Address, MIB};
 /// A rate at which only the number in flight limits the load.
 pub const FLAT_OUT: u32 = u32::MAX;
 const NAP: Duration = Duration::from_millis(4);
+/// An idle load is woken for all that is urgent. There may be hundreds.
+const IDLE_NAP: Duration = Duration::from_millis(250);
 /// How far a paced load may fall behind and still make up for it.
 const ARREARS: Duration = Duration::from_millis(100);
 
@@ -79,6 +81,7 @@ impl Load {
     /// Sets how many requests it draws in a second.
     pub fn set_rate(&self, rate: u32) {
         self.shared.rate.store(rate, Relaxed);
+        self.keepers.iter().for_each(|keeper| keeper.thread().unpark());
     }
 
     /// The time on the history's clock.
@@ -165,9 +168,14 @@ impl Shared {
             self.sessions.lock().unwrap().push(session.clone());
             self.recorder.record(&Record::Attached(session.owner));
             thread::scope(|scope| {
-                let session = &*session;
-                (0..=CONNECTIONS).for_each(|connection| _ = scope.spawn(move || session.listen(connection)));
-                self.drive(session);
+                for connection in 0..=CONNECTIONS {
+                    let (session, keeper) = (&session, thread::current());
+                    scope.spawn(move || {
+                        session.listen(connection);
+                        keeper.unpark();
+                    });
+                }
+                self.drive(&session);
                 session.close();
             });
             session.abandon();
@@ -182,7 +190,7 @@ impl Shared {
         while !session.is_over() && !self.stopping.load(Relaxed) {
             let (rate, now) = (self.rate.load(Relaxed), Instant::now());
             if rate == 0 {
-                thread::sleep(NAP);
+                thread::park_timeout(IDLE_NAP);
             } else if left_in_burst == 0 && now < due && rate != FLAT_OUT {
                 thread::sleep(NAP.min(due - now));
             } else if left_in_burst == 0 {

@@ -18,6 +18,8 @@ pub struct Totals {
     pub owners: u64,
     /// Requests served.
     pub served: u64,
+    /// Of those, the writes.
+    pub written: u64,
     /// Requests that got an error, or no answer before their connection ended.
     pub failed: u64,
     /// Of those, the ones refused with `EPERM`.
@@ -68,6 +70,7 @@ impl Recorder {
                 book.totals.failed += u64::from(!exchange.answer.is_success());
                 book.totals.refused += u64::from(exchange.answer == Answer::Refused);
                 if let Request(Verb::Write, span) = &exchange.request {
+                    book.totals.written += u64::from(exchange.answer.is_success());
                     book.touched.extend(span.start / MIB..span.end.div_ceil(MIB));
                 }
             }

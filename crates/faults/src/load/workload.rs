@@ -16,6 +16,8 @@ pub enum Mix {
     Everything,
     /// Writes of whole pages, evenly paced
     Pages,
+    /// Whole pages, one request in sixteen a read, and half of them to an eighth of the chunks
+    Skewed,
 }
 
 /// What a load draws its requests from.
@@ -37,6 +39,7 @@ impl Workload {
         match self.mix {
             Mix::Everything => 64,
             Mix::Pages => 4,
+            Mix::Skewed => 1,
         }
     }
 
@@ -45,6 +48,7 @@ impl Workload {
         let (verb, length, alignment) = match self.mix {
             Mix::Everything => (verb(rng), self.length(rng), if rng.random_bool(0.5) { PAGE } else { 1 }),
             Mix::Pages => (Verb::Write, PAGE, PAGE),
+            Mix::Skewed => (if rng.random_ratio(1, 16) { Verb::Read } else { Verb::Write }, PAGE, PAGE),
         };
         // A quarter of the requests fall within a 256th of the reach.
         let distance = (rng.random::<f64>().powi(4) * self.reach as f64) as u64;
@@ -69,8 +73,12 @@ impl Workload {
     /// The two ends of the volume count as borders.
     fn border(&self, rng: &mut impl Rng, volume: u64) -> u64 {
         let chunks = volume.div_ceil(self.chunk);
-        let hot = self.mix == Mix::Everything && rng.random_bool(0.25);
-        volume.min(self.chunk * if hot { 1 } else { rng.random_range(0..=chunks) })
+        let border = match self.mix {
+            Mix::Everything if rng.random_bool(0.25) => 1,
+            Mix::Everything | Mix::Pages => rng.random_range(0..=chunks),
+            Mix::Skewed => (rng.random::<f64>().powi(3) * (chunks + 1) as f64) as u64,
+        };
+        volume.min(self.chunk * border)
     }
 }
 

@@ -108,7 +108,7 @@ fn misconfigure() -> Result<()> {
     fs::write("noise.toml", spare.replace("disks/1/data", "noise"))?;
     fs::write(
         "exposed.toml",
-        good.replace(&Host::Node(1).ip(), "10.77.0.254").replace("disks/1/data", "exposed"),
+        good.replace(&Host::Node(1).ip(), "192.0.2.254").replace("disks/1/data", "exposed"),
     )?;
     let files = ["missing", "binary", "misspelt", "absurd", "taken", "noise", "exposed"];
     let commands = [
@@ -119,7 +119,7 @@ fn misconfigure() -> Result<()> {
         "volume resize db --size 1M",
         "node drain 4000000000",
         "attach nothing --socket nothing.sock",
-        "attach db --force --listen 10.77.0.254:10809",
+        "attach db --force --listen 192.0.2.254:10809",
     ];
     let nodes = files.map(|file| format!("node run --config {file}.toml"));
     for command in nodes.iter().map(String::as_str).chain(commands) {

@@ -80,6 +80,7 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
             copy_rate: None,
             scrub_rate: None,
             scrub_pause: None,
+            initial_size: None,
             witness_dir: None,
             metrics: None,
             pid_file: Some(format!("{}.pid", node_name(id)).into()),

@@ -115,6 +115,7 @@ fn open(config: &NodeConfig, base: &Path, reactor: &mut Reactor, managers: &Mana
     let witness = MappedWitness::open_in(&directory, &witness_name(config.id, &path))?;
 
     let mut options = StoreOptions::new(config.capacity.0, rand::random());
+    options.initial_bytes = config.initial_size.map_or(options.initial_bytes, |size| size.0);
     if disk.is_device() {
         options.capacity_bytes = options.capacity_bytes.min(disk.size_bytes());
     }
