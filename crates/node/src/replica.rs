@@ -49,7 +49,7 @@ impl Replica {
         Self {
             chunk,
             chunk_bytes,
-            steering: steering::Steering::new(chunk, &group),
+            steering: steering::Steering::new(chunk, &group, host.now),
             group,
             timer: Default::default(),
             fresh: Vec::new(),
@@ -70,7 +70,7 @@ impl Replica {
 
     /// Does what the events of this step have made possible. Returns when it next needs a turn.
     pub fn advance(&mut self, turn: &mut Turn) -> Option<Time> {
-        if self.timer.has_run_out(turn.host.now) {
+        if self.timer.has_run_out(turn.host.now) && !self.stands_back(turn.host) {
             self.group.handle_timeout(&turn.links());
         }
         self.advance_steering(turn);

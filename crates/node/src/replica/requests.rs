@@ -108,7 +108,9 @@ impl Replica {
             }
             Err(refusal @ Refusal::NotLeader { leader }) => {
                 // A gateway comes to a follower when it has lost the leader. So may the group have.
-                self.group.wake();
+                if !self.stands_back(turn.host) {
+                    self.group.wake();
+                }
                 // Waiting is of use only if an election can be held here.
                 if leader.is_none() && self.group.timer(&turn.links()).is_some() {
                     self.requests.park_or_refuse(turn, request, refusal);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parvol_consensus::{Group, Links};
 use parvol_types::control::{ReplicaReport, Target};
-use parvol_types::{ChunkId, NodeId, ReplicaId, Time};
+use parvol_types::{ChunkId, NodeId, ReplicaId, Term, Time};
 
 use super::Replica;
 use crate::host::{Host, Turn};
@@ -13,18 +13,22 @@ use crate::host::{Host, Turn};
 const HAND_OVER_AFTER: Duration = Duration::from_secs(2);
 /// A leader that a gateway asked for stays this long: the gateway could not reach the last one.
 const VOLUNTEER_STAYS: Duration = Duration::from_secs(60);
+/// How long a new group's other members leave its first election to the preferred leader, whose
+/// orders may come later than theirs. If one of them won, it would only have to hand over.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 pub(super) struct Steering {
     generation: Option<u64>,
     preferred_leader: Option<ReplicaId>,
     hand_over_at: Time,
+    head_start_ends: Time,
     report: ReplicaReport,
     /// Whether the replica has been advanced since the report was made.
     is_stale: bool,
 }
 
 impl Steering {
-    pub fn new(chunk: ChunkId, group: &Group) -> Self {
+    pub fn new(chunk: ChunkId, group: &Group, now: Time) -> Self {
         let report = ReplicaReport {
             chunk,
             replica: group.id(),
@@ -36,6 +40,7 @@ impl Steering {
             generation: None,
             preferred_leader: None,
             hand_over_at: Time::default(),
+            head_start_ends: now + HEAD_START,
             report,
             is_stale: false,
         }
@@ -70,10 +75,19 @@ impl Replica {
     }
 
     /// The replica that should lead instead of this one.
+    fn better_leader(&self, host: &Host) -> Option<ReplicaId> {
+        self.steering.preferred_leader.filter(|&other| other != self.id() && host.peers.is_up(other.node))
+    }
+
     fn successor(&self, host: &Host) -> Option<ReplicaId> {
-        let preferred = self.steering.preferred_leader?;
-        (preferred != self.id() && self.group.is_serving() && host.peers.is_up(preferred.node))
-            .then_some(preferred)
+        self.better_leader(host).filter(|_| self.group.is_serving())
+    }
+
+    /// Whether the group's first election is still another's to start.
+    pub(super) fn stands_back(&self, host: &Host) -> bool {
+        self.group.term() == Term(0)
+            && host.now < self.steering.head_start_ends
+            && self.better_leader(host).is_some()
     }
 
     pub(super) fn advance_steering(&mut self, turn: &mut Turn) {
