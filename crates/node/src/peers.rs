@@ -1,25 +1,30 @@
 //! The connections to other nodes, and who is alive: once for each pair of nodes, never per group.
 //!
-//! A node sends only on connections that it dialled. It pings a peer often while their groups are
-//! busy and seldom otherwise, and the answer vouches for both directions and for the peer's disk.
+//! A node sends only on connections that it dialled. The answer to a ping vouches for both directions
+//! and for the peer's disk. It pings a peer often only while they talk so much that pings cost little
+//! beside it, or when a group misses its leader; `journal/pings.md` says why.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use parvol_consensus::Links;
+use parvol_consensus::{Body, Links, Message};
 use parvol_io::{Conn, Net};
 use parvol_types::control::NodeAddress;
 use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_LANE_BYTES, SPARE_BACKLOG_BYTES};
 use parvol_types::{NodeId, Time};
 use parvol_wire::{Hello, Payload};
 
-use crate::PeerMessage;
 use crate::detour::Detour;
+use crate::{PeerMessage, Talk};
 
 const BUSY_PING: Duration = Duration::from_millis(50);
 const IDLE_PING: Duration = Duration::from_secs(2);
-const STAYS_BUSY: Duration = Duration::from_secs(1);
+/// Each message warms a link by this much, and time cools it: heat builds above 200 messages a second.
+const MESSAGE_HEAT: Duration = Duration::from_millis(5);
+const HOT: Duration = Duration::from_millis(250);
+/// It leaves a busy link hot for a second after the peer's silence has stopped the traffic.
+const HOTTEST: Duration = Duration::from_millis(1250);
 /// After this long without an answer, TCP has backed off so far that a new connection is quicker.
 const HANG_UP_AFTER: Duration = Duration::from_secs(2);
 const FIRST_REDIAL: Duration = Duration::from_millis(10);
@@ -72,7 +77,8 @@ struct Peer {
     /// When the unanswered ping left.
     asked: Option<Time>,
     next_ping: Time,
-    busy_until: Time,
+    /// When the link's heat will have gone.
+    cold_at: Time,
     redial_after: Duration,
     /// The payload of entries that groups were allowed to send and that is not yet queued, by lane.
     reserved: [u64; LANES],
@@ -133,8 +139,9 @@ impl Peers {
         payload: &Payload,
     ) {
         let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.health != Health::Silent) else { return };
-        if std::mem::replace(&mut peer.busy_until, now + STAYS_BUSY) <= now {
-            peer.next_ping = now;
+        peer.cold_at = (peer.cold_at.max(now) + MESSAGE_HEAT).min(now + HOTTEST);
+        if (peer.is_hot(now) || misses_a_leader(message)) && peer.next_ping > now + BUSY_PING {
+            peer.next_ping = on_the_beat(now, BUSY_PING);
             self.next_due = Some(now);
         }
         let way = peer.spare_for(net, now, lane, message).unwrap_or(lane);
@@ -193,7 +200,7 @@ impl Peers {
                 return self.hang_up(net, now, from);
             }
             (peer.asked, peer.redial_after) = (None, FIRST_REDIAL);
-            let is_busy = now < peer.busy_until || stalled;
+            let is_busy = peer.is_hot(now) || stalled;
             peer.next_ping = on_the_beat(now, if is_busy { BUSY_PING } else { IDLE_PING });
             self.set_health(from, if stalled && !self_stalled { Health::Stalled } else { Health::Up });
             self.next_due = Some(now);
@@ -289,7 +296,7 @@ impl Peer {
             health: Health::Up,
             asked: None,
             next_ping: now,
-            busy_until: now,
+            cold_at: now,
             redial_after: FIRST_REDIAL,
             reserved: [0; LANES],
         }
@@ -305,6 +312,10 @@ impl Peer {
         (unsent as u64 <= SPARE_BACKLOG_BYTES).then_some(spare)
     }
 
+    fn is_hot(&self, now: Time) -> bool {
+        self.cold_at >= now + HOT
+    }
+
     fn due(&self, timeout: Duration) -> Time {
         match self.asked {
             None => self.next_ping,
@@ -312,6 +323,11 @@ impl Peer {
             Some(asked) => asked + timeout,
         }
     }
+}
+
+/// Whether the sender is checking on its leader, or has given up on it.
+fn misses_a_leader(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Group { talk: Talk::Consensus(Message { body: Body::Poll(_), .. }), .. })
 }
 
 /// The next multiple of `period`, so that one wake-up serves all peers.

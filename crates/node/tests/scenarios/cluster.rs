@@ -50,6 +50,13 @@ fn founder(at: usize) -> ReplicaId {
 impl Cluster {
     /// Machine 0 is the preferred leader of every chunk.
     pub fn start(chunks: u32, tune: impl FnOnce(&mut Config)) -> Self {
+        let mut cluster = Self::new(chunks, tune);
+        cluster.settle();
+        cluster
+    }
+
+    /// The same before any time has passed.
+    pub fn new(chunks: u32, tune: impl FnOnce(&mut Config)) -> Self {
         let world = World::new(1);
         let machine = |at: usize| Machine {
             drive: world.drive(DriveConfig::default()),
@@ -75,7 +82,6 @@ impl Cluster {
             pages: BTreeMap::new(),
         };
         (0..3).for_each(|at| cluster.boot(at));
-        cluster.settle();
         cluster
     }
 

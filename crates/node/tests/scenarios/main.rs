@@ -50,6 +50,37 @@ fn every_chunk_of_a_failed_leader_writes_again_within_a_second() {
 }
 
 #[test]
+fn a_quiet_leader_that_fails_is_replaced_within_a_second_of_the_next_request() {
+    let faults: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.machines[0].is_paused = true,
+        |cluster| (1..3).for_each(|at| cluster.machines[0].host.cut_to(&cluster.machines[at].host)),
+        |cluster| (1..3).for_each(|at| cluster.machines[at].host.cut_to(&cluster.machines[0].host)),
+    ];
+    for (which, fault) in faults.into_iter().enumerate() {
+        // The slow pings come every two seconds, so this meets each part of that wait.
+        for quiet in (0..8).map(|step| 2 * SECOND + SECOND * step / 4) {
+            let mut cluster = Cluster::start(1, |_| {});
+            cluster.run_within(quiet, |_| false);
+            let start = cluster.world.now();
+            fault(&mut cluster);
+            cluster.write([0]);
+            let took = cluster.world.now() - start;
+            assert!(took < SECOND, "fault {which} after {quiet:?} took {took:?}");
+        }
+    }
+}
+
+#[test]
+fn a_preferred_leader_that_starts_late_still_holds_the_only_election() {
+    let mut cluster = Cluster::new(20, |_| {});
+    cluster.machines[0].is_paused = true;
+    cluster.run_within(SECOND / 4, |_| false);
+    cluster.machines[0].is_paused = false;
+    cluster.settle();
+    assert_eq!([0, 1, 2].map(|at| cluster.counters(at).elections), [20, 0, 0]);
+}
+
+#[test]
 fn a_leader_whose_disk_hangs_commits_on_its_followers_and_is_replaced() {
     let mut cluster = Cluster::start(1, |_| {});
     cluster.write([0]);
