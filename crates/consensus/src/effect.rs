@@ -149,6 +149,9 @@ pub enum Timer {
     Doubt,
     /// As leader, for followers.
     Lead,
+    /// A leader has only to checkpoint and to tell its followers what is committed. The next entry
+    /// would tell them for nothing, so this wait is long.
+    Rest,
 }
 
 /// What the host knows of the way to other nodes. It affects speed, never safety.

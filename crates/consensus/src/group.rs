@@ -175,7 +175,7 @@ impl Group {
         match &self.role {
             Role::Follower(follower) => self.follower_timer(follower, links),
             Role::Candidate(_) => Some(Timer::Merge),
-            Role::Leader(leader) => self.leader_is_waiting(leader, links).then_some(Timer::Lead),
+            Role::Leader(leader) => self.leader_timer(leader, links),
         }
     }
 

@@ -9,7 +9,7 @@ use super::clearing::Clearing;
 use super::reads::Rounds;
 use super::transfer::Transfer;
 use super::{Group, Role};
-use crate::{Links, Marks, Members, Round, Stage};
+use crate::{Links, Marks, Members, Round, Stage, Timer};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Leader {
@@ -67,6 +67,11 @@ impl Progress {
     /// Whether it counts and follows the log.
     pub fn is_in_sync(&self, links: &impl Links, base: Index) -> bool {
         self.counts() && self.heard && self.stored.prefix() >= base && links.is_up(self.id.node)
+    }
+
+    /// Whether it is known to count, and to have every entry through this slot.
+    fn holds(&self, last: Index) -> bool {
+        self.heard && self.counts() && self.stored.prefix() >= last
     }
 
     /// Asks where it stands, and then sends again whatever it lacks.
@@ -156,21 +161,22 @@ impl Group {
         }
     }
 
-    pub(super) fn leader_is_waiting(&self, leader: &Leader, links: &impl Links) -> bool {
-        leader.transfer.is_some()
-            || self.can_checkpoint()
-            || leader.followers.iter().any(|peer| {
-                links.is_up(peer.id.node)
-                    && (!self.is_settled(leader, peer) || leader.awaits_confirmation(peer))
-            })
+    pub(super) fn leader_timer(&self, leader: &Leader, links: &impl Links) -> Option<Timer> {
+        let reachable = || leader.followers.iter().filter(|peer| links.is_up(peer.id.node));
+        let owes =
+            |peer: &Progress| !peer.copying && !peer.holds(leader.last) || leader.awaits_confirmation(peer);
+        if leader.transfer.is_some() || reachable().any(owes) {
+            return Some(Timer::Lead);
+        }
+        let is_untidy = self.can_checkpoint() || reachable().any(|peer| !self.is_settled(leader, peer));
+        // Repair waits for a change of members to be applied everywhere.
+        is_untidy.then_some(if leader.members.index > self.log.base { Timer::Lead } else { Timer::Rest })
     }
 
     /// Whether a follower has nothing left to learn.
     fn is_settled(&self, leader: &Leader, peer: &Progress) -> bool {
         peer.copying
-            || peer.heard
-                && peer.counts()
-                && peer.stored.prefix() >= leader.last
+            || peer.holds(leader.last)
                 && peer.applied >= self.log.applied.prefix()
                 && peer.base >= self.log.base
     }

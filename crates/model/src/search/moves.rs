@@ -200,7 +200,7 @@ impl Game {
             prods
                 .extend(terms.max().filter(|&max| max > group.term()).map(|max| Prod::Stand(at, max.next())));
         }
-        if left.timeouts > 0 && group.timer(&process.links) == Some(Timer::Lead) {
+        if left.timeouts > 0 && matches!(group.timer(&process.links), Some(Timer::Lead | Timer::Rest)) {
             prods.push(Prod::Timeout(at));
         }
         if left.crashes > 0 {

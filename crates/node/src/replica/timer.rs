@@ -8,6 +8,7 @@ use parvol_types::{Term, Time};
 use crate::host::Host;
 
 const LEAD: Duration = Duration::from_millis(50);
+const REST: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(40);
 const DOUBT: Duration = Duration::from_millis(200);
 const MERGE: Duration = Duration::from_millis(300);
@@ -30,13 +31,14 @@ impl GroupTimer {
 
     /// Keeps the timer running if it is for the same thing, and returns when it runs out.
     pub fn set(&mut self, host: &mut Host, wanted: Option<Timer>, term: Term) -> Option<Time> {
-        if matches!(wanted, None | Some(Timer::Lead)) {
+        if matches!(wanted, None | Some(Timer::Lead | Timer::Rest)) {
             self.failures = 0;
         }
         if self.running.map(|(timer, term, _)| (timer, term)) != wanted.map(|timer| (timer, term)) {
             self.running = wanted.map(|timer| {
                 let first = match timer {
                     Timer::Lead => LEAD,
+                    Timer::Rest => REST,
                     Timer::Poll => POLL,
                     Timer::Doubt => DOUBT,
                     Timer::Merge => MERGE,
