@@ -1,6 +1,6 @@
 //! Connections that others opened: who is calling, and how fast they may talk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parvol_io::Conn;
@@ -47,7 +47,8 @@ pub(crate) struct Inbound {
     /// When each is given up on. The oldest comes first.
     strangers: BTreeMap<Conn, Time>,
     quotas: Quotas,
-    held: BTreeSet<Conn>,
+    /// When each last had its turn. Room goes to the one that has waited longest.
+    held: BTreeMap<Conn, Time>,
 }
 
 impl Inbound {
@@ -86,8 +87,9 @@ impl Inbound {
     ) {
         let Some(calling) = self.connections.get_mut(&conn) else { return };
         match calling.listen(turn, replicas, cluster, conn) {
-            Ok(Flow::Drained) => {}
-            Ok(Flow::Held) => drop(self.held.insert(conn)),
+            Ok(Flow::Drained) => drop(self.held.remove(&conn)),
+            Ok(Flow::Held { had_turn: true }) => drop(self.held.insert(conn, turn.host.now)),
+            Ok(Flow::Held { had_turn: false }) => drop(self.held.entry(conn).or_insert(turn.host.now)),
             Ok(Flow::Introduced(caller)) => {
                 self.strangers.remove(&conn);
                 if let Some(surplus) = self.quotas.enter(conn, turn.net.standing(conn), caller) {
@@ -105,7 +107,9 @@ impl Inbound {
     /// Goes on with held connections. What frees them, a finished write or a drained socket, also
     /// wakes the loop.
     pub fn advance(&mut self, turn: &mut Turn, replicas: &mut Replicas, cluster: Option<ClusterId>) {
-        for conn in std::mem::take(&mut self.held) {
+        let mut queue: Vec<_> = self.held.iter().map(|(&conn, &since)| (since, conn)).collect();
+        queue.sort_unstable();
+        for (_, conn) in queue {
             self.on_received(turn, replicas, cluster, conn);
         }
         while let Some((&conn, &expires)) = self.strangers.first_key_value()
@@ -126,7 +130,7 @@ impl Inbound {
 
 enum Flow {
     Drained,
-    Held,
+    Held { had_turn: bool },
     Introduced(Caller),
 }
 
@@ -138,6 +142,7 @@ impl Calling {
         cluster: Option<ClusterId>,
         conn: Conn,
     ) -> Result<Flow, Offence> {
+        let mut had_turn = false;
         loop {
             match self {
                 Self::Stranger => {
@@ -164,7 +169,7 @@ impl Calling {
                     let is_repair = matches!(frame.header, PeerMessage::Group { talk: Talk::Copy(..), .. });
                     if !disk_can_take(turn, &frame.payload, is_repair) {
                         *held = Some(Box::new(frame));
-                        return Ok(Flow::Held);
+                        return Ok(Flow::Held { had_turn });
                     }
                     from_peer(turn, replicas, conn, *node, frame)?;
                 }
@@ -173,11 +178,12 @@ impl Calling {
                     let is_reading = turn.net.unsent_bytes(conn) as u64 <= CLIENT_UNSENT_BYTES;
                     if !is_reading || !disk_can_take(turn, &frame.payload, false) {
                         *held = Some(Box::new(frame));
-                        return Ok(Flow::Held);
+                        return Ok(Flow::Held { had_turn });
                     }
                     from_client(turn, replicas, conn, *volume, frame);
                 }
             }
+            had_turn = true;
         }
     }
 }
