@@ -182,9 +182,10 @@ impl Group {
     }
 
     pub(super) fn on_leader_timeout(&mut self, links: &impl Links) {
+        let has_rested = self.timer(links) == Some(Timer::Rest);
         let Role::Leader(leader) = &mut self.role else { return };
         // While entries flow they carry the news, and checkpoints come by count.
-        let idle = std::mem::replace(&mut leader.last_at_timeout, leader.last) == leader.last;
+        let idle = std::mem::replace(&mut leader.last_at_timeout, leader.last) == leader.last || has_rested;
         if idle {
             if self.log.applied.prefix() == leader.last {
                 leader.footprints = VecDeque::new();
