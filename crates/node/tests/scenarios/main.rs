@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use cluster::{Cluster, PAGE};
 use parvol_client::{Reply, Request};
+use parvol_io::virt::Latency;
 use parvol_types::Range;
-use parvol_types::limits::MIN_CHUNK_BYTES;
+use parvol_types::limits::{MIB, MIN_CHUNK_BYTES};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -107,6 +108,27 @@ fn a_log_append_goes_round_any_one_connection_that_stands_still() {
         assert_eq!(cluster.reply_within(stall / 2), Some(Reply::Done), "append {append}");
         cluster.run_within(2 * stall, |_| false);
     }
+}
+
+#[test]
+fn a_flood_on_an_older_connection_does_not_keep_a_page_from_a_slow_disk() {
+    let mut cluster = Cluster::start(2, |_| {});
+    cluster.machines.iter().for_each(|machine| machine.drive.set_latency(Latency::micros(20_000, 30_000)));
+    let data = bytes::Bytes::from(vec![1; MIB as usize]);
+    let mut flood = (0..).map(|write| Request::Write { offset: write % 64 * MIB, data: data.clone() });
+    flood.by_ref().take(200).for_each(|write| cluster.submit(write));
+    let mut flood_until = |cluster: &mut Cluster, writes, done: &dyn Fn(&Cluster) -> bool| {
+        flood.by_ref().take(writes).any(|write| {
+            assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Done));
+            cluster.submit(write);
+            done(cluster)
+        })
+    };
+    flood_until(&mut cluster, 50, &|_| false);
+
+    cluster.submit(Request::Write { offset: MIN_CHUNK_BYTES, data: data.slice(..PAGE as usize) });
+    let has_landed = |cluster: &Cluster| !cluster.counters(0).write_bytes.is_multiple_of(MIB);
+    assert!(flood_until(&mut cluster, 200, &has_landed), "the page waited for the whole flood");
 }
 
 #[test]
