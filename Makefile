@@ -1,7 +1,7 @@
 .PHONY: bench faults failover run scale soak test lint planted prove
 .PHONY: bench-databases faults-databases need-databases
 
-FAULT_TOOLS = e2fsprogs iproute2 mount nftables util-linux xfsprogs
+FAULT_TOOLS = e2fsprogs etcd-server iproute2 mount nftables util-linux xfsprogs
 
 run:
 	scripts/need qemu-utils

@@ -23,7 +23,7 @@ very busy with other work, with a load average of 40 to 400.
 | Repair survives its source, target and manager, and keeps racks apart; drain and remove (C13) | `interrupted-repair`; random lost and drained nodes |
 | Nothing is exposed by accident, and nonsense harms nobody (C14, C15) | `strangers`; no process may ever end by itself |
 
-Not checked here, and left to other tests: etcd and several managers, what each credential may do, block status, `parvol mount`,
+Not checked here, and left to other tests: what each credential may do, block status, `parvol mount`,
 and the loss of a drive's own cache. A power cut here is a shutdown of the file system and the loss of the witness.
 
 ## Why not Porcupine

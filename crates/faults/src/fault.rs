@@ -89,7 +89,10 @@ impl Fault {
             Self::Deaf => lose(rig, vec![Loss { from: None, to: Some(host), share: Share::All }]),
             Self::CutFromPeer => lose(rig, some_way(host, Some(Host::Node(peer)), rng)),
             Self::CutFromGateway => lose(rig, some_way(host, Some(rig.gateway_host()), rng)),
-            Self::CutFromManager => lose(rig, some_way(host, Some(Host::Manager), rng)),
+            Self::CutFromManager => {
+                let managers = cluster.control.hosts();
+                lose(rig, managers.flat_map(|manager| some_way(host, Some(manager), rng)).collect())
+            }
             Self::PacketLoss => {
                 lose(rig, Loss::both_ways(host, None, Share::Percent(rng.random_range(1..=10))))
             }

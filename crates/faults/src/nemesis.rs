@@ -47,13 +47,18 @@ const OTHERS: &[Fault] = &[FullDisk, Drain, Resize, KillEveryNode, PowerLossEver
 /// Inflicts at least that many faults on a new cluster. Of consecutive seeds, every second has TLS, every
 /// third has three nodes and not five, and every fifth has a gateway that gives up on requests quickly.
 pub fn round(seed: u64, faults: u64) -> Result<Tally> {
+    round_on(&Plan::default(), seed, faults)
+}
+
+/// The same, with the control plane of `base`.
+pub(crate) fn round_on(base: &Plan, seed: u64, faults: u64) -> Result<Tally> {
     let plan = Plan {
         nodes: if seed.is_multiple_of(3) { 3 } else { 5 },
         tls: seed.is_multiple_of(2),
         capacity_mib: 256,
         repair_wait: Some(Duration::from_secs(4)),
         node_settings: "scrub_pause = '10s'",
-        ..Plan::default()
+        ..*base
     };
     let shape = Shape {
         workload: Workload { seed, ..Shape::default().workload },

@@ -1,4 +1,4 @@
-//! A manager and its nodes, each on a host of its own.
+//! Managers and their nodes, each on a host of its own.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
+use super::control::Control;
 use super::disk::Disk;
 use super::network::{Host, Network};
 use super::process::{Process, shell};
@@ -22,6 +23,8 @@ pub struct Plan {
     /// Whether the disks are loop devices, which can hang, fail and fill.
     pub breakable_disks: bool,
     pub tls: bool,
+    /// Whether it has three managers on three members of etcd, and not one with a file.
+    pub etcd: bool,
     pub repair_wait: Option<Duration>,
     /// More lines for each node's file.
     pub node_settings: &'static str,
@@ -35,6 +38,7 @@ impl Default for Plan {
             capacity_mib: 768,
             breakable_disks: true,
             tls: false,
+            etcd: false,
             repair_wait: None,
             node_settings: "",
         }
@@ -43,7 +47,7 @@ impl Default for Plan {
 
 impl Plan {
     /// Issues a credential if the cluster has TLS, and gives the line that names it.
-    fn credential(&self, role: &str) -> Result<String> {
+    pub(super) fn credential(&self, role: &str) -> Result<String> {
         if !self.tls {
             return Ok(String::new());
         }
@@ -55,26 +59,22 @@ impl Plan {
 
 pub struct Cluster {
     pub network: Network,
+    pub control: Control,
     /// Those that should be running.
     nodes: BTreeMap<u32, Process>,
-    manager: Option<Process>,
     disks: BTreeMap<u32, Disk>,
 }
 
 impl Cluster {
     pub fn start(plan: &Plan) -> Result<Self> {
         shell("mkdir memory; mount -t tmpfs -o mode=700 memory memory")?;
-        let others = [Host::Manager, Host::Gateway(0), Host::Gateway(1)];
-        let network = Network::build((1..=plan.nodes).map(Host::Node).chain(others))?;
-        let mut cluster = Self { network, nodes: BTreeMap::new(), manager: None, disks: BTreeMap::new() };
-
         admin::run("tls init ca")?;
-        let manager = Host::Manager.address();
-        let managers = format!("managers = ['{manager}']\n");
-        let wait = plan.repair_wait.map(|wait| format!("repair_wait = '{}ms'", wait.as_millis()));
-        let settings =
-            format!("listen = '{manager}'\nmetadata = 'manager.redb'\n{}", wait.unwrap_or_default());
-        fs::write("manager.toml", plan.credential("manager")? + &settings)?;
+        let control = Control::configure(plan)?;
+        let others = control.hosts().chain([0, 1].map(Host::Gateway));
+        let network = Network::build((1..=plan.nodes).map(Host::Node).chain(others))?;
+        let managers = format!("managers = {:?}\n", control.hosts().map(Host::address).collect::<Vec<_>>());
+        let mut cluster = Self { network, control, nodes: BTreeMap::new(), disks: BTreeMap::new() };
+
         fs::write("client.toml", plan.credential("admin")? + &managers)?;
         cluster.start_manager()?;
 
@@ -153,17 +153,19 @@ impl Cluster {
         ids.iter().try_for_each(|&id| self.disk(id).revive().and_then(|()| self.disk(id).forget_witness()))
     }
 
+    /// Starts the whole control plane.
     pub fn start_manager(&mut self) -> Result<()> {
-        self.manager = Some(Process::start(Host::Manager, "manager run --config manager.toml --insecure")?);
+        self.control.places().try_for_each(|place| self.control.start(place))?;
         wait_for("the manager answers", || self.ensure_running().map(|()| admin::status().is_ok()))
     }
 
+    /// Kills every manager, and all of etcd.
     pub fn kill_manager(&mut self) -> Result<()> {
-        self.manager.take().context("the manager is not running")?.ensure_running()
+        self.control.places().try_for_each(|place| self.control.kill(place))
     }
 
     pub fn processes(&mut self) -> impl Iterator<Item = &mut Process> {
-        self.nodes.values_mut().chain(&mut self.manager)
+        self.nodes.values_mut().chain(self.control.processes())
     }
 
     pub fn ensure_running(&mut self) -> Result<()> {
@@ -187,6 +189,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.disks.values().for_each(Disk::release);
         self.nodes.clear();
+        self.control.places().for_each(|place| _ = self.control.kill(place));
         self.disks.clear();
         fs::remove_dir_all("disks").ok();
     }

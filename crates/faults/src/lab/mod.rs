@@ -4,6 +4,7 @@
 
 pub(crate) mod admin;
 pub(crate) mod cluster;
+pub(crate) mod control;
 pub(crate) mod disk;
 pub(crate) mod etcd;
 pub(crate) mod network;

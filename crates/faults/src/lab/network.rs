@@ -16,7 +16,8 @@ const RETRIES: u8 = 255;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Host {
-    Manager,
+    /// 0, and with etcd also 1 and 2.
+    Manager(usize),
     Node(u32),
     /// 0 or 1, so that one can take over from the other.
     Gateway(usize),
@@ -26,7 +27,7 @@ impl Host {
     pub fn ip(self) -> String {
         match self {
             Self::Node(id) => format!("192.0.2.{id}"),
-            Self::Manager => "192.0.2.200".into(),
+            Self::Manager(place) => format!("192.0.2.{}", 200 + place),
             Self::Gateway(side) => format!("192.0.2.{}", 210 + side),
         }
     }
@@ -50,7 +51,7 @@ impl Host {
 impl fmt::Display for Host {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Manager => write!(out, "manager"),
+            Self::Manager(place) => write!(out, "manager-{place}"),
             Self::Node(id) => write!(out, "node-{id}"),
             Self::Gateway(side) => write!(out, "gateway-{side}"),
         }

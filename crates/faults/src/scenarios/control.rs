@@ -4,17 +4,71 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
 
-use crate::Tally;
-use crate::fault::Fault;
+use crate::fault::{Fault, lose};
 use crate::history::Verb;
 use crate::lab::cluster::Plan;
+use crate::lab::network::{Loss, Share};
 use crate::lab::{admin, pass, wait_for};
 use crate::rig::{CRUISE, Rig, Shape, VOLUME};
+use crate::{MIB, Tally, nemesis};
 
 /// Every node fails in turn and comes back, and then all do, with no manager.
 pub fn no_manager() -> Result<Tally> {
-    Rig::run(&Plan::default(), Shape::default(), |rig| {
+    no_control_plane(&Plan::default())
+}
+
+/// The same with three managers and all of etcd down.
+pub fn no_etcd() -> Result<Tally> {
+    no_control_plane(&on_etcd())
+}
+
+fn on_etcd() -> Plan {
+    Plan { etcd: true, ..Plan::default() }
+}
+
+/// A round of random faults in which the manager's death is that of all three, and of etcd.
+pub fn random_on_etcd() -> Result<Tally> {
+    nemesis::round_on(&on_etcd(), 2, 50)
+}
+
+/// Each host of the control plane is killed, paused and cut off in turn, so the active manager and etcd's
+/// leader are too. Meanwhile the others must grow the volume and give it to a new owner.
+pub fn any_manager() -> Result<Tally> {
+    Rig::run(&on_etcd(), Shape::default(), |rig| {
+        rig.load.set_rate(CRUISE);
+        for place in rig.cluster.control.places() {
+            rig.cluster.control.kill(place)?;
+            expect_decisions(rig).context("with a manager killed")?;
+            rig.cluster.control.start(place)?;
+        }
+        for place in rig.cluster.control.places() {
+            rig.cluster.control.signal(place, Signal::STOP)?;
+            expect_decisions(rig).context("with a manager paused")?;
+            rig.cluster.control.signal(place, Signal::CONT)?;
+        }
+        for host in rig.cluster.control.hosts() {
+            let reconnect = lose(rig, Loss::both_ways(host, None, Share::All))?;
+            expect_decisions(rig).context("with a manager cut off")?;
+            reconnect(rig)?;
+        }
+        Ok(())
+    })
+}
+
+fn expect_decisions(rig: &mut Rig) -> Result<()> {
+    rig.shape.chunks += 1;
+    let resize =
+        format!("volume resize {VOLUME} --size {}M", rig.shape.chunks * rig.shape.workload.chunk / MIB);
+    wait_for("a manager decides", || Ok(admin::attempt(&resize)?.status.success()))?;
+    let cure = rig.amid_surge(|rig| Fault::Takeover.inflict(rig, 1, 1, &mut rand::rng()))?;
+    cure(rig)?;
+    rig.expect_service()
+}
+
+fn no_control_plane(plan: &Plan) -> Result<Tally> {
+    Rig::run(plan, Shape::default(), |rig| {
         rig.cluster.kill_manager()?;
         for (node, fault) in (1..).zip([Fault::Kill, Fault::CutOff, Fault::Pause]) {
             let cure = rig.amid_surge(|rig| fault.inflict(rig, node, node, &mut rand::rng()))?;

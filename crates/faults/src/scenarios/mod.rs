@@ -55,6 +55,9 @@ pub const ALL: &[Scenario] = &[
     scenario("full-store", true, damage::full_store),
     scenario("full-file-system", false, damage::full_file_system),
     scenario("no-manager", true, control::no_manager),
+    scenario("no-etcd", true, control::no_etcd),
+    scenario("any-manager", false, control::any_manager),
+    scenario("random-on-etcd", false, control::random_on_etcd),
     scenario("interrupted-repair", false, control::interrupted_repair),
     scenario("strangers", true, strangers::strangers),
 ];

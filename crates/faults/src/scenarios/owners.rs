@@ -25,7 +25,7 @@ pub fn deposed_leader() -> Result<Tally> {
         wait_for("it leads its share again", || Ok(admin::node(1)?.leaders >= 2))?;
         rig.expect_service()?;
         let nodes = [1, 2, 3].map(Host::Node);
-        let outsiders = [nodes[1], nodes[2], Host::Manager, Host::Gateway(0)];
+        let outsiders = [nodes[1], nodes[2], Host::Manager(0), Host::Gateway(0)];
         let apart = |inside| {
             outsiders.into_iter().flat_map(move |out| Loss::both_ways(inside, Some(out), Share::All))
         };

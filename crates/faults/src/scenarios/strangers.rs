@@ -48,7 +48,7 @@ fn babble(rig: &Rig) -> Result<Vec<Box<dyn Write>>> {
     let (mut rng, mut lingering) = (ChaCha8Rng::seed_from_u64(0), Vec::new());
     for turn in 0..200 {
         let mut doors: Vec<Box<dyn Write>> = Vec::new();
-        for host in [Host::Manager, Host::Node(1), Host::Node(2), Host::Node(3)] {
+        for host in [Host::Manager(0), Host::Node(1), Host::Node(2), Host::Node(3)] {
             let stream = TcpStream::connect(host.address())?;
             stream.set_write_timeout(Some(STALL))?;
             doors.push(Box::new(stream));

@@ -1,0 +1,71 @@
+//! The control plane: one manager with a file, or three hosts that each run a manager and a member of etcd.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use rustix::process::Signal;
+
+use super::cluster::Plan;
+use super::etcd::Etcd;
+use super::network::Host;
+use super::process::Process;
+
+pub struct Control {
+    etcd: Option<Etcd>,
+    /// The processes of each host that should be running.
+    running: BTreeMap<usize, Vec<Process>>,
+}
+
+impl Control {
+    /// Writes the managers' files, and starts nothing.
+    pub fn configure(plan: &Plan) -> Result<Self> {
+        let etcd = plan.etcd.then(|| Etcd([0, 1, 2].map(|place| (Host::Manager(place).ip(), 2379))));
+        let control = Self { etcd, running: BTreeMap::new() };
+        let store = control.etcd.as_ref().map_or("metadata = 'manager.redb'\n".into(), Etcd::setting);
+        let wait = plan.repair_wait.map(|wait| format!("repair_wait = '{}ms'", wait.as_millis()));
+        let settings = plan.credential("manager")? + &store + &wait.unwrap_or_default();
+        for host in control.hosts() {
+            fs::write(format!("{host}.toml"), format!("listen = '{}'\n{settings}", host.address()))?;
+        }
+        Ok(control)
+    }
+
+    pub fn places(&self) -> Range<usize> {
+        0..if self.etcd.is_some() { 3 } else { 1 }
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = Host> + use<> {
+        self.places().map(Host::Manager)
+    }
+
+    pub fn start(&mut self, place: usize) -> Result<()> {
+        let host = Host::Manager(place);
+        let mut processes =
+            vec![Process::start(host, &format!("manager run --config {host}.toml --insecure"))?];
+        if let Some(etcd) = &self.etcd {
+            processes.push(Process::spawn(
+                &format!("etcd-{place}"),
+                host.enter().arg("etcd"),
+                &etcd.arguments(place),
+            )?);
+        }
+        self.running.insert(place, processes);
+        Ok(())
+    }
+
+    pub fn kill(&mut self, place: usize) -> Result<()> {
+        let mut doomed = self.running.remove(&place).context("the manager is not running")?;
+        doomed.iter_mut().try_for_each(Process::ensure_running)
+    }
+
+    pub fn signal(&mut self, place: usize, signal: Signal) -> Result<()> {
+        let processes = self.running.get_mut(&place).context("the manager is not running")?;
+        processes.iter_mut().try_for_each(|process| process.signal(signal))
+    }
+
+    pub fn processes(&mut self) -> impl Iterator<Item = &mut Process> {
+        self.running.values_mut().flatten()
+    }
+}
