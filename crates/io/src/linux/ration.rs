@@ -6,8 +6,9 @@
 
 use parvol_types::limits::{BULK_TURN_BYTES, SHORT_TRANSFER_BYTES};
 
-/// Taking in bulk is put off for this many turns in a row at most.
-const MOST_PUT_OFF: u8 = 2;
+/// Bulk is put off for this many turns in a row at most: enough to send the last to two followers
+/// and write it.
+const MOST_PUT_OFF: u8 = 4;
 
 /// Whether a transfer of this length is rationed.
 pub fn is_bulk(bytes: usize) -> bool {
@@ -20,7 +21,8 @@ pub struct Ration {
     /// What was let through at once in this turn. Bulk gets as much again, so that a crowd of
     /// short messages cannot starve it.
     short_bytes: usize,
-    put_off: u8,
+    receiving: Patience,
+    writing: Patience,
 }
 
 impl Ration {
@@ -38,11 +40,25 @@ impl Ration {
     }
 
     /// Whether to take in the bulk that is waiting. It would delay the short messages of this turn,
-    /// and add to what is still to be sent.
-    pub fn admits_bulk(&mut self, is_sending: bool) -> bool {
-        let puts_off = (self.short_bytes > 0 || is_sending) && self.put_off < MOST_PUT_OFF;
-        self.put_off = if puts_off { self.put_off + 1 } else { 0 };
-        !puts_off
+    /// and add to what is still to be passed on.
+    pub fn may_receive(&mut self, is_passing_on: bool) -> bool {
+        self.receiving.goes_ahead(self.short_bytes > 0 || is_passing_on)
+    }
+
+    /// Whether to start the long writes that are waiting.
+    pub fn may_write(&mut self) -> bool {
+        self.writing.goes_ahead(!self.has_more())
+    }
+}
+
+/// How often in a row something has been put off.
+#[derive(Default)]
+struct Patience(u8);
+
+impl Patience {
+    fn goes_ahead(&mut self, should_wait: bool) -> bool {
+        self.0 = if should_wait && self.0 < MOST_PUT_OFF { self.0 + 1 } else { 0 };
+        self.0 == 0
     }
 }
 

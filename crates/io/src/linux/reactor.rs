@@ -88,18 +88,17 @@ impl Reactor {
         self.poller.policy = policy;
     }
 
-    /// Sends and starts everything that is queued, then waits until the net or a disk has something
+    /// Sends and starts what is queued, bulk a ration at a time, until the net or a disk has something
     /// to poll, the waker is used, or the deadline has passed. With a deadline that has passed, it
     /// still takes in what has arrived.
     pub fn wait(&mut self, deadline: Option<Time>) {
-        // The net first: a follower's copy has further to go than our own.
-        self.sockets.flush();
-        self.turn_disks();
+        self.send_and_write();
         let mut poll_until = None;
         let mut timeout = Some(Duration::ZERO);
         loop {
             self.sockets.wait(timeout);
-            let news = self.sockets.turn() | self.turn_disks() | self.waker.take();
+            let has_long_writes = self.any_disk(Ring::has_long_writes);
+            let news = self.sockets.turn(has_long_writes) | self.turn_disks() | self.waker.take();
             let now = now();
             self.sockets.abandon_dead_paths(now);
             if news {
@@ -108,13 +107,10 @@ impl Reactor {
             if deadline.is_some_and(|deadline| deadline <= now) {
                 return;
             }
-            let poll_until = *poll_until.get_or_insert_with(|| {
-                let disk_busy =
-                    self.rings.iter().filter_map(Weak::upgrade).any(|ring| ring.borrow().is_busy());
-                now + self.poller.window(now, disk_busy)
-            });
-            timeout = if self.sockets.has_work() {
-                self.sockets.flush();
+            let window = || self.poller.window(now, self.any_disk(Ring::is_busy));
+            let poll_until = *poll_until.get_or_insert_with(|| now + window());
+            timeout = if has_long_writes || self.sockets.has_work() {
+                self.send_and_write();
                 Some(Duration::ZERO)
             } else if now < poll_until {
                 std::thread::yield_now();
@@ -124,6 +120,19 @@ impl Reactor {
                 deadline.map(|deadline| deadline - now)
             };
         }
+    }
+
+    /// The net first: a follower's copy has further to go than our own.
+    fn send_and_write(&mut self) {
+        self.sockets.flush();
+        for ring in self.rings.iter().filter_map(Weak::upgrade) {
+            ring.borrow_mut().admit_long_writes(&mut self.sockets.ration);
+        }
+        self.turn_disks();
+    }
+
+    fn any_disk(&self, is_so: impl Fn(&Ring) -> bool) -> bool {
+        self.rings.iter().filter_map(Weak::upgrade).any(|ring| is_so(&ring.borrow()))
     }
 
     fn turn_disks(&self) -> bool {

@@ -12,6 +12,7 @@ use io_uring::{IoUring, opcode, squeue};
 use parvol_types::limits::DISK_DEPTH;
 use slab::Slab;
 
+use super::ration::{self, Ration};
 use crate::{Completion, DiskOp};
 
 /// Small, because a ring counts against `ulimit -l`, which all of a user's nodes share.
@@ -59,6 +60,8 @@ pub struct Ring {
     size_bytes: u64,
     in_memory: bool,
     waiting: VecDeque<Job>,
+    /// They join `waiting` when the loop's ration allows.
+    long_writes: Vec<Job>,
     /// Owns the memory that the kernel is using.
     flying: Slab<Job>,
     done: VecDeque<Completion>,
@@ -72,8 +75,8 @@ impl Ring {
         // before 5.19 cannot be told so.
         let cooperative = builder.clone().setup_coop_taskrun().build(SUBMISSION_SLOTS);
         let ring = cooperative.or_else(|_| builder.build(SUBMISSION_SLOTS))?;
-        let (waiting, flying, done) = Default::default();
-        Ok(Self { ring, file, size_bytes, in_memory, waiting, flying, done })
+        let (waiting, long_writes, flying, done) = Default::default();
+        Ok(Self { ring, file, size_bytes, in_memory, waiting, long_writes, flying, done })
     }
 
     /// As of the writes that have finished. Asking the kernel would make it stamp the next write
@@ -83,7 +86,24 @@ impl Ring {
     }
 
     pub fn queue(&mut self, token: u64, op: DiskOp) {
-        self.waiting.push_back(Job { token, op, done_bytes: 0 });
+        let job = Job { token, op, done_bytes: 0 };
+        if matches!(job.op, DiskOp::Write { .. }) && ration::is_bulk(job.len()) {
+            self.long_writes.push(job);
+        } else {
+            self.waiting.push_back(job);
+        }
+    }
+
+    pub fn has_long_writes(&self) -> bool {
+        !self.long_writes.is_empty()
+    }
+
+    /// Lets the next turn start the long writes, unless the loop has done enough bulk for now.
+    pub fn admit_long_writes(&mut self, ration: &mut Ration) {
+        if self.has_long_writes() && ration.may_write() {
+            ration.note(self.long_writes.iter().map(Job::len).sum(), true);
+            self.waiting.extend(self.long_writes.drain(..));
+        }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -109,6 +129,7 @@ impl Ring {
     }
 
     pub fn wait(&mut self) -> Option<Completion> {
+        self.waiting.extend(self.long_writes.drain(..));
         while !self.turn() && self.is_busy() {
             self.enter(1);
         }

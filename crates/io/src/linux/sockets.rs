@@ -67,7 +67,7 @@ pub struct Sockets {
     active: Vec<Conn>,
     /// Connections with something to flush and room for it, the longest kept waiting first.
     unflushed: VecDeque<Conn>,
-    ration: Ration,
+    pub(super) ration: Ration,
     /// Dialled connections that have sent something, with the time to see whether it arrived.
     watched: VecDeque<(Time, Conn)>,
     events: VecDeque<NetEvent>,
@@ -147,7 +147,7 @@ impl Sockets {
     }
 
     /// Accepts, and receives what is short and a ration of what is not. True if there is news to poll.
-    pub(super) fn turn(&mut self) -> bool {
+    pub(super) fn turn(&mut self, has_long_writes: bool) -> bool {
         for _ in 0..ACCEPTS_PER_TURN {
             let Some(socket) = self.listeners.iter_mut().find_map(Listener::accept) else { break };
             if let Ok(conn) = self.adopt(Some(socket)) {
@@ -166,7 +166,7 @@ impl Sockets {
                 self.events.extend(it.receive(&mut self.blocks, &mut self.ration));
             }
         }
-        if bulk_waits && self.ration.admits_bulk(!self.unflushed.is_empty()) {
+        if bulk_waits && self.ration.may_receive(has_long_writes || !self.unflushed.is_empty()) {
             while served < self.active.len() && self.ration.has_more() {
                 let it = self.table.get_mut(self.active[served]).expect("retained");
                 if it.brings_bulk {
