@@ -146,13 +146,17 @@ fn victim_setting_marks() {
 }
 
 #[test]
-fn a_restart_waits_out_a_process_that_was_killed_while_writing() {
+fn a_restart_waits_out_a_killed_writer_and_none_of_its_writes_lands_later() {
     let directory = on_disk();
+    let open = || Reactor::new().unwrap().open_disk(&directory.path().join("log")).unwrap();
     for _ in 0..3 {
         kill_during("victim_writing", directory.path(), || {
-            let mut disk = Reactor::new().unwrap().open_disk(&directory.path().join("log")).unwrap();
+            let mut disk = open();
             assert_eq!(*read(&mut disk, 0, BLOCK).unwrap(), [1; BLOCK]);
+            disk.submit(0, DiskOp::Write { offset: 0, bytes: filled(BLOCK, 2), sync: false });
+            disk.wait().unwrap().result.unwrap();
         });
+        assert_eq!(*read(&mut open(), 0, BLOCK).unwrap(), [2; BLOCK]);
     }
 }
 

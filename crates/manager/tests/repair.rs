@@ -10,7 +10,7 @@ use parvol_manager::cluster::{Policy, Rejection};
 use parvol_types::limits::GIB;
 use parvol_types::{ClusterId, DiskId, Incarnation, NodeId, ReplicaId, TrustId};
 use rand::{Rng, SeedableRng};
-use world::{REPAIR_WAIT, World};
+use world::{Disk, REPAIR_WAIT, World};
 
 const A_WHILE: Duration = Duration::from_secs(10);
 
@@ -166,14 +166,16 @@ fn an_old_disk_that_returns_resurrects_nothing() {
         let mut world = with_volume(3, 20);
         world.copying = copying;
         let old = world.wipe(2);
+        let serials = |disk: &Disk| disk.replicas.values().map(|held| held.replica.serial).collect();
+        let first: Vec<_> = serials(&old);
         world.settle();
         world.node(2).disk = old;
         world.round();
         world.copying = true;
         world.settle();
         assert_whole(&world);
-        let renewed = world.node(2).disk.replicas.values().filter(|held| held.replica.serial == 5).count();
-        assert_eq!(renewed, if copying { 20 } else { 0 }, "a member that still votes is kept, and no other");
+        let expected = if copying { vec![5; 20] } else { first };
+        assert_eq!(serials(&world.node(2).disk), expected, "a member that still votes is kept, and no other");
     }
 }
 

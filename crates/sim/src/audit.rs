@@ -15,7 +15,7 @@ use crate::{Fault, Probe, Simulation, Violation};
 
 /// How long anything that is promised may take. Speed is the benchmarks' business.
 const PATIENCE: Duration = Duration::from_secs(60);
-/// On top of that, for each chunk. The manager may repair them one at a time.
+/// On top of that for repair, which the manager may do one chunk at a time.
 const PATIENCE_PER_CHUNK: Duration = Duration::from_secs(1);
 const GLANCE: Duration = Duration::from_millis(10);
 /// Longer than any wait that a group keeps no timer for.
@@ -49,10 +49,28 @@ impl Simulation {
         awaited: &'static str,
         holds: impl FnMut(&mut Self) -> bool,
     ) -> Result<(), Violation> {
+        self.demand_within(PATIENCE, awaited, holds)
+    }
+
+    /// The same for what may have to wait until every chunk has moved.
+    fn demand_after_moves(
+        &mut self,
+        awaited: &'static str,
+        holds: impl FnMut(&mut Self) -> bool,
+    ) -> Result<(), Violation> {
+        let chunks = self.plan.volumes.len() as u64 * self.plan.volumes.iter().max().unwrap_or(&0);
+        self.demand_within(PATIENCE + PATIENCE_PER_CHUNK * chunks as u32, awaited, holds)
+    }
+
+    fn demand_within(
+        &mut self,
+        patience: Duration,
+        awaited: &'static str,
+        holds: impl FnMut(&mut Self) -> bool,
+    ) -> Result<(), Violation> {
         act_as("audit", 0);
         tracing::trace!(awaited, "waits");
-        let chunks = self.plan.volumes.len() as u64 * self.plan.volumes.iter().max().unwrap_or(&0);
-        if self.run_until(PATIENCE + PATIENCE_PER_CHUNK * chunks as u32, holds)? {
+        if self.run_until(patience, holds)? {
             Ok(())
         } else {
             Err(Violation::Stuck { awaited, state: self.describe() })
@@ -121,9 +139,9 @@ impl Simulation {
         self.burst(20);
         self.demand_answers()?;
         self.read_everything()?;
-        self.demand("three cleared voters for every chunk", |simulation| simulation.is_whole())?;
+        self.demand_after_moves("three cleared voters for every chunk", |simulation| simulation.is_whole())?;
         let mut stirred = self.now();
-        self.demand("silence", |simulation| {
+        self.demand_after_moves("silence", |simulation| {
             if !simulation.is_quiet() {
                 stirred = simulation.now();
             }

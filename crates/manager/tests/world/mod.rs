@@ -11,7 +11,7 @@ use parvol_manager::api::{ChunkView, Create, Heard, Heartbeat, Location, Status}
 use parvol_manager::cluster::{Change, Cluster, Policy, Rejection};
 use parvol_manager::reporter::Reporter;
 use parvol_types::control::{Assignment, LeaderReport, NodeCounters, NodeReport, ReplicaReport, Target};
-use parvol_types::limits::{GIB, TRANSACTION_OPS};
+use parvol_types::limits::{GIB, REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, ClusterId, DiskId, Incarnation, Index, NodeId, ReplicaId, Term, Time, TrustId};
 
 pub const REPAIR_WAIT: Duration = Duration::from_secs(60);
@@ -235,6 +235,8 @@ impl World {
                     "a removed member came back"
                 );
                 assert!(joiners.len() <= 1, "a group was asked to change by more than one replica");
+                // So a target without a joiner can only call a move off.
+                assert_eq!(target.voters.iter().collect::<BTreeSet<_>>().len(), REPLICAS);
                 group
                     .left_out
                     .extend(group.latest.voters.iter().filter(|voter| !target.voters.contains(voter)));

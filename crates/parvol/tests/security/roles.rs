@@ -220,8 +220,16 @@ fn nbd_on_a_port_needs_tls_and_a_credential_for_that_volume() {
         assert!(!output.status.success() && !learnt, "{output:?}");
     }
 
-    // A request slipped in behind STARTTLS must not count as having come under TLS.
+    // nbdinfo could fail for any reason. On the wire, LIST, INFO and GO each get "TLS required".
     let option = |code: u32| [&b"IHAVEOPT"[..], &code.to_be_bytes(), &[0; 4]].concat();
+    for (code, data) in [(3, &[][..]), (6, &[0; 6]), (7, &[0; 6])] {
+        let (mut clear, mut heard) = (TcpStream::connect(address).unwrap(), [0; 18 + 20]);
+        clear.write_all(&[&[0, 0, 0, 1], &option(code)[..15], &[data.len() as u8], data].concat()).unwrap();
+        clear.read_exact(&mut heard).unwrap();
+        assert_eq!(heard[18 + 12..][..4], [0x80, 0, 0, 5], "option {code}");
+    }
+
+    // A request slipped in behind STARTTLS must not count as having come under TLS.
     let (mut clear, mut heard) = (TcpStream::connect(address).unwrap(), Vec::new());
     clear.write_all(&[vec![0, 0, 0, 1], option(5), option(3)].concat()).unwrap();
     clear.read_to_end(&mut heard).unwrap();

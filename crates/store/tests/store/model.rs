@@ -25,7 +25,7 @@ fn the_store_matches_its_twin_through_every_fault() {
         from.parse().unwrap()..to.parse().unwrap()
     });
     let mut reached = BTreeMap::new();
-    for seed in chosen.clone().unwrap_or(0..40) {
+    for seed in chosen.clone().unwrap_or(0..60) {
         println!("seed {seed}");
         let mut run = Run::new(seed);
         (0..25).for_each(|_| run.round());
