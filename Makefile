@@ -1,74 +1,94 @@
-.PHONY: bench faults failover run scale soak test lint planted prove
-.PHONY: bench-databases faults-databases need-databases
+# Each target installs the Debian packages that it lacks. Those that break or mount things use sudo.
 
 FAULT_TOOLS = e2fsprogs etcd-server iproute2 mount nftables util-linux xfsprogs
+RELEASE = cargo build --release --locked --package parvol
+SEEDS ?= 10000
 
-run:
+.NOTPARALLEL:
+
+.PHONY: help
+help: ## This list
+	@sed -n 's/^\([a-z-]*\):.*## /\1|/p; s/^##@ /\n/p' $(MAKEFILE_LIST) | awk -F'|' '{ print NF < 2 ? $$0 : sprintf("  %-18s%s", $$1, $$2) }'
+
+##@ Try it
+.PHONY: run
+
+run: ## A local cluster of three nodes with a volume attached, until Ctrl-C
 	scripts/need qemu-utils
-	cargo build --release --locked --package parvol
+	$(RELEASE)
 	exec target/release/parvol dev --dir target/demo --attach demo
 
-test: lint planted
+##@ Test it
+.PHONY: test lint planted crates short-faults
+
+test: lint planted crates short-faults ## The four below
+
+lint: ## Formatting and clippy
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo clippy --package parvol-model --all-targets --features planted-faults --locked -- -D warnings
+
+planted: ## Known mistakes in the protocol, each of which the model check must catch
+	cargo test --package parvol-model --features planted-faults --test planted --locked -- --nocapture --test-threads 1
+
+crates: ## Every crate's tests, with real clients, a guest kernel, a browser and PostgreSQL
 	scripts/need curl etcd-server fio libnbd-bin python3-libnbd qemu-utils
-	scripts/need busybox-static e2fsprogs qemu-system-x86
+	scripts/need binutils bsdutils busybox-static e2fsprogs mount qemu-system-x86
 	scripts/need chromium chromium-driver python3-jsonschema
 	scripts/unpack prometheus prometheus
 	scripts/unpack guest linux-image-cloud-amd64 nbd-client
 	scripts/unpack postgresql postgresql postgresql-client
 	cargo test --workspace --locked
+
+# It builds as `crates` does, so that nothing is compiled twice.
+short-faults: ## The brief part of `make faults`
 	scripts/need $(FAULT_TOOLS)
-	cargo build --workspace --locked
+	cargo test --workspace --locked --no-run --quiet
 	target/debug/parvol-faults run --short
 
-# For example: make bench ARGS="--chunk-size 64M --rounds 5 --seconds 30 steady"
-# Slow replicas and lost packets, as root or through sudo: make bench ARGS="--blocking --size 512M"
-bench:
-	scripts/need ethtool fio iproute2 libnbd-bin nftables util-linux
-	cargo build --release --locked --package parvol --package parvol-bench
-	exec target/release/parvol-bench $(ARGS)
-	$(if $(ARGS),,$(MAKE) bench-databases)
+##@ Break it at length
+.PHONY: faults faults-databases soak prove
 
-# Real faults on real processes, as root or through sudo: make faults ARGS="--faults 80 --seed 7"
-faults:
+faults: ## Real faults on real processes; without ARGS, the next too   ARGS="--faults 80 --seed 7"
 	scripts/need $(FAULT_TOOLS)
-	cargo build --release --locked --package parvol --package parvol-faults
+	$(RELEASE) --package parvol-faults
 	exec target/release/parvol-faults run $(ARGS)
 	$(if $(ARGS),,$(MAKE) faults-databases)
 
-# PostgreSQL and MariaDB, as root or through sudo: make bench-databases ARGS="--engine mariadb --rounds 5"
-bench-databases faults-databases: %-databases: need-databases
-	exec target/release/parvol-databases $* $(ARGS)
+faults-databases: need-databases ## PostgreSQL and MariaDB while nodes and their host die       ARGS="--engine mariadb"
+	exec target/release/parvol-databases faults $(ARGS)
+
+soak: ## New seeds for the simulator, on all cores                   SEEDS=1000
+	cargo run --locked --package parvol-sim -- soak --seeds $(SEEDS)
+
+prove: ## The model check's deep searches and long walks
+	cargo run --release --package parvol-model --example prove --locked
+	cargo run --release --package parvol-model --example walk --locked 0 100000
+
+##@ Measure it
+.PHONY: bench bench-databases failover scale need-databases
+
+# Slow replicas and lost packets: make bench ARGS="--blocking --size 512M"
+bench: ## Against a local disk; without ARGS, the next too            ARGS="--rounds 5 --seconds 30 steady"
+	scripts/need ethtool fio iproute2 libnbd-bin nftables util-linux
+	$(RELEASE) --package parvol-bench
+	exec target/release/parvol-bench $(ARGS)
+	$(if $(ARGS),,$(MAKE) bench-databases)
+
+bench-databases: need-databases ## PostgreSQL and MariaDB against a local disk                 ARGS="--engine mariadb --rounds 5"
+	exec target/release/parvol-databases bench $(ARGS)
+
+failover: ## How long clients wait when things fail                      ARGS="failover takeover --repeats 9"
+	scripts/need $(FAULT_TOOLS)
+	$(RELEASE) --package parvol-faults
+	exec target/release/parvol-faults figures $(ARGS)
+
+scale: ## Up to 600 nodes and 80,000 chunks on etcd                   ARGS="--nodes 30"
+	scripts/need etcd-server iproute2 mount util-linux
+	$(RELEASE) --package parvol-faults
+	exec target/release/parvol-faults scale $(ARGS)
 
 need-databases:
 	scripts/need e2fsprogs libnbd-bin mariadb-client-core mariadb-server-core qemu-utils sysbench
 	scripts/unpack postgresql postgresql postgresql-client
-	cargo build --release --locked --package parvol --package parvol-databases
-
-# How long clients wait when things fail: make failover ARGS="failover takeover --repeats 9"
-failover:
-	scripts/need $(FAULT_TOOLS)
-	cargo build --release --locked --package parvol --package parvol-faults
-	exec target/release/parvol-faults figures $(ARGS)
-
-# Up to 600 nodes and 80,000 chunks on etcd, as root or through sudo: make scale ARGS="--nodes 30"
-scale:
-	scripts/need etcd-server iproute2 mount util-linux
-	cargo build --release --locked --package parvol --package parvol-faults
-	exec target/release/parvol-faults scale $(ARGS)
-
-# New seeds for the simulator, on all cores: make soak SEEDS=1000
-SEEDS ?= 10000
-soak:
-	cargo run --locked --package parvol-sim -- soak --seeds $(SEEDS)
-
-lint:
-	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
-	cargo clippy --package parvol-model --all-targets --features planted-faults --locked -- -D warnings
-
-planted:
-	cargo test --package parvol-model --features planted-faults --test planted --locked -- --nocapture --test-threads 1
-
-prove:
-	cargo run --release --package parvol-model --example prove --locked
-	cargo run --release --package parvol-model --example walk --locked 0 100000
+	$(RELEASE) --package parvol-databases
