@@ -50,6 +50,7 @@ only once followers were made to look for their damage, by asking them for diges
 
 Three failures were the simulator's own. It stopped the manager before a new chunk's replicas had been made;
 it allowed 60 s for repairing 86 chunks one at a time; and it allowed an empty store 1 MiB, less than its journal.
+[A review](changed-tests.md) has since narrowed the last two allowances.
 
 ## The soak
 

@@ -22,8 +22,8 @@ const GLANCE: Duration = Duration::from_millis(10);
 const QUIET_FOR: Duration = Duration::from_secs(6);
 /// How long the operator waits before vouching for a disk.
 const TRUST_AFTER: Duration = Duration::from_secs(15);
-/// What an empty store may still use: its journal shrinks only as it is written.
-const JOURNAL_BYTES: u64 = 4 * MIB;
+/// What an empty store may still use, beside the 64th of its file that its journal need not sweep.
+const EMPTY_BYTES: u64 = MIB;
 
 impl Simulation {
     /// Runs until a condition holds, or for so long. Returns whether it holds.
@@ -172,8 +172,9 @@ impl Simulation {
     pub(crate) fn demand_space_back(&mut self) -> Result<(), Violation> {
         self.volumes().into_iter().for_each(|volume| self.delete(volume));
         self.demand("the space of deleted volumes", |simulation| {
-            let mut nodes = simulation.machines.iter().filter_map(|machine| machine.running.as_ref());
-            nodes.all(|running| running.node.report().used_bytes <= JOURNAL_BYTES)
+            let nodes = simulation.machines.iter().filter_map(|machine| machine.running.as_ref());
+            let mut reports = nodes.map(|running| running.node.report());
+            reports.all(|report| report.used_bytes <= EMPTY_BYTES + report.meters.store.file_bytes / 64)
         })
     }
 

@@ -1,0 +1,35 @@
+# Journal
+
+One page for each decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+Figures here date from their decision, and many from a busy machine. [The documents](../docs/architecture.md) describe what is.
+
+## The protocol
+- [recovery.md](recovery.md): a new leader chooses a lineage, not a value for each hole.
+- [look-behind.md](look-behind.md): how an entry says which earlier ones it must wait for.
+
+## The store
+- [store-layout.md](store-layout.md): an append is one synced write, and a mirrored journal follows behind.
+- [space-reuse.md](space-reuse.md): new writes go into the gaps; cleaning segments lost.
+
+## The gateway
+- [overlap-tracker.md](overlap-tracker.md): one array for each chunk keeps overlapping writes in order.
+- [finding-the-leader.md](finding-the-leader.md): search with probes, and keep the payloads until the leader is known.
+- [lost-packets-at-the-gateway.md](lost-packets-at-the-gateway.md): a late log append is sent again on a spare connection.
+- [mounting-a-volume.md](mounting-a-volume.md): from an NBD export to a file system, and databases on it.
+
+## Speed
+- [system-calls.md](system-calls.md): sockets under epoll, disks under io_uring.
+- [polling.md](polling.md): when an event loop spins, yields and sleeps.
+
+## Running a cluster
+- [placement.md](placement.md): replicas are placed within cells of at most 32 nodes.
+- [one-active-manager.md](one-active-manager.md): one manager acts, and every change is one transaction.
+- [tls.md](tls.md): mutual TLS below the seam, grants that nodes check alone, and what they cost.
+- [measuring.md](measuring.md): metrics are taken on the event loop and travel in the reports that exist.
+
+## Finding out whether it is right
+- [model-check.md](model-check.md): searches and walks over the consensus code, and what they missed.
+- [protocol-review.md](protocol-review.md): what an independent reading of the protocol found.
+- [simulator.md](simulator.md): a whole cluster under one seed, and its bugs.
+- [fault-tests.md](fault-tests.md): real faults on real processes, the judge of their histories, and the counts.
+- [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.

@@ -1,0 +1,33 @@
+# Tests that were changed after they failed
+
+When a fault test fails, the system is to be mended, not the test. Sometimes the test really is wrong, and whoever
+is stuck on it is a poor judge of that. So an independent review asked of each such change: was the old test wrong,
+and is the new one as strict? None hid a fault of the system. Several were looser than they had to be.
+
+## Made stricter
+
+| Test | The change | Was the old one wrong? | Now |
+|---|---|---|---|
+| `sim`: patience | 60 s became 60 s and 1 s for each chunk, for every wait | Only for repair, which may go one chunk at a time | Requests, and all else that is not repair, have 60 s again |
+| `sim`: an empty store | may use 4 MiB, not 1 | Yes: the journal may keep a 64th of the file. But of 2,288 stores only 3 needed more than 1 MiB, so a leak of 3 MiB could hide | 1 MiB and a 64th of the file. The most seen was 520 KiB and a 64th |
+| `store`: the model's seeds | 60 became 40 | No | 60, which all pass |
+| `manager`: "a member came back", and exactly one joiner | a voter that the group still has may be reinstated, by a target with no joiner | Yes: they forbade calling a move off, and the manager destroyed a healthy voter instead. The same change added "a voter was destroyed" | A target must also name three distinct voters, or "no joiner" would let one shrink |
+| `manager`: `an_old_disk_that_returns_resurrects_nothing` | expects no renewed replica if the successors never caught up | Yes, for the same reason. But a count of zero also holds for an empty node | It names the member that every chunk must have there |
+| `parvol`: NBD without TLS | `nbdinfo` must fail and list no export | Its first form was never committed. This one passes whatever the reason for the failure | LIST, INFO and GO must each be answered "TLS required" on the wire |
+| [operate.md](../docs/operate.md): a majority is gone | the recipes, which are run as a test | They agree with C9. But `check` read only the first chunk, which need not be one that stalled, so `node trust` could have done nothing | `check` reads every chunk |
+| `io`: no write of a killed process lands after its successor's | the last assertion was dropped | It was blind, not wrong: with the lock made shared it still passes here 20 times in 20 | It is back, for disks that reorder more. **Only the exclusion of a live process is proved**; the rest is [measured](system-calls.md) |
+
+With both of its limits narrowed, the simulator passed its fixed seeds and 1,200 new ones.
+
+## Right as they are
+
+| Test | The change | Why it stands |
+|---|---|---|
+| `model`: `call_operator`, `is_beyond_repair` | healing may call the operator when no *voter* has a sound copy of an entry, by the present members or by pending ones; it used to be no host | A learner's copy cannot decide a slot, and [the protocol](../docs/protocol.md#damage) states this stall. Only liveness is excused: no disk that forgot is vouched for. In 20,000 walks the operator was called 376 times, always with a suspect present, and 16 of those only by the wider rule. The limit was missing from C10, and is there now |
+| `store`: a half-written batch in a rolled-back image | may be reported as damaged | The witness saw it acknowledged, so "absent" would break C10. The excuse covers only entries that were in flight in that image, and never a block |
+| `sim`: the manager stops only after its orders have arrived | before the demand for service with one node broken | A replica that was never made is no part of a majority. Storms still stop the manager at any moment. The limit was missing from C12, and is there now |
+| `node`: `a_long_absence_copies_only_what_changed` | counts from just before the absence | The warm-up may cause a copy too. The count must still be exactly 40 pages |
+| `nbd`: `silent_strangers_are_limited_and_lose_their_places` | strangers have a bound of their own | The design changed. The test also demands that a newcomer gets in past them, and the old bound has a new test |
+| `faults`: `was_missed` | a later read on the same connection shows that a trim vanished | It only guesses an order, which must then replay on a plain array, so it cannot pass a wrong history. A test holds both outcomes |
+| `faults`: the survey for holes | waits for half the bytes, not all | It only finds connections. `holes` fails unless holes were filled and skipped |
+| `faults`: `Load::perform` | repeats a request that failed | Needed with `--io-timeout`. Without that, any error to the last owner but ENOSPC on a write fails the history, and any error in an episode with no takeover or full disk fails the round |
