@@ -138,7 +138,10 @@ impl Replica {
             return Err(Refusal::Busy);
         }
         let admission = self.group.submit(command)?;
-        if admission == Admission::Pending && Lane::for_payload(bytes) == Lane::Small {
+        if admission == Admission::Pending
+            && Lane::for_payload(bytes) == Lane::Small
+            && !*parvol_types::trial::NO_DETOURS
+        {
             self.repeat(turn, command);
         }
         self.admit(turn, client, Asked::Command(command.epoch, command.seq), admission, payload);
