@@ -10,7 +10,7 @@ use std::time::Duration;
 use parvol_io::{Conn, Net};
 use parvol_types::control::Layout;
 use parvol_types::limits::{PAGE_LANE_BYTES, SMALL_LANE_BYTES};
-use parvol_types::{ChunkId, NodeId, Time, VolumeId, trial};
+use parvol_types::{ChunkId, NodeId, Time, VolumeId};
 use parvol_wire::{self as wire, Ask, Caller, Frame, Hello, Payload, Request, Response};
 use tracing::{debug, warn};
 
@@ -134,11 +134,6 @@ impl Links {
     ) -> Conn {
         let link = self.links.get_mut(&node).expect("a reachable node has an address");
         link.quiet_since.get_or_insert(now);
-        let lane = match lane {
-            _ if *trial::ONE_CONNECTION => Lane::Control,
-            Lane::Pages if *trial::STRIPED_PAGES && request.tag.is_multiple_of(2) => Lane::Bulk,
-            _ => lane,
-        };
         let conn = *link.lanes[lane as usize].get_or_insert_with(|| {
             let conn = net.connect_node(node, link.address);
             wire::send(net, conn, &self.hello);

@@ -12,7 +12,7 @@ use parvol_consensus::{Body, Links, Message};
 use parvol_io::{Conn, Net};
 use parvol_types::control::NodeAddress;
 use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_LANE_BYTES, SPARE_BACKLOG_BYTES};
-use parvol_types::{NodeId, Time, trial};
+use parvol_types::{NodeId, Time};
 use parvol_wire::{Hello, Payload};
 
 use crate::detour::Detour;
@@ -71,7 +71,6 @@ enum Health {
 struct Peer {
     address: SocketAddr,
     lanes: [Option<Conn>; LANES],
-    pages: u64,
     acks: Detour,
     small: Detour,
     health: Health,
@@ -145,12 +144,7 @@ impl Peers {
             peer.next_ping = on_the_beat(now, BUSY_PING);
             self.next_due = Some(now);
         }
-        peer.pages += u64::from(lane == Lane::Page);
-        let way = match lane {
-            _ if *trial::ONE_CONNECTION => Lane::Control,
-            Lane::Page if *trial::STRIPED_PAGES && peer.pages % 2 == 0 => Lane::Large,
-            _ => peer.spare_for(net, now, lane, message).unwrap_or(lane),
-        };
+        let way = peer.spare_for(net, now, lane, message).unwrap_or(lane);
         if let Some(conn) = self.dial(net, to, way)
             && (lane != Lane::Control || net.unsent_bytes(conn) as u64 <= PEER_BACKLOG_BYTES)
         {
@@ -297,7 +291,6 @@ impl Peer {
         Self {
             address,
             lanes: [None; LANES],
-            pages: 0,
             acks: Detour::default(),
             small: Detour::default(),
             health: Health::Up,

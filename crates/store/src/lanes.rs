@@ -84,8 +84,7 @@ struct Lane {
 impl Lane {
     /// Whether a full batch waits for a disk that is slow, and could be given more.
     fn is_falling_behind(&self, flights: &BTreeMap<u64, Flight>, now: Time) -> bool {
-        !*parvol_types::trial::SHALLOW_DISK
-            && self.queue.len() > 1
+        self.queue.len() > 1
             && self.in_flight < SLOW_DISK_DEPTH
             && flights.first_key_value().is_some_and(|(_, oldest)| now - oldest.started > SLOW_DISK)
     }

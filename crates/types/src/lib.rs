@@ -9,7 +9,6 @@ pub mod meters;
 mod range;
 pub mod request;
 mod time;
-pub mod trial;
 
 pub use histogram::Histogram;
 pub use ids::*;

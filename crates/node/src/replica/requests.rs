@@ -138,10 +138,7 @@ impl Replica {
             return Err(Refusal::Busy);
         }
         let admission = self.group.submit(command)?;
-        if admission == Admission::Pending
-            && Lane::for_payload(bytes) == Lane::Small
-            && !*parvol_types::trial::NO_DETOURS
-        {
+        if admission == Admission::Pending && Lane::for_payload(bytes) == Lane::Small {
             self.repeat(turn, command);
         }
         self.admit(turn, client, Asked::Command(command.epoch, command.seq), admission, payload);
