@@ -7,6 +7,7 @@ mod mend;
 mod requests;
 mod steering;
 mod timer;
+mod witness;
 
 use std::collections::VecDeque;
 
@@ -18,6 +19,7 @@ use parvol_wire::Payload;
 use rand::Rng;
 
 pub(crate) use self::requests::Client;
+pub(crate) use self::witness::RECORD_TERM;
 use crate::host::{Host, Purpose, Reading, Turn};
 use crate::peers::Lane;
 use crate::saved::{self, SavedReplica};
@@ -37,6 +39,7 @@ pub(crate) struct Replica {
     mending: Option<Box<mend::Mending>>,
     mended_at: Option<Time>,
     steering: steering::Steering,
+    records: witness::Records,
 }
 
 impl Replica {
@@ -59,6 +62,7 @@ impl Replica {
             incoming: None,
             mending: None,
             mended_at: None,
+            records: Default::default(),
         }
     }
 
@@ -83,6 +87,7 @@ impl Replica {
             }
         }
         self.fresh.clear();
+        self.drop_records(turn.host);
 
         let waits_for = self.group.timer(&turn.links());
         let due = self.timer.set(turn.host, waits_for, self.group.term());
