@@ -56,10 +56,6 @@ pub(crate) struct Router {
     first_new: CallId,
     sweep_at: Option<Time>,
     answers: VecDeque<Answered>,
-    /// Whether small writes go to every replica. NOT SAFE: no election reads the records yet.
-    is_direct: bool,
-    /// Writes that a majority has recorded.
-    pub witnessed: VecDeque<RequestId>,
 }
 
 impl Router {
@@ -75,8 +71,6 @@ impl Router {
             first_new: first,
             sweep_at: None,
             answers: VecDeque::new(),
-            is_direct: std::env::var_os("PARVOL_UNSAFE_DIRECT").is_some(),
-            witnessed: VecDeque::new(),
         }
     }
 
@@ -154,7 +148,6 @@ impl Router {
         let mut due = None;
         for (_, call) in self.calls.range_mut(self.first_new..) {
             call.made = now;
-            call.is_direct = self.is_direct;
             let route = &self.routes[call.chunk()];
             let again = match route.leader(now, &self.links) {
                 Some(leader) => call.send(now, net, &mut self.links, leader, route).min(now + WATCH_EVERY),
@@ -189,11 +182,6 @@ impl Router {
                 call.recall();
                 let resume_at = route.busy(now, now - call.made, call.payload.len());
                 self.sweep_by(resume_at);
-            }
-            Ok(Answer::Witnessed { term, admitted }) => {
-                if call.witnessed(node, term, admitted) {
-                    self.witnessed.extend(call.request);
-                }
             }
             Ok(answer) if !call.accepts(&answer, &payload) => {
                 warn!(%node, "hanging up: a node's answer does not fit the request");

@@ -1,7 +1,7 @@
 //! One attachment: requests in, completions out.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use parvol_io::{Net, NetEvent};
@@ -16,7 +16,7 @@ use crate::job::Job;
 use crate::router::{Answered, Router};
 use crate::session::Sessions;
 use crate::takeover::Takeover;
-use crate::{Completion, Failure, LayoutError, Reply, Request, RequestId, layout};
+use crate::{Completion, Failure, LayoutError, Request, RequestId, layout};
 
 /// A request this old is copied out of the buffer that it arrived in, which it would keep alive.
 const DETACH_AFTER: Duration = Duration::from_millis(200);
@@ -77,7 +77,6 @@ pub struct Volume {
     awaited: Load,
     overdue: Load,
     completions: VecDeque<Completion>,
-    answered_early: BTreeSet<RequestId>,
     meters: VolumeMeters,
 }
 
@@ -102,7 +101,6 @@ impl Volume {
             awaited: Load::default(),
             overdue: Load::default(),
             completions: VecDeque::new(),
-            answered_early: BTreeSet::new(),
             meters: VolumeMeters::default(),
         })
     }
@@ -198,12 +196,6 @@ impl Volume {
     /// Takes one piece of news. News of connections that are not the volume's is ignored.
     pub fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
         self.sessions.router.handle(now, net, event);
-        while let Some(id) = self.sessions.router.witnessed.pop_front() {
-            // It keeps its claim until the leader's answer, so overlapping requests still wait or name it.
-            if self.jobs.get(&id).is_some_and(|job| !job.is_overdue()) && self.answered_early.insert(id) {
-                self.completions.push_back(Completion { id, result: Ok(Reply::Done) });
-            }
-        }
         while let Some(answered) = self.sessions.router.poll() {
             self.answered(now, answered);
         }
@@ -318,9 +310,7 @@ impl Volume {
             self.awaited.remove(&job);
             let result = job.into_result();
             self.meters.failures += u64::from(result.is_err());
-            if !self.answered_early.remove(&id) {
-                self.completions.push_back(Completion { id, result });
-            }
+            self.completions.push_back(Completion { id, result });
         }
     }
 }

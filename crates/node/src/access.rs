@@ -27,9 +27,7 @@ pub(crate) fn may_ask(standing: Standing, ask: &Ask) -> bool {
         (Standing::Unchecked, _)
         | (Standing::Admin, Ask::Digest { .. })
         | (Standing::Owner(..), Ask::Lead) => true,
-        (Standing::Owner(_, granted), Ask::Command(command) | Ask::Witness(command)) => {
-            command.epoch == granted
-        }
+        (Standing::Owner(_, granted), Ask::Command(command)) => command.epoch == granted,
         (
             Standing::Owner(_, granted),
             Ask::Fence(epoch) | Ask::Read { epoch, .. } | Ask::Extents { epoch, .. },

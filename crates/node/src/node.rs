@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::host::{Host, Purpose, Store, Turn};
 use crate::inbound::Inbound;
-use crate::replica::{RECORD_TERM, Replica};
+use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::saved::{self, SavedNode, SavedReplica};
 use crate::scrub::Scrub;
@@ -286,11 +286,6 @@ fn on_store_event(
     event: Event,
 ) -> io::Result<()> {
     match event {
-        Event::Appended { chunk, id } if id.term == RECORD_TERM => {
-            if let Some(replica) = replicas.touch(chunk) {
-                replica.on_recorded(turn, id);
-            }
-        }
         Event::Appended { chunk, id } => {
             if let Some(replica) = replicas.touch(chunk) {
                 replica.on_appended(turn.host, id);

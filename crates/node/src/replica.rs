@@ -7,7 +7,6 @@ mod mend;
 mod requests;
 mod steering;
 mod timer;
-mod witness;
 
 use std::collections::VecDeque;
 
@@ -19,7 +18,6 @@ use parvol_wire::Payload;
 use rand::Rng;
 
 pub(crate) use self::requests::Client;
-pub(crate) use self::witness::RECORD_TERM;
 use crate::host::{Host, Purpose, Reading, Turn};
 use crate::peers::Lane;
 use crate::saved::{self, SavedReplica};
@@ -39,7 +37,6 @@ pub(crate) struct Replica {
     mending: Option<Box<mend::Mending>>,
     mended_at: Option<Time>,
     steering: steering::Steering,
-    records: witness::Records,
 }
 
 impl Replica {
@@ -62,7 +59,6 @@ impl Replica {
             incoming: None,
             mending: None,
             mended_at: None,
-            records: Default::default(),
         }
     }
 
@@ -87,7 +83,6 @@ impl Replica {
             }
         }
         self.fresh.clear();
-        self.drop_records(turn.host);
 
         let waits_for = self.group.timer(&turn.links());
         let due = self.timer.set(turn.host, waits_for, self.group.term());

@@ -1,7 +1,7 @@
 //! What callers say first, and what gateways and nodes say after that. Ranges are relative to the chunk.
 
 use parvol_types::request::{Command, Outcome, Refusal};
-use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, Index, NodeId, Range, Term, VolumeId};
+use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, Index, NodeId, Range, VolumeId};
 use serde::{Deserialize, Serialize};
 
 /// The first frame of every connection. It has no reply: a node that dislikes it hangs up.
@@ -72,9 +72,6 @@ pub enum Ask {
     /// The client cannot reach the leader, though this replica can, and asks it to request the
     /// leadership. Answered by [`Refusal::Busy`].
     Lead,
-    /// A command for every replica to record, which the leader also takes as a [`Ask::Command`].
-    /// Answered by [`Answer::Witnessed`], or not at all.
-    Witness(Command),
 }
 
 /// From a node to a client, on the connection that carried the request.
@@ -113,11 +110,4 @@ pub enum Answer {
     },
     /// Answers a ping.
     Pong,
-    /// A command is on this replica's disk.
-    Witnessed {
-        /// The replica's term once it was.
-        term: Term,
-        /// Whether it leads that term, and has given the command a slot.
-        admitted: bool,
-    },
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parvol_io::{Conn, Net};
 use parvol_types::limits::{MAX_EXTENTS, SECTOR_BYTES};
 use parvol_types::request::{Op, Outcome};
-use parvol_types::{NodeId, Range, Term, Time};
+use parvol_types::{NodeId, Range, Time};
 use parvol_wire::{Answer, Ask, Payload, Request};
 
 use super::route::Route;
@@ -47,9 +47,6 @@ pub(super) struct Call {
     /// How often it has been sent, to any node.
     copies: u32,
     sent: Option<Sent>,
-    pub is_direct: bool,
-    /// Who has recorded it, in which term, and whether as the leader.
-    witnesses: Vec<(NodeId, Term, bool)>,
 }
 
 impl Call {
@@ -60,17 +57,7 @@ impl Call {
             Ask::Extents { .. } => Lane::Pages,
             _ => Lane::Control,
         };
-        Self {
-            request,
-            message,
-            payload,
-            made: Time::default(),
-            lane,
-            copies: 0,
-            sent: None,
-            is_direct: false,
-            witnesses: Vec::new(),
-        }
+        Self { request, message, payload, made: Time::default(), lane, copies: 0, sent: None }
     }
 
     pub fn chunk(&self) -> usize {
@@ -92,22 +79,6 @@ impl Call {
         self.sent.filter(|_| self.lane == Lane::Small).map(|sent| now - sent.first)
     }
 
-    /// The first copy of a small write that overlaps no unanswered one goes to every replica.
-    fn for_witnesses(&self) -> Option<Request> {
-        let Ask::Command(command) = &self.message.ask else { return None };
-        let is_free = matches!(command.op, Op::Write(_)) && command.after.is_empty();
-        (self.is_direct && self.copies == 0 && self.lane == Lane::Small && is_free)
-            .then(|| Request { ask: Ask::Witness(command.clone()), ..self.message })
-    }
-
-    /// Whether this has just made two witnesses of one term, the leader among them.
-    pub fn witnessed(&mut self, node: NodeId, term: Term, admitted: bool) -> bool {
-        let agrees = |&(other, its_term, led): &_| other != node && its_term == term && (admitted || led);
-        let is_enough = self.witnesses.iter().any(agrees);
-        self.witnesses.push((node, term, admitted));
-        is_enough && std::mem::take(&mut self.is_direct)
-    }
-
     /// Sends a copy, and says when to think about another.
     pub fn send(
         &mut self,
@@ -117,16 +88,7 @@ impl Call {
         node: NodeId,
         route: &Route,
     ) -> Time {
-        let direct = self.for_witnesses();
-        let conn =
-            links.send(now, net, (node, self.lane), direct.as_ref().unwrap_or(&self.message), &self.payload);
-        if let Some(direct) = &direct {
-            for &other in route.replicas.iter().filter(|&&other| other != node) {
-                if links.is_reachable(now, other) {
-                    links.send(now, net, (other, self.lane), direct, &self.payload);
-                }
-            }
-        }
+        let conn = links.send(now, net, (node, self.lane), &self.message, &self.payload);
         let (first, earlier) = self.sent.map_or((now, 0), |sent| (sent.first, sent.copies));
         let wait = if self.lane == Lane::Small && self.copies < QUICK_COPIES {
             route.small_patience() * (1 << self.copies)

@@ -30,7 +30,7 @@ const FIRST_SMALL_LATENCY: Duration = Duration::from_millis(2);
 
 #[derive(Debug)]
 pub(super) struct Route {
-    pub replicas: Vec<NodeId>,
+    replicas: Vec<NodeId>,
     leader: Option<NodeId>,
     /// The last node said to lead, which the layout may not know as a replica yet.
     hint: Option<NodeId>,

@@ -94,10 +94,6 @@ impl Replica {
             Ask::Read { epoch, range } => self.start_read(turn.host, epoch, range).map(Some),
             Ask::Extents { epoch, range } => self.start_extents(turn.host, epoch, range).map(Some),
             Ask::Digest { range } => self.start_digest(turn.host, range).map(Some),
-            Ask::Witness(ref command) => {
-                let admitted = self.submit(turn, client, command, payload).is_ok();
-                return self.witness(turn.host, client, command, payload, admitted);
-            }
             Ask::Ping => return client.answer(turn, Ok(Answer::Pong)),
             Ask::Lead => {
                 self.volunteer(turn.host);
