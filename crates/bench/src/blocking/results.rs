@@ -10,7 +10,7 @@ use super::condition::{Condition, Goal};
 use super::network::Packets;
 use super::{FULL_DEPTH, ORDERINGS};
 use crate::options::Options;
-use crate::report::{DELIVERED, Run, Spread};
+use crate::report::{DELIVERED, Figures, Run, Spread};
 use crate::workload::{Job, Workload};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -64,12 +64,9 @@ impl Trial {
 impl fmt::Display for Trial {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { case, run, packets, delayed } = self;
-        write!(
-            f,
-            "{case} {run}, p99.9 {:.0} us; {} dropped, {delayed} delayed",
-            self.p999_us(),
-            packets.dropped
-        )
+        let Figures { p999_us, max_us, .. } = run.streams[0];
+        write!(f, "{case} {run}, p99.9 {p999_us:.0} us, max {max_us:.0} us; ")?;
+        write!(f, "{} dropped, {delayed} delayed", packets.dropped)
     }
 }
 
