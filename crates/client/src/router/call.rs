@@ -91,7 +91,7 @@ impl Call {
         let conn = links.send(now, net, (node, self.lane), &self.message, &self.payload);
         let (first, earlier) = self.sent.map_or((now, 0), |sent| (sent.first, sent.copies));
         let wait = if self.lane == Lane::Small && self.copies < QUICK_COPIES {
-            route.small_patience() * (1 << self.copies)
+            route.small_patience() * self.copies.max(1)
         } else {
             (if self.lane == Lane::Bulk { BULK_PATIENCE } else { PATIENCE })
                 * (1 << earlier.min(MOST_DOUBLINGS))

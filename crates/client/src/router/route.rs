@@ -26,6 +26,7 @@ const LONGEST_REST: Duration = Duration::from_millis(400);
 const REST_NANOS_PER_BYTE: u64 = 10;
 
 const SHORTEST_SMALL_PATIENCE: Duration = Duration::from_millis(2);
+const LEAST_SMALL_LATENCY: Duration = Duration::from_micros(100);
 const FIRST_SMALL_LATENCY: Duration = Duration::from_millis(2);
 
 #[derive(Debug)]
@@ -40,7 +41,8 @@ pub(super) struct Route {
     cut_off_since: Option<Time>,
     /// Calls that were refused as busy wait until then, and go together so that they keep their order.
     resume_at: Time,
-    /// A moving average of what small calls take.
+    /// Follows the median of what small calls take. A mean would rise with every lost packet, and
+    /// blunt the reaction to the next.
     small_latency: Duration,
 }
 
@@ -75,8 +77,8 @@ impl Route {
         self.last_answer = now;
         self.cut_off_since = None;
         if let Some(latency) = small_latency {
-            // One stall must not blunt the reaction to the next.
-            self.small_latency = (self.small_latency * 15 + latency.min(self.small_patience() * 2)) / 16;
+            let usual = self.small_latency;
+            self.small_latency = latency.clamp(usual * 7 / 8, usual * 9 / 8).max(LEAST_SMALL_LATENCY);
         }
     }
 
