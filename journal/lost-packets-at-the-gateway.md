@@ -36,3 +36,6 @@ the lowered timeout it costs about 20, which is still two hundred times a local 
 The first version gave a call its quick copies again each time it was sent anew. A node with a full
 disk keeps each copy for a while before it refuses it, so that tripled the traffic to the node least
 able to take it. A call now has three in its life.
+
+The wait later came to follow the median, and a repeat now also helps between nodes: see
+[head-of-line-blocking.md](head-of-line-blocking.md).
