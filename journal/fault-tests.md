@@ -119,3 +119,9 @@ Of the 3,121 elections, 3,120 met a hole. Each hole was filled from the other fo
 | Elections in 10 minutes of pages | 0 | 0, but on tmpfs, at 16,192 pages/s |
 | Restart, until every chunk serves | 3 s with 10 GiB | 287 ms (280 to 919), but with 3 GiB |
 | Log p99 during a rebuild | 2x | not settled: 2.85x at 232 MB/s on tmpfs; 0.73x at 120 MB/s on the disk, whose "quiet" p99 was 73 ms |
+
+## A mark that outlived its truth
+Two reviews found the same hole by reading. A node that started while no manager answered left its clean-shutdown mark
+with them. If it then acknowledged writes, lost power and was restored to that shutdown, the mark cleared it. Letting peers
+void the mark only narrows the hole, since the peer that knows may be the one that is down. So such a node now waits for a
+manager. That costs a little of C12, and only time.

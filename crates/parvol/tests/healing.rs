@@ -144,6 +144,25 @@ fn after_a_clean_shutdown_a_machine_votes_at_once() {
 }
 
 #[test]
+fn a_node_does_not_touch_its_disk_while_a_manager_may_still_vouch_for_it() {
+    let (mut cluster, attachment) = with_data("");
+    cluster.signal("node-1", Signal::TERM);
+    cluster.signal("manager", Signal::KILL);
+    let store = || fs::read(cluster.path("node-1/store")).unwrap();
+    let before = store();
+    let run = format!("node run --config {}", cluster.path("node-1.toml").display());
+    let node = harness::Process::spawn(&mut cluster.command(&run), cluster.path("waiting.log"));
+    wait_until("it says why it waits", || node.log().contains("waiting for a manager"));
+    sweep(&attachment, "write", 2);
+    assert!(store() == before);
+
+    cluster.restart("manager");
+    cluster.wait_healthy();
+    cluster.signal("node-2", Signal::KILL);
+    sweep(&attachment, "read", 2);
+}
+
+#[test]
 fn after_a_power_cut_a_machine_waits_for_the_operator_and_status_says_so() {
     let (mut cluster, attachment) = with_data("");
     cluster.signal("node-1", Signal::KILL);

@@ -1,19 +1,19 @@
-//! `parvol node run`: the event loop of a storage node. It starts and serves without a manager (C12).
+//! `parvol node run`: the event loop of a storage node. It serves without a manager (C12), and
+//! starts without one unless it has left a [`mark`] with them.
 
 mod control;
+mod mark;
 
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use parvol_io::{Disk, MappedWitness, Polling, Reactor, Witness, now};
+use parvol_io::{Disk, MappedWitness, Polling, Reactor, now};
 use parvol_manager::api::{Farewell, Location};
 use parvol_manager::metrics::{NodeFigures, Page};
-use parvol_manager::remote::Managers;
 use parvol_manager::reporter::Reporter;
 use parvol_node::{CleanMark, Config, Disobeyed, Node, StoreOptions};
 use parvol_tls::{Callers, Role, Shield};
@@ -21,18 +21,13 @@ use parvol_types::{Incarnation, NodeId};
 use tracing::{error, info, warn};
 
 use self::control::{Control, Request};
+use self::mark::Mark;
 use super::metrics;
 use crate::cli::Global;
 use crate::config::{self, NodeConfig, Ordering};
 use crate::mailbox::Mailbox;
 use crate::process::{self, PidFile};
 use crate::security;
-
-/// How long a node waits for a manager to hand over its mark, when it has nothing else to prove its disk
-/// with, or to take it.
-const MARK_PATIENCE: Duration = Duration::from_secs(3);
-/// How long it waits for each manager when the mark only has to be forgotten.
-const MARK_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub fn run(global: &Global) -> Result<()> {
     let (config, base) = global.load::<NodeConfig>()?;
@@ -56,22 +51,25 @@ pub fn run(global: &Global) -> Result<()> {
         })?;
     }
 
-    let mut node = open(&config, base, &mut reactor, &managers)?;
+    let data = base.join(&config.data);
+    let mark = Mark::new(config.id, if data.exists() && !data.is_dir() { base } else { &data }, &managers);
+    let left = mark.take(|| !requests.try_iter().any(|request| matches!(request, Request::Stop)))?;
+    let mut node = open(&config, base, &mut reactor, left)?;
     let listening = reactor.net().listen_tcp(config.listen);
     listening.with_context(|| format!("cannot listen on {}", config.listen))?;
     let (report, incarnation) = (node.report(), Incarnation(rand::random()));
     info!("node {} listens on {} and holds {} replicas", config.id, config.listen, report.replicas.len());
-    let control = Control::start(managers.clone(), Reporter::new(location, incarnation), mailbox)?;
+    let control = Control::start(managers, Reporter::new(location, incarnation), mailbox)?;
 
     let failed = "the disk failed and is retired; replace it, and its replicas are rebuilt";
     let shield = Shield::new(credential, None, Callers::Cluster);
     serve(&mut node, &mut reactor, shield, &requests, &control).context(failed)?;
     // Peers fail over as soon as the sockets close.
     drop((reactor, requests, control));
-    let CleanMark(mark) = node.close().context(failed)?;
-    let farewell = Farewell { disk: report.disk, incarnation, mark: mark.to_vec() };
-    if let Err(error) = managers.with_timeout(MARK_PATIENCE).leave_farewell(config.id, &farewell) {
-        warn!("if this machine restarts, the node must catch up before it votes, since {error}");
+    let CleanMark(words) = node.close().context(failed)?;
+    let farewell = Farewell { disk: report.disk, incarnation, mark: words.to_vec() };
+    if let Err(error) = mark.leave(&farewell) {
+        warn!("if this machine restarts, the node must catch up before it votes, since {error:#}");
     }
     info!("node {} has stopped", config.id);
     Ok(())
@@ -106,7 +104,7 @@ fn serve(
     }
 }
 
-fn open(config: &NodeConfig, base: &Path, reactor: &mut Reactor, managers: &Managers) -> Result<Node> {
+fn open(config: &NodeConfig, base: &Path, reactor: &mut Reactor, mark: Option<CleanMark>) -> Result<Node> {
     let data = base.join(&config.data);
     let path = store_path(&data).with_context(|| format!("cannot use {}", data.display()))?;
     let disk = reactor.open_disk(&path)?;
@@ -119,15 +117,7 @@ fn open(config: &NodeConfig, base: &Path, reactor: &mut Reactor, managers: &Mana
     if disk.is_device() {
         options.capacity_bytes = options.capacity_bytes.min(disk.size_bytes());
     }
-    // Asking makes the manager forget the mark, which must not outlive the disk's next write.
-    let needed = witness.get().is_none() && disk.size_bytes() > 0;
-    let asking =
-        if needed { managers.with_patience(MARK_PATIENCE) } else { managers.with_timeout(MARK_TIMEOUT) };
-    let farewell = asking.take_farewell(config.id).unwrap_or_else(|error| {
-        warn!("starting alone, since {error}");
-        None
-    });
-    options.clean_mark = farewell.and_then(|farewell| farewell.mark.try_into().ok()).map(CleanMark);
+    options.clean_mark = mark;
 
     let ordering = match config.ordering {
         Ordering::Parallel => parvol_node::Ordering::Parallel,
