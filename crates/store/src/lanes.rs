@@ -2,7 +2,7 @@
 //! so a log append never waits behind a page, nor a page behind a copy.
 //!
 //! A payload gets its place at once, since it may be applied before it is written. It joins the last
-//! batch of its lane if that has not left yet: what is waiting is batched, and nothing waits for it.
+//! batch of its lane if that has not left yet: what is waiting is batched, and no timer waits for more.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -44,8 +44,8 @@ const _: () = assert!(DEPTHS[SMALL] + SLOW_DISK_DEPTH <= BATCHES_IN_FLIGHT);
 
 #[derive(Default)]
 struct Batch {
-    /// The block of its header, if it has one.
-    header: Option<u32>,
+    /// The blocks set aside for its header, which is the last of them.
+    header: Option<Run>,
     body: Vec<u8>,
     entries: Vec<(ChunkId, EntryId)>,
     /// Each piece and its block, pinned until written.
@@ -66,10 +66,10 @@ struct Flight {
     started: Time,
 }
 
-/// A header that recovery may need, which keeps its block pinned and its segment named.
+/// A header that recovery may need, which keeps its blocks pinned and its segment named.
 struct Unjournaled {
     number: u64,
-    block: u32,
+    header: Run,
     last: Position,
 }
 
@@ -87,6 +87,13 @@ impl Lane {
         self.queue.len() > 1
             && self.in_flight < SLOW_DISK_DEPTH
             && flights.first_key_value().is_some_and(|(_, oldest)| now - oldest.started > SLOW_DISK)
+    }
+
+    /// Whether its only batch should grow until the one in flight has landed. While the pieces join
+    /// up, that costs the disk fewer operations, and so leaves fewer in the way of a log append.
+    fn is_gathering(&self) -> bool {
+        let joins_up = |batch: &Batch| 2 * joined(&batch.parts).count() <= batch.parts.len() + 1;
+        self.in_flight > 0 && self.queue.len() == 1 && self.queue.front().is_some_and(joins_up)
     }
 }
 
@@ -131,11 +138,11 @@ impl Lanes {
                 && batch.payload_bytes + payload_bytes <= BATCH_BYTES
         });
         if !joins {
-            let Some(block) = self.place_header(lane, (blocks as u32).min(PIECE_BLOCKS), space) else {
+            let Some(header) = self.place_header(lane, (blocks as u32).min(PIECE_BLOCKS), space) else {
                 return false;
             };
             self.lanes[lane].queue.push_back(Batch {
-                header: Some(block),
+                header: Some(header),
                 first: position,
                 ..Batch::default()
             });
@@ -158,21 +165,23 @@ impl Lanes {
         self.place(BACKGROUND, position, payload, space)
     }
 
-    /// Right before the first piece if both fit, so that they are one write.
-    fn place_header(&mut self, lane: usize, piece_blocks: u32, space: &mut Space) -> Option<u32> {
+    /// Right before the first piece if both fit, so that they are one write. Among pages it takes a
+    /// whole piece's room: a lone block, once freed, would be a gap that no page fits.
+    fn place_header(&mut self, lane: usize, piece_blocks: u32, space: &mut Space) -> Option<Run> {
         let cursor = &mut self.lanes[lane].cursor;
         // A log append wastes a block or two to be one write. A page does not waste a page's worth.
         if cursor.len < piece_blocks + u32::from(lane == SMALL) {
             space.unpin(std::mem::take(cursor));
             *cursor = self.intake.next_run()?;
         }
-        if cursor.len > piece_blocks {
-            return Some(cursor.take(1).start);
+        let header_blocks = if lane == PAGES { PIECE_BLOCKS } else { 1 };
+        if cursor.len >= header_blocks + piece_blocks {
+            return Some(cursor.take(header_blocks));
         }
         if self.lone_headers.len == 0 {
             self.lone_headers = self.intake.next_run()?;
         }
-        Some(self.lone_headers.take(1).start)
+        Some(self.lone_headers.take(1))
     }
 
     fn place(&mut self, lane: usize, position: Position, payload: &Bytes, space: &mut Space) -> Pieces {
@@ -232,13 +241,15 @@ impl Lanes {
         for (index, lane) in self.lanes.iter_mut().enumerate() {
             let depth = DEPTHS[if awaited { index.min(LARGE) } else { index }];
             while (lane.in_flight < depth || index == PAGES && lane.is_falling_behind(&self.flights, now))
+                && !(index == PAGES && lane.is_gathering())
                 && let Some(batch) = lane.queue.pop_front()
             {
                 let mut parts = Vec::with_capacity(batch.parts.len() + 1);
-                let number = batch.header.map(|block| {
+                let number = batch.header.map(|header| {
+                    let block = header.end() - 1;
                     let number = self.next_number;
                     self.next_number += 1;
-                    self.unjournaled.push_back(Unjournaled { number, block, last: batch.last });
+                    self.unjournaled.push_back(Unjournaled { number, header, last: batch.last });
                     parts.push((block, Header { session, number, durable, block }.encode(&batch.body)));
                     number
                 });
@@ -318,10 +329,10 @@ impl Lanes {
     /// Every segment that has, or may get, a header that a journal ending at `position` leaves needed.
     pub fn segments_after(&self, position: Position) -> Vec<u32> {
         let written =
-            self.unjournaled.iter().skip_while(|batch| batch.last <= position).map(|batch| batch.block);
+            self.unjournaled.iter().skip_while(|batch| batch.last <= position).map(|batch| batch.header);
         let queued = self.lanes.iter().flat_map(|lane| &lane.queue).filter_map(|batch| batch.header);
         let cursors = [self.lanes[SMALL].cursor, self.lanes[PAGES].cursor, self.lone_headers];
-        let runs = written.chain(queued).map(Run::block).chain(cursors).chain(self.intake.runs());
+        let runs = written.chain(queued).chain(cursors).chain(self.intake.runs());
         let mut segments: Vec<u32> = runs.filter(|run| run.len > 0).map(Run::segment).collect();
         segments.dedup();
         segments.sort_unstable();
@@ -332,7 +343,7 @@ impl Lanes {
     pub fn committed(&mut self, durable: Position, space: &mut Space) {
         self.intake.committed();
         while let Some(batch) = self.unjournaled.front().filter(|batch| batch.last <= durable) {
-            space.unpin(Run::block(batch.block));
+            space.unpin(batch.header);
             self.unjournaled.pop_front();
         }
     }
