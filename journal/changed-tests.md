@@ -31,3 +31,11 @@ With both of its limits narrowed, the simulator passed its fixed seeds and 1,200
 | `faults`: `was_missed` | a later read on the same connection shows that a trim vanished | It only guesses an order, which must then replay on a plain array, so it cannot pass a wrong history. A test holds both outcomes |
 | `faults`: the survey for holes | waits for half the bytes, not all | It only finds connections. `holes` fails unless holes were filled and skipped |
 | `faults`: `Load::perform` | repeats a request that failed | Needed with `--io-timeout`. Without that, any error to the last owner but ENOSPC on a write fails the history, and any error in an episode with no takeover or full disk fails the round |
+
+## Changed by the review itself
+
+`dead-connections` failed once, on a fresh Debian and a very busy machine, before it had made any fault. It took the
+chunks that node 1 led just after the volume was made. Node 1 had won no first election and was handed its share
+seconds later, so the set-up waited for the traffic of no writes. Nothing promises who leads first. That scenario,
+`holes` and `repair-on-read` now wait until the leaders have stayed as they are for longer than a hand-over takes.
+Their faults and demands are unchanged.

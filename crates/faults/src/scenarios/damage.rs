@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
-use super::{STALL, replicas};
+use super::{STALL, lasting_leaders, replicas};
 use crate::history::{Moment, Verb};
 use crate::lab::cluster::Plan;
 use crate::lab::network::Host;
@@ -39,7 +39,7 @@ fn expect_mended(rig: &mut Rig, node: u32, write: Moment) -> Result<()> {
 
 pub fn repair_on_read() -> Result<Tally> {
     Rig::run(&Plan::default(), Shape { chunks: 1, ..Shape::default() }, |rig| {
-        let (write, leader) = (plant(rig)?, replicas(0)?[0]);
+        let (write, leader) = (plant(rig)?, lasting_leaders()?[0]);
         damage(rig, &[leader], write)?;
         rig.probe(Verb::Read, [0])?.served()?;
         expect_mended(rig, leader, write)

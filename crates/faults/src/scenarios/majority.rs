@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
-use super::{STALL, expect_stall, replicas};
+use super::{STALL, expect_stall, lasting_leaders, replicas};
 use crate::Tally;
 use crate::fault::Fault;
 use crate::history::Verb;
@@ -17,8 +17,7 @@ use crate::rig::{CRUISE, Rig, Shape, VOLUME};
 /// A leader dies. Of its acknowledged writes each follower has only some, and of others neither has any.
 pub fn holes() -> Result<Tally> {
     Rig::run(&Plan::default(), Shape { chunks: 24, ..Shape::default() }, |rig| {
-        let led = admin::chunks(VOLUME)?.into_iter().filter(|chunk| chunk.leader == Some(1));
-        let holes = Holes::survey(rig, 1, &led.map(|chunk| chunk.index).collect::<Vec<_>>())?;
+        let holes = survey_node_1(rig)?;
         let first_cure = holes.interleave(rig)?;
         let (second_cure, stranded) = holes.strand(rig)?;
         rig.cluster.kill(&[1])?;
@@ -29,6 +28,13 @@ pub fn holes() -> Result<Tally> {
         first_cure(rig).and(second_cure(rig))?;
         rig.cluster.start_node(1)
     })
+}
+
+fn survey_node_1(rig: &Rig) -> Result<Holes> {
+    let led = (0..).zip(lasting_leaders()?).filter(|&(_, leader)| leader == 1);
+    let led: Vec<_> = led.map(|(chunk, _)| chunk).collect();
+    ensure!(!led.is_empty(), "node 1 was never given its share to lead");
+    Holes::survey(rig, 1, &led)
 }
 
 /// Two nodes die. The chunks that they share stall, the others go on, and one node's return is enough.
@@ -63,8 +69,7 @@ pub fn no_majority() -> Result<Tally> {
 /// through. New connections would work.
 pub fn dead_connections() -> Result<Tally> {
     Rig::run(&Plan::default(), Shape::default(), |rig| {
-        let led = admin::chunks(VOLUME)?.into_iter().filter(|chunk| chunk.leader == Some(1));
-        let holes = Holes::survey(rig, 1, &led.map(|chunk| chunk.index).collect::<Vec<_>>())?;
+        let holes = survey_node_1(rig)?;
         let _for_good = holes.stop_pages(rig)?;
         rig.expect_service().context("with a leader's connections dead")?;
 

@@ -13,12 +13,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 
 use crate::Tally;
-use crate::lab::admin;
+use crate::lab::{admin, pass, wait_for};
 use crate::load::Tickets;
 use crate::rig::VOLUME;
 
 /// How long a request must go unanswered to count as stalled. Many times what a failover takes.
 const STALL: Duration = Duration::from_secs(3);
+/// Longer than a leader stays before it hands over to the one that the manager prefers.
+const HAND_OVER: Duration = Duration::from_secs(4);
 
 /// One story.
 pub struct Scenario {
@@ -66,6 +68,20 @@ fn expect_stall(tickets: &mut Tickets) -> Result<()> {
     let ended = tickets.ended_within(STALL);
     ensure!(ended.is_empty(), "a request should have stalled: {}", ended[0]);
     Ok(())
+}
+
+/// Each chunk's leader, for a story that depends on it. Any replica may win the first election, so for
+/// a few seconds a node may lead nothing, or be about to lose what it leads.
+fn lasting_leaders() -> Result<Vec<u32>> {
+    let look =
+        || anyhow::Ok(admin::chunks(VOLUME)?.iter().map(|chunk| chunk.leader).collect::<Option<Vec<_>>>());
+    let mut leaders = None;
+    wait_for("the leaders stay as they are", || {
+        leaders = look()?;
+        pass(HAND_OVER)?;
+        Ok(leaders.is_some() && leaders == look()?)
+    })?;
+    leaders.context("a chunk has no leader")
 }
 
 /// The leader of a chunk, then its other replicas.
