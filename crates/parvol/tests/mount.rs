@@ -91,6 +91,8 @@ impl Drop for Mount {
             self.signal("KILL");
         }
         as_root("umount").arg("--lazy").arg(&self.point).output().unwrap();
+        // Root made it, and it would keep anyone else from deleting the cluster's directory.
+        as_root("rmdir").arg(&self.point).output().unwrap();
     }
 }
 
