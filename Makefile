@@ -68,9 +68,11 @@ prove: ## The model check's deep searches and long walks
 ##@ Measure it
 .PHONY: bench bench-databases failover scale need-databases
 
+# Beside Ceph, with a plot: make bench ARGS="--ceph --save target/all.json", then ARGS="--draw target/all.json"
 # Slow replicas and lost packets: make bench ARGS="--blocking --size 512M"
 bench: ## Against a local disk; without ARGS, the next too            ARGS="--rounds 5 --seconds 30 steady"
 	scripts/need ethtool fio iproute2 libnbd-bin nftables util-linux
+	$(if $(filter --ceph,$(ARGS)),scripts/need python3 && scripts/unpack ceph ceph-common ceph-mon ceph-osd)
 	$(RELEASE) --package parvol-bench
 	exec target/release/parvol-bench $(ARGS)
 	$(if $(ARGS),,$(MAKE) bench-databases)

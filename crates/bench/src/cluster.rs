@@ -15,18 +15,19 @@ use crate::process::{Child, await_that, cpu_seconds};
 const VOLUME: &str = "bench";
 
 /// Processor time.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct Cpu {
     /// Of all three together.
     pub nodes: f64,
-    pub gateway: f64,
+    pub gateway: Option<f64>,
 }
 
 impl Cpu {
     /// From two readings in seconds to microseconds for each request.
     pub fn per_request_since(self, earlier: Self, requests: u64) -> Self {
         let each = |seconds: f64| seconds * 1e6 / requests as f64;
-        Self { nodes: each(self.nodes - earlier.nodes), gateway: each(self.gateway - earlier.gateway) }
+        let gateway = self.gateway.zip(earlier.gateway).map(|(now, earlier)| each(now - earlier));
+        Self { nodes: each(self.nodes - earlier.nodes), gateway }
     }
 }
 
@@ -98,7 +99,7 @@ impl Cluster {
     pub fn cpu(&self) -> Result<Cpu> {
         let node = |id| cpu_seconds(self.pid(id)?);
         let nodes = (1..=3).map(|id| node(id).with_context(|| format!("node {id} is not running")));
-        Ok(Cpu { nodes: nodes.sum::<Result<_>>()?, gateway: cpu_seconds(self.gateway.pid())? })
+        Ok(Cpu { nodes: nodes.sum::<Result<_>>()?, gateway: Some(cpu_seconds(self.gateway.pid())?) })
     }
 
     /// That of the first chunk.

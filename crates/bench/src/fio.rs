@@ -35,13 +35,17 @@ impl Fio<'_> {
     }
 
     pub fn run(&self, target: &Target, jobs: &[Job]) -> Result<Vec<Figures>> {
-        let mut arguments = format!("--time_based --runtime={}", self.seconds);
+        // First writes last until there is no unwritten page left: at worst 10 MiB a second.
+        let (mut arguments, seconds) = match jobs[0].stream {
+            Stream::First => (String::new(), self.size_bytes / (10 << 20)),
+            _ => (format!("--time_based --runtime={}", self.seconds), self.seconds),
+        };
         for &job in jobs {
             // fio would append to it.
             let _ = fs::remove_file(self.log(job.stream));
             arguments += &self.describe(job);
         }
-        let output = self.invoke(target, &arguments, self.seconds)?;
+        let output = self.invoke(target, &arguments, seconds)?;
         let figures = jobs.iter().enumerate().map(|(at, &job)| figures(job, &output["jobs"][at]));
         figures.collect::<Option<_>>().context("fio completed nothing, or its report has an unknown form")
     }
@@ -65,6 +69,9 @@ impl Fio<'_> {
         text += &match stream {
             Stream::Log => format!("--rw=write --bs=4k --offset={pages} --size={log}"),
             Stream::Pages => format!("--rw=randwrite --bs=16k --size={pages} --random_distribution=zipf:0.9"),
+            // With its map fio would write every page once in each pass, which is kind to a cleaner.
+            Stream::Uniform => format!("--rw=randwrite --bs=16k --size={pages} --norandommap"),
+            Stream::First => format!("--rw=randwrite --bs=16k --size={} --fallocate=none", self.size_bytes),
             Stream::Reads => format!("--rw=randread --bs=16k --size={pages}"),
         };
         if stream != Stream::Reads {
@@ -79,6 +86,7 @@ impl Fio<'_> {
 
     fn invoke(&self, target: &Target, jobs: &str, seconds: u64) -> Result<Value> {
         let mut command = Command::new("fio");
+        command.envs(target.fio_environment());
         command.args(COMMON.split_whitespace()).args(&target.fio_arguments).args(jobs.split_whitespace());
         let output = Child::start(&mut command, &self.scratch.join("fio.out"))?
             .finish(Duration::from_secs(seconds + 120))?;

@@ -42,6 +42,22 @@ pub struct Options {
     /// Measure this NBD export, OVERWRITING its first --size bytes; starts no cluster without --parvol
     #[arg(long)]
     pub uri: Vec<String>,
+    /// Also measure Ceph RBD, with three OSDs of --size plus 4 GiB each
+    #[arg(long, conflicts_with = "is_wanted")]
+    pub ceph: bool,
+    /// Make live bytes 80% of each node, and first overwrite three times its capacity: with uniform
+    /// if that is among the workloads, and otherwise with pages
+    #[arg(long, conflicts_with_all = ["node_capacity", "is_wanted"])]
+    pub full: bool,
+    /// Print a line for each workload and target; its range is that of the figure that --draw shows
+    #[arg(long, conflicts_with_all = ["json", "is_wanted"])]
+    pub brief: bool,
+    /// Also write every run's figures to this file as JSON
+    #[arg(long, value_name = "FILE", conflicts_with = "is_wanted")]
+    pub save: Option<PathBuf>,
+    /// Measure nothing: plot a file from --save, --json or --brief, as the same name with .svg
+    #[arg(long, value_name = "FILE", exclusive = true)]
+    pub draw: Option<PathBuf>,
     /// Print every run's figures as JSON
     #[arg(long)]
     pub json: bool,
@@ -51,7 +67,13 @@ pub struct Options {
 
 impl Options {
     pub fn node_capacity(&self) -> u64 {
-        self.node_capacity.unwrap_or(2 * self.size)
+        self.node_capacity.unwrap_or(if self.full { self.size / 4 * 5 } else { 2 * self.size })
+    }
+
+    /// What scatters a full node's free space before the rounds.
+    pub fn ageing(&self) -> Option<Workload> {
+        let is_uniform = self.workloads.contains(&Workload::Uniform);
+        self.full.then_some(if is_uniform { Workload::Uniform } else { Workload::Pages })
     }
 
     pub fn binaries(&self) -> Vec<PathBuf> {
@@ -68,6 +90,9 @@ impl Options {
         if !self.binaries().is_empty() {
             let (chunk, capacity) = (chunk_size >> 20, self.node_capacity() >> 20);
             text += &format!("; chunks of {chunk} MiB, nodes of {capacity} MiB, {ordering} ordering");
+        }
+        if let Some(workload) = self.ageing() {
+            text += &format!("; 80% full, aged by {workload}");
         }
         text
     }

@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use comfy_table::{CellAlignment, Table, presets};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cpu;
-use crate::target::LOCAL;
+use crate::target::{CEPH, LOCAL};
 use crate::workload::{Stream, Workload};
 
 /// A target that takes less of the offered rate has an easier job, so its waits do not count.
 pub const DELIVERED: f64 = 0.98;
 
 /// One stream in one run.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Deserialize, Serialize)]
 pub struct Figures {
     pub stream: Stream,
     pub requests: u64,
@@ -27,7 +27,7 @@ pub struct Figures {
 }
 
 /// One workload on one target, once.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Deserialize, Serialize)]
 pub struct Run {
     pub workload: Workload,
     pub target: String,
@@ -38,6 +38,11 @@ pub struct Run {
 }
 
 impl Run {
+    /// Of all streams together.
+    pub fn per_second(&self) -> f64 {
+        self.streams.iter().map(|it| it.per_second).sum()
+    }
+
     /// The least share of its offered rate that any stream got.
     pub fn delivered(&self) -> f64 {
         let share = |it: &Figures| it.offered_per_second.map(|offered| it.per_second / f64::from(offered));
@@ -48,16 +53,16 @@ impl Run {
 impl fmt::Display for Run {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Figures { stream, p50_us, p99_us, .. } = self.streams[0];
-        let rate: f64 = self.streams.iter().map(|it| it.per_second).sum();
+        let rate = self.per_second();
         write!(
             f,
-            "{:6} {:8} {rate:6.0}/s, {stream} p50 {p50_us:.0} us, p99 {p99_us:.0} us",
+            "{:7} {:8} {rate:6.0}/s, {stream} p50 {p50_us:.0} us, p99 {p99_us:.0} us",
             self.workload, self.target
         )
     }
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Deserialize, Serialize)]
 pub struct Report {
     pub settings: String,
     pub durable: bool,
@@ -88,7 +93,7 @@ fn rows(workload: Workload) -> Vec<Row> {
         ));
     }
     rows.push(row("nodes' CPU each, us".into(), Box::new(|run| Some(run.cpu_us?.nodes))));
-    rows.push(row("gateway's CPU each, us".into(), Box::new(|run| Some(run.cpu_us?.gateway))));
+    rows.push(row("gateway's CPU each, us".into(), Box::new(|run| run.cpu_us?.gateway)));
     rows
 }
 
@@ -109,7 +114,14 @@ impl Spread {
 }
 
 impl Report {
-    fn runs(&self, workload: Workload, target: &str) -> impl Iterator<Item = &Run> {
+    /// The local file, then the others by name.
+    pub fn targets(&self) -> Vec<&str> {
+        let others: BTreeSet<_> =
+            self.runs.iter().map(|run| &*run.target).filter(|&it| it != LOCAL).collect();
+        [LOCAL].into_iter().chain(others).collect()
+    }
+
+    pub fn runs(&self, workload: Workload, target: &str) -> impl Iterator<Item = &Run> {
         self.runs.iter().filter(move |run| run.workload == workload && run.target == target)
     }
 
@@ -136,12 +148,11 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let workloads: BTreeSet<_> = self.runs.iter().map(|run| run.workload).collect();
-        let others: BTreeSet<_> =
-            self.runs.iter().map(|run| &*run.target).filter(|&it| it != LOCAL).collect();
-        let targets = || [LOCAL].into_iter().chain(others.iter().copied());
+        let all = self.targets();
+        let targets = || all.iter().copied();
 
         let mut table = Table::new();
-        let header = others.iter().flat_map(|&target| [target, "x local"]);
+        let header = targets().skip(1).flat_map(|target| [target, "x local"]);
         table.load_style(presets::ASCII_MARKDOWN).set_header(["", "", LOCAL].into_iter().chain(header));
         for &workload in &workloads {
             for row in rows(workload) {
@@ -161,13 +172,29 @@ impl fmt::Display for Report {
                 writeln!(f, "! {workload}: {target} {what}, so these waits do not count.")?;
             }
         }
+        for target in targets() {
+            let rate = |workload| Spread::of(self.runs(workload, target).map(Run::per_second));
+            if let Some((first, pages)) = rate(Workload::First).zip(rate(Workload::Pages)) {
+                writeln!(
+                    f,
+                    "{target} takes first writes at {:.2} of its rate of pages.",
+                    first.median / pages.median
+                )?;
+            }
+        }
+        if all.contains(&CEPH) {
+            writeln!(
+                f,
+                "Ceph may reorder overlapping writes, so any of a run's writes counted as its last."
+            )?;
+        }
         if !self.durable {
             writeln!(
                 f,
                 "! The directory is on tmpfs: NOTHING WAS DURABLE. This shows only what the software adds."
             )?;
         }
-        write!(f, "After each run that wrote over NBD, every block was read back and held its last write.")
+        write!(f, "After each run that wrote to a volume, every block was read back and held its last write.")
     }
 }
 

@@ -1,4 +1,5 @@
 use super::*;
+use crate::summary::Summary;
 
 fn steady(target: &str, p99_us: f64, pages_per_second: f64) -> Run {
     let figures = |stream, offered, per_second| Figures {
@@ -36,4 +37,20 @@ fn a_row_has_medians_ranges_and_their_ratio() {
 #[test]
 fn one_round_short_of_the_page_rate_disqualifies_the_logs_ratio() {
     assert_eq!(p99_cells(11_700.0)[2], "2.50!");
+}
+
+#[test]
+fn a_summary_reads_back_from_its_lines_and_from_json() {
+    let runs = vec![
+        steady("parvol", 900.0, 12_000.0),
+        steady("parvol", 400.0, 11_759.0),
+        steady("parvol", 500.0, 12_000.0),
+    ];
+    let report = Report { settings: "3 rounds".into(), durable: true, runs };
+    let text = Summary::from(&report).to_string();
+    assert_eq!(text.lines().last(), Some("steady parvol 13000 97.9 1 500 900 1 1 - 400-900"));
+    for saved in [format!("filling local\n{text}"), serde_json::to_string(&report).unwrap()] {
+        assert_eq!(saved.parse::<Summary>().unwrap().to_string(), text);
+    }
+    assert!("steady parvol 13000".parse::<Summary>().is_err());
 }

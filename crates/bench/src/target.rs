@@ -1,27 +1,58 @@
 //! The things that are measured.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
+use crate::ceph::Ceph;
 use crate::cluster::{Cluster, Cpu};
 use crate::options::Options;
 use crate::verify::{Contents, Issued};
 
 /// The target that every ratio is to.
 pub const LOCAL: &str = "local";
+pub const CEPH: &str = "ceph";
 
 pub struct Target {
     pub name: String,
     pub fio_arguments: Vec<String>,
-    /// Its URI and what it holds, unless it is the local file, which promises no order among overlaps.
-    export: Option<(String, Contents)>,
-    cluster: Option<Cluster>,
+    kind: Kind,
+}
+
+enum Kind {
+    /// It promises no order among overlapping writes, so what it holds is not checked.
+    Local,
+    Export {
+        uri: String,
+        contents: Contents,
+        cluster: Option<Cluster>,
+    },
+    Ceph {
+        ceph: Ceph,
+        contents: Contents,
+    },
 }
 
 impl Target {
-    /// The local file, a cluster of each binary, and each export.
+    /// The local file, a cluster of each binary, each export, and Ceph.
     pub fn all(options: &Options, data: &Path, scratch: &Path, durable: bool) -> Result<Vec<Self>> {
+        let mut targets = Self::own(options, data, scratch, durable)?;
+        targets.extend(
+            numbered("export", options.uri.clone())
+                .map(|(name, uri)| Self::export(name, uri, options.size, None)),
+        );
+        if options.ceph {
+            eprintln!("starting {CEPH}");
+            let ceph = Ceph::start(options.size, &data.join(CEPH), scratch.join(CEPH))?;
+            let kind = Kind::Ceph { ceph, contents: Contents::unknown(options.size).unordered() };
+            targets.push(Self { name: CEPH.into(), fio_arguments: Ceph::fio_arguments(), kind });
+        }
+        Ok(targets)
+    }
+
+    /// The local file and a cluster of each binary, none of them written yet.
+    pub fn own(options: &Options, data: &Path, scratch: &Path, durable: bool) -> Result<Vec<Self>> {
         let mut targets = vec![Self::local(&data.join(LOCAL), durable)];
         for (name, binary) in numbered("parvol", options.binaries()) {
             let with_tls = options.tls.then(|| (format!("{name}-tls"), true));
@@ -31,10 +62,6 @@ impl Target {
                 targets.push(Self::export(name, cluster.uri.clone(), options.size, Some(cluster)));
             }
         }
-        targets.extend(
-            numbered("export", options.uri.clone())
-                .map(|(name, uri)| Self::export(name, uri, options.size, None)),
-        );
         Ok(targets)
     }
 
@@ -46,24 +73,50 @@ impl Target {
             "--sync=dsync".into(),
             format!("--direct={}", u8::from(durable)),
         ];
-        Self { name: LOCAL.into(), fio_arguments, export: None, cluster: None }
+        Self { name: LOCAL.into(), fio_arguments, kind: Kind::Local }
     }
 
     pub fn export(name: String, uri: String, size_bytes: u64, cluster: Option<Cluster>) -> Self {
         let fio_arguments = vec!["--ioengine=nbd".into(), format!("--uri={uri}")];
-        Self { name, fio_arguments, export: Some((uri, Contents::unknown(size_bytes))), cluster }
+        Self {
+            name,
+            fio_arguments,
+            kind: Kind::Export { uri, contents: Contents::unknown(size_bytes), cluster },
+        }
+    }
+
+    pub fn fio_environment(&self) -> Option<(&str, PathBuf)> {
+        let Kind::Ceph { ceph, .. } = &self.kind else { return None };
+        Some(("CEPH_CONF", ceph.config()))
+    }
+
+    pub fn cluster(&self) -> Option<&Cluster> {
+        let Kind::Export { cluster, .. } = &self.kind else { return None };
+        cluster.as_ref()
     }
 
     pub fn check(&mut self, issued: &Issued) -> Result<()> {
-        self.export.as_mut().map_or(Ok(()), |(uri, contents)| contents.check(uri, issued))
+        match &mut self.kind {
+            Kind::Local => Ok(()),
+            Kind::Export { uri, contents, .. } => {
+                contents.check(Command::new("nbdcopy").args(["--request-size=4194304", uri, "-"]), issued)
+            }
+            Kind::Ceph { ceph, contents } => {
+                ensure!(ceph.is_whole()?, "one of Ceph's OSDs is down");
+                contents.check(&mut ceph.reader(), issued)
+            }
+        }
     }
 
     pub fn cpu(&self) -> Result<Option<Cpu>> {
-        self.cluster.as_ref().map(Cluster::cpu).transpose()
+        match &self.kind {
+            Kind::Ceph { ceph, .. } => ceph.cpu().map(Some),
+            _ => self.cluster().map(Cluster::cpu).transpose(),
+        }
     }
 
     pub fn compare_replicas(&self) -> Result<()> {
-        self.cluster.as_ref().map_or(Ok(()), Cluster::compare_replicas)
+        self.cluster().map_or(Ok(()), Cluster::compare_replicas)
     }
 }
 

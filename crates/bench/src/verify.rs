@@ -55,25 +55,32 @@ type Fingerprint = (u64, u32);
 
 /// What each block of an export held when it was last checked.
 #[derive(Clone)]
-pub struct Contents(Vec<Option<Fingerprint>>);
+pub struct Contents {
+    blocks: Vec<Option<Fingerprint>>,
+    is_ordered: bool,
+}
 
 impl Contents {
     pub fn unknown(size_bytes: u64) -> Self {
-        Self(vec![None; size_bytes as usize / BLOCK_BYTES])
+        Self { blocks: vec![None; size_bytes as usize / BLOCK_BYTES], is_ordered: true }
     }
 
-    /// Reads the export back with `nbdcopy`, given all the writes since the last check.
-    pub fn check(&mut self, uri: &str, issued: &Issued) -> Result<()> {
-        let mut nbdcopy = Command::new("nbdcopy");
-        let (_copier, stream) = Child::read_from(nbdcopy.args(["--request-size=4194304", uri, "-"]))?;
+    /// For a device that promises no order among overlapping writes: any write of the run may have won.
+    pub fn unordered(self) -> Self {
+        Self { is_ordered: false, ..self }
+    }
+
+    /// Reads it all back from what `reader` prints, given all the writes since the last check.
+    pub fn check(&mut self, reader: &mut Command, issued: &Issued) -> Result<()> {
+        let (_copier, stream) = Child::read_from(reader)?;
         self.check_stream(BufReader::with_capacity(1 << 20, stream), issued)
     }
 
     fn check_stream(&mut self, mut stream: impl Read, issued: &Issued) -> Result<()> {
         let mut block = [0; BLOCK_BYTES];
-        for (offset, known) in (0..).step_by(BLOCK_BYTES).zip(&mut self.0) {
+        for (offset, known) in (0..).step_by(BLOCK_BYTES).zip(&mut self.blocks) {
             stream.read_exact(&mut block).context("cannot read the data back")?;
-            let found = check_block(&block, offset, *known, issued.0.get(&offset).copied());
+            let found = check_block(&block, offset, *known, issued.0.get(&offset).copied(), self.is_ordered);
             *known = Some(found.with_context(|| format!("WRONG DATA at byte {offset}"))?);
         }
         Ok(())
@@ -85,6 +92,7 @@ fn check_block(
     offset: u64,
     before: Option<Fingerprint>,
     last_write: Option<u16>,
+    is_ordered: bool,
 ) -> Result<Fingerprint> {
     let (&Header { magic, kind, seed, offset: place, number, crc, .. }, rest) =
         Header::ref_from_prefix(block).expect("a block is longer than its header");
@@ -94,7 +102,7 @@ fn check_block(
     ensure!(place == offset, "the block belongs at byte {place}");
     let unchanged = before == Some((seed, crc));
     if let Some(last) = last_write {
-        ensure!(number == last, "it holds write {number}, and the last one issued was {last}");
+        ensure!(number == last || !is_ordered, "it holds write {number}, and the last one issued was {last}");
         // The number is not enough, since every run's appends have the same numbers.
         ensure!(!unchanged, "it still holds an earlier run's write");
     } else {

@@ -53,3 +53,12 @@ fn blocks_change_when_they_are_written_and_only_then() {
     assert!(verdict_after(&mut contents.clone(), &second, None).contains("without being written"));
     assert_eq!(verdict_after(&mut contents, &second, Some(&second_log)), "right");
 }
+
+#[test]
+fn without_order_any_write_of_the_run_may_win_but_not_an_older_one() {
+    let (data, log) = written();
+    let overtaken = format!("{log}9 data write 16384 16384\n");
+    let mut contents = Contents::unknown(256 << 10).unordered();
+    assert_eq!(verdict_after(&mut contents, &data, Some(&overtaken)), "right");
+    assert!(verdict_after(&mut contents, &data, Some(&log)).contains("earlier run"));
+}

@@ -3,9 +3,9 @@
 use std::fmt;
 
 use clap::ValueEnum;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize, ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Workload {
     /// 4 KiB appends, one at a time
@@ -16,16 +16,22 @@ pub enum Workload {
     Busy,
     /// Skewed page writes, 64 in flight, flat out; many overlap
     Pages,
+    /// The same with uniform offsets
+    Uniform,
+    /// Every page once, in random order, 64 in flight, on a new cluster and a new file in each round
+    First,
     /// Page reads, one at a time
     Read,
 }
 
 /// One of a workload's kinds of request. Each is an fio job with its own connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Stream {
     Log,
     Pages,
+    Uniform,
+    First,
     Reads,
 }
 
@@ -47,6 +53,8 @@ impl Workload {
             Self::Steady => paced(1_000, 12_000),
             Self::Busy => paced(2_000, 38_000),
             Self::Pages => vec![job(Stream::Pages, 64, None)],
+            Self::Uniform => vec![job(Stream::Uniform, 64, None)],
+            Self::First => vec![job(Stream::First, 64, None)],
             Self::Read => vec![job(Stream::Reads, 1, None)],
         }
     }
