@@ -9,10 +9,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use parvol_testbed::{Process, wait_until};
 use serde_json::Value;
 
-use crate::cluster::Cpu;
-use crate::process::{Child, await_that, cpu_seconds};
+use crate::cluster::{Cpu, cpu_seconds};
 
 const OSDS: u64 = 3;
 /// What each OSD gets beyond the image's size, for RocksDB and for copies on write.
@@ -24,8 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(600);
 pub struct Ceph {
     tools: Tools,
     // Stopped in this order, since an OSD says goodbye to the monitor.
-    osds: Vec<Child>,
-    _monitor: Child,
+    osds: Vec<Process>,
+    _monitor: Process,
 }
 
 impl Ceph {
@@ -49,7 +49,7 @@ impl Ceph {
         for osd in 0..OSDS {
             ceph.add_osd(osd, &data.join(format!("osd-{osd}")), size_bytes + SPARE_BYTES)?;
         }
-        await_that("Ceph's OSDs are up", || ceph.is_whole())?;
+        wait_until("Ceph's OSDs are up", || ceph.is_whole())?;
 
         ceph.tools.run(&format!("ceph osd pool create {POOL} 128"))?;
         ceph.tools.run(&format!("rbd pool init {POOL}"))?;
@@ -65,7 +65,7 @@ impl Ceph {
         let mut fio = Command::new("fio");
         fio.current_dir(dir).arg(format!("--size={bytes}"));
         fio.args(["--name=block", "--filename=block", "--rw=write", "--bs=1M", "--end_fsync=1"]);
-        Child::start(&mut fio, &self.tools.scratch.join("fio.out"))?.finish(PATIENCE)?;
+        Process::start(&mut fio, &self.tools.scratch.join("fio.out"))?.finish_within(PATIENCE)?;
 
         let id = new_uuid()?;
         self.tools.run(&format!("ceph osd new {id} {osd}"))?;
@@ -133,12 +133,12 @@ impl Tools {
         command
     }
 
-    fn start(&self, line: &str, name: &str) -> Result<Child> {
-        Child::start(&mut self.command(line), &self.scratch.join(format!("{name}.out")))
+    fn start(&self, line: &str, name: &str) -> Result<Process> {
+        Ok(Process::start(&mut self.command(line), &self.scratch.join(format!("{name}.out")))?.with_grace())
     }
 
     fn run(&self, line: &str) -> Result<String> {
-        self.start(line, "command")?.finish(PATIENCE)
+        self.start(line, "command")?.finish_within(PATIENCE)
     }
 
     fn configuration(&self, id: &str, address: &str, data: &Path) -> String {

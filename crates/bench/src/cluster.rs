@@ -2,15 +2,13 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::Command;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use parvol_testbed::{Dev, Process, wait_until};
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 
 use crate::options::Options;
-use crate::process::{Child, await_that, cpu_seconds};
 
 const VOLUME: &str = "bench";
 
@@ -40,24 +38,10 @@ pub struct Group {
 
 pub struct Cluster {
     pub uri: String,
-    parvol: Parvol,
-    // Stopped in this order.
-    gateway: Child,
-    _dev: Child,
-}
-
-struct Parvol {
-    binary: PathBuf,
-    data: PathBuf,
     scratch: PathBuf,
-}
-
-impl Parvol {
-    fn start(&self, arguments: &[&str]) -> Result<Child> {
-        let mut command = Command::new(&self.binary);
-        command.args(arguments).env("PARVOL_CONFIG", self.data.join("client.toml"));
-        Child::start(&mut command, &self.scratch.join(format!("{}.log", arguments[0])))
-    }
+    // Stopped in this order.
+    gateway: Process,
+    dev: Dev,
 }
 
 impl Cluster {
@@ -69,71 +53,61 @@ impl Cluster {
         scratch: PathBuf,
     ) -> Result<Self> {
         fs::create_dir(&scratch)?;
-        let (socket, witnesses) = (scratch.join("nbd.sock"), scratch.join("witnesses"));
-        let parvol = Parvol { binary, data, scratch };
-        let arguments = [
-            "dev",
-            &format!("--dir={}", parvol.data.display()),
-            &format!("--node-capacity={}", options.node_capacity()),
-            &format!("--ordering={}", options.ordering),
-            &format!("--witness-dir={}", witnesses.display()),
-        ];
-        let mut dev =
-            parvol.start(&arguments.into_iter().chain(tls.then_some("--tls")).collect::<Vec<_>>())?;
-        dev.await_file(&parvol.data.join("client.toml"))?;
+        let (capacity, tls) = (options.node_capacity(), if tls { "--tls" } else { "" });
+        let arguments = format!("--node-capacity={capacity} --ordering={} {tls}", options.ordering);
+        let dev = Dev::start(binary, &arguments, data, &scratch)?;
+        dev.ask(&format!(
+            "volume create {VOLUME} --size={} --chunk-size={}",
+            options.size, options.chunk_size
+        ))?;
 
-        let (size, chunk) =
-            (format!("--size={}", options.size), format!("--chunk-size={}", options.chunk_size));
-        parvol.start(&["volume", "create", VOLUME, &size, &chunk])?.finish(Duration::from_secs(60))?;
-        let mut gateway = parvol.start(&["attach", VOLUME, &format!("--socket={}", socket.display())])?;
-        gateway.await_file(&socket)?;
-        Ok(Self {
-            uri: format!("nbd+unix:///{VOLUME}?socket={}", socket.display()),
-            parvol,
-            gateway,
-            _dev: dev,
-        })
+        let (mut attach, socket) =
+            (dev.command(&format!("attach {VOLUME} --socket")), scratch.join("nbd.sock"));
+        let mut gateway = Process::start(attach.arg(&socket), &scratch.join("attach.log"))?.with_grace();
+        gateway.await_that("the volume is attached", |_| socket.exists())?;
+        Ok(Self { uri: format!("nbd+unix:///{VOLUME}?socket={}", socket.display()), scratch, gateway, dev })
     }
 
     /// In seconds. An error if a process has died, since two nodes would flatter the figures.
     pub fn cpu(&self) -> Result<Cpu> {
-        let node = |id| cpu_seconds(self.pid(id)?);
-        let nodes = (1..=3).map(|id| node(id).with_context(|| format!("node {id} is not running")));
+        let nodes = (1..=3).map(|node| cpu_seconds(self.dev.pid(node)?));
         Ok(Cpu { nodes: nodes.sum::<Result<_>>()?, gateway: Some(cpu_seconds(self.gateway.pid())?) })
     }
 
     /// That of the first chunk.
     pub fn group(&self) -> Result<Group> {
-        let said =
-            self.parvol.start(&["volume", "show", VOLUME, "--json"])?.finish(Duration::from_secs(60))?;
-        Ok(serde_json::from_value(serde_json::from_str::<serde_json::Value>(&said)?["chunks"][0].take())?)
+        Ok(serde_json::from_value(self.dev.ask(&format!("volume show {VOLUME}"))?["chunks"][0].take())?)
     }
 
     pub fn store(&self, node: u32) -> PathBuf {
-        self.parvol.data.join(format!("node-{node}/store"))
+        self.dev.path(&format!("node-{node}/store"))
     }
 
     pub fn signal(&self, node: u32, signal: Signal) -> Result<()> {
-        let pid = Pid::from_raw(self.pid(node)?.try_into()?).context("no process has the id 0")?;
-        Ok(rustix::process::kill_process(pid, signal)?)
+        self.dev.signal(node, signal)
     }
 
     pub fn stop_node(&self, node: u32) -> Result<()> {
-        let pid = self.pid(node)?;
+        let pid = self.dev.pid(node)?;
         self.signal(node, Signal::TERM)?;
-        await_that("the node has stopped", || Ok(cpu_seconds(pid).is_err()))
+        wait_until("the node has stopped", || Ok(cpu_seconds(pid).is_err()))
     }
 
-    pub fn start_node(&self, node: u32) -> Result<Child> {
-        let config = format!("--config={}/node-{node}.toml", self.parvol.data.display());
-        self.parvol.start(&["node", "run", &config])
-    }
-
-    fn pid(&self, node: u32) -> Result<u32> {
-        Ok(fs::read_to_string(self.parvol.data.join(format!("node-{node}.pid")))?.trim().parse()?)
+    pub fn start_node(&self, node: u32) -> Result<Process> {
+        Ok(self.dev.restart(node, &self.scratch.join(format!("node-{node}.log")))?.with_grace())
     }
 
     pub fn compare_replicas(&self) -> Result<()> {
-        self.parvol.start(&["volume", "verify", VOLUME])?.finish(Duration::from_secs(3600)).map(drop)
+        self.dev.verify(VOLUME)
     }
+}
+
+/// The processor time that a process has used, polling included.
+pub fn cpu_seconds(pid: Pid) -> Result<f64> {
+    let stat =
+        fs::read_to_string(format!("/proc/{pid}/stat")).with_context(|| format!("process {pid} is gone"))?;
+    let fields: Vec<_> = stat.rsplit_once(") ").map_or("", |(_, rest)| rest).split(' ').collect();
+    ensure!(fields.len() > 12 && fields[0] != "Z", "process {pid} has died");
+    let ticks = fields[11].parse::<f64>()? + fields[12].parse::<f64>()?;
+    Ok(ticks / rustix::param::clock_ticks_per_second() as f64)
 }

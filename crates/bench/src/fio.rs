@@ -6,9 +6,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use parvol_testbed::Process;
 use serde_json::Value;
 
-use crate::process::Child;
 use crate::report::Figures;
 use crate::target::Target;
 use crate::verify::Issued;
@@ -88,8 +88,8 @@ impl Fio<'_> {
         let mut command = Command::new("fio");
         command.envs(target.fio_environment());
         command.args(COMMON.split_whitespace()).args(&target.fio_arguments).args(jobs.split_whitespace());
-        let output = Child::start(&mut command, &self.scratch.join("fio.out"))?
-            .finish(Duration::from_secs(seconds + 120))?;
+        let output = Process::start(&mut command, &self.scratch.join("fio.out"))?
+            .finish_within(Duration::from_secs(seconds + 120))?;
         // Notes may come before the report.
         let report: Value = serde_json::from_str(&output[output.find('{').unwrap_or(0)..])
             .with_context(|| format!("fio said: {output}"))?;

@@ -7,7 +7,6 @@ mod cluster;
 mod fio;
 mod options;
 mod plot;
-mod process;
 mod report;
 mod summary;
 mod target;
@@ -51,7 +50,7 @@ fn bench(options: &Options) -> Result<()> {
     if options.blocking.is_wanted {
         blocking::isolate()?;
     }
-    process::catch_signals()?;
+    parvol_testbed::catch_signals()?;
     fs::create_dir_all(&options.dir).with_context(|| format!("cannot make {}", options.dir.display()))?;
     let durable = check_directory(options)?;
     let data = tempfile::Builder::new().prefix("bench").tempdir_in(std::path::absolute(&options.dir)?)?;

@@ -9,9 +9,8 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use crc_fast::CrcAlgorithm;
+use parvol_testbed::Process;
 use zerocopy::{FromBytes, Immutable, KnownLayout};
-
-use crate::process::Child;
 
 const BLOCK_BYTES: usize = 4096;
 
@@ -72,7 +71,7 @@ impl Contents {
 
     /// Reads it all back from what `reader` prints, given all the writes since the last check.
     pub fn check(&mut self, reader: &mut Command, issued: &Issued) -> Result<()> {
-        let (_copier, stream) = Child::read_from(reader)?;
+        let (_copier, stream) = Process::read_from(reader)?;
         self.check_stream(BufReader::with_capacity(1 << 20, stream), issued)
     }
 

@@ -6,13 +6,13 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use comfy_table::{Table, presets};
+use parvol_testbed::Process;
 
 use crate::cluster::Cluster;
 use crate::database::Database;
 use crate::engine::{Commits, Engine};
 use crate::local::{self, MountedFile};
 use crate::probe::{Probe, p99};
-use crate::process::{self, Process};
 use crate::site::Site;
 
 const DISKS: [&str; 3] = ["local disk", "local file, mounted", "volume"];
@@ -72,7 +72,7 @@ fn measure(site: &Site, engine: &dyn Engine, root: &Path, round: u32, options: &
         database.check()?;
     }
     database.stop()?;
-    process::run(std::process::Command::new("sync").arg("--file-system").arg(root))?;
+    parvol_testbed::run(std::process::Command::new("sync").arg("--file-system").arg(root))?;
     let millis = |wait: Duration| wait.as_secs_f64() * 1e3;
     Ok([figures.per_second, millis(figures.p99), millis(commit)])
 }

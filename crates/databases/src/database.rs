@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use anyhow::Result;
+use parvol_testbed::{Process, run};
 
 use crate::engine::{Commits, Engine, Home};
-use crate::process::{Process, run};
 use crate::site::{Site, make_home};
 
 /// Every recorded transaction leaves a row here.

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use parvol_testbed::{Process, pass};
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, Host};
 use crate::database::Database;
 use crate::engine::{Commits, Confirmed, Engine};
 use crate::probe::{self, Probe};
-use crate::process::{Process, pass};
 use crate::site::Site;
 
 /// This many commits show that the database is going on.
@@ -81,7 +81,7 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
     Ok(())
 }
 
-fn lose_node(cluster: &mut Cluster, loaded: &mut Loaded, node: u64, stop: Signal) -> Result<()> {
+fn lose_node(cluster: &mut Cluster, loaded: &mut Loaded, node: u32, stop: Signal) -> Result<()> {
     let led = cluster.leaders()?.get(&node).copied().unwrap_or(0);
     cluster.signal(node, stop)?;
     let longest = loaded.goes_on()?;

@@ -6,8 +6,8 @@ use std::process::Command;
 
 use anyhow::Result;
 use parvol_mount::{Device, Driver, Mount};
+use parvol_testbed::{Process, run};
 
-use crate::process::{Process, run};
 use crate::site::{MountPoint, Site};
 
 /// A directory on the disk itself.

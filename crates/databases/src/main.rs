@@ -8,7 +8,6 @@ mod faults;
 mod local;
 mod pages;
 mod probe;
-mod process;
 mod site;
 
 use std::env;
@@ -88,7 +87,7 @@ fn run(Cli { task, options }: &Cli) -> Result<()> {
         let failure = Command::new("sudo").arg(env::current_exe()?).args(env::args_os().skip(1)).exec();
         return Err(failure).context("mounting takes root, and sudo did not run");
     }
-    process::catch_signals()?;
+    parvol_testbed::catch_signals()?;
     for &kind in &options.engine {
         let site = Site::new(options)?;
         let engine = kind.engine(&site)?;

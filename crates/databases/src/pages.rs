@@ -13,7 +13,6 @@ use rustix::fs::{FallocateFlags, fallocate};
 use crate::cluster::Cluster;
 use crate::database::Database;
 use crate::engine::{Commits, Engine};
-use crate::process;
 use crate::site::Site;
 
 const BLOCK_BYTES: u64 = 4096;
@@ -52,7 +51,7 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
     Database::create(site, engine, host.path())?;
     let database = Database::start(site, engine, host.path(), Commits::Durable)?;
     let (data, before) = (database.home.data.clone(), host.process.log().len());
-    process::run(&mut engine.timed_load(&database.home, options.seconds))?;
+    parvol_testbed::run(&mut engine.timed_load(&database.home, options.seconds))?;
     database.stop()?;
 
     let mut extents = Extents::new();
@@ -109,7 +108,8 @@ fn in_files(extents: &Extents, offset: u64, bytes: u64) -> impl Iterator<Item = 
 
 /// ext4 also ends an extent where written blocks meet unwritten ones; such neighbours are joined.
 fn locate(file: &Path) -> Result<Vec<(u64, Extent)>> {
-    let listing = process::run(Command::new("/usr/sbin/filefrag").args(["-v", "-s", "-b4096"]).arg(file))?;
+    let listing =
+        parvol_testbed::run(Command::new("/usr/sbin/filefrag").args(["-v", "-s", "-b4096"]).arg(file))?;
     let mut extents: Vec<(u64, Extent)> = Vec::new();
     for line in listing.lines().filter(|line| line.contains("..")) {
         // Its number, its first and last block in the file and on the device, and its length.

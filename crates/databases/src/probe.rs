@@ -8,9 +8,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use parvol_testbed::wait_until;
 
 use crate::database::Database;
-use crate::process::wait_until;
 
 /// Its name on receipts. The load's clients count from 0.
 pub const CLIENT: u32 = 1000;

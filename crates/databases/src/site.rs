@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use parvol_testbed::{run, tail};
 use tempfile::TempDir;
 
 use crate::Options;
-use crate::process::{run, tail};
 
 /// The databases do not run as root.
 const NOBODY: u32 = 65534;

@@ -109,7 +109,7 @@ faults! {
 }
 
 impl Fault {
-    /// Whether it can cost a disk something that was acknowledged. The contract covers that for one
+    /// Whether it can cost a disk something that was acknowledged. The guarantees cover that for one
     /// replica of a chunk at a time.
     pub fn loses_data(self) -> bool {
         self.damages() || matches!(self, Self::Wipe | Self::BackUp | Self::RollBack | Self::Lose)

@@ -1,6 +1,6 @@
 //! Judges every answer that a volume's owners get (C1 to C6).
 //!
-//! The contract leaves no order to search for: owners follow each other, and one owner's overlapping
+//! The guarantees leave no order to search for: owners follow each other, and one owner's overlapping
 //! requests take effect as issued. All that is open is whether each unanswered change is in or out.
 //! So a read must show, in each sector, the last earlier change that is in. Answers and reads settle
 //! those outcomes, and no outcome may be settled both ways. A stale read, a lost or torn write, a

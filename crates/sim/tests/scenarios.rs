@@ -67,7 +67,7 @@ fn an_old_disk_stalls_the_chunk_while_the_only_other_holder_is_down() -> Outcome
     Ok(())
 }
 
-/// Beyond the contract, so that the run as a whole is shown to notice a lost write.
+/// Beyond the guarantees, so that the run as a whole is shown to notice a lost write.
 #[test]
 fn three_old_disks_fail_the_audit() -> Outcome {
     let (mut cluster, _) = start(Plan::plain(1))?;

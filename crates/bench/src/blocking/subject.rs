@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use parvol_testbed::{Process, wait_until};
 use rustix::process::Signal;
 
 use super::condition::{Condition, Seat};
@@ -15,7 +16,6 @@ use super::slow_disk::SlowDisk;
 use crate::cluster::Cluster;
 use crate::fio::Fio;
 use crate::options::Options;
-use crate::process::{Child, await_that};
 use crate::report::Run;
 use crate::target::Target;
 use crate::verify::Issued;
@@ -32,7 +32,7 @@ pub struct Subject {
     follower: u32,
     durable: bool,
     // Dropped in this order: a node that runs on a slow disk needs it to stop.
-    restarted: BTreeMap<u32, Child>,
+    restarted: BTreeMap<u32, Process>,
     slow: Option<(u32, SlowDisk)>,
     cluster: Cluster,
 }
@@ -70,7 +70,7 @@ impl Subject {
         for node in [present, wanted].into_iter().flatten().filter(|_| wanted != present) {
             self.await_health()?;
             self.cluster.stop_node(node)?;
-            await_that("the node is missed", || Ok(!self.cluster.group()?.in_sync.contains(&node)))?;
+            wait_until("the node is missed", || Ok(!self.cluster.group()?.in_sync.contains(&node)))?;
             self.slow = None;
             if wanted == Some(node) {
                 self.slow = Some((node, SlowDisk::cover(&self.cluster.store(node), self.durable)?));
@@ -115,7 +115,7 @@ impl Subject {
     }
 
     fn await_health(&self) -> Result<()> {
-        await_that("all replicas follow the first leader", || {
+        wait_until("all replicas follow the first leader", || {
             let group = self.cluster.group()?;
             Ok(group.leader == Some(self.leader) && group.in_sync.len() == 3)
         })

@@ -1,4 +1,4 @@
-//! Three replicas under the yardstick's page writes. Every packet and sync takes a few ticks, so
+//! Three replicas under a database's page writes. Every packet and sync takes a few ticks, so
 //! things finish out of order, and every input is recorded so that it can be timed alone.
 #![allow(dead_code, reason = "each benchmark uses a part")]
 

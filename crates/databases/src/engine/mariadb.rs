@@ -6,11 +6,11 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use parvol_testbed::run;
 use rustix::process::Signal;
 
 use super::{Commits, Confirmed, Engine, Figures, Home, files_named, number_after};
 use crate::Options;
-use crate::process::run;
 use crate::site::unprivileged;
 
 const TABLES: u64 = 4;

@@ -6,12 +6,12 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use parvol_testbed::run;
 use rustix::process::Signal;
 
 use super::{Commits, Confirmed, Engine, Figures, Home, files_named, number_after};
 use crate::Options;
 use crate::probe::p99;
-use crate::process::run;
 use crate::site::{MountPoint, Site, unprivileged};
 
 const MIB_PER_SCALE: u64 = 15;

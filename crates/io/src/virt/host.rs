@@ -81,15 +81,6 @@ impl Host {
         }
     }
 
-    /// Breaks every connection with `other`, losing what is on the wire.
-    pub fn reset_with(&self, other: &Host) {
-        let mut network = self.network.borrow_mut();
-        let between = |end: &End| [(self.ip, other.ip), (other.ip, self.ip)].contains(&(end.ip, end.peer_ip));
-        for conn in network.conns(between) {
-            network.reset(conn);
-        }
-    }
-
     /// Breaks one of its connections, drawn at random. False if it has none.
     pub fn reset_one(&self) -> bool {
         self.with_one(Network::reset)

@@ -148,11 +148,4 @@ impl World {
         self.network.borrow_mut().run();
         true
     }
-
-    /// Lets time pass while no process runs.
-    pub fn advance_to(&self, time: Time) {
-        while self.now() < time || self.next_event().is_some_and(|next| next <= time) {
-            self.wait(Some(time));
-        }
-    }
 }

@@ -1,50 +1,18 @@
-//! Child processes that do not outlive the run, however it ends.
+//! One child process, and its own children.
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::process::{Child, ChildStdout, Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-const POLL: Duration = Duration::from_millis(20);
-/// Far longer than any step takes. It only turns a hang into a failure.
-const LIMIT: Duration = Duration::from_secs(300);
+use crate::wait::{LIMIT, POLL, wait_until, wait_within};
 
-static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
-
-/// Turns Ctrl-C into an error of the next wait, so that everything is cleaned up.
-pub fn catch_signals() -> Result<()> {
-    for signal in [SIGHUP, SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, INTERRUPTED.clone())?;
-    }
-    Ok(())
-}
-
-pub fn wait_until(what: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
-    let start = Instant::now();
-    while !condition().with_context(|| format!("waiting until {what}"))? {
-        ensure!(start.elapsed() < LIMIT, "gave up waiting until {what}");
-        pass(POLL)?;
-    }
-    Ok(())
-}
-
-/// Lets a load run.
-pub fn pass(time: Duration) -> Result<()> {
-    let start = Instant::now();
-    while start.elapsed() < time {
-        ensure!(!INTERRUPTED.load(Ordering::Relaxed), "interrupted");
-        thread::sleep(POLL);
-    }
-    Ok(())
-}
+const GRACE: Duration = Duration::from_secs(30);
 
 /// Runs a program that must succeed, and gives what it printed.
 pub fn run(command: &mut Command) -> Result<String> {
@@ -56,26 +24,53 @@ pub fn run(command: &mut Command) -> Result<String> {
 pub struct Process {
     child: Child,
     name: String,
-    log: PathBuf,
+    log: Option<PathBuf>,
+    has_grace: bool,
 }
 
 impl Process {
     /// All that it prints goes to `log`. Ctrl-C does not reach it, so things end in their order.
     pub fn start(command: &mut Command, log: &Path) -> Result<Self> {
-        let (file, name) = (File::create(log)?, command.get_program().display().to_string());
-        command.process_group(0).stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file);
-        let child = command.spawn().with_context(|| format!("cannot run {name}"))?;
-        Ok(Self { child, name, log: log.to_owned() })
+        let file = File::create(log)?;
+        Self::spawn(command.stdout(file.try_clone()?).stderr(file), Some(log.to_owned()))
     }
 
+    /// For a program whose output is data.
+    pub fn read_from(command: &mut Command) -> Result<(Self, ChildStdout)> {
+        let mut process = Self::spawn(command.stdout(Stdio::piped()), None)?;
+        let stdout = process.child.stdout.take().expect("it was piped");
+        Ok((process, stdout))
+    }
+
+    fn spawn(command: &mut Command, log: Option<PathBuf>) -> Result<Self> {
+        let name = command.get_program().display().to_string();
+        let child = command.process_group(0).stdin(Stdio::null()).spawn();
+        Ok(Self { child: child.with_context(|| format!("cannot run {name}"))?, name, log, has_grace: false })
+    }
+
+    /// When it is dropped, it is first asked to stop.
+    pub fn with_grace(mut self) -> Self {
+        self.has_grace = true;
+        self
+    }
+
+    /// Its id.
+    pub fn pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
+    /// All that it has printed.
     pub fn log(&self) -> String {
-        String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned()
+        let bytes = self.log.as_ref().and_then(|log| fs::read(log).ok());
+        String::from_utf8_lossy(&bytes.unwrap_or_default()).into_owned()
     }
 
+    /// Whether it has not ended.
     pub fn is_running(&mut self) -> bool {
         matches!(self.child.try_wait(), Ok(None))
     }
 
+    /// An error, with its last words, if it has ended.
     pub fn ensure_running(&mut self) -> Result<()> {
         ensure!(self.is_running(), "{} has ended:\n{}", self.name, tail(&self.log()));
         Ok(())
@@ -93,16 +88,23 @@ impl Process {
 
     /// Waits until it has succeeded, and gives what it printed.
     pub fn finish(&mut self) -> Result<String> {
-        self.wait()?;
+        self.finish_within(LIMIT)
+    }
+
+    /// The same for work whose length is known.
+    pub fn finish_within(&mut self, limit: Duration) -> Result<String> {
+        wait_within(limit, &format!("{} ends", self.name), || Ok(!self.is_running()))?;
         let (status, log) = (self.child.wait()?, self.log());
-        ensure!(status.success(), "{} ended with {status}:\n{}", self.name, tail(&log));
+        // A report in JSON would bury the complaint before it.
+        let complaint = log.split("\n{").next().unwrap_or_default();
+        ensure!(status.success(), "{} ended with {status}:\n{}", self.name, tail(complaint));
         Ok(log)
     }
 
     /// Asks it to stop, which it must do cleanly.
     pub fn stop(&mut self, signal: Signal) -> Result<String> {
         self.ensure_running()?;
-        kill_process(Pid::from_child(&self.child), signal)?;
+        kill_process(self.pid(), signal)?;
         self.finish()
     }
 
@@ -112,7 +114,7 @@ impl Process {
             return;
         }
         // Stopped, it neither makes more children nor frees the ids of those that it has.
-        let parent = Pid::from_child(&self.child);
+        let parent = self.pid();
         kill_process(parent, Signal::STOP).ok();
         await_state(parent, "TZ");
         let listed = fs::read_to_string(format!("/proc/{parent}/task/{parent}/children")).unwrap_or_default();
@@ -126,6 +128,12 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
+        if self.has_grace && self.is_running() && kill_process(self.pid(), Signal::TERM).is_ok() {
+            let start = Instant::now();
+            while self.is_running() && start.elapsed() < GRACE {
+                thread::sleep(POLL);
+            }
+        }
         self.kill();
     }
 }
@@ -139,6 +147,7 @@ fn await_state(pid: Pid, states: &str) {
     }
 }
 
+/// The last lines of a log.
 pub fn tail(log: &str) -> String {
     let lines: Vec<_> = log.lines().collect();
     lines[lines.len().saturating_sub(15)..].join("\n")
