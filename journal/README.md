@@ -20,6 +20,9 @@ Figures here date from their decision, and many from a busy machine. [The docume
 ## Speed
 - [system-calls.md](system-calls.md): sockets under epoll, disks under io_uring.
 - [polling.md](polling.md): when an event loop spins, yields and sleeps.
+- [hot-path.md](hot-path.md): short transfers go first, and bulk in rations.
+- [head-of-line-blocking.md](head-of-line-blocking.md): keeping a lost packet or a slow replica away from log appends.
+- [one-round-trip.md](one-round-trip.md): writing to all three replicas from the gateway, and why two round trips stay.
 
 ## Running a cluster
 - [placement.md](placement.md): replicas are placed within cells of at most 32 nodes.
