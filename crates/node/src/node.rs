@@ -234,24 +234,21 @@ impl Node {
 
     fn keep_house(&mut self, net: &dyn Net) {
         let is_full = self.host.is_full();
-        let retained = self.replicas.iter().map(|replica| (replica.retained_bytes(), replica.chunk()));
-        let (total, greatest) = retained
-            .fold((0, (0, ChunkId::default())), |(total, greatest), one| (total + one.0, one.max(greatest)));
+        let mut changed = std::mem::replace(&mut self.was_full, is_full) != is_full;
+        let links = self.host.peers.links(net);
+        let retained_bytes = self.replicas.review(|replica| changed |= replica.refresh_report(&links));
+        self.report_version += u64::from(changed);
+
         if is_full {
             self.replicas.touch_where(Replica::can_compact, Replica::compact);
-        } else if total > NODE_RETAIN_BYTES.min(self.host.store.usage().capacity_bytes / 4) {
+        } else if retained_bytes > NODE_RETAIN_BYTES.min(self.host.store.usage().capacity_bytes / 4) {
+            let greatest =
+                self.replicas.iter().max_by_key(|replica| replica.retained_bytes()).map(Replica::chunk);
             self.replicas.touch_where(
-                |replica| replica.chunk() == greatest.1 && replica.can_compact(),
+                |replica| Some(replica.chunk()) == greatest && replica.can_compact(),
                 Replica::compact,
             );
         }
-
-        let mut changed = std::mem::replace(&mut self.was_full, is_full) != is_full;
-        let links = self.host.peers.links(net);
-        for replica in self.replicas.iter_mut() {
-            changed |= replica.refresh_report(&links);
-        }
-        self.report_version += u64::from(changed);
     }
 }
 

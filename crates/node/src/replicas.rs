@@ -10,6 +10,9 @@ use crate::replica::Replica;
 struct Slot {
     replica: Replica,
     is_touched: bool,
+    is_unreviewed: bool,
+    /// As of its last review.
+    retained_bytes: u64,
     /// Its place in `wakeups`. It may be earlier than need be, which saves moving it at every step.
     wakeup: Option<Time>,
 }
@@ -18,17 +21,31 @@ struct Slot {
 pub(crate) struct Replicas {
     slots: BTreeMap<ChunkId, Box<Slot>>,
     touched: Vec<ChunkId>,
+    /// Those that have been advanced since the last review.
+    unreviewed: Vec<ChunkId>,
+    retained_bytes: u64,
     wakeups: BTreeSet<(Time, ChunkId)>,
 }
 
 impl Replicas {
     pub fn insert(&mut self, chunk: ChunkId, replica: Replica) {
-        self.slots.insert(chunk, Box::new(Slot { replica, is_touched: false, wakeup: None }));
+        self.slots.insert(
+            chunk,
+            Box::new(Slot {
+                replica,
+                is_touched: false,
+                is_unreviewed: false,
+                retained_bytes: 0,
+                wakeup: None,
+            }),
+        );
         self.touch(chunk);
     }
 
     pub fn remove(&mut self, chunk: ChunkId) -> Option<Replica> {
-        self.slots.remove(&chunk).map(|slot| slot.replica)
+        let slot = self.slots.remove(&chunk)?;
+        self.retained_bytes -= slot.retained_bytes;
+        Some(slot.replica)
     }
 
     pub fn get(&self, chunk: ChunkId) -> Option<&Replica> {
@@ -55,9 +72,17 @@ impl Replicas {
         self.slots.values().map(|slot| &slot.replica)
     }
 
-    /// For changes that leave nothing to advance.
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
-        self.slots.values_mut().map(|slot| &mut slot.replica)
+    /// Shows `look` each replica that has been advanced since the last time, for changes that leave
+    /// nothing to advance. Returns the payload that all replicas together retain.
+    pub fn review(&mut self, mut look: impl FnMut(&mut Replica)) -> u64 {
+        for chunk in self.unreviewed.drain(..) {
+            let Some(slot) = self.slots.get_mut(&chunk) else { continue };
+            look(&mut slot.replica);
+            self.retained_bytes -= slot.retained_bytes;
+            (slot.is_unreviewed, slot.retained_bytes) = (false, slot.replica.retained_bytes());
+            self.retained_bytes += slot.retained_bytes;
+        }
+        self.retained_bytes
     }
 
     /// The first replica from `chunk` on.
@@ -78,6 +103,9 @@ impl Replicas {
         for chunk in self.touched.drain(..) {
             let Some(slot) = self.slots.get_mut(&chunk) else { continue };
             slot.is_touched = false;
+            if !std::mem::replace(&mut slot.is_unreviewed, true) {
+                self.unreviewed.push(chunk);
+            }
             if let Some(due) =
                 slot.replica.advance(turn).filter(|&due| slot.wakeup.is_none_or(|set| due < set))
             {

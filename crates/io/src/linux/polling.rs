@@ -72,8 +72,8 @@ impl Poller {
     }
 
     /// How long to poll from now.
-    pub fn window(&self, now: Time, disk_busy: bool) -> Duration {
-        let busy = disk_busy || self.cold_at - now >= HOT;
+    pub fn window(&self, now: Time) -> Duration {
+        let busy = self.cold_at - now >= HOT;
         let crowded = self.rationed || self.repaid_at - now >= CREDIT;
         match self.policy {
             Polling::Adaptive if busy && !crowded => WINDOW,

@@ -8,9 +8,14 @@ fn at(micros: u64) -> Time {
 fn polls_after(poller: &mut Poller, micros: impl Iterator<Item = u64>) -> Vec<bool> {
     let polls = |now| {
         poller.note_event(now);
-        !poller.window(now, false).is_zero()
+        !poller.window(now).is_zero()
     };
     micros.map(at).map(polls).collect()
+}
+
+fn window_under_load(poller: &mut Poller, now: Time) -> Duration {
+    (0..150).for_each(|_| poller.note_event(now));
+    poller.window(now)
 }
 
 #[test]
@@ -24,20 +29,20 @@ fn it_polls_under_load_and_stops_soon_after() {
     let mut poller = Poller::default();
     let polls = polls_after(&mut poller, (0..4000).map(|event| event * 250));
     assert!(!polls[200..].contains(&false));
-    assert!(poller.window(at(1_060_000), false).is_zero());
+    assert!(poller.window(at(1_060_000)).is_zero());
 }
 
 #[test]
 fn a_stray_stall_changes_nothing_and_repeated_ones_make_it_sleep_for_a_while() {
     let mut poller = Poller::default();
     poller.note_yield(at(0), at(60_000_000));
-    assert_eq!(poller.window(at(60_000_000), true), WINDOW);
+    assert_eq!(window_under_load(&mut poller, at(60_000_000)), WINDOW);
 
     let mut now = at(60_000_000);
     let mut stalled = Duration::ZERO;
     while now < at(160_000_000) {
         let next = now + LONGEST_STALL;
-        if !poller.window(now, true).is_zero() {
+        if !window_under_load(&mut poller, now).is_zero() {
             poller.note_yield(now, next);
             stalled += LONGEST_STALL;
         }

@@ -107,8 +107,7 @@ impl Reactor {
             if deadline.is_some_and(|deadline| deadline <= now) {
                 return;
             }
-            let window = || self.poller.window(now, self.any_disk(Ring::is_busy));
-            let poll_until = *poll_until.get_or_insert_with(|| now + window());
+            let poll_until = *poll_until.get_or_insert_with(|| now + self.poller.window(now));
             timeout = if has_long_writes || self.sockets.has_work() {
                 self.send_and_write();
                 Some(Duration::ZERO)

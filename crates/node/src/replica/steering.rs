@@ -23,8 +23,6 @@ pub(super) struct Steering {
     hand_over_at: Time,
     head_start_ends: Time,
     report: ReplicaReport,
-    /// Whether the replica has been advanced since the report was made.
-    is_stale: bool,
 }
 
 impl Steering {
@@ -42,7 +40,6 @@ impl Steering {
             hand_over_at: Time::default(),
             head_start_ends: now + HEAD_START,
             report,
-            is_stale: false,
         }
     }
 
@@ -91,7 +88,6 @@ impl Replica {
     }
 
     pub(super) fn advance_steering(&mut self, turn: &mut Turn) {
-        self.steering.is_stale = true;
         if self.steering.hand_over_at <= turn.host.now
             && let Some(successor) = self.successor(turn.host)
         {
@@ -109,9 +105,6 @@ impl Replica {
 
     /// Returns whether the report has changed.
     pub fn refresh_report(&mut self, links: &impl Links) -> bool {
-        if !std::mem::take(&mut self.steering.is_stale) {
-            return false;
-        }
         let (group, old) = (&self.group, &mut self.steering.report);
         let new = ReplicaReport {
             term: group.term(),
