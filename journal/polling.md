@@ -44,7 +44,7 @@ Stalls. It follows yield where yield wins and sleep where yield is a disaster, a
 about the machine. The exception is a cgroup's CPU quota, which no yield reveals before it is spent: under
 a quota of fewer than 8 cores the loop never polls. That rule was reasoned, not measured.
 
-The loop polls only with disk work in flight or above about 1,000 events a second. In an idle cluster of
+The loop polls only above about 1,000 events a second; [pings.md](pings.md) says why a busy disk no longer suffices. In an idle cluster of
 twelve nodes, a node used 0.06% of a core.
 
 The price is processor time: under steady the four loops used 297 µs for each write, against 89 µs asleep.

@@ -1,0 +1,51 @@
+# Thirty machines: a starved connection, and 0.54 of linear
+
+The target is that writes a second grow to 0.8 of linear from 3 machines to 30. **It is missed.**
+
+## How it was measured
+Thirty virtual machines of 2 cores, with TLS and etcd as in `docs/deploy.md`. For each there was one 2 TB volume and one
+core for its client, which wrote skewed 16 KiB pages, 64 in flight. Figures are the mean of seconds 11 to 40 of a single run, and
+the histories were judged. The network was tunnelled by a process on each machine, with a round trip of at least 2 ms, and
+the host took 10 to 40% of each machine's time. So the same thirty machines ran as ten clusters of 3, three of 10 or one of 30.
+
+| Machines | Writes a second | For each | Of linear |
+|---|---|---|---|
+| 3 | 7,399 (8,010 with the rest idle) | 2,466 | 1 |
+| 10 | 18,444 | 1,844 | 0.75 |
+| 30 | 36,259, and 31,373 again | 1,209 | 0.49, 0.42 |
+
+## A bug: one connection could starve for ten seconds
+On thirty, some clients got a fifth of what others did, and nothing at all for seconds on end, though no node was
+called down. Lost packets were the first guess. `ss` showed a closed window instead: the slowest node had not read one
+connection for ten seconds. When its disk was behind, it offered room to the waiting connections in the order of their
+opening, and the oldest took it all. With three nodes there are too few connections to see it. Room now goes to the one
+that has waited longest (ff82e2a), and a test floods one connection to show it.
+
+## The profile
+| Of one core, on a typical node | 3 machines | 30 |
+|---|---|---|
+| parvol | 51%, or 205 µs a write | 37%, or 305 µs |
+| the tunnel | 32%, or 130 µs | 36%, or 295 µs |
+
+The machines were 10 to 20% idle at both sizes. No function had over 2.5% of the samples. What grows is the cost of
+packets, and the likely reason is batching. A client's 64 writes share 3 connections in the small cluster and 30 in the
+large one, and a leader's entries 2 against 29, so one send carries several messages there and one here. All clients
+also queue at whichever machine is slowest.
+
+## What was tried, on 30
+| | Writes a second | Of linear | Slowest and fastest client | Seconds in which a client got nothing |
+|---|---|---|---|---|
+| At first | 36,259; 31,373 | 0.49; 0.42 | 369 to 2,106 | 78; 94 of 900 |
+| Fewer messages: leaders rest before they settle | 38,425 | 0.52 | 521 to 2,184 | 37 |
+| That, and fewer peers: cells of 8 | 48,888 | 0.66 | 862 to 2,814 | 60 |
+| **Rest, and fair turns** | **40,274** | **0.54** | **1,181 to 1,433** | **0** |
+
+"Of linear" is against the first table's 3. The code of the last row was also run on 3 and on 10, and with cells of 8, but
+the records of 27 of the 30 clients were lost. The other three averaged 2,081, 1,742 and 1,777 writes a second each,
+against 1,195 in the last row. Those are too few to replace the figures above.
+
+Cells of 8 were only `CELL_NODES` changed. They do not reach the target either, and [placement.md](placement.md) gives their
+price: rebuilds three times as long. Cells stay at 32. That also bounds the loss, since a node has no more peers among 600 than
+among 30, and a client has by then about one write on each connection. That is reasoning: nothing larger was run.
+
+Not tried: a network that does not spend the nodes' own cores, and moving leaders off a slow machine.
