@@ -36,7 +36,7 @@ With all that, a write still cost the nodes 2,672 µs on 3 nodes and 3,396 µs o
 30 nodes had 29% in `sched_yield`, 26% in the wait for sockets and 4% in reading the clock: a loop polled whenever its disk
 was busy, also for a lone write or a lazy save. Another 3% walked all 400 replicas every 25 ms.
 
-Now a loop polls only above 1,000 events a second, and the walk covers only replicas that have worked.
+Now a loop polls only above 1,000 events a second, and the walk covers only replicas that have worked (2614e92).
 
 | Nodes' CPU for a write, µs | Before | After |
 |---|---|---|

@@ -20,7 +20,7 @@ pub use self::trial::measure;
 use crate::lab::process::kibibytes;
 
 /// What a node needs, with its share of the gateways and their sockets.
-const NODE_DISK_MIB: u64 = 24;
+const NODE_DISK_MIB: u64 = 28;
 const NODE_MEMORY_MIB: u64 = 48;
 const NODES_PER_CORE: u64 = 20;
 /// What etcd and the managers need.
