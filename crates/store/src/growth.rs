@@ -18,9 +18,12 @@ use crate::space::Space;
 const REST: Duration = Duration::from_secs(1);
 /// How long a refused payload is expected to come back. It outlasts a rest.
 const MEMORY: Duration = Duration::from_secs(2);
+/// How long after a log append the disk counts as free of them.
+const QUIET_AFTER: Duration = Duration::from_millis(100);
 
 const MOST_AHEAD_BLOCKS: u64 = GIB / BLOCK_BYTES;
-const MOST_SPREAD: u64 = 3;
+/// A file this many times the size of what is used makes do with its slivers.
+const MOST_SPREAD: u64 = 2;
 
 pub struct Growth {
     capacity: u64,
@@ -32,6 +35,7 @@ pub struct Growth {
     /// Set while the file system is out of space, with the time at which it was last asked.
     starved: bool,
     asked_at: Time,
+    quiet_at: Time,
 }
 
 pub fn zeroes_op(run: Run) -> DiskOp {
@@ -53,6 +57,7 @@ impl Growth {
             in_flight: None,
             starved: false,
             asked_at: Time::default(),
+            quiet_at: Time::default(),
         }
     }
 
@@ -75,8 +80,13 @@ impl Growth {
             .then(|| self.asked_at + REST)
     }
 
-    /// Adds a step if `room` is short. While there is capacity it also trades space for speed: scattered
-    /// free space takes more writes, so then the file may grow to a few times what is used.
+    /// A log append is on its way to the disk, and more are likely to follow.
+    pub fn note_append(&mut self, now: Time) {
+        self.quiet_at = now + QUIET_AFTER;
+    }
+
+    /// Adds a step if `room` is short. Slivers are no room for pages, so they do not count. The second
+    /// half of the goal can wait for a time when no log append would be held up.
     pub fn turn(&mut self, room: u64, space: &Space, device: &mut Device<impl Disk>, now: Time) {
         let wanted = self.wanted_blocks();
         if self.just_refused.take() > 0 {
@@ -84,18 +94,17 @@ impl Growth {
         }
         self.lately_refused.take_if(|(blocks, when)| *blocks <= room || now - *when >= MEMORY);
         let used = space.total() - room;
-        let goal = self.least_room + (used / 8).min(MOST_AHEAD_BLOCKS);
-        let scattered = space.roomy() < self.least_room && space.total() < MOST_SPREAD * used;
+        let goal = self.least_room + (used / 4).min(MOST_AHEAD_BLOCKS);
+        let room =
+            if space.total() < MOST_SPREAD * used { room.saturating_sub(space.slivers()) } else { room };
+        let is_short = room < wanted + goal / 2;
         let resting = self.starved && now - self.asked_at < REST;
-        if (room >= wanted + goal && !scattered)
-            || space.total() >= self.capacity
-            || self.in_flight.is_some()
-            || resting
-        {
+        let is_wanted = is_short || room < wanted + goal && now >= self.quiet_at;
+        if !is_wanted || space.total() >= self.capacity || self.in_flight.is_some() || resting {
             return;
         }
         // A long write holds up the log appends behind it, so steps are short unless they fall behind.
-        let pressed = room < wanted + goal / 2 && !self.starved;
+        let pressed = is_short && !self.starved;
         let step = u64::from(SEGMENT_BLOCKS) * if pressed { 4 } else { 1 };
         let run = Run { start: space.total() as u32, len: step.min(self.capacity - space.total()) as u32 };
         device.submit(zeroes_op(run), Purpose::Growth, Some(now));

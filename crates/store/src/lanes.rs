@@ -294,6 +294,11 @@ impl Lanes {
         batch.entries
     }
 
+    /// Whether a log append is in flight.
+    pub fn is_appending(&self) -> bool {
+        self.lanes[SMALL].in_flight > 0
+    }
+
     pub fn unwritten(&self, piece: Piece) -> Option<&Bytes> {
         self.unwritten.get(&piece.block)
     }

@@ -38,6 +38,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
                 self.commit(now);
             }
         }
+        if self.lanes.is_appending() {
+            self.growth.note_append(now);
+        }
         self.growth.turn(self.room_blocks(), &self.space, &mut self.device, now);
     }
 

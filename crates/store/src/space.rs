@@ -12,9 +12,6 @@ const RELEASES_PER_TURN: usize = 2048;
 /// frees hundreds, and a log append must not wait for them all.
 const RELEASES_AT_LEISURE: usize = 16;
 
-/// A segment that is seven eighths free, in which most batches are one write.
-const ROOMY_RANK: u8 = 57;
-
 /// Is told what the state refers to.
 pub trait Pins {
     fn pin(&mut self, run: Run);
@@ -44,7 +41,8 @@ pub struct Space {
     ranks: Vec<u8>,
     ranked: BTreeSet<(u8, Reverse<u32>)>,
     stale_ranks: BTreeSet<u32>,
-    roomy_segments: u64,
+    /// How many whole pieces all segments can take.
+    pieces: u64,
 }
 
 impl Space {
@@ -56,9 +54,9 @@ impl Space {
         self.free
     }
 
-    /// About how much of the free space is in long runs.
-    pub fn roomy(&self) -> u64 {
-        self.roomy_segments * u64::from(SEGMENT_BLOCKS)
+    /// About how many free blocks are in gaps too short for a whole piece.
+    pub fn slivers(&self) -> u64 {
+        self.free.saturating_sub(self.pieces * u64::from(PIECE_BLOCKS))
     }
 
     /// Adds free blocks at the end.
@@ -145,8 +143,8 @@ impl Space {
             let rank = pieces.map_or(0, |pieces| pieces + 1);
             let old = std::mem::replace(&mut self.ranks[segment as usize], rank);
             if old != rank {
-                self.roomy_segments =
-                    self.roomy_segments + u64::from(rank >= ROOMY_RANK) - u64::from(old >= ROOMY_RANK);
+                self.pieces += u64::from(rank.saturating_sub(1));
+                self.pieces -= u64::from(old.saturating_sub(1));
                 self.ranked.remove(&(old, Reverse(segment)));
                 self.ranked.extend((rank > 0).then_some((rank, Reverse(segment))));
             }
