@@ -26,6 +26,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 
 ## Running a cluster
 - [placement.md](placement.md): replicas are placed within cells of at most 32 nodes.
+- [pings.md](pings.md): when nodes ping each other, and what else a lightly loaded node should not do.
 - [one-active-manager.md](one-active-manager.md): one manager acts, and every change is one transaction.
 - [tls.md](tls.md): mutual TLS below the seam, grants that nodes check alone, and what they cost.
 - [measuring.md](measuring.md): metrics are taken on the event loop and travel in the reports that exist.
@@ -35,4 +36,5 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [protocol-review.md](protocol-review.md): what an independent reading of the protocol found.
 - [simulator.md](simulator.md): a whole cluster under one seed, and its bugs.
 - [fault-tests.md](fault-tests.md): real faults on real processes, the judge of their histories, and the counts.
+- [separate-machines.md](separate-machines.md): the cluster on thirty machines.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
