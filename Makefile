@@ -47,7 +47,7 @@ short-faults: ## The brief part of `make faults`
 	target/debug/parvol-faults run --short
 
 ##@ Break it at length
-.PHONY: faults faults-databases soak prove
+.PHONY: faults faults-databases audit soak prove
 
 faults: ## Real faults on real processes; without ARGS, the next too   ARGS="--faults 80 --seed 7"
 	scripts/need $(FAULT_TOOLS)
@@ -57,6 +57,13 @@ faults: ## Real faults on real processes; without ARGS, the next too   ARGS="--f
 
 faults-databases: need-databases ## PostgreSQL and MariaDB while nodes and their host die       ARGS="--engine mariadb"
 	exec target/release/parvol-databases faults $(ARGS)
+
+audit: ## An independent recorder and checker, through every fault    ARGS="--seed 7"
+	scripts/need e2fsprogs etcd-server iproute2 libfaketime libnbd-bin mount nbdkit nftables python3 util-linux
+	$(RELEASE)
+	audit/audit planted
+	audit/audit desk
+	audit/audit local target/audit $(ARGS)
 
 soak: ## New seeds for the simulator, on all cores                   SEEDS=1000
 	cargo run --locked --package parvol-sim -- soak --seeds $(SEEDS)

@@ -38,3 +38,4 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [fault-tests.md](fault-tests.md): real faults on real processes, the judge of their histories, and the counts.
 - [separate-machines.md](separate-machines.md): the cluster on thirty machines.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
+- [audit.md](audit.md): every promise checked from outside, on one machine and on six.
