@@ -18,6 +18,8 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [mounting-a-volume.md](mounting-a-volume.md): from an NBD export to a file system, and databases on it.
 
 ## Speed
+- [baseline.md](baseline.md): the commit that later work is measured against.
+- [scattered-writes.md](scattered-writes.md): how much room a store keeps, when pages leave, and why the tail misses its goal.
 - [system-calls.md](system-calls.md): sockets under epoll, disks under io_uring.
 - [polling.md](polling.md): when an event loop spins, yields and sleeps.
 - [hot-path.md](hot-path.md): short transfers go first, and bulk in rations.

@@ -39,3 +39,9 @@ chunks that node 1 led just after the volume was made. Node 1 had won no first e
 seconds later, so the set-up waited for the traffic of no writes. Nothing promises who leads first. That scenario,
 `holes` and `repair-on-read` now wait until the leaders have stayed as they are for longer than a hand-over takes.
 Their faults and demands are unchanged.
+
+## Two later changes, judged by someone else
+- **Waiting for lasting leaders** (0e06fb4). Three scenarios chose their victim before the first hand-overs were done, so they
+  could aim at a node that no longer led. Their faults and demands are the same, and they now fail if the node leads nothing.
+- **The audit's empty disk beside a rebooted machine.** It expected service, where C9 says to wait for `node trust`. It now
+  demands service after a crash, and after a reboot the stall, the advice and then service. That is stricter.

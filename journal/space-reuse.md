@@ -45,6 +45,8 @@ with one setting changed. The bare disk gave 10,600 to 21,100 pages/s for each s
 Kept: four batches, and the shared sync, except for log appends, which always take one round. Also, while there is capacity and no segment
 is nearly empty, the file grows to as much as three times the data: that took a fresh store from 0.4 operations a page to 0.2 or 0.3.
 
+The spreading was later [taken out](scattered-writes.md).
+
 ## Growth
 New space is filled with zeroes first, so first writes put 2.05 bytes on the disk for each one stored. In the default runs above they reached 18,900 and
 17,900 pages/s, 0.9 of the rate of overwrites. That ratio falls as overwrites get faster, towards a half where bandwidth is the limit.

@@ -37,7 +37,8 @@ likely cause is fresh pages from the allocator for each large buffer; that was n
 owning nonces, padding, alerts and key updates, which the experiment did not even have. Both losers are in 629e38d.
 
 End to end on the same busy machine, runs of one design differed by a factor of two or more, so they say
-nothing about the aim of 15%. `make bench ARGS="--tls commit pages"` measures it on a quiet one.
+nothing about the aim of 15%. `make bench ARGS="--tls commit pages"` measured it on a quiet one: 20% on commit's median
+and 30% on pages, so the aim is missed.
 
 ## What the tests found
 
