@@ -45,3 +45,9 @@ Their faults and demands are unchanged.
   could aim at a node that no longer led. Their faults and demands are the same, and they now fail if the node leads nothing.
 - **The audit's empty disk beside a rebooted machine.** It expected service, where C9 says to wait for `node trust`. It now
   demands service after a crash, and after a reboot the stall, the advice and then service. That is stricter.
+
+## A fourth false alarm about a trim
+A round of `make faults` on the final code reported a torn read. A trim had timed out before it was issued, a later and slightly
+shorter one had landed, and the read showed exactly that. The checker had guessed that the first trim landed. It now tries an open
+trim that it blames as having vanished, and must then still order and replay the whole history. The recorded history passes so.
+An independent review agreed that the history is legal, and saw three altered versions that break a promise rejected.

@@ -25,7 +25,7 @@ mod sightings;
 mod steps;
 
 use crate::Tally;
-use crate::history::{Answer, Exchange, History, Verb};
+use crate::history::{Answer, Exchange, History, Moment, Verb};
 
 /// Which promise a history breaks. One wrong read may break several; this is the likeliest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,18 +67,39 @@ pub struct Violation {
     pub breach: Breach,
     /// For a person to read.
     pub evidence: String,
+    /// The trims among those requests that were not acknowledged.
+    open_trims: Vec<Moment>,
 }
 
 impl Breach {
     fn shown_by<'a>(self, what: &str, exchanges: impl IntoIterator<Item = &'a Exchange>) -> Violation {
-        let evidence = exchanges.into_iter().fold(what.to_owned(), |text, each| format!("{text}\n  {each}"));
-        Violation { breach: self, evidence }
+        let exchanges: Vec<_> = exchanges.into_iter().collect();
+        let evidence = exchanges.iter().fold(what.to_owned(), |text, each| format!("{text}\n  {each}"));
+        let open = exchanges
+            .iter()
+            .filter(|each| matches!(each.request.0, Verb::Trim | Verb::Zero) && !each.answer.is_success());
+        Violation { breach: self, evidence, open_trims: open.map(|trim| trim.sent).collect() }
     }
 }
 
 /// Judges the data that a history shows, and counts the cases that it reached.
+///
+/// Whether a trim that was left open landed is a guess. One that stands in the way is tried as having
+/// vanished, which it may; the whole history must then still be put in order.
 pub fn judge(history: &History) -> Result<Tally, Violation> {
-    let steps = steps::of(history)?;
+    let mut vanished = Vec::new();
+    loop {
+        match judge_without(history, &vanished) {
+            Err(violation) if !violation.open_trims.iter().all(|trim| vanished.contains(trim)) => {
+                vanished.extend(violation.open_trims);
+            }
+            verdict => return verdict,
+        }
+    }
+}
+
+fn judge_without(history: &History, vanished: &[Moment]) -> Result<Tally, Violation> {
+    let steps = steps::of(history, vanished)?;
     let mut order = order::Order::new(&steps);
     let demands = sightings::collect(&steps, &mut order)?;
     order.meet(demands)?;

@@ -34,7 +34,8 @@ impl Step<'_> {
     }
 }
 
-pub fn of(history: &History) -> Result<Vec<Step<'_>>, Violation> {
+/// `vanished` names trims that were left open, and are taken not to have landed.
+pub fn of<'a>(history: &'a History, vanished: &[Moment]) -> Result<Vec<Step<'a>>, Violation> {
     let mut exchanges: Vec<_> = history.exchanges.iter().collect();
     exchanges.sort_unstable_by_key(|exchange| exchange.sent);
     let seen = writes_seen(&exchanges)?;
@@ -54,7 +55,7 @@ pub fn of(history: &History) -> Result<Vec<Step<'_>>, Violation> {
         let step = |span| Step { exchange, span, by: exchange.ended.min(fence) };
         match exchange.request.0 {
             Verb::Read | Verb::Write => steps.extend(certain.then(|| step(exchange.span()))),
-            Verb::Trim | Verb::Zero if barred => {}
+            Verb::Trim | Verb::Zero if barred || !certain && vanished.contains(&exchange.sent) => {}
             Verb::Trim | Verb::Zero => {
                 let parts = by_chunk(exchange.span(), history.chunk).map(step);
                 steps.extend(parts.filter(|part| certain || !was_missed(part, &exchanges[position..])));

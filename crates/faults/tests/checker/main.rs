@@ -150,6 +150,16 @@ fn a_trim_that_timed_out_may_have_vanished_under_a_read_that_waited_for_it() {
 }
 
 #[test]
+fn a_trim_that_timed_out_may_have_vanished_under_a_later_one() {
+    let story = |answer| {
+        let first = Story::new().write(10..11, 0..3).add(20..40, Verb::Trim, 0..3, answer);
+        first.trim(25..45, 0..2).read(30..50, 0, &[Zeroes, Zeroes, A]).breach()
+    };
+    assert_eq!(story(Answer::Error(5)), None);
+    assert!(story(Answer::Done).is_some());
+}
+
+#[test]
 fn a_fenced_write() {
     let story = |answer, seen| {
         Story::new().add(10..11, Verb::Write, 0..1, answer).takeover(5).read(20..21, 0, &[seen])
