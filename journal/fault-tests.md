@@ -99,26 +99,32 @@ The last run, after the mend: all 21 scenarios, and seeds 120 to 131 on loop dev
 
 ## How long clients wait
 
-`make failover`, with default settings, three nodes and one shared disk: medians of three runs, with ranges, in ms. The
-load average was 45 to 85, and the disk so contended that only 4,000 to 9,000 pages a second were delivered, whether 12,000
-were offered (steady) or all that would go (flat out). Each wait runs from just before the fault until all 130 chunks that
-the node led have acknowledged a new write.
+`make failover` at 275214c, with default settings, three nodes and one shared disk: medians of three runs, with ranges, in ms.
+Each wait runs from just before the fault until all 130 chunks that the node led have acknowledged a new write. Steady delivered
+11,800 to 12,800 pages a second, and flat out about 21,000.
 
 | | Goal | Steady | Flat out |
 |---|---|---|---|
-| Killed | 500 | 266 (132 to 462) | 84 (68 to 146) |
-| Paused | 1,000 | 443 (428 to 451) | 506 (465 to 522) |
-| Cut off | 1,000 | 491 (427 to 532) | 448 (445 to 450) |
-| Disk hangs (on loop devices) | 1,000 | 843 (795 to 845) | 779 (778 to 833) |
+| Killed | 500 | 70 (58 to 76) | 64 (59 to 75) |
+| Paused | 1,000 | 407 (399 to 453) | 409 (399 to 426) |
+| Cut off | 1,000 | 416 (398 to 418) | 444 (442 to 454) |
+| Disk hangs (on loop devices; an earlier build on a very busy machine, below the steady rate) | 1,000 | 843 (795 to 845) | 779 (778 to 833) |
 
-Of the 3,121 elections, 3,120 met a hole. Each hole was filled from the other follower's log, and none became a no-op.
+In the first three rows, 1,870 of the 2,340 elections met a hole. Each was filled from the other follower's log, and none became
+a no-op.
 
 | | Goal | Measured |
 |---|---|---|
-| Takeover of 200 chunks, until the first write | 1 s | 16 ms (14 to 18) |
-| Elections in 10 minutes of pages | 0 | 0, but on tmpfs, at 16,192 pages/s |
-| Restart, until every chunk serves | 3 s with 10 GiB | 287 ms (280 to 919), but with 3 GiB |
-| Log p99 during a rebuild | 2x | not settled: 2.85x at 232 MB/s on tmpfs; 0.73x at 120 MB/s on the disk, whose "quiet" p99 was 73 ms |
+| Takeover of 200 chunks, until the first write | 1 s | 18 ms (15 to 18) |
+| Elections in 10 minutes of pages | 0 | 0, but on tmpfs and an earlier build, at 16,192 pages/s |
+| Restart with 10 GiB, until every chunk serves | 3 s | 400 ms (354 to 433) |
+| Log p99 during a rebuild | 2x | **missed**: 15.6x in one run at 226 MB/s, and pages fell from 12,119 to 9,728 a second |
+
+The rebuild has not been profiled. The suspects are that each source is paced and the target is not, and that a new store writes
+zeroes ahead of all that it is sent, on the disk that every node shares here.
+
+At the same commit `make faults` made 503 random faults and passed 24 scenarios. One round failed, through
+[a mistake of the judge](changed-tests.md#a-fourth-false-alarm-about-a-trim).
 
 ## A mark that outlived its truth
 Two reviews found the same hole by reading. A node that started while no manager answered left its clean-shutdown mark
