@@ -102,6 +102,7 @@ impl Node {
             used_bytes: usage.used_bytes,
             full: self.host.is_full(),
             replicas: self.replicas.iter().map(Replica::report).collect(),
+            reachable_peers: self.host.peers.reachable().collect(),
             counters: self.host.counters,
             meters: NodeMeters {
                 uptime: self.host.now - self.host.started,

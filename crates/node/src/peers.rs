@@ -124,6 +124,11 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| peer.health == Health::Up)
     }
 
+    /// In ascending order.
+    pub fn reachable(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|(_, peer)| peer.health != Health::Silent).map(|(&node, _)| node)
+    }
+
     pub fn links<'a>(&'a mut self, net: &'a dyn Net) -> PeerLinks<'a> {
         PeerLinks { peers: self, net, refused: false }
     }

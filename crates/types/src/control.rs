@@ -115,6 +115,8 @@ pub struct NodeReport {
     pub full: bool,
     /// Its replicas.
     pub replicas: Vec<ReplicaReport>,
+    /// The peers that answer its pings. They tell a node that is down from one that only the manager misses.
+    pub reachable_peers: Vec<NodeId>,
     /// What it has done since it started.
     pub counters: NodeCounters,
     /// How that went.

@@ -65,6 +65,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         used_bytes: 0,
         full: false,
         replicas: Vec::new(),
+        reachable_peers: Vec::new(),
         counters: NodeCounters::default(),
         meters: Default::default(),
     };

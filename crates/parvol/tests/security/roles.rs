@@ -130,6 +130,7 @@ fn only_a_node_speaks_as_that_node() {
         used_bytes: 0,
         full: false,
         replicas: Vec::new(),
+        reachable_peers: Vec::new(),
         counters: Default::default(),
         meters: Default::default(),
     };

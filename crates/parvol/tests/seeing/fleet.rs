@@ -131,6 +131,7 @@ fn first_beat(id: u32) -> Heartbeat {
         used_bytes: rand::random_range(3000..4200) * GIB,
         full: false,
         replicas: Vec::new(),
+        reachable_peers: Vec::new(),
         counters: Default::default(),
         meters: Default::default(),
     };
