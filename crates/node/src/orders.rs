@@ -100,6 +100,7 @@ impl Node {
             revision: self.revision,
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,
+            reserve_bytes: 0,
             full: self.host.is_full(),
             replicas: self.replicas.iter().map(Replica::report).collect(),
             reachable_peers: self.host.peers.reachable().collect(),

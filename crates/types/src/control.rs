@@ -54,6 +54,9 @@ pub struct Orders {
     pub peers: Vec<NodeAddress>,
     /// The operator vouches that the disk was current when it drew this.
     pub trusted: Option<TrustId>,
+    /// Whether clients' writes may use the reserve: the part of the capacity that the node otherwise
+    /// keeps from them, so that an operator can end a stall in a full cluster.
+    pub reserve_released: bool,
 }
 
 /// One replica that a node should hold.
@@ -111,6 +114,8 @@ pub struct NodeReport {
     pub capacity_bytes: u64,
     /// How much of that cannot be reused.
     pub used_bytes: u64,
+    /// How much of the reserve it still keeps from clients' writes. Zero while the reserve is released.
+    pub reserve_bytes: u64,
     /// Whether it is turning writes away for lack of space.
     pub full: bool,
     /// Its replicas.

@@ -41,6 +41,7 @@ impl Cluster {
             removals,
             peers: self.addresses(node.peers.keys().copied()),
             trusted: node.record.trusted,
+            reserve_released: false,
         })
     }
 

@@ -63,6 +63,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         revision: 0,
         capacity_bytes: 4000 * GIB,
         used_bytes: 0,
+        reserve_bytes: 0,
         full: false,
         replicas: Vec::new(),
         reachable_peers: Vec::new(),

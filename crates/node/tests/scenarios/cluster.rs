@@ -135,6 +135,7 @@ impl Cluster {
                 removals: Vec::new(),
                 peers: peers.clone(),
                 trusted: None,
+                reserve_released: false,
             };
             node.obey(orders).unwrap();
         }

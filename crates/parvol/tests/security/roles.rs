@@ -128,6 +128,7 @@ fn only_a_node_speaks_as_that_node() {
         revision: 0,
         capacity_bytes: 1 << 30,
         used_bytes: 0,
+        reserve_bytes: 0,
         full: false,
         replicas: Vec::new(),
         reachable_peers: Vec::new(),

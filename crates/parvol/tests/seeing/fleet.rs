@@ -129,6 +129,7 @@ fn first_beat(id: u32) -> Heartbeat {
         revision: 0,
         capacity_bytes: 7000 * GIB,
         used_bytes: rand::random_range(3000..4200) * GIB,
+        reserve_bytes: 0,
         full: false,
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
