@@ -26,10 +26,11 @@ test: lint planted crates short-faults ## The four below
 lint: ## Formatting and clippy
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
-	cargo clippy --package parvol-model --all-targets --features planted-faults --locked -- -D warnings
+	cargo clippy --package parvol-model --package parvol-sim --all-targets --features planted-faults --locked -- -D warnings
 
-planted: ## Known mistakes in the protocol, each of which the model check must catch
+planted: ## Known mistakes in the protocol, which the model check and the simulator must catch
 	cargo test --package parvol-model --features planted-faults --test planted --locked -- --nocapture --test-threads 1
+	cargo test --package parvol-sim --features planted-faults --test seeds --test scenarios --locked -- --nocapture caught
 
 crates: ## Every crate's tests, with real clients, a guest kernel, a browser and PostgreSQL
 	scripts/need curl etcd-server fio libnbd-bin python3-libnbd qemu-utils
