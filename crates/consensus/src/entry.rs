@@ -54,7 +54,7 @@ impl Action {
     /// Only these may be applied out of order, or twice. Everything else changes the ledger in ways
     /// that a replay could not repeat, so it is applied exactly when the prefix reaches it.
     pub(crate) fn may_pass_holes(&self) -> bool {
-        matches!(self, Self::Command(_, Op::Write(_) | Op::Zero(_)))
+        matches!(self, Self::Command(_, Op::Write(_) | Op::Zero(_) | Op::Cancel(_)))
     }
 
     /// Later entries wait for this one if they overlap this range.

@@ -112,6 +112,7 @@ impl Ledger {
         match op {
             Op::Write(range) => Some(store(id, range)),
             Op::Zero(range) => Some(Effect::Zero { range, stamp: id.index }),
+            Op::Cancel(_) => None,
             Op::Prepare(border, range) => {
                 self.intent = Some(Intent { border, range, entry: id });
                 None

@@ -8,6 +8,7 @@ use crate::{Epoch, NodeId, Range, Seq};
 /// A change to a chunk. It may be sent any number of times, to any replica, and takes effect once.
 ///
 /// An owner never abandons a command: it repeats it until it is answered or the owner is fenced.
+/// It may cancel one that carries a payload, by repeating it with another `op`: see [`Op::cancelled`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Command {
     /// The owner's epoch, which must already have fenced the chunk.
@@ -40,6 +41,9 @@ pub enum Op {
     Abort(BorderId),
     /// Stores or drops the intent, as the deciding chunk said.
     Resolve(BorderId, Decision),
+    /// Changes nothing, and is ordered like a write of the range. Later commands may have named the
+    /// cancelled write in place of the earlier ones that it follows, so it must still follow them.
+    Cancel(Range),
 }
 
 impl Op {
@@ -47,17 +51,26 @@ impl Op {
     pub fn payload_bytes(&self) -> u64 {
         match self {
             Self::Write(range) | Self::Prepare(_, range) | Self::Decide(_, range) => range.len,
-            Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) => 0,
+            Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) => 0,
         }
     }
 
     /// The range that it names.
     pub fn range(&self) -> Option<Range> {
         match *self {
-            Self::Write(range) | Self::Zero(range) | Self::Prepare(_, range) | Self::Decide(_, range) => {
-                Some(range)
-            }
+            Self::Write(range) | Self::Zero(range) | Self::Cancel(range) => Some(range),
+            Self::Prepare(_, range) | Self::Decide(_, range) => Some(range),
             Self::Abort(_) | Self::Resolve(..) => None,
+        }
+    }
+
+    /// The operation without a payload that an owner may send in this one's place, with the same
+    /// number and predecessors. Exactly one of the two takes effect, and both get the same answer.
+    pub fn cancelled(&self) -> Option<Self> {
+        match *self {
+            Self::Write(range) | Self::Prepare(_, range) => Some(Self::Cancel(range)),
+            Self::Decide(border, _) => Some(Self::Abort(border)),
+            Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) => None,
         }
     }
 }
@@ -83,7 +96,7 @@ pub enum Decision {
 /// A command or a fence has taken effect, durably.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
-    /// Answers `Write`, `Zero`, `Prepare` and `Resolve`.
+    /// Answers `Write`, `Zero`, `Prepare`, `Resolve` and `Cancel`.
     Done,
     /// Answers `Decide` and `Abort`: the first decision, whichever command made it.
     Decided(Decision),

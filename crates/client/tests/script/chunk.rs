@@ -19,6 +19,8 @@ pub struct Chunk {
     outcomes: BTreeMap<(Epoch, Seq), Outcome>,
     /// All of this owner's commands up to this one have taken effect.
     complete: Seq,
+    /// Only a `Prepare` that was cancelled may leave its `Resolve` without an intent.
+    has_cancelled: bool,
 }
 
 impl Chunk {
@@ -94,6 +96,7 @@ impl Chunk {
         match op {
             Op::Write(range) => self.store(range, data),
             Op::Zero(range) => self.sectors.retain(|offset, _| !(range.offset..range.end()).contains(offset)),
+            Op::Cancel(_) => self.has_cancelled = true,
             Op::Prepare(border, range) => self.intent = Some((border, range, data.clone())),
             Op::Decide(border, range) => {
                 let decision = *self.decisions.entry(border).or_insert(Decision::Commit);
@@ -105,6 +108,7 @@ impl Chunk {
             Op::Abort(border) => {
                 return Outcome::Decided(*self.decisions.entry(border).or_insert(Decision::Abort));
             }
+            Op::Resolve(_, Decision::Abort) if self.intent.is_none() && self.has_cancelled => {}
             Op::Resolve(border, decision) => {
                 let (prepared, range, data) = self.intent.take().expect("there is an intent to resolve");
                 assert_eq!(prepared, border);
