@@ -1,6 +1,7 @@
 //! One file or device, written directly.
 
 use std::io;
+use std::ops::DerefMut;
 
 use bytes::Bytes;
 
@@ -89,7 +90,7 @@ pub trait Witness {
     fn set(&mut self, mark: [u64; WITNESS_WORDS]);
 }
 
-impl Disk for Box<dyn Disk> {
+impl<P: DerefMut<Target: Disk>> Disk for P {
     fn sector_bytes(&self) -> u64 {
         (**self).sector_bytes()
     }

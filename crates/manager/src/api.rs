@@ -54,6 +54,11 @@ pub enum Heard {
     Current,
     /// It does not know the version that the changes are from: send a complete report.
     Resend,
+    /// Another copy of this disk has run as the node since, so this one may lack acknowledged writes. It
+    /// must be opened under a new trust id before it serves.
+    Superseded,
+    /// Another copy of this disk is running as the node at that address. This one must not serve.
+    Duplicate(SocketAddr),
 }
 
 /// What a node leaves with the manager at a clean shutdown, to prove later that its disk is current.

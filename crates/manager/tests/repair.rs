@@ -5,7 +5,7 @@ mod world;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parvol_manager::api::{Duty, Farewell, Health, NodeState};
+use parvol_manager::api::{Duty, Farewell, Health, Heard, NodeState};
 use parvol_manager::cluster::{Policy, Rejection};
 use parvol_types::limits::GIB;
 use parvol_types::{ClusterId, DiskId, Incarnation, NodeId, ReplicaId, TrustId};
@@ -254,6 +254,27 @@ fn a_shutdown_mark_is_handed_out_once_and_never_after_the_node_has_run() {
     later_run.incarnation = Incarnation(2);
     world.decide(|cluster, now| cluster.admit(now, &later_run)).unwrap();
     assert_eq!(world.cluster.take_farewell(id).1, None);
+}
+
+#[test]
+fn a_copy_of_a_disk_is_refused_while_another_runs_or_once_another_has_run() {
+    let (mut world, id) = (World::new(3), NodeId(1));
+    let (disk, first) = (world.node(1).disk.id, world.node(1).trust);
+    let mut hear = |disk, trust, place, later| {
+        let mut beat = world::heartbeat(id, world::location(place, None), disk);
+        beat.report.trust = trust;
+        world.now = world.now + later;
+        world.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
+        world.cluster.hear(world.now, beat)
+    };
+    let (second, other_disk, at_once) = (TrustId(2222), DiskId(3333), std::time::Duration::ZERO);
+    assert_eq!(hear(disk, second, 9, at_once), Heard::Duplicate(world::location(1, None).address));
+    assert_eq!(hear(disk, second, 9, REPAIR_WAIT), Heard::Current);
+    assert_eq!(hear(disk, first, 1, REPAIR_WAIT), Heard::Superseded);
+    // Running on another disk in between neither hides that, nor counts against the latest copy.
+    assert_eq!(hear(other_disk, TrustId(4444), 1, REPAIR_WAIT), Heard::Current);
+    assert_eq!(hear(disk, first, 1, REPAIR_WAIT), Heard::Superseded);
+    assert_eq!(hear(disk, second, 1, REPAIR_WAIT), Heard::Current);
 }
 
 /// The world checks every order on the way. Disks are swapped only while the others hold all the data.

@@ -8,6 +8,7 @@ mod device;
 mod filesystem;
 mod fuse;
 mod kernel;
+pub mod signatures;
 mod tool;
 
 pub use crate::device::{Device, Driver};

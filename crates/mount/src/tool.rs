@@ -14,6 +14,7 @@ pub struct Tool {
 }
 
 pub const BLKID: Tool = Tool { name: "blkid", package: "util-linux" };
+pub const BLOCKDEV: Tool = Tool { name: "blockdev", package: "util-linux" };
 pub const LOSETUP: Tool = Tool { name: "losetup", package: "mount" };
 pub const MKFS: Tool = Tool { name: "mkfs.ext4", package: "e2fsprogs" };
 pub const MODPROBE: Tool = Tool { name: "modprobe", package: "kmod" };
@@ -22,6 +23,7 @@ pub const NBD_CLIENT: Tool = Tool { name: "nbd-client", package: "nbd-client" };
 pub const NBDFUSE: Tool = Tool { name: "nbdfuse", package: "libnbd-bin" };
 pub const NBDINFO: Tool = Tool { name: "nbdinfo", package: "libnbd-bin" };
 pub const UMOUNT: Tool = Tool { name: "umount", package: "mount" };
+pub const WIPEFS: Tool = Tool { name: "wipefs", package: "util-linux" };
 
 impl Tool {
     /// Looks in `PATH`, and where `su` leaves out of it.

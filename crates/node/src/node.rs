@@ -72,7 +72,7 @@ impl Node {
         now: Time,
     ) -> Result<Self, OpenError> {
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
-        let options = StoreOptions { seed: rng.random(), ..options };
+        let options = StoreOptions { seed: rng.random(), node: config.id, ..options };
         let (store, found) = Store::open(Box::new(disk), Box::new(witness), options)?;
         let saved = found
             .node_state
@@ -216,6 +216,12 @@ impl Node {
     /// machine has been shut down.
     pub fn close(self) -> io::Result<CleanMark> {
         self.host.store.close()
+    }
+
+    /// Finishes the disk's work and stops without a mark. The next start votes at once only if the
+    /// machine has stayed up.
+    pub fn stop(self) -> io::Result<()> {
+        self.host.store.stop()
     }
 
     /// How many of its groups wait for something. An idle node has none.

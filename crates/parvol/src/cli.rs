@@ -269,7 +269,19 @@ pub enum VolumeCommand {
 #[derive(Debug, Subcommand)]
 pub enum NodeCommand {
     /// Run the node that --config describes, in the foreground
-    Run,
+    Run {
+        /// After a clean shutdown, start even if no manager answers; the node then catches up before it votes
+        #[arg(long)]
+        without_manager: bool,
+    },
+    /// Make an empty store for the node that --config describes; a block device needs this, a directory does not
+    ///
+    /// It refuses a disk on which it finds a file system, a partition table, a store or any other data.
+    Format {
+        /// Destroy what the disk holds; one that is mounted or in use is still refused
+        #[arg(long)]
+        force: bool,
+    },
     /// List the nodes
     List,
     /// Move all of a node's replicas to other nodes, and give it no more

@@ -36,6 +36,10 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ),
     ("mount", &["parvol mount db /var/lib/db --format", "parvol mount db /var/lib/db --force"]),
     ("node run", &["parvol node run --config node-7.toml"]),
+    (
+        "node format",
+        &["parvol node format --config node-7.toml", "parvol node format --config node-7.toml --force"],
+    ),
     ("node list", &["parvol node list"]),
     ("node drain", &["parvol node drain 7", "parvol node drain 7 --no-wait"]),
     ("node remove", &["parvol node remove 7"]),

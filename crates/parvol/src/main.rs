@@ -51,7 +51,8 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::Delete { name, force, yes } => admin()?.delete(name, *force, *yes),
         },
         Command::Node(command) => match command {
-            NodeCommand::Run => roles::node::run(global),
+            NodeCommand::Run { without_manager } => roles::node::run(global, *without_manager),
+            NodeCommand::Format { force } => roles::node::format(global, *force),
             NodeCommand::List => admin()?.list_nodes(),
             NodeCommand::Drain(evacuation) => admin()?.drain(evacuation),
             NodeCommand::Remove(evacuation) => admin()?.remove(evacuation),

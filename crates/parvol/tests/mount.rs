@@ -5,16 +5,9 @@ mod harness;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::thread;
 
-use harness::{Cluster, PARVOL, Process, Signal, qemu_io, succeed, wait_until};
-
-fn as_root(program: &str) -> Command {
-    let mut command = Command::new(if rustix::process::geteuid().is_root() { "env" } else { "sudo" });
-    command.arg(program);
-    command
-}
+use harness::{Cluster, PARVOL, Process, Signal, as_root, qemu_io, succeed, wait_until};
 
 /// A running `parvol mount db`.
 struct Mount {

@@ -7,6 +7,7 @@ use parvol_io::virt::{Drive, Host, Image, VirtNet, VirtWitness, World};
 use parvol_manager::api::Location;
 use parvol_manager::reporter::Reporter;
 use parvol_node::{CleanMark, Config, Node, OpenError, StoreOptions};
+use parvol_store::OpenError as StoreError;
 use parvol_types::control::{NodeCounters, Orders};
 use parvol_types::limits::{MIB, MIN_STORE_BYTES};
 use parvol_types::{Incarnation, NodeId, Time};
@@ -117,10 +118,12 @@ impl Machine {
                     orders: None,
                 });
             }
-            Err(OpenError::Store(parvol_store::OpenError::Io(_))) if self.drive.counts().errors > errors => {
+            Err(OpenError::Store(StoreError::Io(_))) if self.drive.counts().errors > errors => {
                 count("a start failed with its disk", 1);
             }
-            Err(error @ OpenError::Store(parvol_store::OpenError::Damaged(_))) if self.is_damaged => {
+            Err(OpenError::Store(error @ (StoreError::Damaged(_) | StoreError::NotAStore)))
+                if self.is_damaged =>
+            {
                 tracing::warn!(%error, "a store was too damaged to open");
                 self.drive.restore(&Image::default());
             }

@@ -39,7 +39,7 @@ pub fn joined(parts: &[(u32, Bytes)]) -> impl Iterator<Item = &[(u32, Bytes)]> {
     parts.chunk_by(|a, b| u64::from(a.0) + blocks_for(a.1.len() as u64) == u64::from(b.0))
 }
 
-fn read_op(run: Run) -> DiskOp {
+pub fn read_op(run: Run) -> DiskOp {
     DiskOp::Read { offset: run.offset_bytes(), buffer: Buffer::zeroed(run.len_bytes()) }
 }
 
@@ -102,6 +102,16 @@ impl<D: Disk> Device<D> {
             _ => self.read_singly(run),
         });
         buffers.collect()
+    }
+
+    /// Blocks to find whether a range reads as zeroes. Direct I/O cannot read part of a sector, so a
+    /// range that ends in one does not.
+    pub fn is_zero(&mut self, offset: u64, len: u64) -> bool {
+        len.is_multiple_of(self.disk.sector_bytes())
+            && matches!(
+                &self.run_all([DiskOp::Read { offset, buffer: Buffer::zeroed(len as usize) }])[..],
+                [Ok(Some(bytes))] if bytes.iter().all(|&byte| byte == 0)
+            )
     }
 
     fn read_singly(&mut self, run: Run) -> Buffer {

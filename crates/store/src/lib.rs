@@ -17,6 +17,7 @@ mod batch;
 mod checkpoint;
 mod compaction;
 mod device;
+mod format;
 mod growth;
 mod intake;
 mod journal;
@@ -42,7 +43,7 @@ mod trust;
 use std::io;
 
 use bytes::Bytes;
-use parvol_types::{ChunkId, DiskId, EntryId, Index, Range, TrustId, limits};
+use parvol_types::{ChunkId, DiskId, EntryId, Index, NodeId, Range, TrustId, limits};
 use serde::{Deserialize, Serialize};
 
 pub use store::Store;
@@ -59,13 +60,35 @@ pub struct Options {
     /// What the last [`Store::close`] returned. Whoever keeps it must forget it before this store
     /// acknowledges anything, or it would later vouch for an image taken while the store was closed.
     pub clean_mark: Option<CleanMark>,
+    /// Recorded in a new store, as [`Label::node`].
+    pub node: NodeId,
 }
 
 impl Options {
     /// The defaults, without a mark.
     pub fn new(capacity_bytes: u64, seed: u64) -> Self {
-        Self { capacity_bytes, initial_bytes: limits::INITIAL_STORE_BYTES, seed, clean_mark: None }
+        let initial_bytes = limits::INITIAL_STORE_BYTES;
+        Self { capacity_bytes, initial_bytes, seed, clean_mark: None, node: NodeId(0) }
     }
+
+    /// Whether a store can be opened with these.
+    pub fn check(&self) -> Result<(), OpenError> {
+        let is_in_range = (limits::MIN_STORE_BYTES..=limits::MAX_STORE_BYTES).contains(&self.capacity_bytes);
+        if is_in_range { Ok(()) } else { Err(OpenError::Capacity(self.capacity_bytes)) }
+    }
+}
+
+/// What the superblocks say, which can be read without opening the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label {
+    /// Drawn at random by the format. Every copy of the store has the same.
+    pub disk: DiskId,
+    /// The node that it was formatted for.
+    pub node: NodeId,
+    /// Whether [`Store::close`] has issued a mark since the store was last opened.
+    pub mark_issued: bool,
+    /// Whether one of the two superblocks is bad.
+    pub is_damaged: bool,
 }
 
 /// Proof of exactly what a disk held when it was closed. Opening the disk voids it.
@@ -194,7 +217,16 @@ pub enum OpenError {
     /// The disk holds a store of another version.
     #[error("the store has format version {0}, which this parvol cannot read; run the version that wrote it")]
     Version(u32),
+    /// The disk is not blank, and has no sound superblock.
+    #[error(
+        "it holds data but no superblock of a store: it is something else, or a store that has lost both; check \
+         the path, or erase it with `parvol node format --force` and the node's replicas are rebuilt"
+    )]
+    NotAStore,
     /// Nothing on the disk can be trusted.
-    #[error("the store cannot be read, because {0}; empty the node's directory and its replicas are rebuilt")]
+    #[error(
+        "the store cannot be read, because {0}; erase it with `parvol node format --force` and the node's \
+         replicas are rebuilt"
+    )]
     Damaged(&'static str),
 }

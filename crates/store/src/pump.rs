@@ -55,12 +55,25 @@ impl<D: Disk, W: Witness> Store<D, W> {
         deadlines.into_iter().flatten().min().filter(|_| !self.failed)
     }
 
-    /// Blocks until everything issued is durable, and gives proof of what the disk then holds.
+    /// Blocks until everything issued is durable. The witness goes on vouching for the disk.
+    pub fn stop(mut self) -> io::Result<()> {
+        self.finish()
+    }
+
+    /// Like [`Store::stop`], but gives a mark that vouches for the disk in place of the witness. There is
+    /// only ever one proof, so of two copies of a closed store only one can keep the trust.
     pub fn close(mut self) -> io::Result<CleanMark> {
+        self.finish()?;
+        self.checkpoints.note_mark_issued(&mut self.device)?;
+        let (session, durable) = (self.identity.session, self.journal.durable());
+        self.witness.set(trust::encode_closed(session, durable));
+        Ok(trust::clean_mark(session, durable))
+    }
+
+    fn finish(&mut self) -> io::Result<()> {
         self.settle()?;
         self.lanes.surrender(&mut self.space);
-        self.commit_and_wait()?;
-        Ok(trust::clean_mark(self.identity.session, self.journal.durable()))
+        self.commit_and_wait()
     }
 
     pub(crate) fn commit_and_wait(&mut self) -> io::Result<()> {

@@ -10,16 +10,16 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::checkpoint::Checkpoints;
 use crate::device::Device;
-use crate::growth::{Growth, zeroes_op};
+use crate::format::{FIRST_PAGE, erase, is_blank};
+use crate::growth::Growth;
 use crate::journal::Journal;
-use crate::layout::{BLOCK_BYTES, Run, SEGMENT_BLOCKS};
-use crate::page::Link;
+use crate::layout::{BLOCK_BYTES, Run};
 use crate::record::{Position, Record, Summary};
 use crate::replay::{Replayed, replay};
 use crate::salvage::{Salvage, bad_pieces, salvage};
 use crate::space::{Pins, Space};
 use crate::state::State;
-use crate::superblock::{COPIES, Superblock};
+use crate::superblock::{COPIES, Copies, Superblock};
 use crate::trust::{self, Identity, Mark};
 use crate::{OpenError, Options, Recovered, RecoveredChunk, RecoveredEntry, Store};
 
@@ -35,18 +35,40 @@ struct Found {
 
 impl<D: Disk, W: Witness> Store<D, W> {
     /// Formats a blank disk or recovers a store, blocking until what it reports is durable.
-    pub fn open(disk: D, mut witness: W, options: Options) -> Result<(Self, Recovered), OpenError> {
-        if !(MIN_STORE_BYTES..=MAX_STORE_BYTES).contains(&options.capacity_bytes) {
-            return Err(OpenError::Capacity(options.capacity_bytes));
-        }
+    pub fn open(disk: D, witness: W, options: Options) -> Result<(Self, Recovered), OpenError> {
+        Self::start(disk, witness, options, false)
+    }
+
+    /// Makes a new store, whatever the disk holds. Pages and batches of an old store that survive carry
+    /// another salt or session, so they are never taken for the new store's.
+    pub fn format(disk: D, witness: W, options: Options) -> Result<(Self, Recovered), OpenError> {
+        Self::start(disk, witness, options, true)
+    }
+
+    fn start(
+        disk: D,
+        mut witness: W,
+        options: Options,
+        overwrite: bool,
+    ) -> Result<(Self, Recovered), OpenError> {
+        options.check()?;
         let capacity = options.capacity_bytes / BLOCK_BYTES;
         let initial = options.initial_bytes.clamp(MIN_STORE_BYTES, options.capacity_bytes) / BLOCK_BYTES;
         let mut device = Device::new(disk);
         // A process that crashed may have left writes that can be read and are not durable.
         device.run(DiskOp::Sync)?;
-        let found = match Superblock::recover(&mut device)? {
-            Some(superblock) => recover(superblock, &options, &mut witness, &mut device)?,
-            None => format(initial as u32, &mut random(&options, &witness, 0), &mut device)?,
+        let copies = if overwrite { Copies::default() } else { Copies::read(&mut device)? };
+        let found = match copies.newest() {
+            Some(superblock) => {
+                let found = recover(superblock, &options, &mut witness, &mut device)?;
+                // Only now is it certain that the disk still holds a store, and not just one of its blocks.
+                copies.repair(superblock, &mut device)?;
+                found
+            }
+            None if overwrite || is_blank(&mut device) => {
+                format(initial as u32, &options, &mut random(&options, &witness, 0), &mut device)?
+            }
+            None => return Err(OpenError::NotAStore),
         };
 
         let Found { superblock, replayed, salvage, checkpoints, trust } = found;
@@ -138,14 +160,21 @@ fn random(options: &Options, witness: &impl Witness, past: u64) -> ChaCha8Rng {
 }
 
 /// Writes only zeroes. The disk stays blank until its first commit is durable and a superblock follows.
-fn format(blocks: u32, random: &mut ChaCha8Rng, device: &mut Device<impl Disk>) -> Result<Found, OpenError> {
-    let mut rest = Run { start: 0, len: blocks };
-    while rest.len > 0 {
-        device.run(zeroes_op(rest.take(4 * SEGMENT_BLOCKS)))?;
-    }
-    let start = Link { number: 0, blocks: [COPIES[0] + 1, COPIES[1] - 1], previous: [0; 4] };
-    let superblock =
-        Superblock { disk: DiskId(random.random()), salt: random.random(), start, whole_at: Position(0) };
+fn format(
+    blocks: u32,
+    options: &Options,
+    random: &mut ChaCha8Rng,
+    device: &mut Device<impl Disk>,
+) -> Result<Found, OpenError> {
+    erase(blocks, device)?;
+    let superblock = Superblock {
+        disk: DiskId(random.random()),
+        salt: random.random(),
+        start: FIRST_PAGE,
+        whole_at: Position(0),
+        node: options.node,
+        mark_issued: false,
+    };
     let last = Summary { blocks, ..Summary::default() };
     Ok(Found {
         superblock,
@@ -153,7 +182,7 @@ fn format(blocks: u32, random: &mut ChaCha8Rng, device: &mut Device<impl Disk>) 
             state: State::default(),
             last,
             pages: VecDeque::new(),
-            tail: start,
+            tail: FIRST_PAGE,
             progress: None,
         },
         salvage: Salvage::default(),
@@ -171,16 +200,24 @@ fn recover(
     let file_blocks = (device.disk.size_bytes().min(MAX_STORE_BYTES) / BLOCK_BYTES) as u32;
     let replayed = replay(&superblock, file_blocks, device)?;
     let last = &replayed.last;
-    // The clean mark only stands in for a missing witness. One that is there has seen all that it has.
-    if witness.get().is_none() && options.clean_mark == Some(trust::clean_mark(last.session, last.position)) {
+    // The clean mark stands in for a witness that is gone or that gave way to it, never for one that
+    // has seen anything later.
+    let closed = trust::encode_closed(last.session, last.position);
+    if witness.get().is_none_or(|words| words == closed)
+        && options.clean_mark == Some(trust::clean_mark(last.session, last.position))
+    {
         witness.set(trust::encode(last.session, last.position, last.first_batch, std::iter::empty()));
     }
     let mark = witness.get().map(Mark::decode);
     let salvage = salvage(last, mark.as_ref(), file_blocks, device);
     let proved =
         !salvage.journal_cut && mark.as_ref().is_some_and(|mark| mark.is_met_by(last, &salvage.batches));
-    if !proved {
-        let witness = if mark.is_some() { "is ahead of the disk, or is another's" } else { "is gone" };
+    if !proved && !replayed.state.chunks.is_empty() {
+        let witness = match &mark {
+            Some(mark) if mark.closed => "gave way to a clean-shutdown mark, and no matching one came back",
+            Some(_) => "is ahead of the disk, or is another copy's",
+            None => "is gone",
+        };
         tracing::warn!("the store cannot show that it has forgotten nothing: its witness {witness}");
     }
     let trust = proved.then_some(last.trust);

@@ -1,19 +1,24 @@
 //! The two fixed blocks that name the disk and the start of its journal.
 
+use std::io;
+
 use parvol_io::{Disk, DiskOp};
-use parvol_types::DiskId;
+use parvol_types::limits::MIN_STORE_BYTES;
+use parvol_types::{DiskId, NodeId};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::OpenError;
-use crate::device::{Device, write_op};
+use crate::device::{Device, read_op, write_op};
 use crate::layout::{BLOCK_BYTES, Run, SEGMENT_BLOCKS, checksum};
 use crate::page::Link;
 use crate::record::Position;
+use crate::{Label, OpenError};
 
-pub const COPIES: [u32; 2] = [0, SEGMENT_BLOCKS - 1];
+/// Almost 4 MiB apart, so that one overwritten or unreadable region is unlikely to cover both.
+pub const COPIES: [u32; 2] = [0, 4 * SEGMENT_BLOCKS - 1];
+const _: () = assert!((COPIES[1] as u64) < MIN_STORE_BYTES / BLOCK_BYTES);
 const MAGIC: [u8; 8] = *b"parvolst";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 /// No disk lives to count this far, and what is below it cannot overflow.
 pub const MAX_COUNT: u64 = 1 << 62;
 
@@ -30,6 +35,8 @@ struct Fields {
     number: U64,
     blocks: [U32; 2],
     previous: [u8; 4],
+    node: U32,
+    mark_issued: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +47,50 @@ pub struct Superblock {
     pub start: Link,
     /// Replay from `start` has the whole state once it has reached this position.
     pub whole_at: Position,
+    pub node: NodeId,
+    /// See [`Label::mark_issued`].
+    pub mark_issued: bool,
+}
+
+/// Both copies as they were read. One that is bad, or past the end of the file, is `None`.
+#[derive(Default)]
+pub struct Copies([Option<Superblock>; 2]);
+
+impl Copies {
+    pub fn read(device: &mut Device<impl Disk>) -> Result<Self, OpenError> {
+        let file_blocks = device.disk.size_bytes() / BLOCK_BYTES;
+        let runs = COPIES.into_iter().filter(|&at| u64::from(at) < file_blocks).map(Run::block);
+        let blocks = device.run_all(runs.map(read_op));
+        let mut copies = [None; 2];
+        for (copy, block) in copies.iter_mut().zip(&blocks) {
+            if let Ok(Some(block)) = block {
+                *copy = Superblock::decode(block)?;
+            }
+        }
+        if copies == [None; 2] && blocks.iter().any(Result::is_err) {
+            return Err(OpenError::Damaged("the disk gives errors where its superblocks should be"));
+        }
+        Ok(Self(copies))
+    }
+
+    /// The copy to recover from, as an open store has it.
+    pub fn newest(&self) -> Option<Superblock> {
+        let newest = self.0.iter().flatten().max_by_key(|copy| copy.start.number)?;
+        Some(Superblock { mark_issued: false, ..*newest })
+    }
+
+    pub fn label(&self) -> Option<Label> {
+        let Superblock { disk, node, .. } = self.newest()?;
+        let mark_issued = self.0.iter().flatten().any(|copy| copy.mark_issued);
+        Some(Label { disk, node, mark_issued, is_damaged: self.0.contains(&None) })
+    }
+
+    /// Makes both equal to `wanted`. The worse copy goes first, so a torn write never hits the only good one.
+    pub fn repair(&self, wanted: Superblock, device: &mut Device<impl Disk>) -> io::Result<()> {
+        let mut stale: Vec<_> = (0..COPIES.len()).filter(|&copy| self.0[copy] != Some(wanted)).collect();
+        stale.sort_by_key(|&copy| self.0[copy].map(|found| found.start.number));
+        stale.into_iter().try_for_each(|copy| device.run(wanted.write_op(copy)))
+    }
 }
 
 impl Superblock {
@@ -54,33 +105,14 @@ impl Superblock {
             number: self.start.number.into(),
             blocks: self.start.blocks.map(U32::new),
             previous: self.start.previous,
+            node: self.node.0.into(),
+            mark_issued: self.mark_issued.into(),
         };
         let mut block = fields.as_bytes().to_vec();
         block.resize(BLOCK_BYTES as usize, 0);
         let sum = checksum(&block[4..]);
         block[..4].copy_from_slice(&sum);
         write_op(COPIES[copy], [&block[..]].into_iter(), true)
-    }
-
-    /// The newer copy, after making the other the same, or `None` if the disk is blank.
-    pub fn recover(device: &mut Device<impl Disk>) -> Result<Option<Self>, OpenError> {
-        let file_blocks = device.disk.size_bytes() / BLOCK_BYTES;
-        let runs: Vec<_> =
-            COPIES.into_iter().filter(|&at| u64::from(at) < file_blocks).map(Run::block).collect();
-        let blocks = device.read_all(&runs);
-        if blocks.iter().all(|block| block.iter().all(|&byte| byte == 0)) {
-            return Ok(None);
-        }
-        let copies = blocks.iter().map(|block| Self::decode(block)).collect::<Result<Vec<_>, _>>()?;
-        let newest = *copies.iter().flatten().max_by_key(|copy| copy.start.number).ok_or(
-            OpenError::Damaged("neither copy of its superblock is sound, or the file is not a store"),
-        )?;
-        for (copy, found) in copies.iter().enumerate() {
-            if *found != Some(newest) {
-                device.run(newest.write_op(copy))?;
-            }
-        }
-        Ok(Some(newest))
     }
 
     fn decode(block: &[u8]) -> Result<Option<Self>, OpenError> {
@@ -101,6 +133,8 @@ impl Superblock {
             salt: fields.salt.get(),
             start,
             whole_at: Position(fields.whole_at.get()),
+            node: NodeId(fields.node.get()),
+            mark_issued: fields.mark_issued != 0,
         }))
     }
 }

@@ -15,6 +15,8 @@ const FIXED_WORDS: usize = 3;
 const _: () = assert!(BATCHES_IN_FLIGHT <= 4 * (WITNESS_WORDS - FIXED_WORDS));
 // The journal cannot pass a batch in flight, so every later one has a block of the intake to itself.
 const _: () = assert!(INTAKE_SEGMENTS * SEGMENT_BLOCKS as usize <= u16::MAX as usize);
+/// A bit of the position's word that no position reaches.
+const CLOSED: u64 = 1 << 63;
 
 /// Who is writing.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +36,9 @@ pub struct Mark {
     /// Every batch below this number, except those in flight.
     next_batch: u64,
     in_flight: BTreeSet<u64>,
+    /// The session ended by issuing a clean mark. Another copy of the disk may have used that since, on
+    /// any machine, so this proves nothing any more.
+    pub closed: bool,
 }
 
 pub fn encode(
@@ -51,6 +56,10 @@ pub fn encode(
     words
 }
 
+pub fn encode_closed(session: u64, durable: Position) -> [u64; WITNESS_WORDS] {
+    encode(session, Position(durable.0 | CLOSED), 0, std::iter::empty())
+}
+
 pub fn clean_mark(session: u64, durable: Position) -> CleanMark {
     // The mark leaves the node, and a session must not be known to anyone who can write payloads. By
     // then this one has ended, and a clean close leaves no segment to search for its batches.
@@ -63,7 +72,8 @@ impl Mark {
         let ages =
             words[FIXED_WORDS..].iter().flat_map(|word| [0, 16, 32, 48].map(|shift| word >> shift & 0xffff));
         let in_flight = ages.filter(|&age| age > 0).filter_map(|age| next_batch.checked_sub(age)).collect();
-        Self { session: words[0], durable: Position(words[1]), next_batch, in_flight }
+        let (durable, closed) = (Position(words[1] & !CLOSED), words[1] & CLOSED != 0);
+        Self { session: words[0], durable, next_batch, in_flight, closed }
     }
 
     pub fn reported(&self, session: u64, batch: u64) -> bool {
@@ -72,6 +82,9 @@ impl Mark {
 
     /// Whether a disk whose last commit is `last`, and which has the later `batches`, holds it all.
     pub fn is_met_by(&self, last: &Summary, batches: &BTreeSet<u64>) -> bool {
+        if self.closed {
+            return false;
+        }
         if self.session != last.session {
             // A session that is still an heir crashed while opening, and reported nothing.
             return last.heir_of == Some(self.session);

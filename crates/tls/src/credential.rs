@@ -12,13 +12,18 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::version::{TLS12, TLS13};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
 
 use crate::Role;
 use crate::files::{self, AUTHORITY_CERTIFICATE, CERTIFICATE, FileError, KEY};
 
 /// A credential with less than this left is complained about.
 pub const RENEW_WITHIN: Duration = Duration::from_secs(14 * 24 * 3600);
+
+const CLUSTER_VERSIONS: &[&SupportedProtocolVersion] = &[&TLS13];
+/// The NBD specification requires a server to support TLS 1.2.
+const NBD_VERSIONS: &[&SupportedProtocolVersion] = &[&TLS13, &TLS12];
 
 /// A credential, ready for use. Clones share it.
 #[derive(Clone)]
@@ -29,6 +34,7 @@ pub struct Credential {
     pub(crate) verifier: Arc<dyn ClientCertVerifier>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
+    nbd_server: Arc<ServerConfig>,
 }
 
 impl Credential {
@@ -58,19 +64,23 @@ impl Credential {
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_protocol_versions(CLUSTER_VERSIONS)?
             .with_root_certificates(roots)
             .with_client_cert_resolver(resolver.clone());
         client.resumption = Resumption::disabled();
-        let mut server = ServerConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier.clone())
-            .with_cert_resolver(resolver);
-        server.session_storage = Arc::new(NoServerSessionStorage {});
-        server.send_tls13_tickets = 0;
+        let server_for = |versions| {
+            let mut server = ServerConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(versions)?
+                .with_client_cert_verifier(verifier.clone())
+                .with_cert_resolver(resolver.clone());
+            server.session_storage = Arc::new(NoServerSessionStorage {});
+            server.send_tls13_tickets = 0;
+            Ok::<_, rustls::Error>(Arc::new(server))
+        };
+        let (server, nbd_server) = (server_for(CLUSTER_VERSIONS)?, server_for(NBD_VERSIONS)?);
 
-        let (client, server) = (Arc::new(client), Arc::new(server));
-        Ok(Self { dir: dir.to_owned(), authorities: authorities.into(), identity, verifier, client, server })
+        let (dir, authorities, client) = (dir.to_owned(), authorities.into(), Arc::new(client));
+        Ok(Self { dir, authorities, identity, verifier, client, server, nbd_server })
     }
 
     /// What its directory holds now, if that is whole and not the same.
@@ -108,6 +118,11 @@ impl Credential {
     pub fn server_config(&self) -> Arc<ServerConfig> {
         self.server.clone()
     }
+
+    /// The same for NBD clients, which may also use TLS 1.2.
+    pub(crate) fn nbd_server_config(&self) -> Arc<ServerConfig> {
+        self.nbd_server.clone()
+    }
 }
 
 impl fmt::Debug for Credential {
@@ -125,11 +140,16 @@ pub fn expiry(certificate: &CertificateDer) -> SystemTime {
 
 /// The cheapest cipher comes first, since every byte of a volume passes through it six times.
 fn provider() -> CryptoProvider {
-    use aws_lc_rs::cipher_suite::{
-        TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256,
-    };
-    let cipher_suites =
-        vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
+    use aws_lc_rs::cipher_suite as suite;
+    let cipher_suites = vec![
+        suite::TLS13_AES_128_GCM_SHA256,
+        suite::TLS13_AES_256_GCM_SHA384,
+        suite::TLS13_CHACHA20_POLY1305_SHA256,
+        // For TLS 1.2. An authority issues only ECDSA keys.
+        suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+        suite::TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
+        suite::TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+    ];
     CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
 }
 

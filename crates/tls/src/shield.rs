@@ -198,7 +198,10 @@ impl<N: Net> Net for Shielded<'_, N> {
         else {
             return;
         };
-        self.shield.sessions.entry(conn).or_insert_with(|| Box::new(Session::answering(credential)));
+        self.shield
+            .sessions
+            .entry(conn)
+            .or_insert_with(|| Box::new(Session::answering(credential, self.shield.callers)));
         if self.net.inbox(conn).is_some_and(|early| !early.is_empty()) {
             self.translate(NetEvent::Received(conn));
         }

@@ -180,6 +180,8 @@ pub const READ_PARTS_IN_FLIGHT: usize = 32;
 pub const MAX_VOLUME_CHUNKS: u64 = 8192;
 /// The longest name of a volume, a host or a rack.
 pub const MAX_NAME_BYTES: usize = 128;
+/// How many of a node's earlier trust ids the metadata keeps, to recognise an old copy of its disk.
+pub const EARLIER_TRUST_IDS: usize = 32;
 /// The most operations in one metadata transaction: etcd's default.
 pub const TRANSACTION_OPS: usize = 128;
 /// The most keys and values in one metadata transaction: etcd's default, less room for framing.

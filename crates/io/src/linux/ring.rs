@@ -7,7 +7,7 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 
-use io_uring::types::{Fd, FsyncFlags};
+use io_uring::types::{Fd, FsyncFlags, Timespec};
 use io_uring::{IoUring, opcode, squeue};
 use parvol_types::limits::DISK_DEPTH;
 use slab::Slab;
@@ -22,14 +22,42 @@ const SUBMISSION_SLOTS: u32 = 64;
 /// that takes longer than the copy.
 const COPY_INLINE_BYTES: usize = 1 << 20;
 
+/// How long an operation that the kernel did not carry out waits before it is submitted again.
+static RETRY_PAUSE: Timespec = Timespec::new().nsec(1_000_000);
+/// After about half a minute of that, the error is reported. Peers do without the node much sooner.
+const MOST_RETRIES: u32 = 30_000;
+
 struct Job {
     token: u64,
     op: DiskOp,
     /// A short transfer is continued, which either finishes it or brings out the reason.
     done_bytes: usize,
+    retries: u32,
+    /// Whether its entry is the pause before a retry. A pause in the ring wakes the loop as any
+    /// completion does, and keeps it from spinning.
+    is_pausing: bool,
 }
 
 impl Job {
+    fn new(token: u64, op: DiskOp) -> Self {
+        Self { token, op, done_bytes: 0, retries: 0, is_pausing: false }
+    }
+
+    /// Whether an error says only that the kernel did not carry the operation out: it was interrupted, was
+    /// short of resources, or could not start a worker thread (ECANCELED).
+    ///
+    /// A write is repeated with its data, so its success is real. A sync has no data to repeat, and the
+    /// kernel reports a failed write-back only once. io_uring always runs a sync where it may block, so
+    /// its EAGAIN comes from the file system or the device, and counts as a failed sync (C10).
+    fn may_retry(&self, errno: i32) -> bool {
+        let is_transient = match errno {
+            libc::EINTR | libc::ECANCELED => true,
+            libc::EAGAIN => !matches!(self.op, DiskOp::Sync),
+            _ => false,
+        };
+        is_transient && self.retries < MOST_RETRIES
+    }
+
     fn len(&self) -> usize {
         match &self.op {
             DiskOp::Read { buffer, .. } => buffer.len(),
@@ -39,6 +67,9 @@ impl Job {
     }
 
     fn entry(&mut self, fd: Fd) -> squeue::Entry {
+        if self.is_pausing {
+            return opcode::Timeout::new(&RETRY_PAUSE).build();
+        }
         let done = self.done_bytes;
         let len = u32::try_from(self.len() - done).unwrap_or(1 << 30);
         match &mut self.op {
@@ -86,7 +117,7 @@ impl Ring {
     }
 
     pub fn queue(&mut self, token: u64, op: DiskOp) {
-        let job = Job { token, op, done_bytes: 0 };
+        let job = Job::new(token, op);
         if matches!(job.op, DiskOp::Write { .. }) && ration::is_bulk(job.len()) {
             self.long_writes.push(job);
         } else {
@@ -147,7 +178,7 @@ impl Ring {
             }
             let key = self.flying.insert(job);
             let entry = self.flying[key].entry(Fd(self.file.as_raw_fd())).user_data(key as u64);
-            // SAFETY: the entry points into heap memory that `flying` owns, and that nothing touches
+            // SAFETY: the entry points at a static, or into heap memory that `flying` owns and nothing touches
             // or frees until its completion has been reaped; `drop` waits for that.
             unsafe { self.ring.submission().push(&entry) }.expect("the queue is not full");
         }
@@ -177,19 +208,26 @@ impl Ring {
     fn reap(&mut self) {
         loop {
             let Some(entry) = self.ring.completion().next() else { return };
-            let mut job = self.flying.remove(entry.user_data() as usize);
-            match usize::try_from(entry.result()) {
-                Err(_) => self.finish(job, Err(io::Error::from_raw_os_error(-entry.result()))),
-                Ok(len) if job.done_bytes + len == job.len() => self.finish(job, Ok(())),
-                Ok(len) if len == 0 || matches!(job.op, DiskOp::Read { .. }) && len % 512 != 0 => {
-                    self.finish(job, Err(io::ErrorKind::UnexpectedEof.into()));
-                }
-                Ok(len) => {
-                    job.done_bytes += len;
-                    self.waiting.push_front(job);
-                }
-            }
+            let job = self.flying.remove(entry.user_data() as usize);
+            self.complete(job, entry.result());
         }
+    }
+
+    /// Finishes a job or queues its next step, given the number of bytes moved or a negated errno.
+    fn complete(&mut self, mut job: Job, result: i32) {
+        let is_read = matches!(job.op, DiskOp::Read { .. });
+        match usize::try_from(result) {
+            _ if job.is_pausing => job.is_pausing = false,
+            Err(_) if job.may_retry(-result) => (job.is_pausing, job.retries) = (true, job.retries + 1),
+            Err(_) => return self.finish(job, Err(io::Error::from_raw_os_error(-result))),
+            Ok(len) if job.done_bytes + len == job.len() => return self.finish(job, Ok(())),
+            Ok(len) if is_read && (len == 0 || len % 512 != 0) => {
+                return self.finish(job, Err(io::ErrorKind::UnexpectedEof.into()));
+            }
+            Ok(0) => return self.finish(job, Err(io::ErrorKind::WriteZero.into())),
+            Ok(len) => job.done_bytes += len,
+        }
+        self.waiting.push_front(job);
     }
 
     fn finish(&mut self, job: Job, result: io::Result<()>) {
@@ -224,3 +262,7 @@ impl Drop for Ring {
         drop(std::mem::ManuallyDrop::into_inner(flying));
     }
 }
+
+#[cfg(test)]
+#[path = "ring_tests.rs"]
+mod tests;

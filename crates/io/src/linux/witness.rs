@@ -76,6 +76,11 @@ impl MappedWitness {
         Ok(Self { page: NonNull::new(page.cast()).expect("mmap never picks null"), _lock: file })
     }
 
+    /// Drops the mark, as a reboot does.
+    pub fn forget(&mut self) {
+        self.page().current.store(0, Ordering::Release);
+    }
+
     fn page(&self) -> &Page {
         // SAFETY: it is mapped until `drop`, any bytes are a valid `Page`, and the lock keeps other
         // processes from writing or shortening the file.

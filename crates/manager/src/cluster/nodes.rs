@@ -57,6 +57,18 @@ impl Node {
         self.heard.as_ref().filter(|heard| !heard.stopped && now - heard.at < DOWN_AFTER)
     }
 
+    /// The answer to a heartbeat from a second copy of the node's disk, which must not serve (C9).
+    fn refuses_copy(&self, now: Time, beat: &Heartbeat) -> Option<Heard> {
+        let (record, report) = (&self.record, &beat.report);
+        if record.has_superseded(report.disk, report.trust) {
+            return Some(Heard::Superseded);
+        }
+        let is_copy = record.disk == report.disk && record.trust != report.trust;
+        let is_elsewhere = record.location.address != beat.location.address;
+        (is_copy && is_elsewhere && self.live(now).is_some())
+            .then_some(Heard::Duplicate(record.location.address))
+    }
+
     pub fn is_full(&self, now: Time) -> bool {
         self.live(now).is_some_and(|heard| heard.report.full)
     }
@@ -98,9 +110,14 @@ impl Cluster {
             trust: report.trust,
             trusted: None,
             farewell: None,
+            earlier: Vec::new(),
         };
         let Some(node) = self.nodes.get(&id) else { return Ok(self.enrol(id, record)) };
+        if node.refuses_copy(now, beat).is_some() {
+            return Ok(Vec::new());
+        }
         let old = &node.record;
+        record.earlier = old.earlier_than(report.disk, report.trust);
         if old.disk == report.disk {
             record.trusted = old.trusted.filter(|&trusted| trusted == report.trust);
             record.farewell = old.farewell.clone().filter(|left| left.incarnation == beat.incarnation);
@@ -115,6 +132,11 @@ impl Cluster {
 
     /// Takes in a heartbeat whose changes have been applied.
     pub fn hear(&mut self, now: Time, beat: Heartbeat) -> Heard {
+        if let Some(refusal) =
+            self.nodes.get(&beat.report.node).and_then(|node| node.refuses_copy(now, &beat))
+        {
+            return refusal;
+        }
         let Heartbeat { mut report, .. } = beat;
         let (id, edition) = (report.node, (beat.incarnation, beat.version));
         let Some(node) = self.nodes.get_mut(&id).filter(|node| node.record.disk == report.disk) else {

@@ -1,7 +1,7 @@
 //! What a manager remembers. The metadata store holds exactly the latest [`Change`] to each thing.
 
 use parvol_types::control::{Founding, Target};
-use parvol_types::limits::REPLICAS;
+use parvol_types::limits::{EARLIER_TRUST_IDS, REPLICAS};
 use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, TrustId, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,25 @@ pub struct NodeRecord {
     /// What the operator last vouched for.
     pub(super) trusted: Option<TrustId>,
     pub(super) farewell: Option<Farewell>,
+    /// The disks and trust ids that it reported before the present ones, oldest first.
+    pub(super) earlier: Vec<(DiskId, TrustId)>,
+}
+
+impl NodeRecord {
+    /// Whether this disk was reported under this trust id and later under another. A store never returns
+    /// to a trust id, so the later one was a different copy of the disk.
+    pub(super) fn has_superseded(&self, disk: DiskId, trust: TrustId) -> bool {
+        let history = self.earlier.iter().copied().chain([(self.disk, self.trust)]);
+        self.earlier.contains(&(disk, trust))
+            && history.rev().find(|seen| seen.0 == disk) != Some((disk, trust))
+    }
+
+    /// What [`Self::earlier`] becomes when the node reports this disk and trust id.
+    pub(super) fn earlier_than(&self, disk: DiskId, trust: TrustId) -> Vec<(DiskId, TrustId)> {
+        let history = self.earlier.iter().copied().chain([(self.disk, self.trust)]);
+        let mut earlier: Vec<_> = history.filter(|&seen| seen != (disk, trust)).collect();
+        earlier.split_off(earlier.len().saturating_sub(EARLIER_TRUST_IDS))
+    }
 }
 
 /// A volume, without its chunks.

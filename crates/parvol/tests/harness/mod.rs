@@ -43,6 +43,13 @@ pub fn succeed(command: &mut Command) -> String {
     stdout.into_owned()
 }
 
+/// A program that needs root, or sudo without a password.
+pub fn as_root(program: &str) -> Command {
+    let mut command = Command::new(if rustix::process::geteuid().is_root() { "env" } else { "sudo" });
+    command.arg(program);
+    command
+}
+
 /// Runs qemu-io's commands, such as `write -P 7 0 4k`, which must all succeed.
 #[track_caller]
 pub fn qemu_io(uri: &str, commands: &[&str]) {
@@ -282,9 +289,12 @@ impl Cluster {
     /// Does to a stopped node's witness what restarting its machine would.
     pub fn forget_witness(&self, id: u32) {
         let paths = fs::read_dir(self.memory.path().join("witnesses")).unwrap().map(|entry| entry.unwrap());
-        let mut own =
-            paths.filter(|entry| entry.file_name().to_string_lossy().starts_with(&format!("node-{id}-")));
-        fs::remove_file(own.next().expect("the node has a witness").path()).unwrap();
+        let prefix = format!("node-{id}-");
+        let own = paths.filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix));
+        assert!(
+            own.map(|entry| fs::remove_file(entry.path()).unwrap()).count() > 0,
+            "the node has no witness"
+        );
     }
 
     fn files(&self, extension: &str) -> Vec<PathBuf> {

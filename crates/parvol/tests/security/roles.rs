@@ -237,3 +237,27 @@ fn nbd_on_a_port_needs_tls_and_a_credential_for_that_volume() {
     clear.read_to_end(&mut heard).unwrap();
     assert_eq!(heard.len(), 18 + 20 + 7, "a greeting, the answer to STARTTLS and an alert");
 }
+
+#[test]
+fn nbd_accepts_tls_1_2_and_the_cluster_does_not() {
+    let cluster = two_volumes();
+    let (_gateway, address) = cluster.serve(&cluster.issue("gateway", "client mine"), "mine");
+    let is_served = |credential: &Path, version: &str| {
+        let (dir, port) = (credential.display(), address.port());
+        let priority = format!("NORMAL:-VERS-ALL:+VERS-TLS{version}");
+        let mut qemu_io = program(&format!(
+            "qemu-io --object tls-creds-x509,id=tls,endpoint=client,dir={dir},priority={priority} \
+             --image-opts driver=nbd,host=127.0.0.1,port={port},tls-creds=tls"
+        ));
+        qemu_io.args(["-c", "write -P 7 0 8M", "-c", "read -P 7 0 8M"]).output().unwrap().status.success()
+    };
+    let (user, other) = (cluster.issue("user", "client mine"), cluster.issue("other", "client theirs"));
+    assert!(is_served(&user, "1.3") && is_served(&user, "1.2"));
+    assert!(!is_served(&user, "1.1") && !is_served(&other, "1.2"));
+
+    for name in ["node-1", "manager"] {
+        let mut curl = program("curl --silent --show-error --insecure --tls-max 1.2");
+        let output = curl.arg(format!("https://{}/", cluster.address(name))).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("alert protocol version"), "{output:?}");
+    }
+}

@@ -137,6 +137,10 @@ fn two_bad_copies_of_the_checkpoint_or_the_superblock_are_refused() {
         rig.store().scrub_metadata();
         rig.settle();
         rig.find(needle).into_iter().for_each(|copy| rig.drive.flip_bit(copy + 99, 1));
-        assert!(matches!(rig.try_open(), Err(OpenError::Damaged(_))));
+        match rig.try_open() {
+            Err(OpenError::Damaged(_)) => assert_eq!(needle, b"first"),
+            Err(OpenError::NotAStore) => assert_eq!(needle, b"parvolst"),
+            other => panic!("{other:?}"),
+        }
     }
 }

@@ -95,12 +95,12 @@ fn a_foreign_a_shortened_and_a_newer_file_are_refused_and_left_alone() {
     foreign.write(0, &b"someone else's file ".repeat(1000));
     (0..2 * MIB).step_by(BLOCK as usize).for_each(|at| shortened.write(at, &block_at(&sound, at)));
     let mut superblock = block_at(&sound, 0);
-    superblock[12] = 2;
+    superblock[12] = 200;
     seal(&mut superblock, BLOCK as usize);
     newer.write(0, &superblock);
     for (image, is_newer) in [(foreign, false), (shortened, false), (newer, true)] {
         rig.drive.restore(&image);
-        assert_eq!(matches!(rig.try_open().unwrap_err(), OpenError::Version(2)), is_newer);
+        assert_eq!(matches!(rig.try_open().unwrap_err(), OpenError::Version(200)), is_newer);
         assert_eq!(rig.drive.snapshot(), image);
     }
 }

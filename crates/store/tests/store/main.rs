@@ -1,6 +1,7 @@
 //! The store on virtual drives: against a slow twin under random faults, and in named scenarios.
 
 mod damage;
+mod format;
 mod garbage;
 mod model;
 mod rig;

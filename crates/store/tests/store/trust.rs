@@ -1,6 +1,7 @@
 //! When a disk may claim to have forgotten nothing (C9).
 
 use parvol_io::virt::{Image, Latency};
+use parvol_store::Label;
 use parvol_types::limits::MIB;
 
 use crate::rig::{BLOCK, PAGE, Rig};
@@ -99,4 +100,29 @@ fn a_wiped_disk_is_a_new_identity() {
     rig.drive.restore(&Image::default());
     let second = rig.reopen();
     assert!(second.disk != first.disk && second.trust != first.trust && second.chunks.is_empty());
+}
+
+#[test]
+fn of_two_copies_of_a_closed_store_only_the_one_with_the_mark_keeps_the_trust() {
+    let (mut rig, first) = Rig::new(4 * MIB);
+    rig.options.clean_mark = Some(rig.close());
+    let (copy, left_behind) = (rig.drive.snapshot(), std::mem::take(&mut rig.witness));
+    assert_eq!(rig.reopen().trust, first.trust);
+    rig.write(0, BLOCK);
+    rig.drive.restore(&copy);
+    (rig.witness, rig.options.clean_mark) = (left_behind, None);
+    assert_ne!(rig.reopen().trust, first.trust);
+}
+
+#[test]
+fn the_store_itself_says_whether_a_mark_must_be_taken_back() {
+    let (mut rig, first) = Rig::new(4 * MIB);
+    let mark_issued = |rig: &mut Rig| {
+        rig.crash();
+        Label::read(&mut rig.drive.open()).unwrap().unwrap().mark_issued
+    };
+    rig.options.clean_mark = Some(rig.close());
+    assert!(mark_issued(&mut rig));
+    assert_eq!(rig.reopen().trust, first.trust);
+    assert!(!mark_issued(&mut rig));
 }

@@ -9,7 +9,7 @@ use parvol_types::limits::{INBOX_BYTES, SEAL_BYTES};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConnection, Connection, ServerConnection};
 
-use super::admission::Refused;
+use super::admission::{Callers, Refused};
 use crate::Credential;
 
 /// The most pieces that are encrypted at a time.
@@ -41,8 +41,12 @@ impl Session {
         Self::new(tls.into(), standing)
     }
 
-    pub fn answering(credential: &Credential) -> Self {
-        let tls = ServerConnection::new(credential.server_config()).expect("the settings are ours");
+    pub fn answering(credential: &Credential, callers: Callers) -> Self {
+        let config = match callers {
+            Callers::UsersOf(_) => credential.nbd_server_config(),
+            Callers::Anyone | Callers::Cluster => credential.server_config(),
+        };
+        let tls = ServerConnection::new(config).expect("the settings are ours");
         Self::new(tls.into(), Standing::Stranger)
     }
 

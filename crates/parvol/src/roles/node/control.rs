@@ -28,6 +28,8 @@ pub enum Request {
     /// The same, for a scrape.
     Measure(SyncSender<NodeReport>),
     Stop,
+    /// The manager knows another copy of this disk as the node. Stop at once.
+    Replaced,
 }
 
 /// The event loop's end. It never blocks, and dropping it ends the reports.
@@ -53,6 +55,15 @@ impl Control {
     }
 }
 
+/// Sends a report as a heartbeat, in full if the manager asks for that.
+pub fn send(managers: &Managers, reporter: &mut Reporter, report: NodeReport) -> Result<Heard, CallError> {
+    let beat = reporter.next(report);
+    match managers.heartbeat(&beat)? {
+        Heard::Resend => managers.heartbeat(&reporter.complete(beat)),
+        heard => Ok(heard),
+    }
+}
+
 fn report(
     managers: &Managers,
     mut reporter: Reporter,
@@ -64,9 +75,12 @@ fn report(
     while mailbox.send(Request::Report)
         && let Ok(report) = delivered.recv()
     {
-        let (id, beat) = (report.node, reporter.next(report));
-        let error = match managers.heartbeat(&beat) {
-            Ok(Heard::Resend) => managers.heartbeat(&reporter.complete(beat)).err(),
+        let id = report.node;
+        let error = match send(managers, &mut reporter, report) {
+            Ok(Heard::Superseded | Heard::Duplicate(_)) => {
+                mailbox.send(Request::Replaced);
+                return;
+            }
             heard => heard.err(),
         };
         match (&trouble, &error) {

@@ -2,34 +2,40 @@
 //! starts without one unless it has left a [`mark`] with them.
 
 mod control;
+mod disk;
+mod format;
 mod mark;
+mod start;
 
-use std::fs::{self, File};
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileTypeExt;
-use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 
-use anyhow::{Context, Result};
-use parvol_io::{Disk, MappedWitness, Polling, Reactor, now};
-use parvol_manager::api::{Farewell, Location};
+use anyhow::{Context, Result, bail};
+use parvol_io::{Polling, Reactor, now};
+use parvol_manager::api::Location;
 use parvol_manager::metrics::{NodeFigures, Page};
 use parvol_manager::reporter::Reporter;
-use parvol_node::{CleanMark, Config, Disobeyed, Node, StoreOptions};
+use parvol_node::{Disobeyed, Node};
 use parvol_tls::{Callers, Role, Shield};
-use parvol_types::{Incarnation, NodeId};
+use parvol_types::Incarnation;
 use tracing::{error, info, warn};
 
 use self::control::{Control, Request};
+pub use self::format::format;
 use self::mark::Mark;
 use super::metrics;
 use crate::cli::Global;
-use crate::config::{self, NodeConfig, Ordering};
+use crate::config::{self, NodeConfig};
 use crate::mailbox::Mailbox;
 use crate::process::{self, PidFile};
 use crate::security;
 
-pub fn run(global: &Global) -> Result<()> {
+/// Why a node whose disk is sound has stopped serving.
+enum End {
+    Stopped,
+    Replaced,
+}
+
+pub fn run(global: &Global, without_manager: bool) -> Result<()> {
     let (config, base) = global.load::<NodeConfig>()?;
     let credential = security::load_as(&Role::Node(config.id), base, config.credential.as_deref())?;
     global.check_exposure(config.listen, credential.as_ref())?;
@@ -51,26 +57,36 @@ pub fn run(global: &Global) -> Result<()> {
         })?;
     }
 
-    let data = base.join(&config.data);
-    let mark = Mark::new(config.id, if data.exists() && !data.is_dir() { base } else { &data }, &managers);
-    let left = mark.take(|| !requests.try_iter().any(|request| matches!(request, Request::Stop)))?;
-    let mut node = open(&config, base, &mut reactor, left)?;
+    let go_on = || !requests.try_iter().any(|request| matches!(request, Request::Stop));
+    let mark = Mark::new(config.id, &managers);
+    let take_mark = || if without_manager { Ok(mark.ask().ok().flatten()) } else { mark.take(go_on) };
+    let mut node = start::open(&config, base, &mut reactor, take_mark)?;
     let listening = reactor.net().listen_tcp(config.listen);
     listening.with_context(|| format!("cannot listen on {}", config.listen))?;
-    let (report, incarnation) = (node.report(), Incarnation(rand::random()));
-    info!("node {} listens on {} and holds {} replicas", config.id, config.listen, report.replicas.len());
-    let control = Control::start(managers, Reporter::new(location, incarnation), mailbox)?;
+    let incarnation = Incarnation(rand::random());
+    let mut reporter = Reporter::new(location, incarnation);
+    while start::is_superseded(&node, &managers, &mut reporter, go_on)? {
+        warn!("another copy of this disk has run since this one did, so it must catch up before it votes");
+        start::distrust(node, &config, base, &mut reactor)?;
+        node = start::open(&config, base, &mut reactor, || Ok(None))?;
+    }
+    let replicas = node.report().replicas.len();
+    info!("node {} listens on {} and holds {replicas} replicas", config.id, config.listen);
+    let control = Control::start(managers, reporter, mailbox)?;
 
     let failed = "the disk failed and is retired; replace it, and its replicas are rebuilt";
     let shield = Shield::new(credential, None, Callers::Cluster);
-    serve(&mut node, &mut reactor, shield, &requests, &control).context(failed)?;
+    if let End::Replaced = serve(&mut node, &mut reactor, shield, &requests, &control).context(failed)? {
+        start::distrust(node, &config, base, &mut reactor)?;
+        bail!(
+            "another copy of this disk has taken over as node {}; run only one of them, and if you start this one \
+             again it catches up before it votes",
+            config.id
+        );
+    }
     // Peers fail over as soon as the sockets close.
     drop((reactor, requests, control));
-    let CleanMark(words) = node.close().context(failed)?;
-    let farewell = Farewell { disk: report.disk, incarnation, mark: words.to_vec() };
-    if let Err(error) = mark.leave(&farewell) {
-        warn!("if this machine restarts, the node must catch up before it votes, since {error:#}");
-    }
+    mark.stop_and_leave(node, incarnation).context(failed)?;
     info!("node {} has stopped", config.id);
     Ok(())
 }
@@ -81,7 +97,7 @@ fn serve(
     mut shield: Shield,
     requests: &Receiver<Request>,
     control: &Control,
-) -> Result<()> {
+) -> Result<End> {
     let mut announced = node.report_version();
     loop {
         while let Ok(request) = requests.try_recv() {
@@ -92,7 +108,8 @@ fn serve(
                 },
                 Request::Report => control.deliver(node.report()),
                 Request::Measure(reply) => _ = reply.send(node.report()),
-                Request::Stop => return Ok(()),
+                Request::Stop => return Ok(End::Stopped),
+                Request::Replaced => return Ok(End::Replaced),
             }
         }
         node.step(now(), &mut shield.over(reactor.net()))?;
@@ -102,55 +119,4 @@ fn serve(
         reactor.set_polling(if node.is_streaming() { Polling::Never } else { Polling::Adaptive });
         shield.wait(reactor, node.deadline());
     }
-}
-
-fn open(config: &NodeConfig, base: &Path, reactor: &mut Reactor, mark: Option<CleanMark>) -> Result<Node> {
-    let data = base.join(&config.data);
-    let path = store_path(&data).with_context(|| format!("cannot use {}", data.display()))?;
-    let disk = reactor.open_disk(&path)?;
-    let directory =
-        config.witness_dir.as_ref().map_or_else(MappedWitness::default_directory, |dir| base.join(dir));
-    let witness = MappedWitness::open_in(&directory, &witness_name(config.id, &path))?;
-
-    let mut options = StoreOptions::new(config.capacity.0, rand::random());
-    options.initial_bytes = config.initial_size.map_or(options.initial_bytes, |size| size.0);
-    if disk.is_device() {
-        options.capacity_bytes = options.capacity_bytes.min(disk.size_bytes());
-    }
-    options.clean_mark = mark;
-
-    let ordering = match config.ordering {
-        Ordering::Parallel => parvol_node::Ordering::Parallel,
-        Ordering::Strict => parvol_node::Ordering::Strict,
-    };
-    let mut settings = Config::new(config.id, ordering);
-    settings.peer_timeout = config.peer_timeout.unwrap_or(settings.peer_timeout);
-    settings.disk_timeout = config.disk_timeout.unwrap_or(settings.disk_timeout);
-    settings.copy_bytes_per_second =
-        config.copy_rate.map_or(settings.copy_bytes_per_second, |rate| rate.0.max(1));
-    settings.scrub_bytes_per_second =
-        config.scrub_rate.map_or(settings.scrub_bytes_per_second, |rate| rate.0.max(1));
-    settings.scrub_pause = config.scrub_pause.unwrap_or(settings.scrub_pause);
-    Ok(Node::open(settings, disk, witness, options, now())?)
-}
-
-/// The block device itself, or a file in the directory, which is made if it is missing.
-fn store_path(data: &Path) -> std::io::Result<PathBuf> {
-    if fs::metadata(data).is_ok_and(|found| found.file_type().is_block_device()) {
-        return data.canonicalize();
-    }
-    let missing = data.ancestors().take_while(|dir| !dir.as_os_str().is_empty() && !dir.exists()).count();
-    fs::create_dir_all(data)?;
-    let data = data.canonicalize()?;
-    // What is synced into a new directory is durable only once the directory's own name is.
-    for parent in data.ancestors().skip(1).take(missing) {
-        File::open(parent)?.sync_all()?;
-    }
-    Ok(data.join("store"))
-}
-
-/// The same for every run on one path, and different between clusters that share a machine.
-fn witness_name(id: NodeId, store: &Path) -> String {
-    let digest = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, store.as_os_str().as_bytes());
-    format!("node-{id}-{digest:016x}")
 }

@@ -1,0 +1,133 @@
+//! A node's disk: where its store is, whether it may be opened, and which witness is its own.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use parvol_io::virt::VirtWitness;
+use parvol_io::{DirectDisk, Disk, MappedWitness, OpenError, Reactor};
+use parvol_mount::signatures;
+use parvol_store::{Label, Options, Store};
+
+use crate::config::NodeConfig;
+
+/// The block device, or the file in the data directory, held by this process alone.
+pub struct NodeDisk {
+    pub path: PathBuf,
+    pub disk: DirectDisk,
+    pub options: Options,
+    witness_dir: PathBuf,
+}
+
+impl NodeDisk {
+    /// Writes nothing to a device or a file that exists. A missing directory is made, with an empty file.
+    pub fn claim(config: &NodeConfig, base: &Path, reactor: &mut Reactor) -> Result<Self> {
+        let data = base.join(&config.data);
+        let path = store_path(&data).with_context(|| format!("cannot use {}", data.display()))?;
+        let disk = reactor.open_disk(&path)?;
+        let mut options = Options { node: config.id, ..Options::new(config.capacity.0, rand::random()) };
+        options.initial_bytes = config.initial_size.map_or(options.initial_bytes, |size| size.0);
+        if disk.is_device() {
+            options.capacity_bytes = options.capacity_bytes.min(disk.size_bytes());
+        }
+        options.check().with_context(|| format!("cannot use {}", path.display()))?;
+        let witness_dir =
+            config.witness_dir.as_ref().map_or_else(MappedWitness::default_directory, |dir| base.join(dir));
+        Ok(Self { path, disk, options, witness_dir })
+    }
+
+    /// The label of this node's store. A blank file is formatted first, and a device never is (C17).
+    pub fn identify(&mut self) -> Result<Label> {
+        let label = match Label::read(&mut self.disk)? {
+            Some(label) => label,
+            None if self.disk.is_device() => bail!(
+                "it has no superblock of a store, and a block device is never formatted unasked; check that it is \
+                 the right one, and run `parvol node format` with this configuration"
+            ),
+            None => self.format(false)?,
+        };
+        let owner = label.node;
+        ensure!(
+            owner == self.options.node,
+            "it belongs to node {owner}; give the node that id, or another disk"
+        );
+        // Making a file system or a partition table overwrites the first superblock, and may miss the second.
+        if label.is_damaged
+            && let [kind, ..] = &signatures::find(&self.path)?[..]
+        {
+            bail!(
+                "it once held a store and now holds {kind}; check that it is the right one, and if so erase it with \
+                 `parvol node format --force`"
+            );
+        }
+        Ok(label)
+    }
+
+    /// Makes an empty store. Without `overwrite`, every byte must be zero.
+    pub fn format(&mut self, overwrite: bool) -> Result<Label> {
+        // An empty store has acknowledged nothing, so it needs no lasting witness.
+        let (disk, witness) = (&mut self.disk, VirtWitness::default());
+        let options = Options { seed: rand::random(), ..self.options };
+        let opened = if overwrite {
+            Store::format(disk, witness, options)
+        } else {
+            Store::open(disk, witness, options)
+        };
+        opened?.0.stop()?;
+        Label::read(&mut self.disk)?.context("it does not keep what is written to it; replace it")
+    }
+
+    /// Opens and locks the witness that every copy of this store shares.
+    pub fn witness(&self, label: &Label) -> Result<MappedWitness> {
+        MappedWitness::open_in(&self.witness_dir, &witness_name(label)).map_err(|error| match error {
+            OpenError::InUse(_) => running_elsewhere(label),
+            error => error.into(),
+        })
+    }
+
+    /// Fails if a node on this machine runs this store. The kernel does not know when two device names
+    /// are one disk, but they share a witness, which that node has locked.
+    pub fn check_unused(&self, label: &Label) -> Result<()> {
+        let witness = File::open(self.witness_dir.join(witness_name(label)));
+        if witness.is_ok_and(|file| file.try_lock().is_err()) {
+            Err(running_elsewhere(label))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn running_elsewhere(label: &Label) -> anyhow::Error {
+    anyhow!(
+        "node {} is running on this machine with the same disk under another name, or with a copy of it; stop \
+         that process first",
+        label.node
+    )
+}
+
+/// The name comes from the superblock alone. If it depended on the path or the configuration, a copy
+/// that was left behind would keep a witness of its own that still matched it.
+fn witness_name(label: &Label) -> String {
+    format!("node-{}-{:016x}", label.node, label.disk.0)
+}
+
+/// The block device itself, or a file in the directory, which is made if it is missing.
+fn store_path(data: &Path) -> Result<PathBuf> {
+    match fs::metadata(data) {
+        Ok(found) if found.file_type().is_block_device() => return Ok(data.to_owned()),
+        Ok(found) => ensure!(found.is_dir(), "it is not a directory or a block device; correct `data`"),
+        Err(_) => ensure!(
+            !data.starts_with("/dev") || data.starts_with("/dev/shm"),
+            "there is no such device; attach it, or correct `data`"
+        ),
+    }
+    let missing = data.ancestors().take_while(|dir| !dir.as_os_str().is_empty() && !dir.exists()).count();
+    fs::create_dir_all(data)?;
+    let data = data.canonicalize()?;
+    // What is synced into a new directory is durable only once the directory's own name is.
+    for parent in data.ancestors().skip(1).take(missing) {
+        File::open(parent)?.sync_all()?;
+    }
+    Ok(data.join("store"))
+}

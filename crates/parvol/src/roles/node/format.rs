@@ -1,0 +1,102 @@
+//! `parvol node format`: the only way in which a block device, or anything that holds data, becomes a
+//! store (C17).
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use parvol_io::{Buffer, Disk, DiskOp, Reactor};
+use parvol_mount::signatures;
+use parvol_store::{Label, OpenError};
+use parvol_types::limits::MIB;
+use serde_json::json;
+
+use super::disk::NodeDisk;
+use crate::cli::Global;
+use crate::config::NodeConfig;
+use crate::output;
+
+/// The search for data reads a disk of up to this many MiB whole. Of a larger one it reads this many
+/// evenly spaced, and [`END_MIBS`] at each end, so that it takes seconds and not hours.
+const SAMPLED_MIBS: u64 = 4096;
+const END_MIBS: u64 = 256;
+
+pub fn format(global: &Global, force: bool) -> Result<()> {
+    let (config, base) = global.load::<NodeConfig>()?;
+    let mut reactor = Reactor::new().context("cannot start the event loop")?;
+    let disk = NodeDisk::claim(&config, base, &mut reactor)?;
+    let path = disk.path.clone();
+    let label = check_and_format(disk, force).with_context(|| format!("cannot format {}", path.display()))?;
+    let report = json!({"path": path.to_string_lossy(), "node": label.node, "disk": label.disk});
+    output::report(global.json, &report, |_| format!("Formatted {} for node {}.", path.display(), label.node))
+}
+
+fn check_and_format(mut disk: NodeDisk, force: bool) -> Result<Label> {
+    let (path, is_device) = (disk.path.clone(), disk.disk.is_device());
+    if let Ok(Some(old)) = Label::read(&mut disk.disk) {
+        disk.check_unused(&old)?;
+    }
+    if !force {
+        if let Some(contents) = contents(&mut disk)? {
+            bail!(
+                "it holds {contents}; check that it is the right disk, and pass --force to destroy what it holds"
+            );
+        }
+    } else if is_device {
+        signatures::erase(&path)?;
+    } else {
+        File::options().write(true).open(&path)?.set_len(0)?;
+    }
+    let label = disk.format(force || is_device)?;
+    drop(disk);
+    if is_device && has_partitions(&path) {
+        signatures::reread_partitions(&path).context(
+            "the store is made, but the kernel still lists the old partitions; reboot before using it",
+        )?;
+    }
+    Ok(label)
+}
+
+/// What a format would destroy, if anything is found.
+fn contents(disk: &mut NodeDisk) -> Result<Option<String>> {
+    let kinds = signatures::find(&disk.path)?;
+    if !kinds.is_empty() {
+        return Ok(Some(kinds.join(" and ")));
+    }
+    Ok(match Label::read(&mut disk.disk) {
+        Ok(Some(label)) => Some(format!("the store of node {}", label.node)),
+        Err(OpenError::Version(version)) => Some(format!("a store of format version {version}")),
+        _ => first_data(&mut disk.disk)?.map(|offset| format!("data of an unknown kind at byte {offset}")),
+    })
+}
+
+/// The offset of the first byte that is read and is not zero.
+fn first_data(disk: &mut impl Disk) -> Result<Option<u64>> {
+    let size_bytes = disk.size_bytes() - disk.size_bytes() % disk.sector_bytes();
+    let mibs = size_bytes.div_ceil(MIB);
+    let stride = mibs.div_ceil(SAMPLED_MIBS);
+    let is_read = |&mib: &u64| mib < END_MIBS || mibs - mib <= END_MIBS || mib.is_multiple_of(stride);
+    for offset in (0..mibs).filter(is_read).map(|mib| mib * MIB) {
+        let buffer = Buffer::zeroed(MIB.min(size_bytes - offset) as usize);
+        disk.submit(0, DiskOp::Read { offset, buffer });
+        let read = disk.wait().expect("a read is in flight").result;
+        let bytes = read.with_context(|| format!("it cannot be read at byte {offset}; replace it"))?;
+        let bytes = bytes.expect("a read returns its buffer");
+        // Unlike a search, this is vectorised.
+        if bytes.iter().fold(0, |all, byte| all | byte) != 0 {
+            return Ok(bytes.iter().position(|&byte| byte != 0).map(|at| offset + at as u64));
+        }
+    }
+    Ok(None)
+}
+
+fn has_partitions(device: &Path) -> bool {
+    let Ok(number) = device.metadata().map(|found| found.rdev()) else { return false };
+    let directory = format!("/sys/dev/block/{}:{}", rustix::fs::major(number), rustix::fs::minor(number));
+    fs::read_dir(directory)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .any(|entry| entry.path().join("partition").exists())
+}

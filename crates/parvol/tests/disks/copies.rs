@@ -1,0 +1,161 @@
+//! However a store is copied, moved or restored, an old copy does not vote until it has caught up (C9).
+
+use std::fs;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::harness::{Attachment, Cluster, Process, Signal, qemu_io, succeed, wait_until};
+
+fn with_data() -> (Cluster, Attachment) {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 64M --chunk-size 64M");
+    let attachment = cluster.attach("db", "");
+    qemu_io(&attachment.uri, &["write -P 1 0 64k"]);
+    cluster.wait_healthy();
+    (cluster, attachment)
+}
+
+/// Copies node 2's store, and nothing else from its directory, and configures `node-2-copy` to run on it.
+fn copy_node_2(cluster: &Cluster, changes: &[(&str, toml::Value)]) {
+    fs::create_dir(cluster.path("copy")).unwrap();
+    succeed(Command::new("cp").arg(cluster.path("node-2/store")).arg(cluster.path("copy")));
+    cluster.reconfigure("node-2", "node-2-copy", &[changes, &[("data", "copy".into())]].concat());
+}
+
+/// Another machine, user or container differs only in having its own directory for witnesses.
+fn another_machine() -> (TempDir, (&'static str, toml::Value)) {
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let setting = ("witness_dir", memory.path().to_str().unwrap().into());
+    (memory, setting)
+}
+
+/// The same port on another address of loopback.
+fn another_address(cluster: &Cluster) -> (&'static str, toml::Value) {
+    let config: toml::Table = fs::read_to_string(cluster.path("node-2.toml")).unwrap().parse().unwrap();
+    ("listen", config["listen"].as_str().unwrap().replace("127.0.0.1", "127.0.0.2").into())
+}
+
+/// Has a write acknowledged by node 1 and the copy alone, and then kills both.
+fn write_to_the_copy(cluster: &Cluster, attachment: &Attachment) {
+    wait_until("the copy serves", || cluster.log("node-2-copy").contains("listens on"));
+    cluster.wait_healthy();
+    cluster.signal("node-3", Signal::KILL);
+    qemu_io(&attachment.uri, &["write -P 2 0 64k"]);
+    cluster.signal("node-1", Signal::KILL);
+    cluster.signal("node-2-copy", Signal::KILL);
+}
+
+/// Nodes 2 and 3 are a majority, and neither holds that write.
+fn assert_the_original_does_not_vote(cluster: &mut Cluster, attachment: &Attachment) {
+    cluster.restart("node-2");
+    cluster.restart("node-3");
+    cluster.wait_for_status("the chunk waits for node 1", |status| {
+        status["chunks"]["leaderless"] == 1 && status["problems"].to_string().contains("parvol node trust 2")
+    });
+    cluster.restart("node-1");
+    qemu_io(&attachment.uri, &["read -P 2 0 64k"]);
+    cluster.wait_healthy();
+    cluster.run("volume verify db");
+}
+
+fn run_a_copy_and_return_to_the_original(stop: Signal, changes: &[(&str, toml::Value)]) {
+    let (mut cluster, attachment) = with_data();
+    cluster.signal("node-2", stop);
+    copy_node_2(&cluster, changes);
+    cluster.restart("node-2-copy");
+    write_to_the_copy(&cluster, &attachment);
+    assert_the_original_does_not_vote(&mut cluster, &attachment);
+}
+
+#[test]
+fn an_old_copy_at_another_path_does_not_vote() {
+    run_a_copy_and_return_to_the_original(Signal::TERM, &[]);
+    run_a_copy_and_return_to_the_original(Signal::KILL, &[]);
+}
+
+#[test]
+fn an_old_copy_does_not_vote_on_the_machine_that_the_disk_left() {
+    for stop in [Signal::TERM, Signal::KILL] {
+        let (_memory, machine) = another_machine();
+        run_a_copy_and_return_to_the_original(stop, &[machine]);
+    }
+}
+
+#[test]
+fn a_store_that_is_moved_and_given_a_new_address_votes_at_once() {
+    let (mut cluster, attachment) = with_data();
+    cluster.signal("node-2", Signal::KILL);
+    cluster.signal("node-3", Signal::KILL);
+    fs::rename(cluster.path("node-2"), cluster.path("moved")).unwrap();
+    cluster.reconfigure("node-2", "node-2", &[("data", "moved".into()), another_address(&cluster)]);
+    cluster.restart("node-2");
+    qemu_io(&attachment.uri, &["read -P 1 0 64k", "write -P 2 0 64k"]);
+}
+
+#[test]
+fn a_store_that_was_shut_down_cleanly_votes_at_once_on_another_machine() {
+    let ((mut cluster, attachment), (_memory, machine)) = (with_data(), another_machine());
+    cluster.signal("node-2", Signal::TERM);
+    cluster.signal("node-3", Signal::KILL);
+    copy_node_2(&cluster, &[machine]);
+    cluster.restart("node-2-copy");
+    qemu_io(&attachment.uri, &["read -P 1 0 64k", "write -P 2 0 64k"]);
+}
+
+#[test]
+fn two_copies_do_not_run_at_once_on_one_machine() {
+    let (mut cluster, _attachment) = with_data();
+    cluster.signal("node-2", Signal::KILL);
+    copy_node_2(&cluster, &[another_address(&cluster)]);
+    cluster.restart("node-2");
+    wait_until("it serves", || cluster.log("node-2").matches("listens on").count() == 2);
+    assert!(cluster.refuses("run", "node-2-copy").contains("with a copy of it"));
+}
+
+#[test]
+fn a_copy_on_another_machine_waits_for_the_original_which_stops_once_it_is_replaced() {
+    let ((mut cluster, attachment), (_memory, machine)) = (with_data(), another_machine());
+    copy_node_2(&cluster, &[machine, another_address(&cluster)]);
+    cluster.restart("node-2-copy");
+    wait_until("the copy waits", || cluster.log("node-2-copy").contains("another copy of this disk runs"));
+    cluster.signal("node-2", Signal::STOP);
+    wait_until("the copy serves", || cluster.log("node-2-copy").contains("listens on"));
+    cluster.signal("node-2", Signal::CONT);
+    wait_until("the original stops", || cluster.pid("node-2").is_none());
+    wait_until("it says why", || cluster.log("node-2").contains("another copy of this disk has taken over"));
+    write_to_the_copy(&cluster, &attachment);
+    assert_the_original_does_not_vote(&mut cluster, &attachment);
+}
+
+#[test]
+fn another_id_is_refused_before_the_store_or_any_mark_is_touched() {
+    let (mut cluster, attachment) = with_data();
+    ["node-2", "node-3"].into_iter().for_each(|name| cluster.signal(name, Signal::TERM));
+    let before = fs::read(cluster.path("node-2/store")).unwrap();
+    cluster.reconfigure("node-2", "mistake", &[("id", 3.into())]);
+    assert!(cluster.refuses("run", "mistake").contains("belongs to node 2"));
+    assert!(fs::read(cluster.path("node-2/store")).unwrap() == before);
+    cluster.signal("node-1", Signal::KILL);
+    ["node-2", "node-3"].into_iter().for_each(|name| cluster.restart(name));
+    qemu_io(&attachment.uri, &["read -P 1 0 64k"]);
+}
+
+#[test]
+fn every_copy_of_a_closed_store_waits_for_a_manager_unless_told_not_to() {
+    let (cluster, attachment) = with_data();
+    cluster.signal("node-2", Signal::TERM);
+    cluster.signal("manager", Signal::KILL);
+    copy_node_2(&cluster, &[]);
+    let start = |flags: &str| {
+        let mut command = cluster.command(&format!("node run {flags} --config"));
+        Process::spawn(command.arg(cluster.path("node-2-copy.toml")), cluster.path("node-2-copy.log"))
+    };
+    let waiting = start("");
+    wait_until("it says why it waits", || waiting.log().contains("waiting for a manager"));
+    drop(waiting);
+    let node = start("--without-manager");
+    wait_until("it serves", || node.log().contains("listens on"));
+    assert!(node.log().contains("cannot show that it has forgotten nothing"));
+    qemu_io(&attachment.uri, &["read -P 1 0 64k"]);
+}
