@@ -2,16 +2,17 @@
 //!
 //! The pieces of a read or a zeroing go their own ways, so that a stalled chunk holds up no other.
 //! The two pieces of a border write go together (C4): `Prepare` in the lower chunk, `Decide` in the
-//! upper one, `Resolve` in the lower one.
+//! upper one, `Resolve` in the lower one. If either of the first two is cancelled, the `Resolve` follows.
 
 use std::mem::take;
 
 use parvol_types::meters::VolumeMeters;
-use parvol_types::request::{BorderId, Decision, Op, Outcome, Refusal};
+use parvol_types::request::{BorderId, Command, Decision, Op, Outcome, Refusal};
 use parvol_types::{Range, Time};
 use parvol_wire::{Answer, Ask, Payload};
 use smallvec::SmallVec;
 
+use crate::cover::Cover;
 use crate::overlap::{Access, Predecessors};
 use crate::router::{Answered, CallId};
 use crate::session::{Burden, Sessions};
@@ -33,7 +34,9 @@ enum Stage {
     Clear,
     /// Both halves of a border write name the call of its present step.
     Issued(CallId),
-    Ended,
+    Ended {
+        served: bool,
+    },
 }
 
 #[derive(Debug)]
@@ -55,7 +58,12 @@ pub(crate) struct Job {
     /// The offset of that chunk in the volume.
     base: u64,
     pieces: SmallVec<[Piece; 1]>,
+    /// Counts the pieces that have not ended, and the trims that a cancelled write waits for.
     unended: usize,
+    /// Whether it is a write that was cancelled because trims cover it.
+    covered: bool,
+    /// Whether its caller has gone, and is to be told nothing.
+    abandoned: bool,
     /// Whether its caller has timed out, and it goes on only because commands cannot be taken back.
     overdue: bool,
     /// Whether it has changed, or may have changed, any byte.
@@ -100,6 +108,8 @@ impl Job {
             base: first_chunk * chunk_bytes,
             unended: pieces.len(),
             pieces,
+            covered: false,
+            abandoned: false,
             overdue: false,
             touched: false,
             result: Ok(Reply::Done),
@@ -137,9 +147,9 @@ impl Job {
         sessions: &mut Sessions,
     ) {
         if let (Kind::BorderWrite, Ask::Command(command)) = (self.kind, &ask) {
-            return self.border_answered(command.op, result, sessions);
+            return self.border_answered(command, result, sessions);
         }
-        let at = chunk - self.first_chunk;
+        let (at, served) = (chunk - self.first_chunk, result.is_ok());
         match result {
             Ok(Answer::Data) => self.pieces[at].data = payload,
             Ok(Answer::Extents { mut written, through }) => {
@@ -149,18 +159,29 @@ impl Job {
             Ok(_) => self.touched = true,
             Err(refusal) => self.refused(refusal, self.burden().is_some()),
         }
-        self.end_piece(at, sessions);
+        self.end_piece(at, served, sessions);
     }
 
-    fn border_answered(&mut self, op: Op, result: Result<Answer, Refusal>, sessions: &mut Sessions) {
+    fn border_answered(
+        &mut self,
+        command: &Command,
+        result: Result<Answer, Refusal>,
+        sessions: &mut Sessions,
+    ) {
+        let Command { epoch, seq, op, .. } = *command;
         match (op, result) {
             (Op::Prepare(border, _), Ok(_)) => {
                 return self.border_step(1, Op::Decide(border, self.pieces[1].range), sessions);
             }
-            (Op::Decide(border, _), Ok(Answer::Outcome(Outcome::Decided(decision)))) => {
+            // The `Prepare` may have taken effect in its place.
+            (Op::Cancel(_), Ok(_)) => {
+                return self.border_step(0, Op::Resolve(BorderId { epoch, seq }, Decision::Abort), sessions);
+            }
+            (Op::Decide(border, _) | Op::Abort(border), Ok(Answer::Outcome(Outcome::Decided(decision)))) => {
                 match decision {
                     Decision::Commit => self.touched = true,
-                    // Only a later owner aborts.
+                    Decision::Abort if op == Op::Abort(border) => {}
+                    // A later owner has aborted it.
                     Decision::Abort => self.result = Err(Failure::Fenced { certain: true }),
                 }
                 return self.border_step(0, Op::Resolve(border, decision), sessions);
@@ -168,13 +189,13 @@ impl Job {
             // The decision stands: the new owner resolves the intent before it reads.
             (_, Ok(_)) | (Op::Resolve(..), Err(Refusal::Fenced { .. })) => {}
             // Whatever became of a `Prepare`, it is aborted unless a `Decide` took effect.
-            (_, Err(refusal)) => self.refused(refusal, matches!(op, Op::Decide(..))),
+            (_, Err(refusal)) => self.refused(refusal, matches!(op, Op::Decide(..) | Op::Abort(_))),
         }
-        (0..2).for_each(|at| self.end_piece(at, sessions));
+        (0..2).for_each(|at| self.end_piece(at, self.result.is_ok(), sessions));
     }
 
     fn border_step(&mut self, at: usize, op: Op, sessions: &mut Sessions) {
-        let data = take(&mut self.pieces[at].data);
+        let data = if op.payload_bytes() > 0 { take(&mut self.pieces[at].data) } else { Payload::EMPTY };
         let call = sessions.command(self.first_chunk + at, Some(self.id), op, Predecessors::new(), data);
         self.pieces.iter_mut().for_each(|piece| piece.stage = Stage::Issued(call));
     }
@@ -194,7 +215,7 @@ impl Job {
         for at in 0..self.pieces.len() {
             if matches!(self.pieces[at].stage, Stage::Waiting | Stage::Clear) {
                 self.result = Err(failure);
-                self.end_piece(at, sessions);
+                self.end_piece(at, false, sessions);
             }
         }
     }
@@ -207,12 +228,57 @@ impl Job {
             if let Some(burden) = self.burden() {
                 sessions.begin_overdue(self.first_chunk + at, self.id, burden);
             } else {
-                sessions.router.cancel(call);
-                self.end_piece(at, sessions);
+                sessions.router.forget(call);
+                self.end_piece(at, false, sessions);
             }
         }
         self.overdue = true;
         Failure::TimedOut { certain: self.has_ended() && !self.touched }
+    }
+
+    /// Its caller has gone. A read ends at once, and a change goes on.
+    pub fn abandon(&mut self, sessions: &mut Sessions) {
+        self.abandoned = true;
+        if self.burden().is_some() {
+            return;
+        }
+        for at in 0..self.pieces.len() {
+            match self.pieces[at].stage {
+                Stage::Ended { .. } => continue,
+                Stage::Issued(call) => sessions.router.forget(call),
+                Stage::Waiting | Stage::Clear => {}
+            }
+            self.end_piece(at, false, sessions);
+        }
+    }
+
+    /// The trim that covers each piece of a write, if every piece has one.
+    pub fn covers(&self, sessions: &Sessions, is_trim: impl Fn(RequestId) -> bool) -> Option<Vec<Cover>> {
+        let cover = |chunk| {
+            let trim = sessions.overlaps(chunk).covering_trim(self.id, &is_trim)?;
+            Some(Cover { trim, chunk, write: self.id })
+        };
+        (self.first_chunk..self.first_chunk + self.pieces.len()).map(cover).collect()
+    }
+
+    /// Keeps a cancelled write from ending until [`cover_ended`](Self::cover_ended) is called.
+    pub fn await_cover(&mut self) {
+        self.unended += 1;
+        self.covered = true;
+    }
+
+    /// If the trim has failed, nobody knows whether the write or its cancellation took effect.
+    pub fn cover_ended(&mut self, outcome: Result<(), Failure>) {
+        self.unended -= 1;
+        if let Err(failure) = outcome {
+            (self.result, self.touched) = (Err(failure), true);
+        }
+    }
+
+    /// How its piece in `chunk` has ended, if it has.
+    pub fn outcome_in(&self, chunk: usize) -> Option<Result<(), Failure>> {
+        let Stage::Ended { served } = self.pieces[chunk - self.first_chunk].stage else { return None };
+        Some(if served { Ok(()) } else { Err(*self.result.as_ref().expect_err("a piece has failed")) })
     }
 
     /// Gives its data memory of its own. See [`Payload::detach`].
@@ -233,9 +299,18 @@ impl Job {
         self.overdue
     }
 
-    /// Counts it, if it has just ended well and its caller still waits.
+    /// Whether a caller waits for its completion.
+    pub fn has_caller(&self) -> bool {
+        !self.overdue && !self.abandoned
+    }
+
+    pub fn is_trim(&self) -> bool {
+        self.kind == Kind::Zero
+    }
+
+    /// Counts it, if it has just been served and its caller still waits.
     pub fn record_success(&self, now: Time, meters: &mut VolumeMeters) {
-        if !self.has_ended() || self.overdue || self.result.is_err() {
+        if !self.has_ended() || !self.has_caller() || self.covered || self.result.is_err() {
             return;
         }
         match self.kind {
@@ -263,8 +338,8 @@ impl Job {
         }
     }
 
-    fn end_piece(&mut self, at: usize, sessions: &mut Sessions) {
-        self.pieces[at].stage = Stage::Ended;
+    fn end_piece(&mut self, at: usize, served: bool, sessions: &mut Sessions) {
+        self.pieces[at].stage = Stage::Ended { served };
         self.unended -= 1;
         sessions.release(self.first_chunk + at, self.id);
         if self.overdue

@@ -13,7 +13,10 @@
 //! | `session` | numbers it as a command of this owner |
 //! | `router` | repeats it until the chunk's leader has answered |
 //! | `links` | picks a connection, and notices nodes that fall silent |
+//!
+//! A write that a chunk keeps refusing is cancelled if nobody waits for it or a trim covers it (`cover`).
 
+mod cover;
 mod job;
 mod layout;
 mod links;

@@ -110,6 +110,17 @@ impl Overlaps {
         }
     }
 
+    /// The first later trim that covers the whole claim, unless a read between the two overlaps the claim.
+    pub fn covering_trim(&self, id: RequestId, is_trim: impl Fn(RequestId) -> bool) -> Option<RequestId> {
+        let at = self.find(id).expect("an unfinished claim is held");
+        let range = self.claims[at].range;
+        let overlapping = self.claims.range(at + 1..).filter(|later| later.range.overlaps(range));
+        overlapping
+            .take_while(|later| later.access != Access::Read)
+            .find(|later| later.range.covers(range) && is_trim(later.id))
+            .map(|trim| trim.id)
+    }
+
     fn find(&self, id: RequestId) -> Option<usize> {
         self.claims.binary_search_by_key(&id, |claim| claim.id).ok()
     }

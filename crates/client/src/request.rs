@@ -79,8 +79,8 @@ pub enum Failure {
     /// The I/O timeout passed (C7).
     #[error("the request timed out, most likely because a chunk has no majority")]
     TimedOut {
-        /// Whether it certainly changed nothing. If not, it is still being repeated, and
-        /// overlapping requests wait for its outcome (C5).
+        /// Whether it certainly changed nothing. If not, it is still being repeated or cancelled,
+        /// and overlapping requests wait for its outcome (C5).
         certain: bool,
     },
     /// A node holds that a request broke the protocol. It may have taken effect in other chunks.

@@ -56,6 +56,8 @@ pub(crate) struct Router {
     first_new: CallId,
     sweep_at: Option<Time>,
     answers: VecDeque<Answered>,
+    /// The stalled writes that have been refused again since the last `poll_stalled`.
+    stalled: BTreeSet<CallId>,
 }
 
 impl Router {
@@ -71,6 +73,7 @@ impl Router {
             first_new: first,
             sweep_at: None,
             answers: VecDeque::new(),
+            stalled: BTreeSet::new(),
         }
     }
 
@@ -95,8 +98,14 @@ impl Router {
     }
 
     /// Forgets a call that changes nothing.
-    pub fn cancel(&mut self, id: CallId) {
+    pub fn forget(&mut self, id: CallId) {
         self.calls.remove(&id);
+    }
+
+    /// Replaces a stalled write's command with the cancelled one, which leaves with the next `advance`.
+    pub fn cancel_write(&mut self, id: CallId) {
+        self.calls.get_mut(&id).expect("a stalled write is unanswered").cancel_write();
+        self.sweep_by(Time::default());
     }
 
     /// See [`Payload::detach`].
@@ -108,6 +117,12 @@ impl Router {
 
     pub fn poll(&mut self) -> Option<Answered> {
         self.answers.pop_front()
+    }
+
+    /// An unanswered write that its chunk keeps refusing. It is returned again after each refusal.
+    pub fn poll_stalled(&mut self) -> Option<(RequestId, CallId)> {
+        std::iter::from_fn(|| self.stalled.pop_first())
+            .find_map(|id| Some((self.calls.get(&id)?.request?, id)))
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -179,7 +194,9 @@ impl Router {
                 self.sweep_by(now);
             }
             Err(Refusal::Busy) => {
-                call.recall();
+                if call.refused(now) {
+                    self.stalled.insert(CallId(tag));
+                }
                 let resume_at = route.busy(now, now - call.made, call.payload.len());
                 self.sweep_by(resume_at);
             }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use parvol_types::limits::SESSION_COMMANDS;
+use parvol_types::limits::{SESSION_COMMANDS, SESSION_WRITES};
 use parvol_types::request::{Command, Op};
 use parvol_types::{Epoch, Range, Seq};
 use parvol_wire::{Ask, Payload};
@@ -80,6 +80,10 @@ impl Sessions {
         session.overlaps.remove(id);
     }
 
+    pub fn overlaps(&self, chunk: usize) -> &Overlaps {
+        &self.sessions[chunk].overlaps
+    }
+
     /// Whether `next_clear` has anything to look at.
     pub fn is_stirred(&self) -> bool {
         !self.stirred.is_empty()
@@ -105,7 +109,7 @@ impl Sessions {
     /// memory. So a chunk that has let one time out gets no more of the kind until it answers.
     pub fn admit(&mut self, chunk: usize, id: RequestId, burden: Burden) -> bool {
         let session = &mut self.sessions[chunk];
-        let room = session.overdue[burden as usize] == 0 && !session.is_window_full();
+        let room = session.overdue[burden as usize] == 0 && !session.is_window_full(burden);
         if !room {
             session.held.insert(id);
         }
@@ -143,13 +147,13 @@ impl Sessions {
 
     pub fn answered(&mut self, chunk: usize, seq: Seq) {
         let session = self.stir(chunk);
-        let was_full = session.is_window_full();
+        let were_full = session.full_windows();
         session.answered[(seq.0 - session.oldest.0) as usize] = true;
         while session.answered.front() == Some(&true) {
             session.answered.pop_front();
             session.oldest = session.oldest.next();
         }
-        if was_full && !session.is_window_full() {
+        if session.full_windows() != were_full {
             session.offer_held();
         }
     }
@@ -178,8 +182,16 @@ impl Sessions {
 }
 
 impl Session {
-    fn is_window_full(&self) -> bool {
-        self.answered.len() as u64 + BORDER_STEPS >= SESSION_COMMANDS
+    fn is_window_full(&self, burden: Burden) -> bool {
+        let window = match burden {
+            Burden::Data => SESSION_WRITES,
+            Burden::Zeroes => SESSION_COMMANDS,
+        };
+        self.answered.len() as u64 + BORDER_STEPS >= window
+    }
+
+    fn full_windows(&self) -> [bool; 2] {
+        [Burden::Data, Burden::Zeroes].map(|burden| self.is_window_full(burden))
     }
 
     fn offer_held(&mut self) {

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use parvol_io::{Net, NetEvent};
 use parvol_types::control::Layout;
-use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, MAX_REQUEST_BYTES};
+use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES, MAX_REQUEST_BYTES};
 use parvol_types::meters::VolumeMeters;
 use parvol_types::request::Refusal;
 use parvol_types::{Epoch, Time};
 use parvol_wire::{Answer, Ask};
+use tracing::debug;
 
+use crate::cover::Covers;
 use crate::job::Job;
-use crate::router::{Answered, Router};
+use crate::router::{Answered, CallId, Router};
 use crate::session::Sessions;
 use crate::takeover::Takeover;
 use crate::{Completion, Failure, LayoutError, Request, RequestId, layout};
@@ -51,6 +53,7 @@ pub enum State {
 #[derive(Debug, Default)]
 struct Load {
     requests: usize,
+    writes: usize,
     data_bytes: u64,
 }
 
@@ -69,11 +72,12 @@ pub struct Volume {
     stopped: Option<State>,
     sessions: Sessions,
     jobs: BTreeMap<RequestId, Job>,
+    covers: Covers,
     next_id: RequestId,
     /// Jobs age in order, so each of these is a cursor: no earlier job needs the treatment.
     next_to_detach: RequestId,
     next_to_time_out: RequestId,
-    /// The jobs that a caller waits for, and those that have outlived their callers' patience.
+    /// The jobs that have not timed out, and those that have.
     awaited: Load,
     overdue: Load,
     completions: VecDeque<Completion>,
@@ -95,6 +99,7 @@ impl Volume {
             stopped: None,
             sessions,
             jobs: BTreeMap::new(),
+            covers: Covers::default(),
             next_id: RequestId(0),
             next_to_detach: RequestId(0),
             next_to_time_out: RequestId(0),
@@ -179,6 +184,16 @@ impl Volume {
         Ok(id)
     }
 
+    /// Gives up a request whose caller has gone. It has no [`Completion`] after all. A change keeps its
+    /// place in the order and goes on, but a write is cancelled if its chunk keeps refusing it.
+    pub fn abandon(&mut self, id: RequestId) {
+        self.completions.retain(|completion| completion.id != id);
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.abandon(&mut self.sessions);
+            self.retire_if_ended(id);
+        }
+    }
+
     /// The next request that has ended.
     pub fn poll(&mut self) -> Option<Completion> {
         self.completions.pop_front()
@@ -198,6 +213,9 @@ impl Volume {
         self.sessions.router.handle(now, net, event);
         while let Some(answered) = self.sessions.router.poll() {
             self.answered(now, answered);
+        }
+        while let Some((id, call)) = self.sessions.router.poll_stalled() {
+            self.cancel_if_unneeded(id, call);
         }
     }
 
@@ -265,6 +283,23 @@ impl Volume {
         }
     }
 
+    /// A stalled write holds up all that overlaps it, so it is cancelled if its data is not needed (C11).
+    fn cancel_if_unneeded(&mut self, id: RequestId, call: CallId) {
+        let job = &self.jobs[&id];
+        if !job.has_caller() {
+            debug!("cancelling a stalled write that nobody waits for");
+        } else if let Some(covers) = job.covers(&self.sessions, |later| self.jobs[&later].is_trim()) {
+            debug!("cancelling a stalled write that a trim covers");
+            for cover in covers {
+                self.jobs.get_mut(&id).expect("it was just seen").await_cover();
+                self.covers.add(cover);
+            }
+        } else {
+            return;
+        }
+        self.sessions.router.cancel_write(call);
+    }
+
     fn stop(&mut self, state: State) {
         if self.stopped.is_some() {
             return;
@@ -289,8 +324,12 @@ impl Volume {
             && let Some((&id, job)) = self.jobs.range_mut(self.next_to_time_out..).next()
             && now >= job.submitted + timeout
         {
-            self.completions.push_back(Completion { id, result: Err(job.time_out(&mut self.sessions)) });
-            self.meters.failures += 1;
+            let has_caller = job.has_caller();
+            let failure = job.time_out(&mut self.sessions);
+            if has_caller {
+                self.completions.push_back(Completion { id, result: Err(failure) });
+                self.meters.failures += 1;
+            }
             self.awaited.remove(job);
             self.overdue.add(job);
             self.next_to_time_out = RequestId(id.0 + 1);
@@ -298,16 +337,20 @@ impl Volume {
         }
     }
 
+    /// Follows every change to a job. If it is a trim, the writes that it covers may end with it.
     fn retire_if_ended(&mut self, id: RequestId) {
+        for (write, outcome) in self.covers.take_decided(id, |chunk| self.jobs[&id].outcome_in(chunk)) {
+            self.jobs.get_mut(&write).expect("a write outlives its covers").cover_ended(outcome);
+            self.retire_if_ended(write);
+        }
         let Entry::Occupied(entry) = self.jobs.entry(id) else { return };
         if !entry.get().has_ended() {
             return;
         }
         let job = entry.remove();
-        if job.is_overdue() {
-            self.overdue.remove(&job);
-        } else {
-            self.awaited.remove(&job);
+        let load = if job.is_overdue() { &mut self.overdue } else { &mut self.awaited };
+        load.remove(&job);
+        if job.has_caller() {
             let result = job.into_result();
             self.meters.failures += u64::from(result.is_err());
             self.completions.push_back(Completion { id, result });
@@ -318,16 +361,19 @@ impl Volume {
 impl Load {
     /// The last write may overshoot, so that small ones cannot starve a large one.
     fn has_room(&self, data_bytes: u64) -> bool {
-        self.requests < GATEWAY_REQUESTS && (data_bytes == 0 || self.data_bytes < GATEWAY_DATA_BYTES)
+        let takes_writes = self.writes < GATEWAY_WRITES && self.data_bytes < GATEWAY_DATA_BYTES;
+        self.requests < GATEWAY_REQUESTS && (data_bytes == 0 || takes_writes)
     }
 
     fn add(&mut self, job: &Job) {
         self.requests += 1;
+        self.writes += usize::from(job.data_bytes > 0);
         self.data_bytes += job.data_bytes;
     }
 
     fn remove(&mut self, job: &Job) {
         self.requests -= 1;
+        self.writes -= usize::from(job.data_bytes > 0);
         self.data_bytes -= job.data_bytes;
     }
 }

@@ -72,6 +72,9 @@ pub trait Net {
     /// It holds until the next call.
     fn expect(&mut self, conn: Conn, bytes: usize);
 
+    /// Whether the other end is known to have closed. `Closed` does not come while the inbox is full.
+    fn has_hung_up(&self, conn: Conn) -> bool;
+
     /// Sends what the socket takes at once, then closes. No event follows.
     fn close(&mut self, conn: Conn);
 

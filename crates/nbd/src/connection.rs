@@ -99,6 +99,10 @@ impl Connection {
         }
     }
 
+    pub fn has_requests(&self) -> bool {
+        self.requests > 0
+    }
+
     /// One of its requests has ended.
     pub fn complete(&mut self, net: &mut impl Net, command: &Command, result: Result<Reply, Failure>) {
         self.requests -= 1;

@@ -124,6 +124,8 @@ impl Gateway {
             any |= taken > 0;
             match pause {
                 Pause::Input => {}
+                // Its own stalled writes may be what leaves no room to read as far as the close.
+                Pause::Room if net.has_hung_up(conn) => self.close(net, conn),
                 Pause::Room if taken > 0 => self.waiting.push_back(conn),
                 Pause::Room => {
                     self.waiting.insert(kept, conn);
@@ -138,9 +140,8 @@ impl Gateway {
     fn send_replies(&mut self, net: &mut impl Net) {
         while let Some(Completion { id, result }) = self.service.volume.poll() {
             let (conn, command) = self.service.callers.remove(&id).expect("only clients make requests");
-            if let Some(connection) = self.connections.get_mut(&conn) {
-                connection.complete(net, &command, result);
-            }
+            let connection = self.connections.get_mut(&conn).expect("a close abandons its requests");
+            connection.complete(net, &command, result);
         }
     }
 
@@ -155,9 +156,13 @@ impl Gateway {
         });
     }
 
-    /// Its requests go on without it, in their order.
+    /// Its changes go on without it, in their order, unless they stall: see [`Volume::abandon`].
     fn close(&mut self, net: &mut impl Net, conn: Conn) {
-        self.connections.remove(&conn);
+        if self.connections.remove(&conn).is_some_and(|connection| connection.has_requests()) {
+            let Service { volume, callers, .. } = &mut self.service;
+            callers.iter().filter(|(_, caller)| caller.0 == conn).for_each(|(&id, _)| volume.abandon(id));
+            callers.retain(|_, caller| caller.0 != conn);
+        }
         net.close(conn);
     }
 }

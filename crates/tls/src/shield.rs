@@ -248,6 +248,10 @@ impl<N: Net> Net for Shielded<'_, N> {
         self.net.unsent_bytes(conn) + self.shield.sessions.get(&conn).map_or(0, |it| it.unsealed_bytes())
     }
 
+    fn has_hung_up(&self, conn: Conn) -> bool {
+        self.net.has_hung_up(conn)
+    }
+
     fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut> {
         match self.shield.sessions.get_mut(&conn) {
             Some(session) if session.standing == Standing::Stranger => Some(&mut session.nothing),

@@ -83,6 +83,8 @@ pub const MAX_MARKS_SPAN: u64 = 1 << 16;
 pub const MAX_COUNTER: u64 = 1 << 60;
 /// How far past its oldest unanswered command an owner may number, in one chunk.
 pub const SESSION_COMMANDS: u64 = MAX_MARKS_SPAN / 2;
+/// How far it may number writes, so that one stalled write leaves numbers for trims.
+pub const SESSION_WRITES: u64 = SESSION_COMMANDS / 4 * 3;
 /// The most predecessors that one command may name.
 pub const MAX_PREDECESSORS: usize = 16;
 
@@ -134,7 +136,9 @@ pub const MAX_EXTENTS: usize = 8192;
 
 /// The most requests in progress. As many again may go on after they have timed out.
 pub const GATEWAY_REQUESTS: usize = 4096;
-/// The most data that those requests hold, but for the last one.
+/// The most writes among them, so that stalled writes leave room for reads and trims.
+pub const GATEWAY_WRITES: usize = 3072;
+/// The most data that those writes hold, but for the last one.
 pub const GATEWAY_DATA_BYTES: u64 = 256 * MIB;
 /// The longest transfer on a gateway's connection for log appends.
 pub const SMALL_LANE_BYTES: u64 = 8 * KIB;

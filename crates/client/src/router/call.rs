@@ -26,6 +26,10 @@ const MOST_DOUBLINGS: u32 = 3;
 /// A connection that has not taken a call in this long is given up, although its node answers pings.
 const STUCK_AFTER: Duration = Duration::from_secs(60);
 
+/// A write that is still refused this long after its first refusal is stalled. An election or a late
+/// predecessor is usually over sooner.
+const STALLED_AFTER: Duration = Duration::from_millis(500);
+
 /// The copies of a call that its present node has been sent.
 #[derive(Clone, Copy, Debug)]
 struct Sent {
@@ -47,6 +51,7 @@ pub(super) struct Call {
     /// How often it has been sent, to any node.
     copies: u32,
     sent: Option<Sent>,
+    first_refused: Option<Time>,
 }
 
 impl Call {
@@ -57,7 +62,8 @@ impl Call {
             Ask::Extents { .. } => Lane::Pages,
             _ => Lane::Control,
         };
-        Self { request, message, payload, made: Time::default(), lane, copies: 0, sent: None }
+        let made = Time::default();
+        Self { request, message, payload, made, lane, copies: 0, sent: None, first_refused: None }
     }
 
     pub fn chunk(&self) -> usize {
@@ -72,6 +78,19 @@ impl Call {
     /// That node will not answer.
     pub fn recall(&mut self) {
         self.sent = None;
+    }
+
+    /// That node has refused it as busy. Returns whether it is a stalled write.
+    pub fn refused(&mut self, now: Time) -> bool {
+        self.recall();
+        now - *self.first_refused.get_or_insert(now) >= STALLED_AFTER && !self.payload.is_empty()
+    }
+
+    /// Makes further copies carry the [cancelled](Op::cancelled) command. Earlier ones may still win.
+    pub fn cancel_write(&mut self) {
+        let Ask::Command(command) = &mut self.message.ask else { unreachable!("a write is a command") };
+        command.op = command.op.cancelled().expect("a write is cancelled once");
+        (self.payload, self.lane) = (Payload::EMPTY, Lane::Small);
     }
 
     /// How long a small call has been with its node.
@@ -109,9 +128,8 @@ impl Call {
         });
         let Some(sent) = self.sent else {
             let leader = leader?;
-            return Some(
-                route.resting_until(now).unwrap_or_else(|| self.send(now, net, links, leader, route)),
-            );
+            let resting_until = route.resting_until(now, self.payload.len());
+            return Some(resting_until.unwrap_or_else(|| self.send(now, net, links, leader, route)));
         };
         links.await_answer(now, sent.node);
         let leader = leader?;

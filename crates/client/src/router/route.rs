@@ -41,6 +41,8 @@ pub(super) struct Route {
     cut_off_since: Option<Time>,
     /// Calls that were refused as busy wait until then, and go together so that they keep their order.
     resume_at: Time,
+    /// Those without a payload also go then, so that reads and trims do not wait as long as writes (C11).
+    resume_without_payload_at: Time,
     /// Follows the median of what small calls take. A mean would rise with every lost packet, and
     /// blunt the reaction to the next.
     small_latency: Duration,
@@ -56,6 +58,7 @@ impl Route {
             next_round: Time::default(),
             cut_off_since: None,
             resume_at: Time::default(),
+            resume_without_payload_at: Time::default(),
             small_latency: FIRST_SMALL_LATENCY,
         }
     }
@@ -119,15 +122,23 @@ impl Route {
 
     /// The leader has turned away a call of this age and size. Returns when to try again.
     pub fn busy(&mut self, now: Time, age: Duration, payload_bytes: usize) -> Time {
+        let rested = now + (age / 4).clamp(SHORTEST_REST, LONGEST_REST);
         if self.resume_at <= now {
-            self.resume_at = now + (age / 4).clamp(SHORTEST_REST, LONGEST_REST);
+            self.resume_at = rested;
+        }
+        if payload_bytes == 0 && self.resume_without_payload_at <= now {
+            self.resume_without_payload_at = rested;
         }
         self.resume_at = self.resume_at + Duration::from_nanos(payload_bytes as u64 * REST_NANOS_PER_BYTE);
-        self.resume_at
+        self.resumes_at(payload_bytes)
     }
 
-    pub fn resting_until(&self, now: Time) -> Option<Time> {
-        (now < self.resume_at).then_some(self.resume_at)
+    pub fn resting_until(&self, now: Time, payload_bytes: usize) -> Option<Time> {
+        Some(self.resumes_at(payload_bytes)).filter(|&resume_at| now < resume_at)
+    }
+
+    fn resumes_at(&self, payload_bytes: usize) -> Time {
+        if payload_bytes == 0 { self.resume_at.min(self.resume_without_payload_at) } else { self.resume_at }
     }
 
     /// Probes the replicas if the leader is unknown or in doubt, and says when the next round is.

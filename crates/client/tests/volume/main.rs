@@ -1,6 +1,7 @@
 //! The volume library against scripted nodes, in virtual time.
 
 mod failover;
+mod full;
 mod order;
 mod ownership;
 mod rig;

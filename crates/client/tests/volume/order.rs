@@ -14,9 +14,9 @@ use crate::rig::*;
 use crate::script::{CHUNK, NODES, Twist};
 
 /// Requests fall within this distance of one of two borders.
-const REACH: u64 = 32 * 512;
+pub const REACH: u64 = 32 * 512;
 
-fn random_request(rng: &mut ChaCha8Rng, fill: u8) -> Request {
+pub fn random_request(rng: &mut ChaCha8Rng, fill: u8) -> Request {
     let border = CHUNK * rng.random_range(1..=2);
     let offset = border - REACH + 512 * rng.random_range(0..64);
     let len = (512 * if rng.random_bool(0.8) { rng.random_range(1..4) } else { rng.random_range(1..40) })
@@ -29,7 +29,7 @@ fn random_request(rng: &mut ChaCha8Rng, fill: u8) -> Request {
     }
 }
 
-fn random_fault(rig: &mut Rig, rng: &mut ChaCha8Rng) {
+pub fn random_fault(rig: &mut Rig, rng: &mut ChaCha8Rng) {
     let node = NODES[rng.random_range(0..3)];
     match rng.random_range(0..8) {
         0 => drop(rig.owner.host.reset_one()),
@@ -43,7 +43,11 @@ fn random_fault(rig: &mut Rig, rng: &mut ChaCha8Rng) {
 }
 
 /// Replays the requests in order, with the changes that did not certainly fail, and checks every read.
-fn check(issued: &[(RequestId, Request)], ended: &BTreeMap<RequestId, Ending>, disk: &mut BTreeMap<u64, u8>) {
+pub fn check(
+    issued: &[(RequestId, Request)],
+    ended: &BTreeMap<RequestId, Ending>,
+    disk: &mut BTreeMap<u64, u8>,
+) {
     for (id, request) in issued {
         let sectors = (request.range().offset..request.range().end()).step_by(512);
         match (request, &ended[id]) {

@@ -290,6 +290,10 @@ impl Net for Sockets {
         self.table.get(conn).map_or(0, |it| it.outbox.len())
     }
 
+    fn has_hung_up(&self, conn: Conn) -> bool {
+        self.table.get(conn).is_none_or(|it| it.hung_up)
+    }
+
     fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut> {
         self.table.get_mut(conn).map(|it| &mut it.inbox)
     }

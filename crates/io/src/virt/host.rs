@@ -159,6 +159,10 @@ impl Net for VirtNet {
         self.with(conn, |end| end.queued.len()).unwrap_or(0)
     }
 
+    fn has_hung_up(&self, conn: Conn) -> bool {
+        self.with(conn, |end| end.has_lost_peer()).unwrap_or(true)
+    }
+
     fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut> {
         self.give_back();
         let inbox = self.with(conn, |end| {

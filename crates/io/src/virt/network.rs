@@ -97,6 +97,10 @@ impl End {
         }
     }
 
+    pub fn has_lost_peer(&self) -> bool {
+        self.phase != Phase::Open
+    }
+
     fn receivable_bytes(&self) -> usize {
         let room = self.expected_bytes.max(INBOX_BYTES).saturating_sub(self.lent_bytes + self.inbox.len());
         room.min(self.arrived.len())

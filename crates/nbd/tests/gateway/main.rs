@@ -1,6 +1,7 @@
 //! The gateway against clients that no library would let us write, in virtual time. The real
 //! clients drive it in the tests of the `parvol` crate.
 
+mod full;
 mod fuzz;
 mod misbehaviour;
 mod rig;

@@ -15,6 +15,7 @@ pub const READ: u16 = 0;
 pub const WRITE: u16 = 1;
 pub const DISCONNECT: u16 = 2;
 pub const FLUSH: u16 = 3;
+pub const TRIM: u16 = 4;
 pub const GO: u32 = 7;
 pub const GREETING_BYTES: usize = 18;
 pub const FLAGS: [u8; 4] = [0, 0, 0, 3];

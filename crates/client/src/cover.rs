@@ -1,0 +1,40 @@
+//! Cancelled writes that wait for the trims that cover them (C11).
+//!
+//! A trim waits for the earlier writes that it overlaps (C3), and on a full disk those wait for the
+//! space that the trim would free. But no read can ever see a write that a later trim wholly covers,
+//! unless it was issued between the two. So such a write is cancelled, and is acknowledged when the
+//! trim has taken effect: the volume is then just as if both had. If the trim fails, so does the write.
+
+use std::collections::BTreeSet;
+
+use crate::RequestId;
+
+/// One chunk's piece of a write, and the trim that covers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Cover {
+    pub trim: RequestId,
+    pub chunk: usize,
+    pub write: RequestId,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Covers(BTreeSet<Cover>);
+
+impl Covers {
+    pub fn add(&mut self, cover: Cover) {
+        assert!(cover.write < cover.trim && self.0.insert(cover), "a write is cancelled once");
+    }
+
+    /// Removes a trim's covers in the chunks for which `outcome` is known, and pairs each write with it.
+    pub fn take_decided<T>(
+        &mut self,
+        trim: RequestId,
+        outcome: impl Fn(usize) -> Option<T>,
+    ) -> Vec<(RequestId, T)> {
+        let first = Cover { trim, chunk: 0, write: RequestId(0) };
+        let own = self.0.range(first..).take_while(|cover| cover.trim == trim);
+        let decided: Vec<_> = own.filter_map(|&cover| Some((cover, outcome(cover.chunk)?))).collect();
+        decided.iter().for_each(|(cover, _)| _ = self.0.remove(cover));
+        decided.into_iter().map(|(cover, outcome)| (cover.write, outcome)).collect()
+    }
+}
