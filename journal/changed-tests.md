@@ -51,3 +51,8 @@ A round of `make faults` on the final code reported a torn read. A trim had time
 shorter one had landed, and the read showed exactly that. The checker had guessed that the first trim landed. It now tries an open
 trim that it blames as having vanished, and must then still order and replay the whole history. The recorded history passes so.
 An independent review agreed that the history is legal, and saw three altered versions that break a promise rejected.
+
+## Which node is full when writes stall
+`full_disks_still_elect_fence_read_and_trim` filled three equal nodes, asserted that the first leader reported itself full, and
+killed it. Writes now stall when no majority has room, which can happen while the leader still has some, and a leader that
+fills first hands over. The test now asserts that two nodes are full, and kills whichever node leads then. Its demands are the same.

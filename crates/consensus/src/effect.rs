@@ -21,7 +21,8 @@ pub enum Effect {
         message: Message,
     },
     /// Write the entry and the payload that came with it, then call
-    /// [`handle_appended`](crate::Group::handle_appended).
+    /// [`handle_appended`](crate::Group::handle_appended). If the same entry is appended again
+    /// meanwhile, that call must wait for both writes.
     Append(Entry),
     /// Make an entry's payload the contents of a range. Its `Append` may not have finished.
     Store {
@@ -154,7 +155,35 @@ pub enum Timer {
     Rest,
 }
 
-/// What the host knows of the way to other nodes. It affects speed, never safety.
+/// The room that an entry needs on a disk, in bytes, and the part of the disk that it may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Demand {
+    /// Room that a node offers to clients' writes.
+    Write(u64),
+    /// Any free room, including the headroom that a node keeps from writes.
+    Headroom(u64),
+}
+
+impl Demand {
+    /// How much room it is.
+    pub fn bytes(self) -> u64 {
+        let (Self::Write(bytes) | Self::Headroom(bytes)) = self;
+        bytes
+    }
+}
+
+/// Whether a node has room for a [`Demand`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    /// It has set the room aside for this node's groups.
+    Yes,
+    /// It is being asked. The host polls the group again soon.
+    Pending,
+    /// It is too full.
+    No,
+}
+
+/// What the host knows of other nodes and of the way to them. It affects progress, never safety.
 pub trait Links {
     /// Whether the node and its disk seem to work.
     fn is_up(&self, node: NodeId) -> bool;
@@ -165,4 +194,13 @@ pub trait Links {
     /// Takes room for one entry in the node's backlog. After a refusal, the host polls the group
     /// again when there is room.
     fn reserve(&mut self, node: NodeId, payload_bytes: u64) -> bool;
+
+    /// Whether a node, which may be this one, has room on its disk. By default disks never fill.
+    fn room(&mut self, _node: NodeId, _demand: Demand) -> Room {
+        Room::Yes
+    }
+
+    /// Uses up room on another node that [`room`](Self::room) has just said is there. It stays among
+    /// the group's [`reservations`](crate::Group::reservations) until the entry is acknowledged.
+    fn take_room(&mut self, _node: NodeId, _demand: Demand) {}
 }

@@ -1,11 +1,11 @@
 //! What fills a slot.
 
-use parvol_types::limits::{MAX_COUNTER, MAX_REQUEST_BYTES};
+use parvol_types::limits::{MAX_COUNTER, MAX_REQUEST_BYTES, space_for_entry, space_for_trim};
 use parvol_types::request::Op;
 use parvol_types::{EntryId, Epoch, Range, Seq};
 use serde::{Deserialize, Serialize};
 
-use crate::{LookBehind, Members};
+use crate::{Demand, LookBehind, Members};
 
 /// An entry without its payload. It never changes: elections decide only whether it is kept.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,6 +51,19 @@ impl Entry {
 }
 
 impl Action {
+    /// The room that it must be given. What adds nothing lasting to a disk needs none, so it works on
+    /// a full one.
+    pub fn demand(&self) -> Option<Demand> {
+        let Self::Command(_, op) = self else { return None };
+        match (*op, op.payload_bytes()) {
+            (Op::Zero(range), _) if space_for_trim(range) > 0 => {
+                Some(Demand::Headroom(space_for_trim(range)))
+            }
+            (_, 0) => None,
+            (_, bytes) => Some(Demand::Write(space_for_entry(bytes))),
+        }
+    }
+
     /// Only these may be applied out of order, or twice. Everything else changes the ledger in ways
     /// that a replay could not repeat, so it is applied exactly when the prefix reaches it.
     pub(crate) fn may_pass_holes(&self) -> bool {

@@ -16,6 +16,7 @@ mod membership;
 mod merge;
 mod reads;
 mod replication;
+mod space;
 mod transfer;
 
 use parvol_types::control::Target;

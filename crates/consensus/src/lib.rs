@@ -21,7 +21,7 @@ mod members;
 mod message;
 mod settings;
 
-pub use effect::{Admission, Asked, Effect, Links, State, Timer};
+pub use effect::{Admission, Asked, Demand, Effect, Links, Room, State, Timer};
 pub use entry::{Action, Entry};
 pub use group::{Group, Recovered};
 pub use ledger::{Checkpoint, Intent, Ledger};

@@ -27,6 +27,8 @@ pub enum Fault {
     ReadUnconfirmed,
     /// A membership change does not wait for the last one.
     ChangeBeforeBarrier,
+    /// A write gets a slot, and keeps it, although only the leader has room for it.
+    AdmitWithoutRoom,
 }
 
 #[cfg(feature = "planted-faults")]

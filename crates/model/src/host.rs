@@ -214,7 +214,7 @@ impl Host {
     pub fn submit(&mut self, request: &Request, heard: bool, out: &mut Outbox) {
         let Some(process) = &mut self.process else { return };
         let admission = match &request.command {
-            Some(command) => process.group.submit(command),
+            Some(command) => process.group.submit(command, &mut process.links),
             None => process.group.fence(request.epoch),
         };
         let (asked, repeated) = (request.asked(), matches!(admission, Ok(Admission::Answered(_))));

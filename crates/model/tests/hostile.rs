@@ -138,7 +138,7 @@ impl Bedlam {
         let command = self.tamper(Command { epoch, seq, after: [ledger.done.prefix()][..].into(), op })?;
         let (epoch, range) = self.tamper((epoch, range))?;
         let group = &mut self.groups[at];
-        let _ = (group.submit(&command), group.read(epoch, range), group.fence(epoch));
+        let _ = (group.submit(&command, &mut AllUp), group.read(epoch, range), group.fence(epoch));
         Some(())
     }
 

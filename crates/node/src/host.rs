@@ -7,13 +7,15 @@ use parvol_consensus::{Effect, Message};
 use parvol_io::{Disk, Net, Witness};
 use parvol_store::ReadId;
 use parvol_types::control::NodeCounters;
-use parvol_types::limits::{HEADROOM_BYTES, NODE_COPIES};
+use parvol_types::limits::NODE_COPIES;
 use parvol_types::{ChunkId, DiskId, EntryId, Histogram, Index, Range, ReplicaId, Time, TrustId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::peers::{PeerLinks, Peers};
+use crate::links::GroupLinks;
+use crate::peers::Peers;
 use crate::replica::Client;
+use crate::space::Space;
 use crate::{Config, Piece};
 
 pub(crate) type Store = parvol_store::Store<Box<dyn Disk>, Box<dyn Witness>>;
@@ -24,6 +26,7 @@ pub(crate) struct Host {
     pub now: Time,
     pub rng: ChaCha8Rng,
     pub store: Store,
+    pub space: Space,
     pub disk: DiskId,
     pub trust: TrustId,
     pub peers: Peers,
@@ -35,8 +38,10 @@ pub(crate) struct Host {
     pub reads: BTreeMap<ReadId, Reading>,
     /// What those reads will return, and what requests hold while they wait.
     pub held_bytes: u64,
-    /// Groups that have entries for a peer whose backlog is full.
+    /// Groups that have entries for a peer whose backlog is full, or that wait for credit.
     pub blocked: BTreeSet<ChunkId>,
+    /// Groups that may have room reserved on a peer.
+    pub reserving: BTreeSet<ChunkId>,
     /// Whoever waited for a replica that has been destroyed.
     pub abandoned: Vec<Client>,
     pub pace: CopyPace,
@@ -70,8 +75,8 @@ pub(crate) struct Turn<'a> {
 }
 
 impl Turn<'_> {
-    pub fn links(&mut self) -> PeerLinks<'_> {
-        self.host.peers.links(self.net)
+    pub fn links(&mut self, chunk: ChunkId) -> GroupLinks<'_> {
+        GroupLinks { host: self.host, net: self.net, chunk }
     }
 }
 
@@ -86,21 +91,8 @@ impl Host {
         self.now + wait + self.rng.random_range(Duration::ZERO..=wait / 2)
     }
 
-    /// Space that new writes leave free, so that a full disk can still take the entries of an
-    /// election, a copy that carries trims, and mended blocks.
-    pub fn headroom_bytes(&self) -> u64 {
-        (self.store.usage().capacity_bytes / 32).min(HEADROOM_BYTES)
-    }
-
-    /// Whether a payload fits now, with `spare` more to come without passing the capacity.
-    pub fn has_room(&self, payload_bytes: u64, spare_bytes: u64) -> bool {
-        // Asking for all of it is how the store learns that it is full, though it has some room left.
-        let fits = self.store.room_bytes() >= payload_bytes + spare_bytes;
-        payload_bytes == 0 || self.store.has_room(payload_bytes + if fits { 0 } else { spare_bytes })
-    }
-
     pub fn is_full(&self) -> bool {
-        self.store.room_bytes() <= self.headroom_bytes() || self.store.usage().full
+        self.space.is_full(&self.store, self.now)
     }
 
     pub fn is_stalled(&self) -> bool {

@@ -16,7 +16,7 @@ use crate::access::{self, Quotas};
 use crate::host::Turn;
 use crate::replica::Client;
 use crate::replicas::Replicas;
-use crate::{PeerMessage, Talk};
+use crate::{Grant, PeerMessage, Talk};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
 
@@ -206,8 +206,7 @@ fn disk_can_take(turn: &Turn, payload: &Payload, is_repair: bool) -> bool {
         _ if bytes <= SMALL_LANE_BYTES => 2 * DISK_BACKLOG_BYTES,
         _ => DISK_BACKLOG_BYTES,
     };
-    store.backlog_bytes() < backlog_limit
-        && (store.has_room(bytes) || store.room_bytes() < bytes || turn.host.is_full())
+    store.backlog_bytes() < backlog_limit && (store.has_room(bytes) || store.room_bytes() < bytes)
 }
 
 fn from_peer(
@@ -218,13 +217,20 @@ fn from_peer(
     frame: Frame<PeerMessage>,
 ) -> Result<(), Offence> {
     match frame.header {
-        PeerMessage::Ping if turn.net.unsent_bytes(conn) as u64 > SMALL_LANE_BYTES => {
+        PeerMessage::Ping(_) if turn.net.unsent_bytes(conn) as u64 > SMALL_LANE_BYTES => {
             return Err(Offence::Deaf);
         }
-        PeerMessage::Ping => {
-            let pong = PeerMessage::Pong { node: turn.host.config.id, stalled: turn.host.is_stalled() };
+        PeerMessage::Ping(claim) => {
+            let host = &mut *turn.host;
+            let grant = if host.peers.knows(node) {
+                host.space.grant(&host.store, node, claim, host.peers.count(), host.now)
+            } else {
+                Grant::default()
+            };
+            let pong = PeerMessage::Pong { node: host.config.id, stalled: host.is_stalled(), grant };
             parvol_wire::send(turn.net, conn, &pong);
         }
+        PeerMessage::RecallCredit => turn.host.peers.ping_now(node, turn.host.now),
         PeerMessage::Pong { .. } => return Err(FrameError::Malformed.into()),
         PeerMessage::Group { chunk, from, to, talk } => {
             if let Some(replica) = replicas.touch(chunk).filter(|replica| replica.id() == to) {

@@ -5,13 +5,16 @@
 //! serve what it already holds.
 //!
 //! A write comes in through `inbound`, is given to its group in `replica::requests`, and is written
-//! and sent on in `replica`. `peers` knows who is alive, once for all groups.
+//! and sent on in `replica`. `peers` knows who is alive, once for all groups, and `space` and
+//! `credit` know who has room.
 
 mod access;
 mod config;
+mod credit;
 mod detour;
 mod host;
 mod inbound;
+mod links;
 mod message;
 mod node;
 mod orders;
@@ -20,9 +23,10 @@ mod replica;
 mod replicas;
 mod saved;
 mod scrub;
+mod space;
 
 pub use config::Config;
-pub use message::{CopyMessage, MendMessage, PeerMessage, Piece, Talk};
+pub use message::{Claim, CopyMessage, Grant, MendMessage, PeerMessage, Piece, Talk};
 pub use node::{Node, OpenError};
 pub use orders::Disobeyed;
 pub use parvol_consensus::Ordering;

@@ -8,14 +8,18 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// Are you there?
-    Ping,
+    Ping(Claim),
     /// I am.
     Pong {
         /// Who answers, in case the address has changed hands.
         node: NodeId,
         /// Whether its disk has stopped finishing writes.
         stalled: bool,
+        /// The answer to the ping's claim.
+        grant: Grant,
     },
+    /// You have more credit than I can spare: ping me now.
+    RecallCredit,
     /// From one replica to another.
     Group {
         /// The group.
@@ -33,6 +37,30 @@ impl PeerMessage {
     pub(crate) fn is_ack(&self) -> bool {
         matches!(self, Self::Group { talk: Talk::Consensus(Message { body: Body::Ack(_), .. }), .. })
     }
+}
+
+/// What the leaders on one node need of another node's disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The room for entries that are made and not yet acknowledged.
+    pub reserved_bytes: u64,
+    /// The credit that they may still spend until the answer arrives.
+    pub credit_bytes: u64,
+    /// The largest entry that waits for credit.
+    pub wanted_bytes: u64,
+    /// The largest entry that did not fit the free space in the last grant.
+    pub refused_bytes: u64,
+}
+
+/// What a node's disk offers to the leaders on another node. It replaces the last grant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The room that is set aside for writes made after the claim.
+    pub credit_bytes: u64,
+    /// All room for writes, of which more could be set aside.
+    pub writable_bytes: u64,
+    /// That, and the usable part of the reserve and the headroom.
+    pub spare_bytes: u64,
 }
 
 /// What one replica says to another.
@@ -58,10 +86,16 @@ pub enum CopyMessage {
     },
     /// Send what changed after this slot.
     Ready(Index),
+    /// From the leader: these ranges are zeroes, each with its stamp. Pieces will say so again.
+    Trim(Vec<(Range, Index)>),
     /// From the leader: some blocks. The payload is the written parts, end to end.
     Piece(Piece),
     /// A piece with this much payload is installed.
     Got(u64),
+    /// There was no room for the piece with this range and this much payload, or for a probe or an end.
+    NoRoom(Range, u64),
+    /// From the leader, after `NoRoom`: would this much payload fit now? `Got` says yes.
+    Probe(u64),
     /// From the leader: that was all. The payload is that of the checkpoint's intent.
     End(Box<Checkpoint>),
     /// The checkpoint is taken.

@@ -1,26 +1,28 @@
 //! The event loop's one step, start-up and shutdown.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
 use parvol_consensus::{Group, Recovered};
 use parvol_io::{Disk, Net, NetEvent, Witness};
 use parvol_store::{CleanMark, Event, RecoveredChunk};
-use parvol_types::control::NodeCounters;
+use parvol_types::control::{Assignment, NodeCounters};
 use parvol_types::limits::{KIB, NODE_RETAIN_BYTES};
 use parvol_types::request::Refusal;
 use parvol_types::{ChunkId, ClusterId, Incarnation, NodeId, Time};
-use parvol_wire::{Caller, Hello};
+use parvol_wire::{Caller, Hello, Payload};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::host::{Host, Purpose, Store, Turn};
 use crate::inbound::Inbound;
+use crate::peers::Lane;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::saved::{self, SavedNode, SavedReplica};
 use crate::scrub::Scrub;
-use crate::{Config, StoreOptions};
+use crate::{Config, PeerMessage, StoreOptions};
 
 /// How soon after any work the node looks at its space and its report.
 const HOUSEKEEPING: Duration = Duration::from_millis(25);
@@ -54,6 +56,8 @@ pub struct Node {
     pub(crate) saved: Option<SavedNode>,
     pub(crate) revision: u64,
     pub(crate) report_version: u64,
+    /// Replicas that the node has been told to hold, and has no room to make yet.
+    pub(crate) deferred: BTreeMap<ChunkId, Assignment>,
     inbound: Inbound,
     scrub: Scrub,
     housekeeping: Option<Time>,
@@ -88,6 +92,7 @@ impl Node {
                 now,
                 rng,
                 store,
+                space: Default::default(),
                 disk: found.disk,
                 trust: found.trust,
                 peers: Default::default(),
@@ -98,6 +103,7 @@ impl Node {
                 reads: Default::default(),
                 held_bytes: 0,
                 blocked: Default::default(),
+                reserving: Default::default(),
                 abandoned: Vec::new(),
                 pace: Default::default(),
                 last_awaited: Time::default(),
@@ -107,6 +113,7 @@ impl Node {
             saved,
             revision: 0,
             report_version: 0,
+            deferred: BTreeMap::new(),
             inbound: Inbound::default(),
             scrub: Scrub::new(now + config.scrub_pause),
             housekeeping: None,
@@ -158,8 +165,12 @@ impl Node {
         while let Some(event) = turn.net.poll() {
             on_net_event(turn, &mut self.replicas, &mut self.inbound, cluster, event);
         }
-        turn.host.peers.advance(turn.net, now, turn.host.config.peer_timeout);
+        let reservations = || self.replicas.reservations(&mut turn.host.reserving);
+        turn.host.peers.advance(turn.net, now, turn.host.config.peer_timeout, reservations);
         while let Some(peer) = turn.host.peers.changed.pop() {
+            if !turn.host.peers.is_up(peer) {
+                turn.host.space.forget(peer);
+            }
             self.replicas.touch_where(
                 |replica| replica.knows(peer),
                 |replica| replica.on_peer_changed(turn.host, peer),
@@ -180,7 +191,7 @@ impl Node {
 
         if self.housekeeping.take_if(|due| *due <= now).is_some() {
             self.keep_house(net);
-        } else if worked {
+        } else if worked || self.host.is_full() != self.was_full || !self.deferred.is_empty() {
             self.housekeeping.get_or_insert(now + HOUSEKEEPING);
         }
         if !self.host.blocked.is_empty() || self.inbound.is_holding() {
@@ -238,16 +249,24 @@ impl Node {
         self.saved.as_ref().map(|saved| saved.cluster)
     }
 
-    fn keep_house(&mut self, net: &dyn Net) {
+    fn keep_house(&mut self, net: &mut dyn Net) {
+        self.make_deferred_replicas();
         let is_full = self.host.is_full();
         let mut changed = std::mem::replace(&mut self.was_full, is_full) != is_full;
-        let links = self.host.peers.links(net);
-        let retained_bytes = self.replicas.review(|replica| changed |= replica.refresh_report(&links));
+        let turn = &mut Turn { host: &mut self.host, net };
+        let retained_bytes =
+            self.replicas.review(|replica| changed |= replica.refresh_report(&turn.links(replica.chunk())));
         self.report_version += u64::from(changed);
+
+        let Host { space, store, peers, now, .. } = &mut self.host;
+        for peer in space.overpromised(store, peers.count()) {
+            peers.send(net, *now, peer, Lane::Control, &PeerMessage::RecallCredit, &Payload::EMPTY);
+        }
+        net.flush();
 
         if is_full {
             self.replicas.touch_where(Replica::can_compact, Replica::compact);
-        } else if retained_bytes > NODE_RETAIN_BYTES.min(self.host.store.usage().capacity_bytes / 4) {
+        } else if retained_bytes > NODE_RETAIN_BYTES.min(self.host.store.capacity_bytes() / 4) {
             let greatest =
                 self.replicas.iter().max_by_key(|replica| replica.retained_bytes()).map(Replica::chunk);
             self.replicas.touch_where(

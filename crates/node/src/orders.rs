@@ -8,6 +8,7 @@ use parvol_types::meters::NodeMeters;
 use crate::Node;
 use crate::replica::Replica;
 use crate::saved::{self, SavedNode, SavedReplica};
+use crate::space::has_room_for_replica;
 
 /// Why a node ignored orders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,7 +41,11 @@ impl Node {
             self.saved = Some(saved);
             self.configure_peers();
         }
+        self.host.space.is_reserve_released = orders.reserve_released;
         for (chunk, id) in orders.removals {
+            if self.deferred.get(&chunk).is_some_and(|deferred| deferred.replica == id) {
+                self.deferred.remove(&chunk);
+            }
             if self.replicas.get(chunk).is_some_and(|replica| replica.id() == id) {
                 self.replicas.remove(chunk).expect("it was just seen").destroy(&mut self.host);
                 self.report_version += 1;
@@ -55,7 +60,20 @@ impl Node {
         Ok(())
     }
 
+    pub(crate) fn make_deferred_replicas(&mut self) {
+        while has_room_for_replica(&self.host.store)
+            && let Some((_, assignment)) = self.deferred.pop_first()
+        {
+            self.assign(assignment);
+        }
+    }
+
     fn assign(&mut self, assignment: Assignment) {
+        self.deferred.remove(&assignment.chunk);
+        if self.replicas.get(assignment.chunk).is_none() && !has_room_for_replica(&self.host.store) {
+            self.deferred.insert(assignment.chunk, assignment);
+            return;
+        }
         let Assignment { chunk, chunk_bytes, replica: id, trust, founding, target, preferred_leader } =
             assignment;
         if self.replicas.get(chunk).is_none() {
@@ -100,7 +118,7 @@ impl Node {
             revision: self.revision,
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,
-            reserve_bytes: 0,
+            reserve_bytes: self.host.space.reserve_bytes(&self.host.store),
             full: self.host.is_full(),
             replicas: self.replicas.iter().map(Replica::report).collect(),
             reachable_peers: self.host.peers.reachable().collect(),

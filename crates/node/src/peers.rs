@@ -4,17 +4,19 @@
 //! and for the peer's disk. It pings a peer often only while they talk so much that pings cost little
 //! beside it, or when a group misses its leader; `journal/pings.md` says why.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use parvol_consensus::{Body, Links, Message};
+use parvol_consensus::{Body, Message};
 use parvol_io::{Conn, Net};
 use parvol_types::control::NodeAddress;
 use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_LANE_BYTES, SPARE_BACKLOG_BYTES};
 use parvol_types::{NodeId, Time};
 use parvol_wire::{Hello, Payload};
 
+use crate::credit::Credit;
 use crate::detour::Detour;
 use crate::{PeerMessage, Talk};
 
@@ -82,6 +84,7 @@ struct Peer {
     redial_after: Duration,
     /// The payload of entries that groups were allowed to send and that is not yet queued, by lane.
     reserved: [u64; LANES],
+    credit: Credit,
 }
 
 #[derive(Default)]
@@ -129,8 +132,62 @@ impl Peers {
         self.peers.iter().filter(|(_, peer)| peer.health != Health::Silent).map(|(&node, _)| node)
     }
 
-    pub fn links<'a>(&'a mut self, net: &'a dyn Net) -> PeerLinks<'a> {
-        PeerLinks { peers: self, net, refused: false }
+    pub fn count(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.peers.contains_key(&node)
+    }
+
+    /// A peer's room for writes, as last heard.
+    pub fn writable_bytes(&self, node: NodeId) -> u64 {
+        self.peers.get(&node).map_or(0, |peer| peer.credit.writable_bytes())
+    }
+
+    /// Lets `action` use a peer's credit, and pings the peer if more is then needed.
+    pub fn use_credit<T>(
+        &mut self,
+        node: NodeId,
+        now: Time,
+        action: impl FnOnce(&mut Credit) -> T,
+    ) -> Option<T> {
+        let credit = &mut self.peers.get_mut(&node)?.credit;
+        let result = action(credit);
+        if credit.is_urgent() {
+            self.ping_now(node, now);
+        }
+        Some(result)
+    }
+
+    /// Pings a peer in this step or the next, unless a ping is unanswered.
+    pub fn ping_now(&mut self, node: NodeId, now: Time) {
+        if let Some(peer) =
+            self.peers.get_mut(&node).filter(|peer| peer.asked.is_none() && peer.next_ping > now)
+        {
+            peer.next_ping = now;
+            self.next_due = Some(now);
+        }
+    }
+
+    /// Whether all entries that were sent to a peer have left.
+    pub fn is_drained(&self, net: &dyn Net, node: NodeId) -> bool {
+        self.peers.get(&node).is_none_or(|peer| {
+            let for_entries = peer.lanes[..Lane::Repair as usize].iter().flatten();
+            peer.reserved == [0; LANES] && for_entries.map(|&conn| net.unsent_bytes(conn)).sum::<usize>() == 0
+        })
+    }
+
+    /// Takes room for one entry in a peer's backlog, if there is any.
+    pub fn reserve(&mut self, net: &dyn Net, node: NodeId, payload_bytes: u64) -> bool {
+        let Some(peer) = self.peers.get_mut(&node) else { return false };
+        let lane = Lane::for_payload(payload_bytes) as usize;
+        let unsent = peer.lanes[lane].map_or(0, |conn| net.unsent_bytes(conn));
+        let fits = unsent as u64 + peer.reserved[lane] < PEER_BACKLOG_BYTES;
+        if fits {
+            peer.reserved[lane] += payload_bytes;
+        }
+        fits
     }
 
     /// Queues a message, or drops it if the peer is silent or far behind with reading.
@@ -171,7 +228,7 @@ impl Peers {
         }
     }
 
-    /// An entry for which room was [reserved](Links::reserve) is queued, or never will be.
+    /// An entry for which room was [reserved](Self::reserve) is queued, or never will be.
     pub fn unreserve(&mut self, node: NodeId, payload_bytes: u64) {
         if let Some(peer) = self.peers.get_mut(&node) {
             let reserved = &mut peer.reserved[Lane::for_payload(payload_bytes) as usize];
@@ -196,7 +253,7 @@ impl Peers {
     pub fn on_received(&mut self, net: &mut dyn Net, now: Time, conn: Conn, self_stalled: bool) {
         let Some(&from) = self.dialled.get(&conn) else { return };
         while let Some(frame) = parvol_wire::receive::<PeerMessage>(net, conn).transpose() {
-            let (Ok(PeerMessage::Pong { node, stalled }), Some(peer)) =
+            let (Ok(PeerMessage::Pong { node, stalled, grant }), Some(peer)) =
                 (frame.map(|frame| frame.header), self.peers.get_mut(&from))
             else {
                 return self.hang_up(net, now, from);
@@ -205,7 +262,8 @@ impl Peers {
                 return self.hang_up(net, now, from);
             }
             (peer.asked, peer.redial_after) = (None, FIRST_REDIAL);
-            let is_busy = peer.is_hot(now) || stalled;
+            peer.credit.on_grant(grant);
+            let is_busy = peer.is_hot(now) || stalled || peer.credit.is_unsettled();
             peer.next_ping = on_the_beat(now, if is_busy { BUSY_PING } else { IDLE_PING });
             self.set_health(from, if stalled && !self_stalled { Health::Stalled } else { Health::Up });
             self.next_due = Some(now);
@@ -225,8 +283,15 @@ impl Peers {
         }
     }
 
-    /// Pings, and gives up on peers, as is due.
-    pub fn advance(&mut self, net: &mut dyn Net, now: Time, timeout: Duration) {
+    /// Pings, and gives up on peers, as is due. `reservations` gives the room that this node's leaders
+    /// have reserved on each peer.
+    pub fn advance(
+        &mut self,
+        net: &mut dyn Net,
+        now: Time,
+        timeout: Duration,
+        reservations: impl FnOnce() -> BTreeMap<NodeId, u64>,
+    ) {
         let Some(due) = self.next_due.filter(|&due| due <= now) else { return };
         for conn in std::mem::take(&mut self.unwanted) {
             self.dialled.remove(&conn);
@@ -235,10 +300,11 @@ impl Peers {
         if now - due > GRACE {
             self.peers.values_mut().filter_map(|peer| peer.asked.as_mut()).for_each(|asked| *asked = now);
         }
+        let reservations = LazyCell::new(reservations);
         let overdue = self.peers.iter().filter(|(_, peer)| peer.due(timeout) <= now);
         for (node, asked) in overdue.map(|(&node, peer)| (node, peer.asked)).collect::<Vec<_>>() {
             match asked {
-                None => self.ping(net, now, node),
+                None => self.ping(net, now, node, reservations.get(&node).copied().unwrap_or(0)),
                 Some(asked) if now - asked < HANG_UP_AFTER.max(timeout) => {
                     self.set_health(node, Health::Silent)
                 }
@@ -248,11 +314,11 @@ impl Peers {
         self.next_due = self.peers.values().map(|peer| peer.due(timeout)).min();
     }
 
-    fn ping(&mut self, net: &mut dyn Net, now: Time, node: NodeId) {
+    fn ping(&mut self, net: &mut dyn Net, now: Time, node: NodeId, reserved_bytes: u64) {
         if let Some(conn) = self.dial(net, node, Lane::Control)
             && let Some(peer) = self.peers.get_mut(&node)
         {
-            parvol_wire::send(net, conn, &PeerMessage::Ping);
+            parvol_wire::send(net, conn, &PeerMessage::Ping(peer.credit.claim(reserved_bytes)));
             peer.asked = Some(now);
         }
     }
@@ -273,6 +339,7 @@ impl Peers {
             self.dialled.remove(&conn);
             net.close(conn);
         }
+        peer.credit = Credit::default();
         let waited = peer.asked.take().map_or(Duration::ZERO, |asked| now - asked);
         peer.next_ping = now + peer.redial_after.saturating_sub(waited);
         peer.redial_after = (peer.redial_after * 2).min(LAST_REDIAL);
@@ -304,6 +371,7 @@ impl Peer {
             cold_at: now,
             redial_after: FIRST_REDIAL,
             reserved: [0; LANES],
+            credit: Credit::default(),
         }
     }
 
@@ -338,38 +406,4 @@ fn misses_a_leader(message: &PeerMessage) -> bool {
 /// The next multiple of `period`, so that one wake-up serves all peers.
 fn on_the_beat(now: Time, period: Duration) -> Time {
     Time { nanos: (now.nanos + 1).next_multiple_of(period.as_nanos() as u64) }
-}
-
-/// The peers as a group sees them.
-pub(crate) struct PeerLinks<'a> {
-    peers: &'a mut Peers,
-    net: &'a dyn Net,
-    /// Whether an entry was turned away for lack of room.
-    pub refused: bool,
-}
-
-impl Links for PeerLinks<'_> {
-    fn is_up(&self, node: NodeId) -> bool {
-        self.peers.is_up(node)
-    }
-
-    fn is_drained(&self, node: NodeId) -> bool {
-        self.peers.peers.get(&node).is_none_or(|peer| {
-            let for_entries = peer.lanes[..Lane::Repair as usize].iter().flatten();
-            peer.reserved == [0; LANES]
-                && for_entries.map(|&conn| self.net.unsent_bytes(conn)).sum::<usize>() == 0
-        })
-    }
-
-    fn reserve(&mut self, node: NodeId, payload_bytes: u64) -> bool {
-        let Some(peer) = self.peers.peers.get_mut(&node) else { return false };
-        let lane = Lane::for_payload(payload_bytes) as usize;
-        let unsent = peer.lanes[lane].map_or(0, |conn| self.net.unsent_bytes(conn));
-        let fits = unsent as u64 + peer.reserved[lane] < PEER_BACKLOG_BYTES;
-        if fits {
-            peer.reserved[lane] += payload_bytes;
-        }
-        self.refused |= !fits;
-        fits
-    }
 }

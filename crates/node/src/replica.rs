@@ -43,7 +43,7 @@ impl Replica {
     pub fn open(host: &mut Host, chunk: ChunkId, saved: SavedReplica, entries: Vec<Recovered>) -> Self {
         let SavedReplica { id, chunk_bytes, trust, mut state } = saved;
         state.suspect |= trust != host.trust;
-        let retain_bytes = host.config.group.retain_bytes.min(host.store.usage().capacity_bytes / 8);
+        let retain_bytes = host.config.group.retain_bytes.min(host.store.capacity_bytes() / 8);
         let settings = Settings { chunk_bytes, retain_bytes, ..host.config.group };
         let group = Group::open(settings, id, Incarnation(host.rng.random()), state, entries);
         Self {
@@ -71,7 +71,7 @@ impl Replica {
     /// Does what the events of this step have made possible. Returns when it next needs a turn.
     pub fn advance(&mut self, turn: &mut Turn) -> Option<Time> {
         if self.timer.has_run_out(turn.host.now) && !self.stands_back(turn.host) {
-            self.group.handle_timeout(&turn.links());
+            self.group.handle_timeout(&turn.links(self.chunk));
         }
         self.advance_steering(turn);
         self.advance_mend(turn);
@@ -84,7 +84,7 @@ impl Replica {
         }
         self.fresh.clear();
 
-        let waits_for = self.group.timer(&turn.links());
+        let waits_for = self.group.timer(&turn.links(self.chunk));
         let due = self.timer.set(turn.host, waits_for, self.group.term());
         if due.is_none() {
             self.fresh.shrink_to_fit();
@@ -106,11 +106,7 @@ impl Replica {
 
     fn poll(&mut self, turn: &mut Turn) {
         let mut effects = std::mem::take(&mut turn.host.effects);
-        let mut links = turn.links();
-        self.group.poll(&mut links, &mut effects);
-        if links.refused {
-            turn.host.blocked.insert(self.chunk);
-        }
+        self.group.poll(&mut turn.links(self.chunk), &mut effects);
         effects.drain(..).for_each(|effect| self.carry_out(turn, effect, &Payload::EMPTY));
         turn.host.effects = effects;
     }
@@ -139,7 +135,12 @@ impl Replica {
                 self.note_change(range);
             }
             Effect::Zero { range, stamp } => {
-                store.zero(chunk, range, stamp);
+                // Where nothing is written, the stamp would take space and tell a copy nothing: an
+                // earlier trim's stamp already covers any data that another replica has there.
+                if !store.extents(chunk, range).found.is_empty() {
+                    store.zero(chunk, range, stamp);
+                    self.copies.iter_mut().for_each(|copy| copy.note_trim(range));
+                }
                 self.note_change(range);
             }
             Effect::Release(id) => store.release(chunk, id),
@@ -211,6 +212,8 @@ impl Replica {
             Talk::Copy(id, CopyMessage::Begin { term, through }) => {
                 self.on_copy_begin(turn, from, id, term, through)
             }
+            Talk::Copy(id, CopyMessage::Trim(ranges)) => self.on_trim(turn, from, id, &ranges),
+            Talk::Copy(id, CopyMessage::Probe(bytes)) => self.on_probe(turn, from, id, bytes),
             Talk::Copy(id, CopyMessage::Piece(piece)) => self.on_piece(turn, from, id, &piece, &payload),
             Talk::Copy(id, CopyMessage::End(checkpoint)) => {
                 self.on_copy_end(turn, from, id, *checkpoint, &payload)
@@ -232,9 +235,8 @@ impl Replica {
             return;
         }
         if let Some(entry) = message.entry() {
-            // A leader turns writes away first, so that those it did take can commit.
-            let spare = if entry.id.term == message.term { host.headroom_bytes() / 2 } else { 0 };
-            if !host.has_room(bytes, spare) {
+            // The sender has reserved room for it, or it comes with a vote. So it may use all headroom.
+            if !host.store.has_room(bytes) {
                 return;
             }
             host.pace.note_foreground(host.now);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use parvol_types::{ChunkId, Time};
+use parvol_types::{ChunkId, NodeId, Time};
 
 use crate::host::Turn;
 use crate::replica::Replica;
@@ -83,6 +83,22 @@ impl Replicas {
             self.retained_bytes += slot.retained_bytes;
         }
         self.retained_bytes
+    }
+
+    /// The room that the leaders among `reserving` have reserved on each peer. Those that have none
+    /// are taken out of the set.
+    pub fn reservations(&self, reserving: &mut BTreeSet<ChunkId>) -> BTreeMap<NodeId, u64> {
+        let mut totals = BTreeMap::new();
+        reserving.retain(|&chunk| {
+            let reserved = self.get(chunk).into_iter().flat_map(|replica| replica.group().reservations());
+            let mut has_any = false;
+            for (node, bytes) in reserved.filter(|&(_, bytes)| bytes > 0) {
+                *totals.entry(node).or_default() += bytes;
+                has_any = true;
+            }
+            has_any
+        });
+        totals
     }
 
     /// The first replica from `chunk` on.

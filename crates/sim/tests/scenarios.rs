@@ -111,7 +111,7 @@ fn a_deposed_leader_that_asks_nobody_is_caught() {
 fn full_disks_still_elect_fence_read_and_trim() -> Outcome {
     for seed in 0..8 {
         let plan = Plan { cramped_bytes: vec![2 * MIN_STORE_BYTES; 3], ..Plan::plain(seed) };
-        let (mut cluster, [leader, ..]) = start(plan)?;
+        let (mut cluster, _) = start(plan)?;
         let len = [4 * KIB, 16 * KIB, 128 * KIB, MIB][seed as usize % 4];
         let mut written = Range::new(0, 0);
         while cluster.run_until(Duration::from_secs(5), |cluster| cluster.is_idle())? {
@@ -120,8 +120,10 @@ fn full_disks_still_elect_fence_read_and_trim() -> Outcome {
                 written.len += len;
             }
         }
-        assert!(cluster.report(leader).unwrap().full);
+        assert!(NODES.into_iter().filter(|&node| cluster.report(node).unwrap().full).count() >= 2);
 
+        let leader =
+            NODES.into_iter().find(|&node| cluster.group(node, CHUNK).unwrap().is_serving()).unwrap();
         cluster.detach(VOLUME);
         cluster.inflict(Fault::Kill, leader);
         cluster.attach(VOLUME, None);

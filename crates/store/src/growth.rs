@@ -112,6 +112,17 @@ impl Growth {
         self.asked_at = now;
     }
 
+    /// Adds a step, blocking until it is written. Returns whether the file has grown.
+    pub fn grow_and_wait(&mut self, space: &mut Space, device: &mut Device<impl Disk>) -> io::Result<bool> {
+        let len = self.limit_blocks(space).saturating_sub(space.total()).min(SEGMENT_BLOCKS.into()) as u32;
+        if len == 0 {
+            return Ok(false);
+        }
+        let run = *self.in_flight.insert(Run { start: space.total() as u32, len });
+        self.written(device.run(zeroes_op(run)).map(drop), space)?;
+        Ok(!self.starved)
+    }
+
     /// A full file system is no fault of the disk, and nothing was promised about the new space.
     pub fn written(&mut self, result: io::Result<()>, space: &mut Space) -> io::Result<()> {
         use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull, WriteZero};

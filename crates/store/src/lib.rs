@@ -13,6 +13,7 @@
 //! changes are *ordered*: they take effect in memory at once, and the survivors are a prefix of
 //! them, across all chunks, together with every append that was issued before the last survivor.
 
+mod appends;
 mod batch;
 mod checkpoint;
 mod compaction;
@@ -149,7 +150,8 @@ pub struct Damage(pub Vec<Range>);
 #[derive(Debug)]
 pub enum Event {
     /// An append is durable. There is one for each call, even if the entry has since been released.
-    /// Two appends of one id may be reported in either order.
+    /// Appends of one id that are in flight together are reported when all of them are durable, so
+    /// the report of an earlier one is never taken for that of a later one.
     Appended {
         /// The chunk.
         chunk: ChunkId,
@@ -186,7 +188,7 @@ pub struct Walk<T> {
 /// A range that may have been written or zeroed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Change {
-    /// Rounded out to 64 KiB, or 1 MiB where zeroed, so it may pass the end of the chunk.
+    /// Rounded out to 64 KiB, or at least 1 MiB where zeroed, so it may pass the end of the chunk.
     pub range: Range,
     /// At least the highest stamp in the range, and one that the chunk was really given.
     pub stamp: Index,

@@ -13,6 +13,10 @@ use crate::{Change, Walk};
 const GRAIN_SECTORS: u32 = 128;
 /// Bounds one step of a walk, in extents looked at.
 const WALK_EXTENTS: usize = 4096;
+/// The stamps of zeroed space take room in proportion to the data beside them, and this many steps
+/// more. Otherwise trims alone could fill a store.
+const FREE_STEPS: usize = 256;
+const STEPS_PER_LEAF: usize = 4;
 
 #[derive(Default)]
 pub struct BlockMap {
@@ -52,6 +56,7 @@ impl BlockMap {
             self.leaves.remove(&first);
         }
         self.zeroed.raise(span, stamp);
+        self.zeroed.coarsen(FREE_STEPS + STEPS_PER_LEAF * self.leaves.len());
     }
 
     /// The extents within `span`, cut to it.

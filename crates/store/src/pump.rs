@@ -171,7 +171,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     fn report(&mut self, events: impl IntoIterator<Item = Event>) {
         let (next_batch, in_flight) = self.lanes.progress();
         self.witness.set(trust::encode(self.identity.session, self.journal.durable(), next_batch, in_flight));
-        self.events.extend(events);
+        events.into_iter().for_each(|event| self.appends.report(event, &mut self.events));
     }
 
     /// After a failed sync nothing is known of what the disk holds, so no later success means anything.

@@ -99,6 +99,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             checkpoints,
             compaction: Default::default(),
             lanes: Default::default(),
+            appends: Default::default(),
             reads: Default::default(),
             growth: Growth::new(capacity, initial),
             events: VecDeque::new(),
@@ -120,6 +121,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
         // A crash before that commit is durable must find the same batches again.
         let headers = || salvage.header_blocks.iter().map(|&block| Run::block(block));
         headers().for_each(|run| self.space.pin(run));
+        // A store that stopped for lack of room can be opened with a greater capacity.
+        while self.room_blocks() == 0 && self.growth.grow_and_wait(&mut self.space, &mut self.device)? {}
         self.refill_intake();
         self.commit_and_wait()?;
         headers().for_each(|run| self.space.unpin(run));

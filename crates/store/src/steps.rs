@@ -45,6 +45,17 @@ impl Steps {
         }
     }
 
+    /// Joins neighbouring steps in pairs until at most `most` are left. No sector's stamp falls.
+    pub fn coarsen(&mut self, most: usize) {
+        while self.len() > most {
+            // The last step has no end, and must not take the stamp of a real trim.
+            let last = self.0.pop_last();
+            let steps: Vec<_> = std::mem::take(&mut self.0).into_iter().collect();
+            let join = |pair: &[(u32, Index)]| (pair[0].0, pair[0].1.max(pair[pair.len() - 1].1));
+            self.0.extend(steps.chunks(2).map(join).chain(last));
+        }
+    }
+
     /// The steps that make up `span`, cut to it.
     pub fn within(&self, span: Span) -> impl Iterator<Item = (Span, Index)> {
         let mut start = span.start;

@@ -11,6 +11,7 @@ use parvol_types::limits::{
 use parvol_types::meters::StoreMeters;
 use parvol_types::{ChunkId, EntryId, Index, Range, Time};
 
+use crate::appends::Appends;
 use crate::checkpoint::Checkpoints;
 use crate::compaction::Compaction;
 use crate::device::Device;
@@ -39,6 +40,7 @@ pub struct Store<D, W> {
     pub(crate) checkpoints: Checkpoints,
     pub(crate) compaction: Compaction,
     pub(crate) lanes: Lanes,
+    pub(crate) appends: Appends,
     pub(crate) reads: Reads,
     pub(crate) growth: Growth,
     pub(crate) events: VecDeque<Event>,
@@ -51,6 +53,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     pub fn append(&mut self, chunk: ChunkId, id: EntryId, header: Bytes, payload: Bytes) {
         assert!(header.len() <= MAX_ENTRY_HEADER_BYTES, "an entry's header is too long");
         self.make_room(&payload);
+        self.appends.started(chunk, id);
         let position = self.journal.next_position();
         // Recovery could not tell a batch for a chunk that it has never heard of from one for an
         // earlier chunk of that name.
@@ -165,6 +168,11 @@ impl<D: Disk, W: Witness> Store<D, W> {
     pub fn room_bytes(&self) -> u64 {
         let ungrown = self.growth.limit_blocks(&self.space) - self.space.total();
         (self.free_blocks() + ungrown).saturating_sub(self.reserve_blocks()) * BLOCK_BYTES
+    }
+
+    /// As configured, or the size of the file while its file system refuses it more.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.growth.limit_blocks(&self.space) * BLOCK_BYTES
     }
 
     /// How many bytes have been accepted and are not yet durable. The caller bounds this.

@@ -108,8 +108,6 @@ pub const PEER_BACKLOG_BYTES: u64 = 16 * MIB;
 pub const SPARE_BACKLOG_BYTES: u64 = MIB;
 /// A node stops reading from a client that has left this much unread, and refuses its reads.
 pub const CLIENT_UNSENT_BYTES: u64 = 64 * MIB;
-/// The most space that new writes leave free for elections and repair.
-pub const HEADROOM_BYTES: u64 = 256 * MIB;
 /// How many streamed copies a node starts at once.
 pub const NODE_COPIES: usize = 4;
 /// The most that a copy, a mend or the scrub reads at a time.
@@ -120,6 +118,30 @@ pub const COPY_WINDOW_BYTES: u64 = 2 * MIB;
 pub const COPY_WINDOW_PIECES: usize = 128;
 /// The most damaged ranges that one replica has queued for mending.
 pub const MEND_RANGES: usize = 256;
+
+// Space
+
+/// A node's headroom and its reserve are each its capacity divided by this.
+pub const HEADROOM_DIVISOR: u64 = 32;
+/// The most headroom: space that writes leave free for elections, trims and repair.
+pub const HEADROOM_BYTES: u64 = 256 * MIB;
+/// The largest reserve: space that writes leave free until the operator releases it.
+pub const RESERVE_BYTES: u64 = 16 * GIB;
+/// The most credit that a node gives a peer before the peer has asked for any.
+pub const STANDING_CREDIT_BYTES: u64 = GIB;
+/// The longest extent of a store.
+pub const EXTENT_BYTES: u64 = 16 * KIB;
+
+/// At least the space that a store needs for an entry with this payload: whole 4 KiB blocks, and metadata.
+pub const fn space_for_entry(payload_bytes: u64) -> u64 {
+    payload_bytes.next_multiple_of(4 * KIB) + payload_bytes / 32 + KIB
+}
+
+/// At least the lasting space that a store needs for a trim. A short one can split an extent in two
+/// and free nothing.
+pub const fn space_for_trim(range: crate::Range) -> u64 {
+    if range.len < EXTENT_BYTES { space_for_entry(0) } else { 0 }
+}
 
 // Frames
 

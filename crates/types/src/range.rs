@@ -37,6 +37,13 @@ impl Range {
         self.offset <= other.offset && other.end() <= self.end()
     }
 
+    /// What is left of this range without `parts`, which lie within it, in order and without overlap.
+    pub fn gaps(self, parts: &[Self]) -> impl Iterator<Item = Self> {
+        let starts = [self.offset].into_iter().chain(parts.iter().map(|part| part.end()));
+        let ends = parts.iter().map(|part| part.offset).chain([self.end()]);
+        starts.zip(ends).filter(|(start, end)| start < end).map(|(start, end)| Self::new(start, end - start))
+    }
+
     /// Whether this is one or more whole sectors within the first `size_bytes`.
     pub fn is_sectors_within(self, size_bytes: u64) -> bool {
         self.len > 0 && (self.offset | self.len).is_multiple_of(SECTOR_BYTES) && self.end() <= size_bytes

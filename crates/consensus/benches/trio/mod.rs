@@ -60,7 +60,7 @@ pub enum Input {
 impl Input {
     pub fn feed(self, group: &mut Group, links: &mut Down, effects: &mut Vec<Effect>) {
         match self {
-            Self::Command(command) => drop(group.submit(&command).unwrap()),
+            Self::Command(command) => drop(group.submit(&command, links).unwrap()),
             Self::Message(from, message) => group.handle_message(from, message),
             Self::Appended(id) => group.handle_appended(id),
             Self::Saved => group.handle_saved(),

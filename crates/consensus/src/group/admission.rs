@@ -7,11 +7,11 @@ use parvol_types::{EntryId, Epoch};
 use super::leadership::Leader;
 use super::{Group, Role};
 use crate::entry::is_well_formed;
-use crate::{Action, Admission, Entry, LookBehind, Marks};
+use crate::{Action, Admission, Entry, Links, LookBehind, Marks};
 
 impl Group {
     /// Takes a command. After [`Refusal::Busy`] it is worth trying again after any poll.
-    pub fn submit(&mut self, command: &Command) -> Result<Admission, Refusal> {
+    pub fn submit(&mut self, command: &Command, links: &mut impl Links) -> Result<Admission, Refusal> {
         let Command { epoch, seq, ref after, op } = *command;
         let ordered = after.len() <= MAX_PREDECESSORS && after.iter().all(|&earlier| earlier < seq);
         if seq.0 == 0 || !ordered || !is_well_formed(&op, self.settings.chunk_bytes) {
@@ -39,14 +39,13 @@ impl Group {
         {
             return Err(Refusal::Busy);
         }
-        self.propose(Action::Command(seq, op)).map(Admission::Appended)
-    }
-
-    /// Whether [`submit`](Self::submit) might make an entry for this command, and so need room.
-    pub fn might_append(&self, command: &Command) -> bool {
-        let is_new =
-            |leader: &Leader| command.epoch == leader.epoch && !leader.admitted.contains(command.seq);
-        self.serving_leader().is_ok_and(is_new)
+        let action = Action::Command(seq, op);
+        if let Some(demand) = action.demand() {
+            self.check_room(demand, links)?;
+        }
+        let id = self.propose(action)?;
+        self.reserve_room(links);
+        Ok(Admission::Appended(id))
     }
 
     /// Takes a new owner's fence.

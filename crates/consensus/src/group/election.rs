@@ -6,7 +6,7 @@ use super::{Group, Role, send};
 use crate::{Action, Body, Canvass, Links, Members, Standing, Vote};
 
 /// Timeouts enough for another replica to stand and withdraw, and for a third to stand.
-const TURNS_OF_OTHERS: u8 = 5;
+pub(super) const TURNS_OF_OTHERS: u8 = 5;
 
 /// A pre-vote under way.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -42,6 +42,13 @@ impl Group {
     /// others may do better, but would back this replica again if it stood at once. Asking with no
     /// standing makes them stand.
     pub fn withdraw(&mut self) {
+        // Damage may stop its voter too. Then the third must find both out of the way at once.
+        let damaged = matches!(&self.role, Role::Candidate(candidate) if candidate.has_heard_of_damage())
+            || self.log.damaged_in(&self.log.accepted.lineage).next().is_some();
+        self.withdraw_for(if damaged { TURNS_OF_OTHERS } else { 1 });
+    }
+
+    pub(super) fn withdraw_for(&mut self, timeouts: u8) {
         let others: Vec<ReplicaId> = match &self.role {
             Role::Candidate(candidate) => candidate.voters().collect(),
             Role::Leader(leader) => leader.voters().map(|peer| peer.id).collect(),
@@ -49,11 +56,8 @@ impl Group {
         };
         let none = Standing { lineage: Term(0), prefix: Index(0) };
         self.effects.extend(others.into_iter().map(|to| send(self.term, to, Body::Poll(none))));
-        // Damage may stop its voter too. Then the third must find both out of the way at once.
-        let damaged = matches!(&self.role, Role::Candidate(candidate) if candidate.has_heard_of_damage())
-            || self.log.damaged_in(&self.log.accepted.lineage).next().is_some();
         self.step_down();
-        self.withdrawn = if damaged { TURNS_OF_OTHERS } else { 1 };
+        self.withdrawn = timeouts;
     }
 
     /// This replica's standing, and the members by which it would count votes.

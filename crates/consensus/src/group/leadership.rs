@@ -6,6 +6,7 @@ use parvol_types::control::LeaderReport;
 use parvol_types::{Epoch, Incarnation, Index, Range, ReplicaId, Seq};
 
 use super::clearing::Clearing;
+use super::election::TURNS_OF_OTHERS;
 use super::reads::Rounds;
 use super::transfer::Transfer;
 use super::{Group, Role};
@@ -47,6 +48,10 @@ pub(super) struct Progress {
     pub heard: bool,
     /// Whether it has been asked to.
     pub asked: bool,
+    /// It has room reserved for the entries that it lacks through this slot.
+    pub reserved: Index,
+    /// Whether its node has refused room for the next one.
+    pub is_full: bool,
     /// Entries through this slot have been sent.
     pub sent: Index,
     /// The first slot that was sent and not stored at the last timeout, and for how many it has been.
@@ -66,7 +71,12 @@ impl Progress {
 
     /// Whether it counts and follows the log.
     pub fn is_in_sync(&self, links: &impl Links, base: Index) -> bool {
-        self.counts() && self.heard && self.stored.prefix() >= base && links.is_up(self.id.node)
+        self.counts() && self.takes_log(base, links) && !self.is_full
+    }
+
+    /// Whether it is being sent the log, as opposed to a copy or nothing.
+    pub fn takes_log(&self, base: Index, links: &impl Links) -> bool {
+        self.heard && !self.copying && self.stored.prefix() >= base && links.is_up(self.id.node)
     }
 
     /// Whether it is known to count, and to have every entry through this slot.
@@ -143,6 +153,7 @@ impl Group {
         self.start_serving();
         self.advance_membership(links);
         self.advance_transfer();
+        self.reserve_room(links);
         self.replicate(links);
         self.advance_clearing();
         self.advance_rounds(links);
@@ -182,6 +193,9 @@ impl Group {
     }
 
     pub(super) fn on_leader_timeout(&mut self, links: &impl Links) {
+        if self.holds_unstorable_entries(links) {
+            return self.withdraw_for(TURNS_OF_OTHERS);
+        }
         let has_rested = self.timer(links) == Some(Timer::Rest);
         let Role::Leader(leader) = &mut self.role else { return };
         // While entries flow they carry the news, and checkpoints come by count.

@@ -34,13 +34,17 @@ impl Group {
             if !peer.heard || peer.stage == Stage::Unaware || peer.copying {
                 continue;
             }
-            if peer.stored.prefix() < log.base {
-                peer.copying = true;
+            // A later entry may trim what a full follower has no room for. A copy carries the trims first.
+            let is_stuck = peer.is_full && peer.stored.prefix() < log.applied.prefix();
+            if peer.stored.prefix() < log.base || is_stuck {
+                // It applies and releases what it holds first, so that the copy does not store that twice.
+                self.effects.extend(is_stuck.then(|| send(term, peer.id, Body::Settle(notice()))));
+                (peer.copying, peer.reserved) = (true, Index(0));
                 self.effects.push(Effect::Copy { to: peer.id, since: peer.applied });
                 continue;
             }
             while let Some(index) = log.accepted.known.next_not_in(&peer.stored, peer.sent)
-                && peer.stored.reaches(index, self.settings.window)
+                && index <= peer.reserved
             {
                 if let Some(id) = log.accepted.lineage.entry_at(index) {
                     let Some(entry) = log.sound(id) else {
@@ -154,7 +158,8 @@ impl Progress {
         let waited = self.stuck.filter(|&(stuck, _)| stuck == hole).map_or(0, |(_, waited)| waited + 1);
         self.stuck = (hole <= self.sent && !self.copying).then_some((hole, waited));
         if self.stuck.is_some() && waited >= patience {
-            (self.asked, self.sent, self.stuck) = (false, Index(0), None);
+            // It may have lost the room that it reserved, for instance to its file system.
+            (self.asked, self.reserved, self.sent, self.stuck) = (false, Index(0), Index(0), None);
         }
     }
 }

@@ -29,6 +29,8 @@ impl Group {
                 peer.id == to
                     && peer.heard
                     && peer.counts()
+                    && !peer.copying
+                    && !peer.is_full
                     && peer.stored.reaches(leader.last, self.settings.window)
             })
         {

@@ -99,7 +99,7 @@ impl Stage {
 
     pub fn submit(&mut self, who: usize, seq: u64, after: &[u64], op: Op) -> Result<Admission, Refusal> {
         let after = after.iter().copied().map(Seq).collect();
-        self.group(who).submit(&Command { epoch: Epoch(1), seq: Seq(seq), after, op })
+        self.replicas[who].group.submit(&Command { epoch: Epoch(1), seq: Seq(seq), after, op }, &mut self.up)
     }
 
     /// Has a leader make an entry that overlaps no other.

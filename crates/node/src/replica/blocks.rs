@@ -24,6 +24,13 @@ impl Blocks {
         self.change(range, |word, mask| word | mask);
     }
 
+    pub fn insert_all(&mut self, other: &Self) {
+        self.words.resize(self.words.len().max(other.words.len()), 0);
+        self.words.iter_mut().zip(&other.words).for_each(|(word, more)| *word |= more);
+        self.first_word = self.first_word.min(other.first_word);
+        self.count = self.words.iter().map(|word| u64::from(word.count_ones())).sum();
+    }
+
     pub fn remove(&mut self, range: Range) {
         self.change(range, |word, mask| word & !mask);
     }

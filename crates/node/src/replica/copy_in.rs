@@ -1,7 +1,7 @@
 //! The follower's side of a streamed copy.
 
 use parvol_consensus::Checkpoint;
-use parvol_types::limits::MAX_COUNTER;
+use parvol_types::limits::{MAX_COUNTER, MAX_REQUEST_BYTES, space_for_entry, space_for_trim};
 use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
 use parvol_wire::Payload;
 
@@ -28,12 +28,47 @@ impl Replica {
         term: Term,
         through: Index,
     ) {
+        // Whatever can be applied from the log need not be copied.
+        self.poll(turn);
         let since = self.group.applied().prefix();
         if !self.group.begin_copy(from, term, since, through) {
             return self.reply_to_copy(turn, from, id, CopyMessage::Refused);
         }
         self.incoming = Some(Incoming { from, id, expires: turn.host.now + STALLED_AFTER });
         self.reply_to_copy(turn, from, id, CopyMessage::Ready(since));
+    }
+
+    /// Trims only free space early, so one that needs room and finds none is left to its piece.
+    pub(super) fn on_trim(&mut self, turn: &mut Turn, from: ReplicaId, id: u64, ranges: &[(Range, Index)]) {
+        self.store_payload(turn, &Payload::EMPTY);
+        let fits = |(range, stamp): &(Range, Index)| {
+            range.is_sectors_within(self.chunk_bytes) && stamp.0 <= MAX_COUNTER
+        };
+        if !ranges.iter().all(fits) || !self.expects(turn.host, from, id) {
+            return self.reply_to_copy(turn, from, id, CopyMessage::Refused);
+        }
+        let host = &mut *turn.host;
+        for &(range, stamp) in ranges {
+            if !host.store.extents(self.chunk, range).found.is_empty()
+                && host.space.has_room_for_copy(&host.store, space_for_trim(range), true, host.now)
+            {
+                self.note_change(range);
+                host.store.zero(self.chunk, range, stamp);
+            }
+        }
+        self.reply_to_copy(turn, from, id, CopyMessage::Got(0));
+    }
+
+    pub(super) fn on_probe(&mut self, turn: &mut Turn, from: ReplicaId, id: u64, bytes: u64) {
+        let host = &mut *turn.host;
+        let reply = if bytes > MAX_REQUEST_BYTES || !self.expects(host, from, id) {
+            CopyMessage::Refused
+        } else if host.space.has_room_for_copy(&host.store, space_for_entry(bytes), false, host.now) {
+            CopyMessage::Got(0)
+        } else {
+            CopyMessage::NoRoom(Range::default(), 0)
+        };
+        self.reply_to_copy(turn, from, id, reply);
     }
 
     pub(super) fn on_piece(
@@ -46,10 +81,13 @@ impl Replica {
     ) {
         // Effects of earlier events come first, as they would have on any other disk.
         self.store_payload(turn, &Payload::EMPTY);
-        let taken = self.expects(turn.host, from, id)
-            && self.is_well_formed(piece, payload)
-            && self.install(turn.host, piece, payload);
-        let reply = if taken { CopyMessage::Got(payload.len() as u64) } else { CopyMessage::Refused };
+        let reply = if !self.expects(turn.host, from, id) || !self.is_well_formed(piece, payload) {
+            CopyMessage::Refused
+        } else if self.has_room_for(turn.host, piece) && self.install(turn.host, piece, payload) {
+            CopyMessage::Got(payload.len() as u64)
+        } else {
+            CopyMessage::NoRoom(piece.range, payload.len() as u64)
+        };
         self.reply_to_copy(turn, from, id, reply);
     }
 
@@ -62,10 +100,12 @@ impl Replica {
         intent: &Payload,
     ) {
         let bytes = intent.len() as u64;
-        let taken = self.expects(turn.host, from, id)
-            && checkpoint.ledger.intent.map_or(0, |intent| intent.range.len) == bytes
-            && turn.host.has_room(bytes, 0)
-            && self.group.finish_copy(checkpoint);
+        let is_expected = self.expects(turn.host, from, id)
+            && checkpoint.ledger.intent.map_or(0, |intent| intent.range.len) == bytes;
+        if is_expected && !turn.host.store.has_room(bytes) {
+            return self.reply_to_copy(turn, from, id, CopyMessage::NoRoom(Range::default(), bytes));
+        }
+        let taken = is_expected && self.group.finish_copy(checkpoint);
         self.store_payload(turn, intent);
         self.reply_to_copy(turn, from, id, if taken { CopyMessage::Done } else { CopyMessage::Refused });
     }
@@ -85,22 +125,26 @@ impl Replica {
             && piece.written.iter().map(|part| part.len).sum::<u64>() == payload.len() as u64
     }
 
+    fn has_room_for(&self, host: &mut Host, piece: &Piece) -> bool {
+        let total = |ranges: &[Range]| ranges.iter().map(|range| range.len).sum::<u64>();
+        let is_overwrite = total(&piece.written) <= total(&host.store.extents(self.chunk, piece.range).found);
+        let data_bytes: u64 = piece.written.iter().map(|part| space_for_entry(part.len)).sum();
+        let bytes = data_bytes + piece.range.gaps(&piece.written).map(space_for_trim).sum::<u64>();
+        host.space.has_room_for_copy(&host.store, bytes, is_overwrite, host.now)
+    }
+
     /// Each sector changes once, straight to the leader's value. Zeroing the whole range first would
     /// let a crash leave zeroes where no entry will ever put the data back.
     fn install(&mut self, host: &mut Host, piece: &Piece, payload: &Payload) -> bool {
         self.note_change(piece.range);
-        let (mut offset, mut rest) = (piece.range.offset, payload.bytes().clone());
-        for part in piece.written.iter().chain([&Range::new(piece.range.end(), 0)]) {
-            if offset < part.offset {
-                host.store.zero(self.chunk, Range::new(offset, part.offset - offset), piece.stamp);
-            }
-            if !host.has_room(part.len, 0) {
+        piece.range.gaps(&piece.written).for_each(|gap| host.store.zero(self.chunk, gap, piece.stamp));
+        let mut rest = payload.bytes().clone();
+        for part in &piece.written {
+            // The file may have yet to grow.
+            if !host.store.has_room(part.len) {
                 return false;
             }
-            if part.len > 0 {
-                host.store.install(self.chunk, part.offset, rest.split_to(part.len as usize), piece.stamp);
-            }
-            offset = part.end();
+            host.store.install(self.chunk, part.offset, rest.split_to(part.len as usize), piece.stamp);
         }
         true
     }

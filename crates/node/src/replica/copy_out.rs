@@ -4,25 +4,35 @@
 //! finds those blocks by the store's coarse stamps, and yields to clients. If the log has moved on
 //! by its end, another follows with exactly the blocks written meanwhile, at full speed: they are no
 //! more than a follower would have been sent anyway. So passes shrink, and the log is never pinned.
+//!
+//! A pass frees space before it uses any: it first sends the ranges that are zeroes, and any trim
+//! that is applied later goes ahead of the remaining data. If the follower runs out of room all the
+//! same, the pass pauses where it is, lets other copies have its place, and probes for room.
 
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use parvol_consensus::Checkpoint;
-use parvol_types::limits::{COPY_WINDOW_BYTES, COPY_WINDOW_PIECES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
+use parvol_types::limits::{
+    COPY_WINDOW_BYTES, COPY_WINDOW_PIECES, EXTENT_BYTES, MIB, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES,
+};
 use parvol_types::{Index, NodeId, Range, ReplicaId, Time};
 use parvol_wire::Payload;
 use rand::Rng;
 
 use super::Replica;
 use super::blocks::Blocks;
-use crate::host::{Host, Purpose, Turn};
+use crate::host::{CopyPace, Host, Purpose, Turn};
 use crate::peers::Lane;
 use crate::{CopyMessage, Piece, Talk};
 
 /// A pass that gets nowhere for this long has failed.
 pub(super) const STALLED_AFTER: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+const PROBE_AFTER: Duration = Duration::from_millis(250);
+/// How many extents and runs of blocks are searched for zeroes in one step.
+const TRIM_SEARCH_EXTENTS: usize = 256;
+const TRIM_SEARCH_BYTES: u64 = 16 * MIB;
 const QUEUE_RETRY: Duration = Duration::from_millis(10);
 
 /// The copy to one follower.
@@ -54,8 +64,22 @@ struct Pass {
     earlier: Option<(Index, Blocks)>,
     is_first: bool,
     todo: Blocks,
+    /// The blocks that have yet to be searched for zeroes.
+    to_trim: Blocks,
+    /// Present while the follower has no room.
+    pause: Option<Pause>,
+    /// Whether it is one of the node's active copies.
+    is_active: bool,
     pieces_in_flight: usize,
     bytes_in_flight: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Pause {
+    /// The payload that did not fit.
+    bytes: u64,
+    /// Absent while a probe is unanswered.
+    probe_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +98,12 @@ impl Outgoing {
         }
     }
 
+    pub fn note_trim(&mut self, range: Range) {
+        if let Some(pass) = self.pass() {
+            pass.to_trim.insert(range);
+        }
+    }
+
     fn pass(&mut self) -> Option<&mut Pass> {
         match &mut self.stage {
             Stage::Passing(pass) => Some(pass),
@@ -85,6 +115,25 @@ impl Outgoing {
 impl Pass {
     fn has_window(&self) -> bool {
         self.pieces_in_flight < COPY_WINDOW_PIECES && self.bytes_in_flight < COPY_WINDOW_BYTES
+    }
+
+    fn set_active(&mut self, pace: &mut CopyPace, is_active: bool) {
+        pace.active += usize::from(is_active);
+        pace.active -= usize::from(std::mem::replace(&mut self.is_active, is_active));
+    }
+
+    fn start_sending(&mut self) {
+        self.to_trim.insert_all(&self.todo);
+        self.step = Step::Sending;
+    }
+
+    fn may_trim(&self) -> bool {
+        self.step == Step::Sending && self.to_trim.bytes() > 0 && self.has_window()
+    }
+
+    /// When to probe. Only one thing is then unanswered, so the answer needs no name.
+    fn probe_at(&self) -> Option<Time> {
+        self.pause?.probe_at.filter(|_| self.pieces_in_flight == 0)
     }
 
     fn land(&mut self, bytes: u64) {
@@ -105,7 +154,9 @@ impl Replica {
     }
 
     pub(super) fn drop_copies(&mut self, host: &mut Host) {
-        host.pace.active -= std::mem::take(&mut self.copies).iter_mut().filter_map(Outgoing::pass).count();
+        for pass in std::mem::take(&mut self.copies).iter_mut().filter_map(Outgoing::pass) {
+            pass.set_active(&mut host.pace, false);
+        }
     }
 
     pub(super) fn fail_copies_to(&mut self, node: NodeId) {
@@ -129,14 +180,14 @@ impl Replica {
                 }
                 Stage::Queued => copy.due = now + QUEUE_RETRY,
                 Stage::Passing(pass) if pass.step == (Step::Over { done: true }) => {
-                    turn.host.pace.active -= 1;
+                    pass.set_active(&mut turn.host.pace, false);
                     turn.host.counters.copies += 1;
                     (copy.stage, copy.due, told) = (Stage::Finished, now + STALLED_AFTER, true);
                     self.group.handle_copy_ended(copy.to);
                 }
                 Stage::Passing(pass) if pass.step == (Step::Over { done: false }) || is_due => {
                     tracing::info!(chunk = %self.chunk, to = %copy.to, "a copy failed, and will start again");
-                    turn.host.pace.active -= 1;
+                    pass.set_active(&mut turn.host.pace, false);
                     (copy.stage, copy.due, copy.changed) = (Stage::Failed, now + RETRY_AFTER, None);
                 }
                 Stage::Passing(pass) => self.advance_pass(turn, copy.to, pass),
@@ -180,6 +231,9 @@ impl Replica {
             earlier,
             is_first: true,
             todo: Blocks::default(),
+            to_trim: Blocks::default(),
+            pause: None,
+            is_active: true,
             pieces_in_flight: 0,
             bytes_in_flight: 0,
         }));
@@ -201,8 +255,25 @@ impl Replica {
 
     fn advance_pass(&mut self, turn: &mut Turn, to: ReplicaId, pass: &mut Pass) {
         if let Step::Planning { since, offset } = pass.step {
-            let resume = self.plan(turn.host, since, offset, &mut pass.todo);
-            pass.step = resume.map_or(Step::Sending, |offset| Step::Planning { since, offset });
+            match self.plan(turn.host, since, offset, &mut pass.todo) {
+                Some(offset) => pass.step = Step::Planning { since, offset },
+                None => pass.start_sending(),
+            }
+        }
+        if pass.may_trim() {
+            self.send_trims(turn, to, pass);
+        }
+        if let Some(pause) = pass.pause
+            && pass.probe_at().is_some_and(|due| due <= turn.host.now)
+        {
+            (pass.pause, pass.pieces_in_flight) = (Some(Pause { probe_at: None, ..pause }), 1);
+            self.send(
+                turn,
+                to,
+                Lane::Repair,
+                Talk::Copy(pass.id, CopyMessage::Probe(pause.bytes)),
+                &Payload::EMPTY,
+            );
         }
         while self.next_piece_at(turn.host, pass).is_some_and(|due| due <= turn.host.now) {
             self.start_piece(turn, to, pass);
@@ -210,17 +281,43 @@ impl Replica {
         if pass.step == Step::Sending
             && pass.todo.bytes() == 0
             && pass.pieces_in_flight == 0
-            && let Some(intent) = pass.intent.take()
+            && pass.pause.is_none()
+            && let Some(intent) = &pass.intent
         {
             pass.step = Step::Ending;
             let end = CopyMessage::End(Box::new(pass.checkpoint.clone()));
-            self.send(turn, to, Lane::Repair, Talk::Copy(pass.id, end), &intent);
+            self.send(turn, to, Lane::Repair, Talk::Copy(pass.id, end), intent);
+        }
+    }
+
+    /// Sends the ranges of zeroes among the first blocks that have yet to be searched.
+    fn send_trims(&mut self, turn: &mut Turn, to: ReplicaId, pass: &mut Pass) {
+        let (store, mut trims, mut searched) = (&turn.host.store, Vec::new(), 0);
+        while searched < TRIM_SEARCH_EXTENTS
+            && let Some(run) = pass.to_trim.first_run(TRIM_SEARCH_BYTES)
+        {
+            pass.to_trim.remove(run);
+            let range = self.within_chunk(run);
+            let walk = store.extents(self.chunk, range);
+            let known = Range::new(range.offset, walk.resume.unwrap_or(range.end()) - range.offset);
+            walk.resume.inspect(|&offset| pass.to_trim.insert(Range::new(offset, range.end() - offset)));
+            trims.extend(known.gaps(&walk.found).map(|gap| (gap, store.max_stamp(self.chunk, gap))));
+            searched +=
+                1 + walk.found.iter().map(|part| part.len.div_ceil(EXTENT_BYTES) as usize).sum::<usize>();
+        }
+        if !trims.is_empty() {
+            pass.pieces_in_flight += 1;
+            self.send(turn, to, Lane::Repair, Talk::Copy(pass.id, CopyMessage::Trim(trims)), &Payload::EMPTY);
         }
     }
 
     fn next_piece_at(&self, host: &Host, pass: &Pass) -> Option<Time> {
-        let may_send =
-            pass.step == Step::Sending && pass.todo.bytes() > 0 && pass.has_window() && !self.is_mending();
+        let may_send = pass.step == Step::Sending
+            && pass.todo.bytes() > 0
+            && pass.to_trim.bytes() == 0
+            && pass.pause.is_none()
+            && pass.has_window()
+            && !self.is_mending();
         may_send.then(|| if pass.is_first { host.pace.next_piece() } else { host.now })
     }
 
@@ -307,19 +404,40 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_copy_reply(&mut self, host: &Host, from: ReplicaId, id: u64, reply: &CopyMessage) {
+    pub(super) fn on_copy_reply(&mut self, host: &mut Host, from: ReplicaId, id: u64, reply: &CopyMessage) {
+        let chunk_bytes = self.chunk_bytes;
         let Some((_, due, pass)) = self.find_pass(id).filter(|(to, ..)| *to == from) else { return };
         *due = host.now + STALLED_AFTER;
         match (reply, pass.step) {
             (&CopyMessage::Ready(since), Step::Offered) => {
                 match pass.earlier.take().filter(|(after, _)| *after <= since) {
                     Some((_, changed)) => {
-                        (pass.todo, pass.is_first, pass.step) = (changed, false, Step::Sending)
+                        (pass.todo, pass.is_first) = (changed, false);
+                        pass.start_sending();
                     }
                     None => pass.step = Step::Planning { since, offset: 0 },
                 }
             }
-            (&CopyMessage::Got(bytes), Step::Sending) => pass.land(bytes),
+            (&CopyMessage::Got(bytes), Step::Sending) => {
+                pass.land(bytes);
+                if let Some(pause) = pass.pause.take_if(|pause| pause.probe_at.is_none()) {
+                    if host.pace.has_vacancy() {
+                        pass.set_active(&mut host.pace, true);
+                    } else {
+                        pass.pause = Some(Pause { probe_at: Some(host.now + PROBE_AFTER), ..pause });
+                    }
+                }
+            }
+            (&CopyMessage::NoRoom(range, bytes), Step::Sending | Step::Ending)
+                if range.end() <= chunk_bytes =>
+            {
+                pass.land(bytes);
+                pass.todo.insert(range);
+                pass.set_active(&mut host.pace, false);
+                let bytes = bytes.max(pass.pause.map_or(0, |pause| pause.bytes));
+                (pass.step, pass.pause) =
+                    (Step::Sending, Some(Pause { bytes, probe_at: Some(host.now + PROBE_AFTER) }));
+            }
             (CopyMessage::Done, Step::Ending) => pass.step = Step::Over { done: true },
             _ => pass.step = Step::Over { done: false },
         }
@@ -327,9 +445,9 @@ impl Replica {
 
     pub(super) fn copies_deadline(&self, host: &Host) -> Option<Time> {
         let due = |copy: &Outgoing| match &copy.stage {
-            Stage::Passing(pass) if matches!(pass.step, Step::Planning { .. }) => host.now,
+            Stage::Passing(pass) if matches!(pass.step, Step::Planning { .. }) || pass.may_trim() => host.now,
             Stage::Passing(pass) => {
-                self.next_piece_at(host, pass).map_or(copy.due, |next| next.min(copy.due))
+                self.next_piece_at(host, pass).or(pass.probe_at()).map_or(copy.due, |next| next.min(copy.due))
             }
             _ => copy.due,
         };

@@ -167,7 +167,7 @@ impl Replica {
             MendMessage::Data(stamp)
                 if stamp.0 <= MAX_COUNTER
                     && payload.len() as u64 == range.len
-                    && host.has_room(range.len, 0) =>
+                    && host.store.has_room(range.len) =>
             {
                 tracing::info!(chunk = %self.chunk, ?range, source = %from, "mended");
                 host.store.install(self.chunk, range.offset, payload.into_bytes(), stamp);

@@ -112,7 +112,7 @@ impl Replica {
                     self.group.wake();
                 }
                 // Waiting is of use only if an election can be held here.
-                if leader.is_none() && self.group.timer(&turn.links()).is_some() {
+                if leader.is_none() && self.group.timer(&turn.links(self.chunk)).is_some() {
                     self.requests.park_or_refuse(turn, request, refusal);
                 } else {
                     client.answer(turn, Err(refusal));
@@ -130,14 +130,11 @@ impl Replica {
         command: &Command,
         payload: &Payload,
     ) -> Result<(), Refusal> {
-        let (bytes, host) = (command.op.payload_bytes(), &*turn.host);
+        let bytes = command.op.payload_bytes();
         if bytes != payload.len() as u64 {
             return Err(Refusal::Invalid);
         }
-        if !host.has_room(bytes, host.headroom_bytes()) && self.group.might_append(command) {
-            return Err(Refusal::Busy);
-        }
-        let admission = self.group.submit(command)?;
+        let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
         if admission == Admission::Pending && Lane::for_payload(bytes) == Lane::Small {
             self.repeat(turn, command);
         }
@@ -149,7 +146,7 @@ impl Replica {
     fn repeat(&mut self, turn: &mut Turn, command: &Command) {
         let (peers, now) = (&mut turn.host.peers, turn.host.now);
         self.group.peers().for_each(|peer| peers.divert_entries(peer.node, now));
-        self.group.repeat(command, &mut turn.links());
+        self.group.repeat(command, &mut turn.links(self.chunk));
         // The entry that is read must not be released by an effect that comes before.
         self.store_payload(turn, &Payload::EMPTY);
     }

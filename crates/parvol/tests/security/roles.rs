@@ -107,7 +107,7 @@ fn only_a_node_speaks_as_that_node() {
         let from = Caller::Node { node: NodeId(id), incarnation: Incarnation(1) };
         let hello = Hello { cluster: mine.cluster, from };
         let mut peer = Intruder::call(&cluster, load(credential).client_config(), grant, hello);
-        peer.send(&PeerMessage::Ping);
+        peer.send(&PeerMessage::Ping(Default::default()));
         peer.receive::<PeerMessage>().is_some()
     };
     let second = cluster.path("tls/node-2");

@@ -1,0 +1,156 @@
+//! Disk space: a write gets a slot only when a majority has reserved room for it.
+//!
+//! Fences, seals and changes of members wait for every earlier slot. An entry that no majority could
+//! store would therefore block all of them, and with them every means of freeing space.
+//!
+//! Each follower has room reserved for a *prefix* of the log, and is sent nothing beyond that prefix.
+//! So a full follower lacks only a suffix, and never holds entries behind a hole that it cannot fill.
+//! None of this affects safety: a reservation that is not honoured is a lost message.
+
+use parvol_types::request::Refusal;
+use parvol_types::{Index, NodeId, ReplicaId};
+
+use super::leadership::{Leader, Progress};
+use super::{Group, Role};
+use crate::log::Log;
+use crate::{Demand, Links, Room};
+
+impl Progress {
+    /// Whether it will come to hold the whole log, and then count.
+    fn can_finish(&self, log: &Log, links: &impl Links) -> bool {
+        self.takes_log(log.base, links)
+            && !self.suspect
+            && log.accepted.known.next_not_in(&self.stored, self.reserved).is_none()
+    }
+
+    /// The entries that it lacks after a slot and within its window, and the room that each needs.
+    fn lacks<'a>(
+        &'a self,
+        log: &'a Log,
+        after: Index,
+        window: u64,
+    ) -> impl Iterator<Item = (Index, Option<Demand>)> + 'a {
+        let next = |&after: &Index| log.accepted.known.next_not_in(&self.stored, after);
+        std::iter::successors(next(&after), next)
+            .take_while(move |&index| self.stored.reaches(index, window))
+            .map(|index| (index, log.at(index).and_then(|entry| entry.action.demand())))
+    }
+
+    /// Reserves room for what it lacks, in slot order, as far as its node allows.
+    fn reserve(&mut self, log: &Log, window: u64, links: &mut impl Links) -> Room {
+        let (node, mut room, mut reserved) = (self.id.node, Room::Yes, self.reserved);
+        for (index, demand) in self.lacks(log, reserved, window) {
+            room = demand.map_or(Room::Yes, |demand| take_room(links, node, demand));
+            if room != Room::Yes {
+                break;
+            }
+            reserved = index;
+        }
+        self.reserved = reserved;
+        room
+    }
+
+    /// Reserves its node's headroom for all that it lacks, or for none of it: a part would use up
+    /// the headroom and unblock nothing.
+    fn reserve_headroom(&mut self, log: &Log, window: u64, links: &mut impl Links) -> Room {
+        let add = |(_, bytes), (index, demand): (Index, Option<Demand>)| {
+            (index, bytes + demand.map_or(0, Demand::bytes))
+        };
+        let (last, bytes) = self.lacks(log, self.reserved, window).fold((self.reserved, 0), add);
+        let room = take_room(links, self.id.node, Demand::Headroom(bytes));
+        if room == Room::Yes {
+            self.reserved = last;
+        }
+        room
+    }
+}
+
+fn take_room(links: &mut impl Links, node: NodeId, demand: Demand) -> Room {
+    let room = links.room(node, demand);
+    if room == Room::Yes {
+        links.take_room(node, demand);
+    }
+    room
+}
+
+impl Leader {
+    /// Whether a majority holds the whole log, or has room reserved for the rest of it.
+    fn can_finish(&self, log: &Log, links: &impl Links) -> bool {
+        self.members.majority(|id| self.progress(id).is_none_or(|peer| peer.can_finish(log, links)))
+    }
+}
+
+impl Group {
+    /// Refuses a new entry unless this replica and a majority have room for it and for all before it.
+    /// A leader that is the only one without room hands over.
+    pub(super) fn check_room(&mut self, demand: Demand, links: &mut impl Links) -> Result<(), Refusal> {
+        let leader = self.serving_leader()?;
+        let own = links.room(self.me.node, demand);
+        if own == Room::Pending {
+            // Two leaders must not each hold the room that the other waits for.
+            return Err(Refusal::Busy);
+        }
+        let mut able = smallvec::SmallVec::<[ReplicaId; 4]>::new();
+        for peer in leader.voters() {
+            if peer.counts()
+                && peer.can_finish(&self.log, links)
+                && links.room(peer.id.node, demand) == Room::Yes
+            {
+                able.push(peer.id);
+            }
+        }
+        let is_majority = leader.members.majority(|id| id == self.me || able.contains(&id));
+        if own == Room::Yes && (is_majority || planted!(self.settings, AdmitWithoutRoom)) {
+            return Ok(());
+        }
+        if own == Room::No && leader.members.majority(|id| able.contains(&id)) {
+            self.transfer(able[0]);
+        }
+        Err(Refusal::Busy)
+    }
+
+    /// Extends each follower's reservation, and notes which followers are full.
+    pub(super) fn reserve_room(&mut self, links: &mut impl Links) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let (log, window) = (&self.log, self.settings.window);
+        let mut is_any_short = false;
+        for peer in &mut leader.followers {
+            let room =
+                if peer.takes_log(log.base, links) { peer.reserve(log, window, links) } else { Room::Yes };
+            (peer.is_full, is_any_short) = (room == Room::No, is_any_short || room != Room::Yes);
+        }
+        // The majority that had room has failed, or it was another leader's.
+        for at in 0..leader.followers.len() {
+            let peer = &leader.followers[at];
+            if is_any_short
+                && leader.members.has_voter(peer.id)
+                && peer.takes_log(log.base, links)
+                && !leader.can_finish(log, links)
+            {
+                let peer = &mut leader.followers[at];
+                peer.is_full = peer.reserve_headroom(log, window, links) == Room::No;
+            }
+        }
+    }
+
+    /// Whether the log ends in entries that no majority has room for, and that the other voters
+    /// would drop if they elected a leader among themselves.
+    pub(super) fn holds_unstorable_entries(&self, links: &impl Links) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let may_vote = |peer: &Progress| peer.heard && !peer.suspect && links.is_up(peer.id.node);
+        leader.voters().any(|peer| peer.is_full && peer.stored.prefix() >= self.log.applied.prefix())
+            && !leader.can_finish(&self.log, links)
+            && leader.members.majority(|id| leader.progress(id).is_some_and(may_vote))
+            && !planted!(self.settings, AdmitWithoutRoom)
+    }
+
+    /// For each follower's node, the room that is reserved for entries that it has yet to acknowledge.
+    pub fn reservations(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        let followers = if let Role::Leader(leader) = &self.role { &leader.followers[..] } else { &[] };
+        followers.iter().map(|peer| {
+            let lacking = peer.lacks(&self.log, Index(0), self.settings.window);
+            let reserved = lacking.take_while(|&(index, _)| index <= peer.reserved);
+            (peer.id.node, reserved.filter_map(|(_, demand)| demand).map(Demand::bytes).sum())
+        })
+    }
+}

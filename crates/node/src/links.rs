@@ -1,0 +1,46 @@
+//! What a group is told about other nodes and about disk space.
+
+use parvol_consensus::{Demand, Links, Room};
+use parvol_io::Net;
+use parvol_types::{ChunkId, NodeId};
+
+use crate::host::Host;
+
+/// The node as one group sees it.
+pub(crate) struct GroupLinks<'a> {
+    pub host: &'a mut Host,
+    pub net: &'a dyn Net,
+    pub chunk: ChunkId,
+}
+
+impl Links for GroupLinks<'_> {
+    fn is_up(&self, node: NodeId) -> bool {
+        self.host.peers.is_up(node)
+    }
+
+    fn is_drained(&self, node: NodeId) -> bool {
+        self.host.peers.is_drained(self.net, node)
+    }
+
+    fn reserve(&mut self, node: NodeId, payload_bytes: u64) -> bool {
+        let fits = self.host.peers.reserve(self.net, node, payload_bytes);
+        self.host.blocked.extend((!fits).then_some(self.chunk));
+        fits
+    }
+
+    fn room(&mut self, node: NodeId, demand: Demand) -> Room {
+        let Host { config, now, store, space, peers, blocked, .. } = &mut *self.host;
+        let room = if node == config.id {
+            space.room(store, demand, *now)
+        } else {
+            peers.use_credit(node, *now, |credit| credit.room(demand)).unwrap_or(Room::No)
+        };
+        blocked.extend((room == Room::Pending).then_some(self.chunk));
+        room
+    }
+
+    fn take_room(&mut self, node: NodeId, demand: Demand) {
+        self.host.peers.use_credit(node, self.host.now, |credit| credit.spend(demand));
+        self.host.reserving.insert(self.chunk);
+    }
+}
