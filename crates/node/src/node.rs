@@ -191,7 +191,7 @@ impl Node {
 
         if self.housekeeping.take_if(|due| *due <= now).is_some() {
             self.keep_house(net);
-        } else if worked || self.host.is_full() != self.was_full || !self.deferred.is_empty() {
+        } else if worked || self.needs_housekeeping() {
             self.housekeeping.get_or_insert(now + HOUSEKEEPING);
         }
         if !self.host.blocked.is_empty() || self.inbound.is_holding() {
@@ -249,6 +249,12 @@ impl Node {
         self.saved.as_ref().map(|saved| saved.cluster)
     }
 
+    /// Whether something has changed, or may, without any replica's work.
+    fn needs_housekeeping(&self) -> bool {
+        let host = &self.host;
+        host.is_full() != self.was_full || host.space.is_contended(host.now) || !self.deferred.is_empty()
+    }
+
     fn keep_house(&mut self, net: &mut dyn Net) {
         self.make_deferred_replicas();
         let is_full = self.host.is_full();
@@ -259,7 +265,7 @@ impl Node {
         self.report_version += u64::from(changed);
 
         let Host { space, store, peers, now, .. } = &mut self.host;
-        for peer in space.overpromised(store, peers.count()) {
+        for peer in space.overpromised(store, peers.count(), *now) {
             peers.send(net, *now, peer, Lane::Control, &PeerMessage::RecallCredit, &Payload::EMPTY);
         }
         net.flush();

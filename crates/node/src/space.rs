@@ -53,6 +53,8 @@ pub(crate) struct Space {
     /// The sum of the promises.
     promised_bytes: u64,
     full_until: Time,
+    /// Until then credit is given only on request, because unused credit has kept something waiting.
+    contended_until: Time,
 }
 
 impl Space {
@@ -79,6 +81,11 @@ impl Space {
         now < self.full_until || self.writable_bytes(store) < space_for_entry(SECTOR_BYTES)
     }
 
+    /// Whether credit is being recalled.
+    pub fn is_contended(&self, now: Time) -> bool {
+        now < self.contended_until
+    }
+
     /// Whether a leader on this node has room for an entry.
     pub fn room(&mut self, store: &Store, demand: Demand, now: Time) -> Room {
         let (free_bytes, promised_bytes) = match demand {
@@ -88,7 +95,10 @@ impl Space {
         if demand.bytes() > free_bytes {
             self.refuse(store, demand.bytes(), now);
             Room::No
-        } else if demand.bytes() + promised_bytes <= free_bytes && store.has_room(demand.bytes()) {
+        } else if demand.bytes() + promised_bytes > free_bytes {
+            self.contended_until = now + FULL_FOR;
+            Room::Pending
+        } else if store.has_room(demand.bytes()) {
             Room::Yes
         } else {
             Room::Pending
@@ -102,6 +112,7 @@ impl Space {
             if is_overwrite { spare_bytes(store) } else { store.room_bytes().saturating_sub(floor_bytes) };
         if bytes > free_bytes {
             self.refuse(store, bytes, now);
+            self.contended_until = now + FULL_FOR;
         }
         bytes <= free_bytes
     }
@@ -115,8 +126,12 @@ impl Space {
         }
         let reserved_bytes = claim.reserved_bytes.min(store.room_bytes());
         let unpromised_bytes = writable_bytes.saturating_sub(self.promised_bytes + reserved_bytes);
+        if claim.wanted_bytes > unpromised_bytes {
+            self.contended_until = now + FULL_FOR;
+        }
         let wanted_bytes = if claim.wanted_bytes <= unpromised_bytes { claim.wanted_bytes } else { 0 };
-        let credit_bytes = self.standing_credit_bytes(store, peers).min(unpromised_bytes).max(wanted_bytes);
+        let credit_bytes =
+            self.standing_credit_bytes(store, peers, now).min(unpromised_bytes).max(wanted_bytes);
         // Until the answer arrives, the peer may spend the credit that it had.
         let kept_bytes = claim.credit_bytes.min(before.credit_bytes);
         let promise = Promise { reserved_bytes, credit_bytes: credit_bytes.max(kept_bytes) };
@@ -138,13 +153,16 @@ impl Space {
     }
 
     /// The peers that have far more credit than they would be given now.
-    pub fn overpromised(&self, store: &Store, peers: usize) -> Vec<NodeId> {
-        let most_bytes = 2 * self.standing_credit_bytes(store, peers);
+    pub fn overpromised(&self, store: &Store, peers: usize, now: Time) -> Vec<NodeId> {
+        let most_bytes = 2 * self.standing_credit_bytes(store, peers, now);
         let excessive = self.promises.iter().filter(|(_, promise)| promise.credit_bytes > most_bytes);
         excessive.map(|(&peer, _)| peer).collect()
     }
 
-    fn standing_credit_bytes(&self, store: &Store, peers: usize) -> u64 {
+    fn standing_credit_bytes(&self, store: &Store, peers: usize, now: Time) -> u64 {
+        if self.is_contended(now) {
+            return 0;
+        }
         (self.writable_bytes(store) / STANDING_CREDIT_DIVISOR / peers.max(1) as u64)
             .min(STANDING_CREDIT_BYTES)
     }
