@@ -59,6 +59,8 @@ pub enum Heard {
     Superseded,
     /// Another copy of this disk is running as the node at that address. This one must not serve.
     Duplicate(SocketAddr),
+    /// The metadata is being rebuilt: send an inventory.
+    SendInventory,
 }
 
 /// What a node leaves with the manager at a clean shutdown, to prove later that its disk is current.
@@ -75,7 +77,7 @@ pub struct Farewell {
 /// Names one edition of something that is long-polled.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams)]
 pub struct Tag {
-    /// The tenure of the manager that issued it. Zero before the first answer.
+    /// The timeline of the manager that issued it. Zero before the first answer.
     #[serde(default)]
     pub tenure: u64,
     /// Counts changes within that tenure.

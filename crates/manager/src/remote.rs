@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parvol_tls::{Credential, Grant};
-use parvol_types::control::Orders;
+use parvol_types::control::{Inventory, Orders};
 use parvol_types::limits::MAX_CONTROL_BYTES;
 use parvol_types::{ClusterId, Epoch, NodeId, VolumeId};
 use serde::Serialize;
@@ -15,7 +15,7 @@ use ureq::http::{Method, Request, Response, StatusCode, header};
 
 use crate::api::{
     Attach, Attachment, Create, Duty, Edition, Failure, Farewell, GatewayReport, Heard, Heartbeat, LONG_POLL,
-    NodeView, Overview, Owner, Release, Resize, Status, Tag, VolumeSummary, VolumeView,
+    Location, NodeView, Overview, Owner, Release, Resize, Status, Tag, VolumeSummary, VolumeView,
 };
 use crate::cluster::check_name;
 use crate::https;
@@ -33,6 +33,9 @@ pub enum CallError {
     /// The active manager said no.
     #[error("{0}")]
     Rejected(String),
+    /// The active manager must hear from some nodes first, and has not within the caller's patience.
+    #[error("{0}")]
+    TooEarly(String),
     /// No manager would answer. A change that was asked for may still have been made.
     #[error(
         "no manager could answer ({0}); check that one is running, can reach its metadata, and has a credential of the same authority if either end has one"
@@ -185,6 +188,11 @@ impl Managers {
         self.post_packed("heartbeats", beat)
     }
 
+    /// Answers [`Heard::SendInventory`].
+    pub fn send_inventory(&self, location: &Location, inventory: &Inventory) -> Result<(), CallError> {
+        self.post_packed("inventories", &(location, inventory))
+    }
+
     /// Waits a while for orders other than those `seen`. The default tag gets some at once.
     pub fn orders(&self, node: NodeId, seen: Tag) -> Result<Option<(Tag, Orders)>, CallError> {
         unpack(&self.long_poll(&format!("nodes/{node}/orders"), seen)?)
@@ -230,6 +238,7 @@ impl Managers {
         match response.status() {
             StatusCode::OK => Ok(response.into_body()),
             StatusCode::NOT_FOUND => Err(CallError::NotFound(reason(response.body()))),
+            StatusCode::TOO_EARLY => Err(CallError::TooEarly(reason(response.body()))),
             _ => Err(CallError::Rejected(reason(response.body()))),
         }
     }
@@ -241,7 +250,7 @@ impl Managers {
         body: Option<(&str, &[u8])>,
     ) -> Result<Response<Vec<u8>>, CallError> {
         let deadline = Instant::now() + self.patience;
-        loop {
+        'rounds: loop {
             let (first, count) = (self.active.load(Ordering::Relaxed), self.addresses.len());
             let mut excuses = Vec::new();
             for turn in (first..first + count).map(|turn| turn % count) {
@@ -255,7 +264,11 @@ impl Managers {
                     }
                     Ok(response) => {
                         self.active.store(turn, Ordering::Relaxed);
-                        return Ok(response);
+                        if response.status() != StatusCode::TOO_EARLY || Instant::now() >= deadline {
+                            return Ok(response);
+                        }
+                        thread::sleep(RETRY_PAUSE);
+                        continue 'rounds;
                     }
                 }
             }

@@ -37,6 +37,11 @@ impl Reporter {
         Heartbeat { location, incarnation, version: self.version, since, gone, report }
     }
 
+    /// Where the node is.
+    pub fn location(&self) -> &Location {
+        &self.location
+    }
+
     /// The latest heartbeat again, with every replica.
     pub fn complete(&self, mut beat: Heartbeat) -> Heartbeat {
         beat.report.replicas = self.sent.values().cloned().collect();

@@ -35,7 +35,7 @@ fn rates_go_by_the_reporters_clock_and_a_quantile_is_of_all_requests() {
     world.create("fast", 1).unwrap();
     world.create("slow", 1).unwrap();
     let ids: Vec<VolumeId> = world.cluster.glance(world.now).volumes.into_keys().collect();
-    let first = GatewayReport { epoch: Epoch(1), uptime: SECOND, meters: VolumeMeters::default() };
+    let first = GatewayReport { epoch: Epoch::new(1), uptime: SECOND, meters: VolumeMeters::default() };
     for (&id, (count, millis)) in ids.iter().zip([(2000, 1), (10, 500)]) {
         let mut report = first.clone();
         write(&mut report.meters, 777, 9000);
@@ -48,7 +48,7 @@ fn rates_go_by_the_reporters_clock_and_a_quantile_is_of_all_requests() {
     assert!((900..1250).contains(&writes.p99_micros.unwrap()), "{writes:?}");
 
     // One has a new owner, whose totals start again, and then both fall silent.
-    observatory.hear(world.now, ids[0], GatewayReport { epoch: Epoch(2), uptime: 9 * SECOND, ..first });
+    observatory.hear(world.now, ids[0], GatewayReport { epoch: Epoch::new(2), uptime: 9 * SECOND, ..first });
     assert_eq!(look(&mut world, &mut observatory).history[1].writes.per_second, 5);
     world.pass(4 * SECOND);
     assert_eq!(look(&mut world, &mut observatory).history[2].writes, Default::default());
@@ -117,7 +117,7 @@ fn a_gateway_that_lies_overflows_nothing() {
     let lie =
         VolumeMeters { writes, write_bytes: u64::MAX, oldest_wait: Duration::MAX, ..Default::default() };
     for (uptime, meters) in [(Duration::ZERO, VolumeMeters::default()), (SECOND / 2, lie.clone())] {
-        observatory.hear(world.now, id, GatewayReport { epoch: Epoch(1), uptime, meters });
+        observatory.hear(world.now, id, GatewayReport { epoch: Epoch::new(1), uptime, meters });
     }
     assert_eq!(look(&mut world, &mut observatory).history[0].writes.bytes_per_second, u64::MAX);
     assert!(Page { gateways: vec![("db".into(), lie)], ..Page::default() }.render().ends_with("# EOF\n"));

@@ -9,15 +9,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parvol_manager::api::{Attach, Create, Farewell, Owner, Tag};
+use parvol_manager::api::{Attach, Create, Farewell, Heartbeat, Owner, Tag};
 use parvol_manager::cluster::Policy;
 use parvol_manager::metadata::{Embedded, Entry, Etcd, Op, Store, StoreError, Transaction};
 use parvol_manager::remote::{CallError, Managers};
 use parvol_manager::server::Server;
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, TRANSACTION_BYTES, TRANSACTION_OPS};
-use parvol_types::{DiskId, Epoch, Incarnation, NodeId};
+use parvol_types::{DiskId, Incarnation, NodeId};
 use tempfile::TempDir;
 
+/// The records of one decision, and the head.
+const STEPS: usize = TRANSACTION_OPS + 1;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 macro_rules! on_both_stores {
@@ -88,10 +90,20 @@ fn reach(addresses: &[&String]) -> Managers {
     Managers::new(addresses.iter().map(|&address| address.clone()).collect()).with_patience(PATIENCE)
 }
 
+fn heartbeat(id: u32) -> Heartbeat {
+    world::heartbeat(NodeId(id), world::location(id, None), DiskId(u64::MAX - u64::from(id)))
+}
+
 fn hear_from_nodes(managers: &Managers) {
+    (1..=3).for_each(|id| _ = managers.heartbeat(&heartbeat(id)).unwrap());
+}
+
+/// Each node reports that it has stored its present orders.
+fn obey_as_nodes(managers: &Managers) {
     for id in 1..=3 {
-        let disk = DiskId(u64::MAX - u64::from(id));
-        managers.heartbeat(&world::heartbeat(NodeId(id), world::location(id, None), disk)).unwrap();
+        let mut beat = heartbeat(id);
+        beat.report.version = managers.orders(NodeId(id), Tag::default()).unwrap().unwrap().1.version;
+        managers.heartbeat(&beat).unwrap();
     }
 }
 
@@ -158,9 +170,9 @@ fn the_largest_transactions_and_long_scans_work(store: Arc<dyn Store>) {
         let ops = keys.map(|key| Op::Put(format!("k{key:05}"), vec![7; bytes])).collect();
         store.commit(&Transaction { guards: vec![("none".into(), 0)], ops })
     };
-    let largest = TRANSACTION_BYTES / TRANSACTION_OPS - 6;
-    commit(0..TRANSACTION_OPS, largest).unwrap().unwrap();
-    assert!(commit(0..TRANSACTION_OPS, largest + 1).is_err() && commit(0..TRANSACTION_OPS + 1, 1).is_err());
+    let largest = TRANSACTION_BYTES / STEPS - 6;
+    commit(0..STEPS, largest).unwrap().unwrap();
+    assert!(commit(0..STEPS, largest + 1).is_err() && commit(0..STEPS + 1, 1).is_err());
     (1..50).for_each(|batch| _ = commit(batch * 100..(batch + 1) * 100, 1).unwrap());
     assert!(
         store.scan("k").unwrap().into_iter().map(|e| e.key).eq((0..5000).map(|key| format!("k{key:05}")))
@@ -176,18 +188,22 @@ fn a_standby_takes_over_with_everything_that_was_decided(store: Arc<dyn Store>) 
     create(&managers, "largest", MAX_VOLUME_CHUNKS).unwrap();
     create(&managers, "db", 2).unwrap();
     managers.resize("db", 5 * GIB).unwrap();
+    let keys = format!("state/volume/{:020}/", managers.volume("gone").unwrap().summary.id.0);
+    assert!(!store.scan(&keys).unwrap().is_empty());
     managers.delete("gone", false).unwrap();
-    assert!(store.scan("state/volume/0000000001/").unwrap().is_empty(), "the deleted volume leaked keys");
+    assert!(store.scan(&keys).unwrap().is_empty(), "the deleted volume leaked keys");
+    obey_as_nodes(&managers);
     let attachment = managers.attach("db", &takeover(1)).unwrap();
     let (tag, before) = managers.orders(NodeId(1), Tag::default()).unwrap().unwrap();
 
     drop(first);
     let (_, after) = managers.orders(NodeId(1), tag).unwrap().unwrap();
-    assert!(after.revision > before.revision);
+    assert!(after.version.revision > before.version.revision);
     assert_eq!((after.cluster, after.assignments), (before.cluster, before.assignments));
     let volume = attachment.layout.volume;
+    obey_as_nodes(&managers);
     assert_eq!(managers.layout(volume, Tag::default()).unwrap().unwrap().1, attachment);
-    assert_eq!(managers.attach("db", &takeover(2)).unwrap().epoch, Epoch(2));
+    assert_eq!(managers.attach("db", &takeover(2)).unwrap().epoch.number, 2);
 }
 
 fn a_deposed_manager_can_neither_decide_nor_give_orders(store: Arc<dyn Store>) {
@@ -196,14 +212,15 @@ fn a_deposed_manager_can_neither_decide_nor_give_orders(store: Arc<dyn Store>) {
     create(&reach(&[&first_address]), "db", 1).unwrap();
     link.cut.store(true, Ordering::SeqCst);
     let (_second, second_address) = start(store);
-    assert_eq!(reach(&[&second_address]).attach("db", &takeover(1)).unwrap().epoch, Epoch(1));
+    obey_as_nodes(&reach(&[&second_address]));
+    assert_eq!(reach(&[&second_address]).attach("db", &takeover(1)).unwrap().epoch.number, 1);
 
     let deposed = Managers::new(vec![first_address]);
     assert!(deposed.volumes().is_ok(), "it does not know yet");
     assert!(matches!(deposed.orders(NodeId(1), Tag::default()), Err(CallError::Unreachable(_))));
     link.cut.store(false, Ordering::SeqCst);
     assert!(matches!(deposed.attach("db", &takeover(2)), Err(CallError::Unreachable(_))));
-    assert_eq!(reach(&[&second_address]).attach("db", &takeover(3)).unwrap().epoch, Epoch(2));
+    assert_eq!(reach(&[&second_address]).attach("db", &takeover(3)).unwrap().epoch.number, 2);
 }
 
 fn a_change_whose_answer_is_lost_happens_once(store: Arc<dyn Store>) {
@@ -213,8 +230,16 @@ fn a_change_whose_answer_is_lost_happens_once(store: Arc<dyn Store>) {
     hear_from_nodes(&managers);
     link.loses_an_answer.store(true, Ordering::SeqCst);
     create(&managers, "db", 1).unwrap();
+    obey_as_nodes(&managers);
     link.loses_an_answer.store(true, Ordering::SeqCst);
-    assert_eq!(managers.attach("db", &takeover(1)).unwrap().epoch, Epoch(1));
+    thread::scope(|scope| {
+        let attach = scope.spawn(|| managers.attach("db", &takeover(1)));
+        wait_until(|| {
+            obey_as_nodes(&managers);
+            attach.is_finished()
+        });
+        assert_eq!(attach.join().unwrap().unwrap().epoch.number, 1);
+    });
     assert!(!link.loses_an_answer.load(Ordering::SeqCst));
     assert_eq!(managers.volumes().unwrap().len(), 1);
 }

@@ -20,15 +20,15 @@ fn attach(world: &mut World, owner: &str, force: bool) -> Result<Epoch, Rejectio
 fn each_owner_gets_the_next_epoch_and_only_the_latest_can_release() {
     let mut world = World::new(3);
     world.create("db", 2).unwrap();
-    assert_eq!(attach(&mut world, "ann", false), Ok(Epoch(1)));
-    assert_eq!(attach(&mut world, "ann", false), Ok(Epoch(1)), "a repeated request");
+    assert_eq!(attach(&mut world, "ann", false), Ok(Epoch::new(1)));
+    assert_eq!(attach(&mut world, "ann", false), Ok(Epoch::new(1)), "a repeated request");
     let owned = |owner: &str| Err(Rejection::Owned { volume: "db".into(), owner: owner.into() });
     assert_eq!(attach(&mut world, "bob", false), owned("ann"));
-    assert_eq!(attach(&mut world, "bob", true), Ok(Epoch(2)));
-    world.decide(|cluster, _| Ok(cluster.release(VolumeId(1), Epoch(1)))).unwrap();
+    assert_eq!(attach(&mut world, "bob", true), Ok(Epoch::new(2)));
+    world.decide(|cluster, _| Ok(cluster.release(VolumeId(1), Epoch::new(1)))).unwrap();
     assert_eq!(attach(&mut world, "cat", false), owned("bob"));
-    world.decide(|cluster, _| Ok(cluster.release(VolumeId(1), Epoch(2)))).unwrap();
-    assert_eq!(attach(&mut world, "cat", false), Ok(Epoch(3)));
+    world.decide(|cluster, _| Ok(cluster.release(VolumeId(1), Epoch::new(2)))).unwrap();
+    assert_eq!(attach(&mut world, "cat", false), Ok(Epoch::new(3)));
 }
 
 #[test]
@@ -39,7 +39,7 @@ fn chunks_added_by_a_resize_begin_in_the_present_epoch() {
     attach(&mut world, "bob", true).unwrap();
     world.decide(|cluster, now| cluster.resize(now, "db", 25 * GIB)).unwrap();
     let orders = world.cluster.orders(NodeId(1), 0).unwrap();
-    assert_eq!(orders.assignments.iter().map(|a| a.founding.epoch.0).collect::<Vec<_>>(), [0, 2, 2]);
+    assert_eq!(orders.assignments.iter().map(|a| a.founding.epoch.number).collect::<Vec<_>>(), [0, 2, 2]);
     assert_eq!(
         world.decide(|cluster, now| cluster.resize(now, "db", 24 * GIB)),
         Err(Rejection::Shrinks(25 * GIB))

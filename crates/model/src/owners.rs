@@ -83,7 +83,7 @@ impl Owners {
     }
 
     pub fn latest(&self) -> Epoch {
-        Epoch(self.owners.len() as u64)
+        Epoch::new(self.owners.len() as u64)
     }
 
     pub fn unanswered(&self) -> impl ExactSizeIterator<Item = RequestId> {
@@ -92,7 +92,7 @@ impl Owners {
 
     /// Whether its takeover has returned.
     pub fn is_attached(&self, epoch: Epoch) -> bool {
-        let owner = &self.owners[epoch.0 as usize - 1];
+        let owner = &self.owners[epoch.number as usize - 1];
         owner.unfenced == 0 && owner.inherited.is_none()
     }
 
@@ -249,7 +249,7 @@ impl Owners {
     }
 
     fn owner(&mut self, epoch: Epoch) -> &mut Owner {
-        &mut self.owners[epoch.0 as usize - 1]
+        &mut self.owners[epoch.number as usize - 1]
     }
 }
 

@@ -199,8 +199,10 @@ impl Walk {
 
     /// Mostly the latest owner.
     fn any_owner(&mut self) -> Epoch {
-        let latest = self.world.owners.latest().0;
-        Epoch(latest.saturating_sub(*[0, 0, 0, 0, 0, 1, 1, 2].choose(&mut self.random).unwrap_or(&0)).max(1))
+        let latest = self.world.owners.latest().number;
+        Epoch::new(
+            latest.saturating_sub(*[0, 0, 0, 0, 0, 1, 1, 2].choose(&mut self.random).unwrap_or(&0)).max(1),
+        )
     }
 
     fn on_packet(&mut self, step: fn(usize) -> Step) -> Result<(), Violation> {

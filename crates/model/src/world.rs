@@ -137,7 +137,10 @@ fn replica(host: HostId) -> ReplicaId {
 }
 
 fn founding(chunk: usize) -> Founding {
-    Founding { voters: (chunk * REPLICAS..(chunk + 1) * REPLICAS).map(replica).collect(), epoch: Epoch(1) }
+    Founding {
+        voters: (chunk * REPLICAS..(chunk + 1) * REPLICAS).map(replica).collect(),
+        epoch: Epoch::new(1),
+    }
 }
 
 impl World {
@@ -151,7 +154,7 @@ impl World {
             network: Vec::new(),
             owners: Shared::new(Owners::new(chunks, settings.chunk_bytes)),
             targets: Shared::new(targets.collect()),
-            oracle: Shared::new(Oracle::new(chunks, settings.chunk_bytes, Epoch(1))),
+            oracle: Shared::new(Oracle::new(chunks, settings.chunk_bytes, Epoch::new(1))),
             histories: Shared::new(vec![History::default(); chunks]),
             batching: false,
             sights: Sights::default(),

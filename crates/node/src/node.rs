@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use parvol_consensus::{Group, Recovered};
 use parvol_io::{Disk, Net, NetEvent, Witness};
-use parvol_store::{CleanMark, Event, RecoveredChunk};
+use parvol_store::{CleanMark, Event, RecoveredChunk, Ticket};
 use parvol_types::control::{Assignment, NodeCounters};
 use parvol_types::limits::{KIB, NODE_RETAIN_BYTES};
 use parvol_types::request::Refusal;
-use parvol_types::{ChunkId, ClusterId, Incarnation, NodeId, Time};
+use parvol_types::{ChunkId, ClusterId, Incarnation, MetadataVersion, NodeId, Time};
 use parvol_wire::{Caller, Hello, Payload};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -54,7 +54,9 @@ pub struct Node {
     pub(crate) incarnation: Incarnation,
     /// Absent until a new disk first obeys orders.
     pub(crate) saved: Option<SavedNode>,
-    pub(crate) revision: u64,
+    /// The last `saved.version` that is known to be durable, and the save of a later one.
+    pub(crate) durable_version: MetadataVersion,
+    pub(crate) saving: Option<Ticket>,
     pub(crate) report_version: u64,
     /// Replicas that the node has been told to hold, and has no room to make yet.
     pub(crate) deferred: BTreeMap<ChunkId, Assignment>,
@@ -110,8 +112,9 @@ impl Node {
                 effects: Vec::new(),
             },
             replicas: Replicas::default(),
+            durable_version: saved.as_ref().map(|saved| saved.version).unwrap_or_default(),
+            saving: None,
             saved,
-            revision: 0,
             report_version: 0,
             deferred: BTreeMap::new(),
             inbound: Inbound::default(),
@@ -156,6 +159,12 @@ impl Node {
 
         // The disk comes first, so that no write that has finished is taken for a stalled one.
         while let Some(event) = turn.host.store.poll() {
+            if let Event::Saved { chunk: None, ticket } = event
+                && self.saving.take_if(|saving| *saving == ticket).is_some()
+            {
+                self.durable_version = self.saved.as_ref().expect("it has just been saved").version;
+                self.report_version += 1;
+            }
             on_store_event(turn, &mut self.replicas, &mut self.scrub, event)?;
         }
         while let Some(client) = turn.host.abandoned.pop() {

@@ -1,13 +1,13 @@
 //! The node's side of the control plane: it obeys orders and writes reports.
 
 use parvol_consensus::State;
-use parvol_types::control::{Assignment, NodeReport, Orders};
-use parvol_types::limits::MAX_CHUNK_BYTES;
+use parvol_types::control::{Assignment, Inventory, NodeReport, Orders};
+use parvol_types::limits::{MAX_CHUNK_BYTES, MAX_RECORD_BYTES};
 use parvol_types::meters::NodeMeters;
 
 use crate::Node;
 use crate::replica::Replica;
-use crate::saved::{self, SavedNode, SavedReplica};
+use crate::saved::{self, MetadataCopy, SavedNode, SavedReplica};
 use crate::space::has_room_for_replica;
 
 /// Why a node ignored orders.
@@ -16,7 +16,8 @@ pub enum Disobeyed {
     /// They come from a manager with other metadata.
     #[error("the manager belongs to another cluster than this node's disk; check the list of managers")]
     OtherCluster,
-    /// They are for the disk that this one replaced, or later ones have been obeyed.
+    /// They are for the disk that this one replaced, or their metadata lacks a decision that this
+    /// node has obeyed. Old metadata could otherwise make a destroyed replica again, empty (C16).
     #[error("the orders are out of date")]
     Stale,
 }
@@ -27,19 +28,25 @@ impl Node {
         if self.cluster().is_some_and(|cluster| cluster != orders.cluster) {
             return Err(Disobeyed::OtherCluster);
         }
-        if orders.disk != self.host.disk || orders.revision < self.revision {
+        let obeyed = self.saved.as_ref().map(|saved| saved.version).unwrap_or_default();
+        let follows = obeyed.is_within(orders.version) || obeyed.is_within(orders.ancestor);
+        if orders.disk != self.host.disk || !follows {
             return Err(Disobeyed::Stale);
         }
-        self.report_version +=
-            u64::from(std::mem::replace(&mut self.revision, orders.revision) != orders.revision);
 
         let id = self.host.config.id;
         let peers = orders.peers.into_iter().filter(|peer| peer.node != id).collect();
-        let saved = SavedNode { id, cluster: orders.cluster, peers };
+        let record =
+            Some(orders.record).filter(|record| record.len() <= MAX_RECORD_BYTES).unwrap_or_default();
+        let saved = SavedNode { id, cluster: orders.cluster, peers, version: orders.version, record };
         if self.saved.as_ref() != Some(&saved) {
-            self.host.store.save_node(saved::encode(&saved), true);
+            // The store keeps changes in order, so the version is durable before anything below is.
+            self.saving = Some(self.host.store.save_node(saved::encode(&saved), true));
+            let has_new_peers = self.saved.as_ref().is_none_or(|old| old.peers != saved.peers);
             self.saved = Some(saved);
-            self.configure_peers();
+            if has_new_peers {
+                self.configure_peers();
+            }
         }
         self.host.space.is_reserve_released = orders.reserve_released;
         for (chunk, id) in orders.removals {
@@ -74,10 +81,15 @@ impl Node {
             self.deferred.insert(assignment.chunk, assignment);
             return;
         }
-        let Assignment { chunk, chunk_bytes, replica: id, trust, founding, target, preferred_leader } =
+        let Assignment { chunk, chunk_bytes, replica: id, trust, founding, target, preferred_leader, .. } =
             assignment;
+        let metadata = MetadataCopy { volume_bytes: assignment.volume_bytes, record: assignment.record };
+        if metadata.record.len() > MAX_RECORD_BYTES {
+            return tracing::error!(%chunk, "ignoring a malformed assignment");
+        }
         if self.replicas.get(chunk).is_none() {
-            let saved = SavedReplica { id, chunk_bytes, trust, state: State::founding(&founding) };
+            let state = State::founding(&founding);
+            let saved = SavedReplica { id, chunk_bytes, trust, state, metadata: metadata.clone() };
             if id.node != self.host.config.id
                 || chunk_bytes > MAX_CHUNK_BYTES
                 || !saved.state.is_well_formed(chunk_bytes)
@@ -93,13 +105,23 @@ impl Node {
             self.report_version += 1;
         }
         // An earlier member on this node stays until the manager names it for removal.
-        if self
-            .replicas
-            .get(chunk)
-            .is_some_and(|replica| replica.id() == id && !replica.is_steered(&target, preferred_leader))
-        {
+        let Some(replica) = self.replicas.get(chunk).filter(|replica| replica.id() == id) else { return };
+        let (is_steered, is_stored) =
+            (replica.is_steered(&target, preferred_leader), *replica.metadata() == metadata);
+        if !is_steered {
             self.replicas.touch(chunk).expect("it was just seen").steer(target, preferred_leader);
         }
+        if !is_stored {
+            self.replicas.touch(chunk).expect("it was just seen").set_metadata(metadata);
+        }
+    }
+
+    /// What the node holds of the metadata.
+    pub fn inventory(&self) -> Inventory {
+        let (record, peers) =
+            self.saved.as_ref().map(|saved| (saved.record.clone(), saved.peers.clone())).unwrap_or_default();
+        let replicas = self.replicas.iter().map(Replica::inventory).collect();
+        Inventory { report: self.report(), record, peers, replicas }
     }
 
     /// Changes whenever the report has news other than counters, space used or a copy's progress.
@@ -115,7 +137,7 @@ impl Node {
             cluster: self.cluster(),
             disk: self.host.disk,
             trust: self.host.trust,
-            revision: self.revision,
+            version: self.durable_version,
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,
             reserve_bytes: self.host.space.reserve_bytes(&self.host.store),

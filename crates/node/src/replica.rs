@@ -41,7 +41,7 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn open(host: &mut Host, chunk: ChunkId, saved: SavedReplica, entries: Vec<Recovered>) -> Self {
-        let SavedReplica { id, chunk_bytes, trust, mut state } = saved;
+        let SavedReplica { id, chunk_bytes, trust, mut state, metadata } = saved;
         state.suspect |= trust != host.trust;
         let retain_bytes = host.config.group.retain_bytes.min(host.store.capacity_bytes() / 8);
         let settings = Settings { chunk_bytes, retain_bytes, ..host.config.group };
@@ -49,7 +49,7 @@ impl Replica {
         Self {
             chunk,
             chunk_bytes,
-            steering: steering::Steering::new(chunk, &group, host.now),
+            steering: steering::Steering::new(chunk, &group, metadata, host.now),
             group,
             timer: Default::default(),
             fresh: Vec::new(),
@@ -150,6 +150,7 @@ impl Replica {
                     chunk_bytes: self.chunk_bytes,
                     trust: turn.host.trust,
                     state: *state,
+                    metadata: self.steering.metadata.clone(),
                 };
                 let ticket = store.save(chunk, saved::encode(&saved), urgent);
                 self.urgent_saves.extend(urgent.then_some(ticket));

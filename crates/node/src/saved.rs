@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use parvol_consensus::State;
 use parvol_types::control::NodeAddress;
-use parvol_types::{ClusterId, NodeId, ReplicaId, TrustId};
+use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,16 @@ pub(crate) struct SavedNode {
     pub id: NodeId,
     pub cluster: ClusterId,
     pub peers: Vec<NodeAddress>,
+    /// Of the last orders that it obeyed.
+    pub version: MetadataVersion,
+    pub record: Vec<u8>,
+}
+
+/// What a replica keeps of its last assignment, so that the metadata can be checked and rebuilt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MetadataCopy {
+    pub volume_bytes: u64,
+    pub record: Vec<u8>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -25,6 +35,7 @@ pub(crate) struct SavedReplica {
     /// by the store makes suspects of them all, durably.
     pub trust: TrustId,
     pub state: State,
+    pub metadata: MetadataCopy,
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

@@ -317,6 +317,19 @@ pub struct Evacuation {
 pub enum ManagerCommand {
     /// Run the manager that --config describes, in the foreground
     Run,
+    /// Rebuild lost, damaged or old metadata from the nodes, with every manager stopped
+    Recover(Recover),
+}
+
+#[derive(Debug, Args)]
+pub struct Recover {
+    /// How long to wait for nodes that do not report
+    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration, value_name = "DURATION")]
+    pub wait: Duration,
+    /// Vouch that the nodes that do not report are gone for good. A chunk of which no replica is found is
+    /// then made again, and reads as zeroes
+    #[arg(long)]
+    pub no_other_nodes: bool,
 }
 
 #[derive(Debug, Subcommand)]

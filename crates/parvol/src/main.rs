@@ -60,6 +60,7 @@ fn run(cli: &Cli) -> Result<()> {
             NodeCommand::Trust { ids } => admin()?.trust(ids),
         },
         Command::Manager(ManagerCommand::Run) => roles::manager::run(global),
+        Command::Manager(ManagerCommand::Recover(options)) => roles::manager::recover(global, options),
         Command::Dashboard { port } => admin()?.dashboard(*port),
         Command::Tls(TlsCommand::Init { dir }) => security::init(global, dir),
         Command::Tls(TlsCommand::Issue(options)) => security::issue(global, options),

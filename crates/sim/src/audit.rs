@@ -158,7 +158,7 @@ impl Simulation {
     /// Has a new owner read all that may have been written, which settles every outcome.
     pub fn read_everything(&mut self) -> Result<(), Violation> {
         for volume in self.volumes() {
-            self.attach(volume, None).expect("the manager is up");
+            self.demand("an attachment", |simulation| simulation.attach(volume, None).is_some())?;
             let owner = self.gateways.last_mut().expect("it was just attached");
             owner.script.extend(self.plan.workload.arenas(owner.size_bytes()).map(Request::Read));
         }

@@ -137,7 +137,8 @@ impl Control {
         {
             let since = if running.ordered.0 == self.tenure { running.ordered.1 } else { 0 };
             (running.orders, running.wants_orders) = (cluster.orders(machine.id, since), false);
-            running.ordered = (self.tenure, running.orders.as_ref().map_or(0, |orders| orders.revision));
+            running.ordered =
+                (self.tenure, running.orders.as_ref().map_or(0, |orders| orders.version.revision));
         }
     }
 

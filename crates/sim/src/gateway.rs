@@ -97,7 +97,7 @@ impl Gateway {
     }
 
     pub fn step(&mut self, now: Time, history: &mut History) -> Result<(), Violation> {
-        act_as("gateway", u64::from(self.id.0) * 1000 + self.epoch.0);
+        act_as("gateway", self.id.0 * 1000 + self.epoch.number);
         let clock = self.process.clock(now);
         while self.is_hungry() && self.in_flight.len() < self.workload.depth {
             let request = self.script.pop_front().unwrap_or_else(|| {

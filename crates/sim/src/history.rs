@@ -104,7 +104,7 @@ pub struct History {
 impl History {
     /// The history of a new volume.
     pub fn new(volume: VolumeId, chunk_bytes: u64) -> Self {
-        Self { volume, chunk_bytes, changes: Vec::new(), issued: 0, owner: Epoch(0) }
+        Self { volume, chunk_bytes, changes: Vec::new(), issued: 0, owner: Epoch::new(0) }
     }
 
     /// A takeover has returned.
@@ -229,7 +229,7 @@ impl History {
                 Err(Violation::Missed {
                     read,
                     offset,
-                    missed: change.turn,
+                    missed: change.turn.into(),
                     found,
                     known: known.to_string().into(),
                 })

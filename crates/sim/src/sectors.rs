@@ -48,7 +48,7 @@ pub(crate) fn is_data(bytes: &[u8]) -> bool {
 fn sector(volume: VolumeId, write: WriteId, offset: u64) -> [u8; SECTOR] {
     let mut bytes = [0; SECTOR];
     let (head, rest) = bytes.as_chunks_mut::<8>().0.split_at_mut(4);
-    head.copy_from_slice(&[MAGIC, write.0, volume.0.into(), offset].map(u64::to_le_bytes));
+    head.copy_from_slice(&[MAGIC, write.0, volume.0, offset].map(u64::to_le_bytes));
     let mut word = (write.0.wrapping_mul(ODD) ^ offset).wrapping_mul(ODD);
     for into in rest {
         word = word.wrapping_add(ODD);

@@ -13,7 +13,7 @@ pub enum Violation {
     #[error("C3: {read} found {found:?} at {offset}, which was issued after it")]
     Premature { read: Turn, offset: u64, found: WriteId },
     #[error("C1 to C5: {read} missed {missed} at {offset} and found {found:?}, though {known}")]
-    Missed { read: Turn, offset: u64, missed: Turn, found: Option<WriteId>, known: Box<str> },
+    Missed { read: Turn, offset: u64, missed: Box<Turn>, found: Option<WriteId>, known: Box<str> },
     #[error("C4 to C6: the outcome of {change} flipped: {before}, and then {after}")]
     Flipped { change: Turn, before: Box<str>, after: Box<str> },
     #[error("C6: {0} was served, though it was issued after a takeover had returned")]

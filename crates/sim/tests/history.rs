@@ -17,7 +17,7 @@ struct Owner {
 
 impl Owner {
     fn new() -> Self {
-        Self { history: History::new(VOLUME, 8 * SECTOR_BYTES), epoch: Epoch(1) }
+        Self { history: History::new(VOLUME, 8 * SECTOR_BYTES), epoch: Epoch::new(1) }
     }
 
     fn take_over(&mut self) {
@@ -64,7 +64,7 @@ fn a_stale_read_and_a_lost_write() {
 #[test]
 fn a_torn_write() {
     let mut owner = Owner::new();
-    let (old, (_, new)) = (owner.write(), owner.issue(Epoch(1)));
+    let (old, (_, new)) = (owner.write(), owner.issue(Epoch::new(1)));
     owner.take_over();
     assert!(owner.read([new, old]).is_err());
 }
@@ -72,7 +72,7 @@ fn a_torn_write() {
 #[test]
 fn overlaps_in_the_order_of_their_answers() {
     let mut owner = Owner::new();
-    let (turn, first) = owner.issue(Epoch(1));
+    let (turn, first) = owner.issue(Epoch::new(1));
     owner.write();
     owner.history.answer(turn, &Ok(Reply::Done)).unwrap();
     assert!(matches!(owner.read([first, first]), Err(Violation::Missed { .. })));
@@ -82,7 +82,7 @@ fn overlaps_in_the_order_of_their_answers() {
 fn an_unanswered_write_may_land_or_vanish_but_not_both() {
     for lands in [true, false] {
         let mut owner = Owner::new();
-        let (old, (_, new)) = (owner.write(), owner.issue(Epoch(1)));
+        let (old, (_, new)) = (owner.write(), owner.issue(Epoch::new(1)));
         owner.take_over();
         let (first, then) = if lands { (new, old) } else { (old, new) };
         assert_eq!(owner.read([first, first]), Ok(()));
@@ -93,7 +93,7 @@ fn an_unanswered_write_may_land_or_vanish_but_not_both() {
 #[test]
 fn an_answer_that_the_next_owner_has_disproved() {
     let mut owner = Owner::new();
-    let (turn, _) = owner.issue(Epoch(1));
+    let (turn, _) = owner.issue(Epoch::new(1));
     owner.take_over();
     assert_eq!(owner.read([ZEROES, ZEROES]), Ok(()));
     assert!(matches!(owner.history.answer(turn, &Ok(Reply::Done)), Err(Violation::Flipped { .. })));
@@ -102,7 +102,7 @@ fn an_answer_that_the_next_owner_has_disproved() {
 #[test]
 fn a_refused_write_that_landed() {
     let mut owner = Owner::new();
-    let (turn, refused) = owner.issue(Epoch(1));
+    let (turn, refused) = owner.issue(Epoch::new(1));
     owner.take_over();
     owner.history.answer(turn, &Err(Failure::Fenced { certain: true })).unwrap();
     assert!(matches!(owner.read([refused, refused]), Err(Violation::Flipped { .. })));
@@ -112,10 +112,10 @@ fn a_refused_write_that_landed() {
 fn an_old_owner_that_is_served_after_a_takeover() {
     let mut owner = Owner::new();
     owner.take_over();
-    let (write, late) = owner.issue(Epoch(1));
+    let (write, late) = owner.issue(Epoch::new(1));
     assert_eq!(owner.history.answer(write, &Ok(Reply::Done)), Err(Violation::Unfenced(write)));
     assert!(matches!(owner.read([late, late]), Err(Violation::Flipped { .. })));
-    let read = owner.history.issue(Epoch(1), &Request::Read(BOTH));
+    let read = owner.history.issue(Epoch::new(1), &Request::Read(BOTH));
     assert_eq!(owner.history.answer(read, &Ok(data([ZEROES, ZEROES]))), Err(Violation::Unfenced(read)));
 }
 
@@ -123,7 +123,7 @@ fn an_old_owner_that_is_served_after_a_takeover() {
 fn a_trim_is_atomic_only_within_a_chunk_and_stays_once_seen() {
     let mut owner = Owner::new();
     let old = owner.write();
-    owner.history.issue(Epoch(1), &Request::Zero(BOTH));
+    owner.history.issue(Epoch::new(1), &Request::Zero(BOTH));
     owner.take_over();
     assert_eq!(owner.read([ZEROES, old]), Ok(()));
     assert!(owner.read([old, old]).is_err());
@@ -134,12 +134,12 @@ fn a_trim_is_atomic_only_within_a_chunk_and_stays_once_seen() {
 fn bytes_from_another_place_or_a_later_write() {
     let mut owner = Owner::new();
     let write = owner.write().unwrap();
-    let read = owner.history.issue(Epoch(1), &Request::Read(BOTH));
+    let read = owner.history.issue(Epoch::new(1), &Request::Read(BOTH));
     let misplaced = Reply::Data(fill(VOLUME, write, Range::new(0, BOTH.len)));
     assert!(matches!(owner.history.answer(read, &Ok(misplaced)), Err(Violation::Garbage { .. })));
 
     let mut owner = Owner::new();
-    let (read, later) = (owner.history.issue(Epoch(1), &Request::Read(BOTH)), owner.write());
+    let (read, later) = (owner.history.issue(Epoch::new(1), &Request::Read(BOTH)), owner.write());
     assert!(matches!(
         owner.history.answer(read, &Ok(data([later, later]))),
         Err(Violation::Premature { .. })
@@ -150,7 +150,7 @@ fn bytes_from_another_place_or_a_later_write() {
 fn block_status_that_hides_data() {
     let mut owner = Owner::new();
     owner.write();
-    let turn = owner.history.issue(Epoch(1), &Request::Extents(BOTH));
+    let turn = owner.history.issue(Epoch::new(1), &Request::Extents(BOTH));
     let status = |written| Ok(Reply::Extents { written, through: BOTH.end() });
     assert_eq!(owner.history.answer(turn, &status(vec![BOTH])), Ok(()));
     assert!(matches!(owner.history.answer(turn, &status(vec![])), Err(Violation::Missed { .. })));

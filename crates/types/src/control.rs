@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::meters::NodeMeters;
-use crate::{ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, ReplicaId, Term, TrustId, VolumeId};
+use crate::{
+    ChunkId, ClusterId, DiskId, Epoch, Index, MetadataVersion, NodeId, ReplicaId, Term, TrustId, VolumeId,
+};
 
 /// Where a node listens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,8 +45,13 @@ pub struct Orders {
     pub cluster: ClusterId,
     /// The disk that these orders are for. Any other ignores them.
     pub disk: DiskId,
-    /// Never falls. A node ignores orders older than the last that it obeyed.
-    pub revision: u64,
+    /// The metadata that they come from.
+    pub version: MetadataVersion,
+    /// A version in an earlier timeline that this metadata includes. A node obeys only if the last
+    /// orders that it obeyed are within this version or within `version`.
+    pub ancestor: MetadataVersion,
+    /// A copy of the manager's record of this node. See [`Inventory`].
+    pub record: Vec<u8>,
     /// Replicas that the node should hold: all of them in its first orders, and from then on at least
     /// those that have changed. Leaving one out says nothing about it.
     pub assignments: Vec<Assignment>,
@@ -77,6 +84,10 @@ pub struct Assignment {
     pub target: Target,
     /// The voter that should lead when it can.
     pub preferred_leader: Option<ReplicaId>,
+    /// The size of the whole volume.
+    pub volume_bytes: u64,
+    /// A copy of the manager's records of the volume and the chunk. See [`Inventory`].
+    pub record: Vec<u8>,
 }
 
 /// A group's state before its first entry.
@@ -108,8 +119,8 @@ pub struct NodeReport {
     pub disk: DiskId,
     /// Its disk's present trust.
     pub trust: TrustId,
-    /// The revision of the last orders that it obeyed since it started.
-    pub revision: u64,
+    /// The version of the last orders that it has obeyed and stored durably.
+    pub version: MetadataVersion,
     /// The most that its store may grow to.
     pub capacity_bytes: u64,
     /// How much of that cannot be reused.
@@ -141,6 +152,45 @@ pub struct ReplicaReport {
     pub suspect: bool,
     /// Present if it leads and serves.
     pub leading: Option<LeaderReport>,
+    /// The latest decisions that it knows of.
+    pub newest: Newest,
+}
+
+/// The highest values that a replica has seen of what the manager counts. The manager compares them
+/// with its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Newest {
+    /// The volume's epoch.
+    pub epoch: Epoch,
+    /// The generation of the chunk's target.
+    pub generation: u64,
+    /// The size of the volume.
+    pub volume_bytes: u64,
+}
+
+/// What a node holds of the metadata, from which `parvol manager recover` rebuilds it. The node
+/// stores the copies of the manager's records without interpreting them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// Its report, with every replica.
+    pub report: NodeReport,
+    /// The last [`Orders::record`].
+    pub record: Vec<u8>,
+    /// The last [`Orders::peers`].
+    pub peers: Vec<NodeAddress>,
+    /// One for each replica in the report, in the same order.
+    pub replicas: Vec<ReplicaInventory>,
+}
+
+/// What one replica holds of the metadata.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaInventory {
+    /// The last [`Assignment::record`].
+    pub record: Vec<u8>,
+    /// The generation of the latest members in its log.
+    pub generation: u64,
+    /// Those members, the voters first.
+    pub members: Vec<ReplicaId>,
 }
 
 /// A group, as its leader sees it.

@@ -54,14 +54,16 @@ newtypes! {
     Term(u64);
     /// A slot in a group's log. The first is 1.
     Index(u64);
-    /// A period in which a volume has one owner. The first is 1.
-    Epoch(u64);
     /// Numbers one owner's commands to one chunk: 1, 2, 3 and on, without gaps.
     Seq(u64);
     /// A storage node: one process and one disk.
     NodeId(u32);
-    /// A volume. Never used twice, whatever happens to the name.
-    VolumeId(u32);
+    /// A volume. It is counted from a random [`TimelineId`], so it is not used twice even if the
+    /// metadata is restored from a backup.
+    VolumeId(u64);
+    /// Names the decisions that one manager makes between loading the metadata and ceasing to be
+    /// active. It is drawn at random, so metadata that is loaded twice continues under two names.
+    TimelineId(u64);
     /// Drawn at random when a cluster's metadata is made, so that two clusters never mix.
     ClusterId(u64);
     /// Drawn at random when a disk is formatted. An empty disk is a new identity.
@@ -73,7 +75,60 @@ newtypes! {
     Incarnation(u64);
 }
 
-counters!(Term, Index, Epoch, Seq);
+counters!(Term, Index, Seq);
+
+/// A period in which a volume has one owner. No two attachments have the same epoch, even if old
+/// metadata repeats a number, and any two epochs are ordered. The default precedes every owner's.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Epoch {
+    /// Counts the volume's attachments, from 1.
+    pub number: u64,
+    /// The timeline in which it was issued. A timeline never issues a number twice.
+    pub timeline: TimelineId,
+}
+
+impl Epoch {
+    /// The epoch with this number in the default timeline, for tests that have no manager.
+    pub const fn new(number: u64) -> Self {
+        Self { number, timeline: TimelineId(0) }
+    }
+
+    /// The one after this in the same timeline.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self { number: self.number + 1, ..self }
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.number.fmt(f)
+    }
+}
+
+impl fmt::Debug for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Epoch({}.{})", self.number, self.timeline)
+    }
+}
+
+/// One state of the managers' metadata. The default precedes every other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetadataVersion {
+    /// The timeline of the last decision.
+    pub timeline: TimelineId,
+    /// Rises with every decision, and goes on rising in the next timeline.
+    pub revision: u64,
+}
+
+impl MetadataVersion {
+    /// Whether `later` certainly includes every decision that this does. Across timelines only the
+    /// manager can tell.
+    pub fn is_within(self, later: Self) -> bool {
+        self == Self::default() || self.timeline == later.timeline && self.revision <= later.revision
+    }
+}
 
 /// One chunk of one volume, and the group that replicates it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

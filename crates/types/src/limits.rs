@@ -208,8 +208,10 @@ pub const MAX_VOLUME_CHUNKS: u64 = 8192;
 pub const MAX_NAME_BYTES: usize = 128;
 /// How many of a node's earlier trust ids the metadata keeps, to recognise an old copy of its disk.
 pub const EARLIER_TRUST_IDS: usize = 32;
-/// The most operations in one metadata transaction: etcd's default.
-pub const TRANSACTION_OPS: usize = 128;
+/// The copy of a manager's record that a node stores.
+pub const MAX_RECORD_BYTES: usize = 16 << 10;
+/// The most records that one decision changes: etcd's default limit on a transaction, less one for the head.
+pub const TRANSACTION_OPS: usize = 127;
 /// The most keys and values in one metadata transaction: etcd's default, less room for framing.
 pub const TRANSACTION_BYTES: usize = 1400 * KIB as usize;
 /// The most nodes in a cell. A chunk lives in one cell, so this bounds a node's peers.

@@ -18,7 +18,7 @@ fn frames() -> impl Strategy<Value = Frame<Request>> {
     (any::<[u64; 3]>(), vec(any::<u64>(), 0..40), vec(any::<u8>(), 0..600)).prop_map(|(n, after, data)| {
         let op = Op::Write(Range::new(n[1], data.len() as u64));
         let after = after.into_iter().map(Seq).collect();
-        let ask = Ask::Command(Command { epoch: Epoch(1), seq: Seq(n[2]), after, op });
+        let ask = Ask::Command(Command { epoch: Epoch::new(1), seq: Seq(n[2]), after, op });
         Frame {
             header: Request { tag: n[0], chunk: ChunkId::default(), ask },
             payload: Payload::new(data.into()),

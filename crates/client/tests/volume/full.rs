@@ -100,7 +100,7 @@ fn a_covered_write_fails_as_uncertain_if_its_trim_is_never_sent() {
     rig.submit(read(512, 512));
     let (covered, trimming) = (rig.submit(write(0, 512, 1)), rig.submit(trim(0, 1024)));
     assert!(is_waiting(&mut rig, &[covered]) && rig.count(is_cancellation) > 0);
-    rig.owner.volume.set_owner(Epoch(2));
+    rig.owner.volume.set_owner(Epoch::new(2));
     assert_eq!(rig.ending(trimming), Err(Failure::Fenced { certain: true }));
     assert_eq!(rig.ending(covered), Err(Failure::Fenced { certain: false }));
 }

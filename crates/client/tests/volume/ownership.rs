@@ -11,7 +11,8 @@ use crate::script::{CHUNK, NODES, Twist};
 /// The old owner's border write is stopped at a step, and goes on after a takeover.
 fn interrupted_at(step: fn(Op) -> bool) -> (Ending, Ending) {
     let mut rig = Rig::new(1, 2, None);
-    rig.script.hold(move |it| matches!(&it.ask, Ask::Command(it) if it.epoch == Epoch(1) && step(it.op)));
+    rig.script
+        .hold(move |it| matches!(&it.ask, Ask::Command(it) if it.epoch == Epoch::new(1) && step(it.op)));
     let id = rig.submit(write(CHUNK - 1024, 4096, 7));
     rig.until(|rig| rig.count(|it| op_of(it).is_some_and(step)) > 0);
     rig.take_over(2);
@@ -20,7 +21,7 @@ fn interrupted_at(step: fn(Op) -> bool) -> (Ending, Ending) {
     rig.until(|rig| rig.old.as_ref().unwrap().volume.is_idle());
     assert_eq!(rig.ask(read(CHUNK - 1024, 4096)), seen, "an outcome flipped");
     let old = rig.old.unwrap();
-    assert_eq!(old.volume.state(), State::Fenced { by: Epoch(2) });
+    assert_eq!(old.volume.state(), State::Fenced { by: Epoch::new(2) });
     (old.ended[&id].clone(), seen)
 }
 
@@ -74,7 +75,7 @@ fn once_fenced_only_what_was_issued_can_still_succeed() {
     rig.script.hold(|it| op_of(it).is_some());
     let (issued, waiting) = (rig.submit(write(0, 512, 1)), rig.submit(read(0, 512)));
     rig.pass(millis(1));
-    rig.owner.volume.set_owner(Epoch(2));
+    rig.owner.volume.set_owner(Epoch::new(2));
     assert_eq!(rig.ending(waiting), Err(Failure::Fenced { certain: true }));
     assert_eq!(rig.owner.volume.submit(rig.now(), read(512, 512)), Err(Failure::Fenced { certain: true }));
     rig.script.hold(|_| false);
@@ -84,7 +85,8 @@ fn once_fenced_only_what_was_issued_can_still_succeed() {
 #[test]
 fn a_nodes_doubt_is_passed_on() {
     let mut rig = Rig::new(1, 1, None);
-    rig.script.set_rule(|_, _| Some(Twist::Answer(Err(Refusal::Fenced { by: Epoch(5), certain: false }))));
+    rig.script
+        .set_rule(|_, _| Some(Twist::Answer(Err(Refusal::Fenced { by: Epoch::new(5), certain: false }))));
     assert_eq!(rig.ask(write(0, 512, 1)), Err(Failure::Fenced { certain: false }));
 }
 

@@ -52,7 +52,7 @@ pub struct Rig {
 
 impl Owner {
     fn new(script: &Script, chunks: usize, epoch: Epoch, options: Options) -> Self {
-        let host = script.world.host([10, 0, 1, epoch.0 as u8]);
+        let host = script.world.host([10, 0, 1, epoch.number as u8]);
         let volume = Volume::attach(script.layout(chunks), epoch, options).unwrap();
         Self { volume, net: host.start(), host, ended: BTreeMap::new() }
     }
@@ -62,8 +62,8 @@ impl Rig {
     /// An owner that is ready.
     pub fn new(seed: u64, chunks: usize, io_timeout: Option<Duration>) -> Self {
         let script = Script::new(seed, chunks);
-        let owner = Owner::new(&script, chunks, Epoch(1), Options { io_timeout });
-        let mut rig = Self { script, owner, old: None, epoch: Epoch(1) };
+        let owner = Owner::new(&script, chunks, Epoch::new(1), Options { io_timeout });
+        let mut rig = Self { script, owner, old: None, epoch: Epoch::new(1) };
         rig.until_ready();
         rig
     }

@@ -25,7 +25,7 @@ pub fn id(at: usize) -> ReplicaId {
 }
 
 pub fn founder(at: usize, ordering: Ordering) -> Group {
-    let state = State::founding(&Founding { voters: (0..3).map(id).collect(), epoch: Epoch(1) });
+    let state = State::founding(&Founding { voters: (0..3).map(id).collect(), epoch: Epoch::new(1) });
     Group::open(Settings::new(DEFAULT_CHUNK_BYTES, ordering), id(at), Incarnation(1), state, Vec::new())
 }
 
@@ -122,7 +122,7 @@ impl Trio {
         let after = self.unanswered.iter().rev().filter(|open| *open.1 == range).map(|open| *open.0).take(1);
         self.issued = self.issued.next();
         let command =
-            Command { epoch: Epoch(1), seq: self.issued, after: after.collect(), op: Op::Write(range) };
+            Command { epoch: Epoch::new(1), seq: self.issued, after: after.collect(), op: Op::Write(range) };
         self.unanswered.insert(self.issued, range);
         self.take(0, Input::Command(command));
     }

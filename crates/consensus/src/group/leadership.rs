@@ -100,7 +100,7 @@ impl Leader {
             last_at_timeout: last,
             committed,
             footprints: VecDeque::new(),
-            epoch: Epoch(0),
+            epoch: Epoch::new(0),
             admitted: Marks::default(),
             last_prepare: Index(0),
             rounds: Rounds::default(),

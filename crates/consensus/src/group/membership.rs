@@ -23,6 +23,17 @@ impl Group {
         }
     }
 
+    /// The latest members that this replica knows of, whether or not they are committed.
+    pub fn latest_members(&self) -> &Members {
+        let pending = self.pending_members().max_by_key(|members| (members.generation, members.index));
+        pending.unwrap_or(&self.ledger.members)
+    }
+
+    /// Asks for an [`Effect::Save`](crate::Effect::Save), for a host that stores something with the state.
+    pub fn request_save(&mut self) {
+        self.save(false);
+    }
+
     /// Every replica that this one may need to reach.
     pub fn peers(&self) -> impl Iterator<Item = ReplicaId> {
         let members = self.pending_members().chain([&self.ledger.members]).flat_map(Members::all);

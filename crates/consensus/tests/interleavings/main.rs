@@ -182,7 +182,7 @@ fn a_copy_that_never_ends_does_not_stop_a_follower_from_applying() {
 #[test]
 fn a_write_does_not_slip_between_a_prepare_and_its_resolve() {
     let mut stage = Stage::new();
-    let border = BorderId { epoch: Epoch(1), seq: Seq(1) };
+    let border = BorderId { epoch: Epoch::new(1), seq: Seq(1) };
     assert!(stage.submit(A, 1, &[], Op::Prepare(border, sector(7))).is_ok());
     assert_eq!(stage.submit(A, 2, &[1], Op::Write(sector(7))), Err(Refusal::Busy));
     stage.write(A, 3);
@@ -211,7 +211,7 @@ fn one_follower_that_misses_its_leader_is_enough() {
 fn a_damaged_intent_is_mended() {
     let mut stage = Stage::new();
     stage.stop(C);
-    let border = BorderId { epoch: Epoch(1), seq: Seq(1) };
+    let border = BorderId { epoch: Epoch::new(1), seq: Seq(1) };
     let Ok(Admission::Appended(intent)) = stage.submit(A, 1, &[], Op::Prepare(border, sector(7))) else {
         panic!("the prepare was not appended");
     };

@@ -77,7 +77,7 @@ pub struct Stage {
 impl Stage {
     /// A quiet group that `A` leads.
     pub fn new() -> Self {
-        let founding = Founding { voters: vec![id(A), id(B), id(C)], epoch: Epoch(1) };
+        let founding = Founding { voters: vec![id(A), id(B), id(C)], epoch: Epoch::new(1) };
         let disk = Disk { state: State::founding(&founding), entries: BTreeMap::new() };
         let mut stage = Self {
             replicas: [A, B, C, D].map(|who| Replica::open(who, disk.clone(), 0)).into(),
@@ -99,7 +99,9 @@ impl Stage {
 
     pub fn submit(&mut self, who: usize, seq: u64, after: &[u64], op: Op) -> Result<Admission, Refusal> {
         let after = after.iter().copied().map(Seq).collect();
-        self.replicas[who].group.submit(&Command { epoch: Epoch(1), seq: Seq(seq), after, op }, &mut self.up)
+        self.replicas[who]
+            .group
+            .submit(&Command { epoch: Epoch::new(1), seq: Seq(seq), after, op }, &mut self.up)
     }
 
     /// Has a leader make an entry that overlaps no other.

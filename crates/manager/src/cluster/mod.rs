@@ -11,9 +11,12 @@ mod nodes;
 mod orders;
 mod placement;
 mod records;
+mod recovery;
 mod rejection;
 mod repair;
+mod staleness;
 mod status;
+mod timelines;
 mod views;
 mod volumes;
 
@@ -26,8 +29,12 @@ use parvol_types::{ChunkId, ClusterId, NodeId, Time, VolumeId};
 pub use self::glance::{Backlog, Glance, VolumeGlance};
 use self::nodes::Node;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
+pub use self::recovery::{Findings, Rebuilt, Survey};
 pub use self::rejection::Rejection;
+use self::staleness::Staleness;
 pub(crate) use self::status::{plural, roughly};
+pub use self::timelines::Timeline;
+use self::timelines::Timelines;
 pub use self::volumes::check_name;
 
 /// The operator's settings.
@@ -69,6 +76,8 @@ pub struct Cluster {
     policy: Policy,
     /// The metadata's, as of the last change applied.
     revision: u64,
+    timelines: Timelines,
+    staleness: Staleness,
     /// A node that has not reported is taken to have been silent since then.
     started: Time,
     nodes: BTreeMap<NodeId, Node>,
@@ -89,12 +98,14 @@ impl Cluster {
         self.id
     }
 
-    /// A cluster with nothing in it. Stored changes are applied in the order of [`Change`]'s variants.
+    /// A cluster with nothing in it. A stored change is applied after those that it refers to.
     pub fn new(id: ClusterId, policy: Policy, now: Time) -> Self {
         Self {
             id,
             policy,
             revision: 0,
+            timelines: Timelines::default(),
+            staleness: Staleness::default(),
             started: now,
             nodes: BTreeMap::new(),
             volumes: BTreeMap::new(),
@@ -119,7 +130,12 @@ impl Cluster {
                 Change::Founded(first, records) => self.found(first, records),
                 Change::Chunk(id, record) => self.put_chunk(id, record),
                 Change::Deleted(id) => self.drop_volume(id),
+                Change::Timeline(timeline) => self.timelines.push(timeline),
+                Change::Outdated(node) => self.staleness.outdated = Some(node),
             }
+        }
+        if self.timelines.starts_at(revision) {
+            self.staleness.unconfirmed = self.volumes.keys().map(|&volume| (volume, revision)).collect();
         }
     }
 
@@ -176,7 +192,19 @@ impl Cluster {
 
     fn put_volume(&mut self, id: VolumeId, record: VolumeRecord) {
         self.names.insert(record.name.clone(), id);
-        let chunks = self.volumes.remove(&id).map(|volume| volume.chunks).unwrap_or_default();
+        let old = self.volumes.remove(&id);
+        if old.as_ref().is_some_and(|old| old.record.size_bytes < record.size_bytes) {
+            self.staleness.unconfirmed.insert(id, self.revision);
+        }
+        let chunks = old.map(|volume| volume.chunks).unwrap_or_default();
+        // Every replica keeps a copy of the record.
+        for (index, chunk) in (0..).zip(&chunks) {
+            for node in chunk.members().map(|member| member.replica.node) {
+                let held = &mut self.nodes.get_mut(&node).expect("nodes are never forgotten").chunks;
+                held.insert(ChunkId { volume: id, index }, self.revision);
+                self.news.insert(Topic::Orders(node));
+            }
+        }
         self.volumes.insert(id, Volume { record, chunks });
         self.news.insert(Topic::Layout(id));
     }
@@ -196,11 +224,15 @@ impl Cluster {
         self.moved += usize::from(!old.leaving.is_empty() && record.leaving.is_empty());
         self.unlink(id, &old);
         self.link(id, &record);
+        if old.unverified {
+            self.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|node| self.review(node, id));
+        }
         self.news.insert(Topic::Layout(id.volume));
     }
 
     fn drop_volume(&mut self, id: VolumeId) {
         self.deleted.insert(id);
+        self.staleness.unconfirmed.remove(&id);
         let Some(volume) = self.volumes.remove(&id) else { return };
         self.names.remove(&volume.record.name);
         for (index, record) in (0..).zip(&volume.chunks) {
@@ -226,6 +258,9 @@ impl Cluster {
         if !record.leaving.is_empty() {
             self.moving.insert(id);
         }
+        if record.unverified {
+            self.staleness.unverified.insert(id);
+        }
     }
 
     /// Takes out a record that is no longer the chunk's.
@@ -245,5 +280,6 @@ impl Cluster {
             self.review(member.replica.node, id);
         }
         self.moving.remove(&id);
+        self.staleness.unverified.remove(&id);
     }
 }

@@ -8,13 +8,13 @@ use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_NAME_BYTES, REPLICAS};
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, Time};
 
-use super::{Change, Cluster, NodeRecord, Rejection};
-use crate::api::{Duty, Farewell, Heard, Heartbeat};
+use super::{Change, Cluster, NodeRecord, Rejection, Topic};
+use crate::api::{Duty, Farewell, HEARTBEAT, Heard, Heartbeat};
 
 /// A node that is silent for this long is down. That only stops it being given new replicas.
-const DOWN_AFTER: Duration = Duration::from_millis(3500);
+pub(super) const DOWN_AFTER: Duration = Duration::from_millis(3500);
 /// How long a new manager waits to hear from every node before it describes the cluster.
-const WARM_UP: Duration = Duration::from_secs(2);
+pub(super) const WARM_UP: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct Node {
@@ -37,6 +37,8 @@ pub(super) struct Node {
 pub(super) struct Hearing {
     at: Time,
     edition: (Incarnation, u64),
+    /// When it last had the metadata's present version, or was sent it for lacking it.
+    synced_at: Time,
     /// Whether it has said farewell since.
     pub stopped: bool,
     /// Without its replicas.
@@ -101,17 +103,12 @@ impl Cluster {
         if report.capacity_bytes == 0 || names.any(|name| name.is_empty() || name.len() > MAX_NAME_BYTES) {
             return Err(Rejection::BadNode);
         }
-        let mut record = NodeRecord {
-            location: location.clone(),
-            cell: 0,
-            duty: Duty::Serve,
-            capacity_bytes: report.capacity_bytes,
-            disk: report.disk,
-            trust: report.trust,
-            trusted: None,
-            farewell: None,
-            earlier: Vec::new(),
-        };
+        if self.check_metadata(now).is_err() {
+            return Ok(Vec::new());
+        } else if self.is_behind(report) {
+            return Ok(vec![Change::Outdated(id)]);
+        }
+        let mut record = NodeRecord::new(location, report);
         let Some(node) = self.nodes.get(&id) else { return Ok(self.enrol(id, record)) };
         if node.refuses_copy(now, beat).is_some() {
             return Ok(Vec::new());
@@ -134,16 +131,28 @@ impl Cluster {
     pub fn hear(&mut self, now: Time, beat: Heartbeat) -> Heard {
         if let Some(refusal) =
             self.nodes.get(&beat.report.node).and_then(|node| node.refuses_copy(now, &beat))
+            // Outdated metadata does not follow a node that moves, which would then pass for its own copy.
+            && (refusal == Heard::Superseded || self.staleness.outdated.is_none())
         {
             return refusal;
         }
         let Heartbeat { mut report, .. } = beat;
         let (id, edition) = (report.node, (beat.incarnation, beat.version));
+        let present = self.version();
         let Some(node) = self.nodes.get_mut(&id).filter(|node| node.record.disk == report.disk) else {
             return Heard::Resend;
         };
         let mut stirred = node.live(now).is_none() || !beat.gone.is_empty();
         let stopped = node.record.farewell.is_some();
+        let mut synced_at = node.heard.as_ref().map_or(now, |heard| heard.synced_at);
+        let has_stored_more = node.heard.as_ref().is_none_or(|heard| heard.report.version != report.version);
+        // Every node is sent every version before long, so that any one of them can expose old metadata.
+        if report.version == present || report.cluster.is_none() {
+            synced_at = now;
+        } else if now - synced_at >= HEARTBEAT / 2 {
+            synced_at = now;
+            self.news.insert(Topic::Orders(id));
+        }
         let known =
             |heard: &Hearing| Some(heard.edition) == beat.since.map(|since| (beat.incarnation, since));
         let (replicas, doomed) = match node.heard.take_if(|heard| known(heard)) {
@@ -152,7 +161,7 @@ impl Cluster {
             None => return Heard::Resend,
         };
         let changed = mem::take(&mut report.replicas);
-        let mut heard = Hearing { at: now, edition, stopped, report, replicas, doomed };
+        let mut heard = Hearing { at: now, edition, synced_at, stopped, report, replicas, doomed };
         for key in &beat.gone {
             heard.replicas.remove(key);
             heard.doomed.remove(key);
@@ -163,6 +172,9 @@ impl Cluster {
         for chunk in chunks {
             self.review(id, chunk);
             stirred = true;
+        }
+        if has_stored_more {
+            self.confirm_volumes();
         }
         self.stirs += u64::from(stirred);
         Heard::Current
@@ -178,8 +190,11 @@ impl Cluster {
     }
 
     /// Hands a starting node its mark, once: from then on the mark would lag, and must clear nobody.
+    /// Outdated metadata may hold one that was taken already, so it hands out none.
     pub fn take_farewell(&self, id: NodeId) -> (Vec<Change>, Option<Farewell>) {
-        let Some(node) = self.nodes.get(&id).filter(|node| node.record.farewell.is_some()) else {
+        let is_current = self.staleness.outdated.is_none();
+        let Some(node) = self.nodes.get(&id).filter(|node| is_current && node.record.farewell.is_some())
+        else {
             return (Vec::new(), None);
         };
         let mut record = node.record.clone();

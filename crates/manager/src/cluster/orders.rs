@@ -5,15 +5,22 @@ use std::collections::BTreeSet;
 use parvol_types::control::{Assignment, Layout, NodeAddress, Orders};
 use parvol_types::{ChunkId, NodeId, ReplicaId, Time, VolumeId};
 
+use super::records::{ChunkCopy, NodeCopy};
 use super::{Cluster, Rejection, Topic};
 use crate::api::Attachment;
 
 impl Cluster {
-    /// A node's orders, once it has registered. If it has obeyed orders of revision `since` from this
-    /// very `Cluster`, what has not changed is left out; zero leaves out nothing.
+    /// A node's orders, once it has registered and unless the metadata is outdated. If it has
+    /// obeyed orders of revision `since` from this very `Cluster`, what has not changed is left out; zero
+    /// leaves out nothing.
     pub fn orders(&self, id: NodeId, since: u64) -> Option<Orders> {
-        let node = self.nodes.get(&id)?;
-        let since = if node.changed > since { 0 } else { since };
+        let node = self.nodes.get(&id).filter(|_| self.staleness.outdated.is_none())?;
+        let version = self.version();
+        let stored = node.heard.as_ref().map(|heard| heard.report.version);
+        // A node that is still in an earlier timeline may have refused the last orders.
+        let earlier = stored.filter(|stored| !stored.is_within(version));
+        let since = if node.changed > since || earlier.is_some() { 0 } else { since };
+        let ancestor = earlier.and_then(|stored| self.timelines.end_of(stored, version));
         let removals: Vec<_> = node.heard.iter().flat_map(|heard| &heard.doomed).copied().collect();
         // A new member waits for the removal of an old one on its disk, and must then be named again.
         let replaces = |chunk: ChunkId| removals.binary_search_by_key(&chunk, |removal| removal.0).is_ok();
@@ -22,21 +29,26 @@ impl Cluster {
         {
             let record = self.chunk(chunk);
             let mine = record.members().find(|m| m.replica.node == id && m.disk == node.record.disk);
-            let Some(member) = mine else { continue };
+            let Some(member) = mine.filter(|_| !record.unverified) else { continue };
+            let volume = &self.volumes[&chunk.volume].record;
             assignments.push(Assignment {
                 chunk,
-                chunk_bytes: self.volumes[&chunk.volume].record.chunk_bytes,
+                chunk_bytes: volume.chunk_bytes,
                 replica: member.replica,
                 trust: member.trust,
                 founding: record.founding.clone(),
                 target: record.target(),
                 preferred_leader: Some(record.preferred_leader),
+                volume_bytes: volume.size_bytes,
+                record: ChunkCopy::encode(volume, record),
             });
         }
         Some(Orders {
             cluster: self.id,
             disk: node.record.disk,
-            revision: self.revision,
+            version,
+            ancestor: ancestor.unwrap_or_else(|| self.timelines.previous_end()),
+            record: NodeCopy::encode(&node.record),
             assignments,
             removals,
             peers: self.addresses(node.peers.keys().copied()),

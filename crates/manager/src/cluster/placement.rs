@@ -151,6 +151,7 @@ impl Placer {
             preferred_leader: target[0].replica,
             target,
             leaving: Vec::new(),
+            unverified: false,
         })
     }
 
@@ -243,7 +244,7 @@ pub(super) fn crowding(site: &Site, company: &[&Site]) -> (usize, usize) {
 /// The site that would be least loaded with one more replica. Ties fall differently for each chunk,
 /// or the same three nodes would always meet, and a lost node would have just two peers to copy from.
 pub(super) fn emptiest<'a>(chunk: ChunkId, sites: impl IntoIterator<Item = &'a Site>) -> Option<&'a Site> {
-    let salt = scramble(u64::from(chunk.volume.0) << 32 | u64::from(chunk.index));
+    let salt = scramble(chunk.volume.0.rotate_left(32) ^ u64::from(chunk.index));
     // Positive floats order as their bits do.
     sites.into_iter().min_by_key(|s| (s.share(s.load + 1).to_bits(), scramble(salt ^ u64::from(s.id.0))))
 }

@@ -1,10 +1,11 @@
 //! What a manager remembers. The metadata store holds exactly the latest [`Change`] to each thing.
 
-use parvol_types::control::{Founding, Target};
-use parvol_types::limits::{EARLIER_TRUST_IDS, REPLICAS};
+use parvol_types::control::{Founding, NodeReport, Target};
+use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
 use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, TrustId, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use super::timelines::Timeline;
 use crate::api::{Duty, Farewell, Location, Owner};
 
 /// One step of a decision. A decision's changes are stored together or not at all.
@@ -21,6 +22,10 @@ pub enum Change {
     /// A volume is gone. This is kept for ever: it is the proof that lets a node destroy replicas,
     /// however late it returns, and it keeps the volume's number from being used again.
     Deleted(VolumeId),
+    /// A manager has loaded the metadata.
+    Timeline(Timeline),
+    /// This node has seen a decision that the metadata lacks. No decision follows this one.
+    Outdated(NodeId),
 }
 
 /// A node.
@@ -54,6 +59,21 @@ impl NodeRecord {
         let mut earlier: Vec<_> = history.filter(|&seen| seen != (disk, trust)).collect();
         earlier.split_off(earlier.len().saturating_sub(EARLIER_TRUST_IDS))
     }
+
+    /// The record of a node of which nothing is known but what it says itself.
+    pub(super) fn new(location: &Location, report: &NodeReport) -> Self {
+        Self {
+            location: location.clone(),
+            cell: 0,
+            duty: Duty::Serve,
+            capacity_bytes: report.capacity_bytes,
+            disk: report.disk,
+            trust: report.trust,
+            trusted: None,
+            farewell: None,
+            earlier: Vec::new(),
+        }
+    }
 }
 
 /// A volume, without its chunks.
@@ -67,6 +87,17 @@ pub struct VolumeRecord {
     pub(super) owner: Option<Owner>,
     /// Of the request that made it.
     pub(super) token: u64,
+}
+
+impl VolumeRecord {
+    /// Takes on the latest of these epochs that replicas have seen, if it is later than the record's.
+    pub(super) fn with_epochs(self, epochs: impl Iterator<Item = Epoch>) -> Self {
+        let Some(epoch) = epochs.filter(|it| *it > self.epoch && it.number <= MAX_COUNTER).max() else {
+            return self;
+        };
+        let owner = Owner { name: "a gateway that the metadata has no record of".into(), token: 0 };
+        Self { epoch, owner: Some(owner), ..self }
+    }
 }
 
 /// A replica, and the disk that it was given to.
@@ -88,6 +119,47 @@ pub struct ChunkRecord {
     /// Members left out of the target, which the group may still need in order to reach it.
     pub(super) leaving: Vec<Member>,
     pub(super) preferred_leader: ReplicaId,
+    /// Whether it was rebuilt from the nodes and no leader has agreed with it yet. It may be old, so no
+    /// replica is made, steered or destroyed because of it.
+    pub(super) unverified: bool,
+}
+
+/// What a node stores of its own record, for a recovery.
+#[derive(Serialize, Deserialize)]
+pub(super) struct NodeCopy {
+    pub cell: u32,
+    pub duty: Duty,
+}
+
+/// What a node stores with each replica, for a recovery.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ChunkCopy {
+    pub volume: VolumeRecord,
+    pub chunk: ChunkRecord,
+}
+
+impl NodeCopy {
+    pub fn encode(&NodeRecord { cell, duty, .. }: &NodeRecord) -> Vec<u8> {
+        postcard::to_stdvec(&Self { cell, duty }).expect("records serialise")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+impl ChunkCopy {
+    pub fn encode(volume: &VolumeRecord, chunk: &ChunkRecord) -> Vec<u8> {
+        postcard::to_stdvec(&(volume, chunk)).expect("records serialise")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok().filter(|Self { volume, chunk }| {
+            (MIN_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&volume.chunk_bytes)
+                && volume.size_bytes > 0
+                && chunk.target.len() == REPLICAS
+        })
+    }
 }
 
 impl ChunkRecord {
@@ -113,8 +185,28 @@ impl ChunkRecord {
     /// Whether this was a member once and is none now. A replica that the record never knew is not:
     /// it would show a gap in the metadata, which must not destroy data.
     pub(super) fn has_retired(&self, replica: ReplicaId) -> bool {
-        replica.serial <= self.last_serial()
-            && self.members().all(|member| member.replica.serial != replica.serial)
+        // Old metadata can give one serial to two nodes. Only a finished move shows which one joined.
+        let is_settled = self.leaving.is_empty() && replica.serial > REPLICAS as u32;
+        let may_be = |member: &Member| {
+            member.replica == replica || member.replica.serial == replica.serial && !is_settled
+        };
+        !self.unverified && replica.serial <= self.last_serial() && !self.members().any(may_be)
+    }
+
+    /// Whether a group with these members, on its way to a target of this generation, has had no target
+    /// that the record lacks.
+    pub(super) fn explains<'a>(
+        &self,
+        generation: u64,
+        members: impl IntoIterator<Item = &'a ReplicaId>,
+    ) -> bool {
+        let is_member = |replica: &ReplicaId| self.members().any(|member| member.replica == *replica);
+        generation < self.generation || generation == self.generation && members.into_iter().all(is_member)
+    }
+
+    /// Whether it only stands for a chunk of which a recovery found no replica.
+    pub(super) fn is_unknown(&self) -> bool {
+        self.founding.voters.is_empty()
     }
 
     pub(super) fn target(&self) -> Target {

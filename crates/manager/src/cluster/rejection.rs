@@ -17,6 +17,27 @@ pub enum Rejection {
     VolumeGone,
     #[error("the metadata has no record of that volume; check that it was not restored from an old backup")]
     VolumeUnknown,
+    #[error(
+        "the metadata is older than what node {0} has seen, as after a restore from a backup; attached volumes \
+         go on working; stop every manager and run `parvol manager recover`"
+    )]
+    Outdated(NodeId),
+    #[error(
+        "the metadata is empty, but node {0} belongs to an existing cluster; if the metadata was lost, stop every \
+         manager and run `parvol manager recover`, and otherwise stop that node"
+    )]
+    EmptyMetadata(NodeId),
+    /// The only one that goes away by itself.
+    #[error(
+        "the manager has not yet heard from two of the nodes of the volume's chunk 0, so it cannot tell whether \
+         its record of the volume is current; `parvol status` names the nodes that are down"
+    )]
+    Unconfirmed,
+    #[error(
+        "the last recovery found no replica of the volume's chunk {0}; start the nodes that hold it and run \
+         `parvol manager recover` again, or delete the volume"
+    )]
+    ChunkUnknown(u32),
     #[error("a volume named {0} exists already; choose another name")]
     NameTaken(String),
     #[error(

@@ -27,6 +27,10 @@ impl Cluster {
     /// The next steps of repair, at most one transaction's worth. Ask again once they are applied, after
     /// each report with news, and now and then.
     pub fn repair(&self, now: Time) -> Vec<Change> {
+        let verified = self.verifications(now);
+        if !verified.is_empty() {
+            return verified;
+        }
         let finished: Vec<_> = self.finished_moves(now).take(TRANSACTION_OPS).collect();
         let needs = self.needs(now);
         if !finished.is_empty() || needs.is_empty() {

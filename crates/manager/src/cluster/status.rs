@@ -64,7 +64,7 @@ impl Cluster {
         }
         let missed = |node: &Node| node.live(now).is_none() && !node.chunks.is_empty();
         let ailing = present().any(|(_, node)| missed(node)) || live().any(|heard| heard.report.full);
-        Status {
+        let mut status = Status {
             health: match chunks {
                 ChunkCounts { leaderless: 1.., .. } => Health::Unavailable,
                 ChunkCounts { degraded: 0, .. } if !ailing => Health::Ok,
@@ -80,7 +80,9 @@ impl Cluster {
             copy_bytes_left,
             repair: None,
             problems,
-        }
+        };
+        self.add_metadata_problem(now, &mut status);
+        status
     }
 
     fn stall(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> Stall {

@@ -26,17 +26,22 @@ impl Cluster {
         if !(MIN_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&chunk_size) || !chunk_size.is_multiple_of(MIB) {
             return Err(Rejection::BadChunkSize);
         }
-        let last = self.volumes.keys().next_back().max(self.deleted.last());
-        let id = VolumeId(last.map_or(1, |last| last.0 + 1));
         let record = VolumeRecord {
             name,
             size_bytes: size,
             chunk_bytes: chunk_size,
-            epoch: Epoch(0),
+            epoch: Epoch::default(),
             owner: None,
             token,
         };
-        self.grow(now, id, record, 0)
+        self.grow(now, self.next_volume_id(), record, 0)
+    }
+
+    /// The id of the next volume. Ids are counted from the timeline's, which is random.
+    pub fn next_volume_id(&self) -> VolumeId {
+        let ids = (self.timelines.current().0 + 1..).map(VolumeId);
+        let mut unused = ids.skip(self.volumes.len() + self.deleted.len()).filter(|&id| self.is_unknown(id));
+        unused.next().expect("there are more ids than volumes")
     }
 
     /// Grows a volume. Its new chunks begin in its present epoch, so they refuse earlier owners (C6).
@@ -46,14 +51,18 @@ impl Cluster {
         if size_bytes < volume.record.size_bytes {
             return Err(Rejection::Shrinks(volume.record.size_bytes));
         }
+        self.check_confirmed(id)?;
         self.grow(now, id, VolumeRecord { size_bytes, ..volume.record.clone() }, volume.chunks.len() as u32)
     }
 
     /// Deletes a volume. Nodes destroy its replicas as they report them.
     pub fn delete(&self, name: &str, force: bool) -> Result<Vec<Change>, Rejection> {
         let id = self.lookup(name)?;
-        match &self.volumes[&id].record.owner {
+        match &self.with_reported_owner(id).owner {
             Some(owner) if !force => Err(Rejection::Owned { volume: name.into(), owner: owner.name.clone() }),
+            None if !force && self.check_confirmed(id) == Err(Rejection::Unconfirmed) => {
+                Err(Rejection::Unconfirmed)
+            }
             _ => Ok(vec![Change::Deleted(id)]),
         }
     }
@@ -62,17 +71,19 @@ impl Cluster {
     /// any other decision, so that every chunk is either in its layout or founded in its epoch.
     pub fn attach(&self, name: &str, request: &Attach) -> Result<Vec<Change>, Rejection> {
         let id = self.lookup(name)?;
-        let record = &self.volumes[&id].record;
+        let record = &self.with_reported_owner(id);
         if request.owner.name.len() > 2 * MAX_NAME_BYTES {
             return Err(Rejection::BadName);
         }
+        self.check_confirmed(id)?;
         match &record.owner {
             Some(owner) if *owner == request.owner => Ok(Vec::new()),
             Some(owner) if !request.force => {
                 Err(Rejection::Owned { volume: name.into(), owner: owner.name.clone() })
             }
             _ => {
-                let (epoch, owner) = (record.epoch.next(), Some(request.owner.clone()));
+                let epoch = Epoch { timeline: self.timelines.current(), ..record.epoch.next() };
+                let owner = Some(request.owner.clone());
                 Ok(vec![Change::Volume(id, VolumeRecord { epoch, owner, ..record.clone() })])
             }
         }

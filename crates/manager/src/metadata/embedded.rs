@@ -1,8 +1,9 @@
 //! The store for one machine: a redb file, which one process opens at a time.
 
+use std::io::ErrorKind::{InvalidData, UnexpectedEof};
 use std::path::Path;
 
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 
 use super::{Entry, Op, Store, StoreError, Transaction, prefix_end};
 
@@ -15,16 +16,33 @@ const REVISION: TableDefinition<(), u64> = TableDefinition::new("revision");
 pub struct Embedded(Database);
 
 impl Embedded {
-    /// Opens the file, or makes it.
+    /// Opens the file and verifies all of it, or makes it.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         let open = || -> Result<Self, redb::Error> {
-            let database = Database::builder().set_cache_size(16 << 20).create(path)?;
-            let write = database.begin_write()?;
+            let mut database = Database::builder().set_cache_size(16 << 20).create(path)?;
+            database.check_integrity()?;
+            let embedded = Self(database);
+            let write = embedded.begin_write()?;
             write.open_table(KEYS)?;
             write.commit()?;
-            Ok(Self(database))
+            Ok(embedded)
         };
-        open().map_err(|error| StoreError(format!("cannot open {}: {error}", path.display())))
+        open().map_err(|error| match error {
+            redb::Error::DatabaseAlreadyOpen => {
+                StoreError(format!("another process has {} open", path.display()))
+            }
+            redb::Error::Io(error) if !matches!(error.kind(), InvalidData | UnexpectedEof) => {
+                StoreError(format!("cannot open {}: {error}", path.display()))
+            }
+            error => StoreError::damaged(format_args!("{}: {error}", path.display())),
+        })
+    }
+
+    /// With one phase, redb cannot tell a damaged commit from a torn one, and goes back to the one before.
+    fn begin_write(&self) -> Result<WriteTransaction, redb::Error> {
+        let mut write = self.0.begin_write()?;
+        write.set_two_phase_commit(true);
+        Ok(write)
     }
 
     fn range(&self, start: &str, end: &str) -> Result<Vec<Entry>, redb::Error> {
@@ -38,7 +56,7 @@ impl Embedded {
     }
 
     fn write(&self, transaction: &Transaction) -> Result<Option<u64>, redb::Error> {
-        let write = self.0.begin_write()?;
+        let write = self.begin_write()?;
         let (mut keys, mut counter) = (write.open_table(KEYS)?, write.open_table(REVISION)?);
         for (key, expected) in &transaction.guards {
             if keys.get(key.as_str())?.map_or(0, |stored| stored.value().0) != *expected {

@@ -3,6 +3,7 @@
 mod embedded;
 mod etcd;
 pub(crate) mod schema;
+pub(crate) mod state;
 
 use parvol_types::limits::{TRANSACTION_BYTES, TRANSACTION_OPS};
 
@@ -13,6 +14,12 @@ pub use self::etcd::Etcd;
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct StoreError(pub String);
+
+impl StoreError {
+    fn damaged(what: impl std::fmt::Display) -> Self {
+        Self(format!("the metadata is damaged ({what}); stop every manager and run `parvol manager recover`"))
+    }
+}
 
 /// One key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,7 +57,9 @@ impl Transaction {
             Op::Put(key, value) => key.len() + value.len(),
             Op::Clear(prefix) => 2 * prefix.len(),
         };
-        if self.ops.len() > TRANSACTION_OPS || self.ops.iter().map(size).sum::<usize>() > TRANSACTION_BYTES {
+        if self.ops.len() > TRANSACTION_OPS + 1
+            || self.ops.iter().map(size).sum::<usize>() > TRANSACTION_BYTES
+        {
             return Err(StoreError("the change is too large for one metadata transaction".into()));
         }
         Ok(())

@@ -1,10 +1,13 @@
-//! Which key holds what. A value is a format byte and then postcard.
+//! Which key holds what. A value is a format byte, a CRC-32C of the key and the rest, and then postcard.
 //!
 //! ```text
 //! seat                              the cluster's identity, and the active manager
 //! challenge                         a standby's doubt that the active manager lives
+//! head                              the revision, and a checksum of all under state/
 //! state/deleted/VOLUME
 //! state/node/NODE
+//! state/outdated                    present once a node has shown that the metadata is old
+//! state/timeline/FIRST_REVISION
 //! state/volume/VOLUME/0             the volume
 //! state/volume/VOLUME/1/FIRST       a run of chunks, as founded
 //! state/volume/VOLUME/2/INDEX       a chunk that has changed since
@@ -21,22 +24,36 @@ use crate::cluster::Change;
 pub const SEAT: &str = "seat";
 pub const CHALLENGE: &str = "challenge";
 pub const STATE: &str = "state/";
+pub const HEAD: &str = "head";
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, vec![FORMAT]).expect("records serialise")
+pub fn put(key: String, value: &impl Serialize) -> Op {
+    let body = postcard::to_stdvec(value).expect("records serialise");
+    let value = [&[FORMAT][..], &checksum(&key, &body), &body].concat();
+    Op::Put(key, value)
 }
 
 pub fn decode<T: DeserializeOwned>(entry: &Entry) -> Result<T, StoreError> {
-    let value = entry.value.strip_prefix(&[FORMAT]).and_then(|bytes| postcard::from_bytes(bytes).ok());
+    let parts = entry.value.get(1..).and_then(<[u8]>::split_first_chunk);
+    let Some((_, body)) = parts.filter(|(sum, body)| **sum == checksum(&entry.key, body)) else {
+        return Err(StoreError::damaged(format_args!("{:?} fails its checksum", entry.key)));
+    };
+    let value = postcard::from_bytes(body).ok().filter(|_| entry.value[0] == FORMAT);
     value.ok_or_else(|| {
-        StoreError(format!("the metadata at {} is damaged, or from a newer parvol", entry.key))
+        StoreError::damaged(format_args!("{:?} is unreadable, or from a newer parvol", entry.key))
     })
 }
 
+fn checksum(key: &str, body: &[u8]) -> [u8; 4] {
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    digest.update(key.as_bytes());
+    digest.update(body);
+    (digest.finalize() as u32).to_le_bytes()
+}
+
 pub fn ops(changes: &[Change]) -> Vec<Op> {
-    let under = |volume: VolumeId| format!("{STATE}volume/{:010}/", volume.0);
+    let under = |volume: VolumeId| format!("{STATE}volume/{:020}/", volume.0);
     let mut ops = Vec::with_capacity(changes.len());
     for change in changes {
         let key = match change {
@@ -44,12 +61,14 @@ pub fn ops(changes: &[Change]) -> Vec<Op> {
             Change::Volume(id, _) => format!("{}0", under(*id)),
             Change::Founded(first, _) => format!("{}1/{:010}", under(first.volume), first.index),
             Change::Chunk(chunk, _) => format!("{}2/{:010}", under(chunk.volume), chunk.index),
+            Change::Timeline(timeline) => format!("{STATE}timeline/{:020}", timeline.first_revision),
+            Change::Outdated(_) => format!("{STATE}outdated"),
             Change::Deleted(id) => {
                 ops.push(Op::Clear(under(*id)));
-                format!("{STATE}deleted/{:010}", id.0)
+                format!("{STATE}deleted/{:020}", id.0)
             }
         };
-        ops.push(Op::Put(key, encode(change)));
+        ops.push(put(key, change));
     }
     ops
 }

@@ -81,7 +81,7 @@ pub(super) async fn keep_to_roles(
 fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bool {
     match (route, role) {
         ("/v1/ping" | "/v1/cluster", _) => true,
-        ("/v1/heartbeats", role) => matches!(role, Role::Node(_)),
+        ("/v1/heartbeats" | "/v1/inventories", role) => matches!(role, Role::Node(_)),
         ("/v1/nodes/{id}/orders" | "/v1/nodes/{id}/farewell", role) => {
             node.map(Role::Node).as_ref() == Some(role)
         }

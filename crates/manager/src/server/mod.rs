@@ -3,6 +3,7 @@
 mod access;
 mod door;
 mod exporter;
+mod recovery;
 mod routes;
 mod seat;
 mod tenure;
@@ -20,6 +21,7 @@ use parvol_types::limits::TRANSACTION_OPS;
 use tokio::runtime::Runtime;
 
 pub use self::exporter::export;
+pub use self::recovery::{Recovery, RecoveryError};
 use self::seat::{Seat, VIGIL};
 use self::tenure::{Denial, Tenure, lock};
 pub use self::window::Window;

@@ -30,7 +30,7 @@ use crate::api::{Failure, LONG_POLL, Tag};
 use crate::cluster::{Change, Cluster, Rejection, Topic};
 use crate::metrics::{self, Page};
 
-type Answer = Result<Response, Denial>;
+pub(super) type Answer = Result<Response, Denial>;
 type Routes = OpenApiRouter<Arc<Manager>>;
 
 #[derive(OpenApi)]
@@ -69,8 +69,9 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
 fn describe_failures(description: &mut openapi::OpenApi) {
     let failure = ResponseBuilder::new()
         .description(
-            "403: not for this credential. 404: no such volume or node. 409: refused. 503: ask another \
-             manager. A request that cannot be parsed gets another 4xx, in plain text.",
+            "403: not for this credential. 404: no such volume or node. 409: refused. 425: ask again \
+             shortly. 503: ask another manager. A request that cannot be parsed gets \
+             another 4xx, in plain text.",
         )
         .content("application/json", Content::new(Some(Ref::from_schema_name("Failure"))))
         .build();
@@ -101,6 +102,12 @@ impl Active {
         Ok(self)
     }
 
+    /// For a request that old or empty metadata would answer wrongly.
+    fn current(self) -> Result<Self, Denial> {
+        self.0.read(Cluster::check_metadata)?;
+        self.informed()
+    }
+
     async fn block<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Tenure) -> Result<T, Denial> + Send + 'static,
@@ -119,7 +126,7 @@ impl Active {
 
     /// Waits until the topic's edition is not `seen`, and gives it. Whatever is read next is no older.
     async fn news(&self, topic: Topic, seen: Tag) -> Result<Option<Tag>, Denial> {
-        let tenure = self.0.seat.tenure;
+        let tenure = self.0.seat.timeline.0;
         if seen == Tag::default() {
             // The caller has just started, and cannot tell a deposed manager's word from the latest.
             self.block(Tenure::confirm).await?;
@@ -153,15 +160,15 @@ fn json(value: impl Serialize) -> Answer {
     Ok(Json(value).into_response())
 }
 
-fn pack(value: impl Serialize) -> Answer {
+pub(super) fn pack(value: impl Serialize) -> Answer {
     Ok(postcard::to_stdvec(&value).expect("answers serialise").into_response())
 }
 
-fn unpack<T: DeserializeOwned>(body: &[u8]) -> Option<T> {
+pub(super) fn unpack<T: DeserializeOwned>(body: &[u8]) -> Option<T> {
     postcard::from_bytes(body).ok()
 }
 
-fn garbled() -> Response {
+pub(super) fn garbled() -> Response {
     failure(StatusCode::BAD_REQUEST, "the request is garbled; run the same version of parvol everywhere")
 }
 
@@ -175,6 +182,7 @@ impl IntoResponse for Denial {
         let status = match self {
             Self::Rejected(NoSuchVolume(_) | NoSuchNode(_) | VolumeGone) => StatusCode::NOT_FOUND,
             Self::Rejected(Rejection::Forbidden) => StatusCode::FORBIDDEN,
+            Self::Rejected(Rejection::Unconfirmed) => StatusCode::TOO_EARLY,
             Self::Rejected(_) => StatusCode::CONFLICT,
             Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         };

@@ -9,10 +9,10 @@ use std::thread;
 use std::time::Duration;
 
 use parvol_tls::Credential;
-use parvol_types::ClusterId;
+use parvol_types::{ClusterId, TimelineId};
 use serde::{Deserialize, Serialize};
 
-use crate::metadata::schema::{self, CHALLENGE, SEAT};
+use crate::metadata::schema::{self, CHALLENGE, HEAD, SEAT, STATE};
 use crate::metadata::{Op, Store, StoreError, Transaction};
 use crate::remote::Managers;
 
@@ -25,6 +25,7 @@ const GRACE: Duration = Duration::from_millis(1250);
 struct Holder {
     cluster: ClusterId,
     address: String,
+    timeline: TimelineId,
 }
 
 /// The right to decide, until someone else takes it.
@@ -33,6 +34,13 @@ pub struct Seat {
     pub cluster: ClusterId,
     /// The revision at which it was taken.
     pub tenure: u64,
+    /// Tells two holders apart even if a restored store gives them the same revision.
+    pub timeline: TimelineId,
+}
+
+/// Volume ids are counted from it, and at 52 bits they stay exact in any JSON parser.
+pub fn random_timeline() -> TimelineId {
+    TimelineId(rand::random_range(1..1 << 52))
 }
 
 impl Seat {
@@ -45,9 +53,10 @@ impl Seat {
     ) -> Result<Result<Self, String>, StoreError> {
         let entry = store.get(SEAT)?;
         let mut guards = vec![(SEAT.to_owned(), entry.as_ref().map_or(0, |entry| entry.revision))];
+        let timeline = random_timeline();
         let holder = match &entry {
             Some(entry) => schema::decode(entry)?,
-            None => Holder { cluster: ClusterId(rand::random()), address: address.to_owned() },
+            None => Holder { cluster: ClusterId(rand::random()), address: address.to_owned(), timeline },
         };
         if holder.address != address {
             if Managers::new(vec![holder.address.clone()]).with_credential(credential.cloned()).ping().is_ok()
@@ -67,27 +76,50 @@ impl Seat {
             thread::sleep(GRACE);
         }
         let cluster = holder.cluster;
-        let taken = schema::encode(&Holder { cluster, address: address.to_owned() });
-        let ops = vec![Op::Put(SEAT.into(), taken), Op::Put(CHALLENGE.into(), Vec::new())];
+        let taken = schema::put(SEAT.into(), &Holder { cluster, address: address.to_owned(), timeline });
+        let ops = vec![taken, Op::Put(CHALLENGE.into(), Vec::new())];
         let tenure = store.commit(&Transaction { guards, ops })?;
-        Ok(tenure.map(|tenure| Self { cluster, tenure }).ok_or(holder.address))
+        Ok(tenure.map(|tenure| Self { cluster, tenure, timeline }).ok_or(holder.address))
+    }
+
+    /// The seat's revision, and unless it is empty or damaged, its cluster and its holder's address.
+    pub fn inspect(store: &dyn Store) -> Result<(u64, Option<(ClusterId, String)>), StoreError> {
+        let Some(entry) = store.get(SEAT)? else { return Ok((0, None)) };
+        Ok((entry.revision, schema::decode(&entry).ok().map(|it: Holder| (it.cluster, it.address))))
+    }
+
+    /// Takes the seat if it still has this revision, deletes every record, and leaves the head invalid.
+    pub fn take_and_clear(
+        store: &dyn Store,
+        revision: u64,
+        cluster: ClusterId,
+        address: &str,
+    ) -> Result<Option<Self>, StoreError> {
+        let timeline = random_timeline();
+        let taken = schema::put(SEAT.into(), &Holder { cluster, address: address.to_owned(), timeline });
+        let ops = vec![taken, Op::Put(HEAD.into(), Vec::new()), Op::Clear(STATE.into())];
+        let tenure = store.commit(&Transaction { guards: vec![(SEAT.into(), revision)], ops })?;
+        Ok(tenure.map(|tenure| Self { cluster, tenure, timeline }))
     }
 
     /// Whether nobody had taken the seat at some moment during this call.
     pub fn is_held(self, store: &dyn Store) -> Result<bool, StoreError> {
-        Ok(store.get(SEAT)?.is_some_and(|entry| entry.revision == self.tenure))
+        let entry = store.get(SEAT)?.filter(|entry| entry.revision == self.tenure);
+        Ok(entry
+            .is_some_and(|entry| schema::decode(&entry).is_ok_and(|it: Holder| it.timeline == self.timeline)))
     }
 
     /// Answers any challenge. Gives whether the seat is still held.
     pub fn defend(self, store: &dyn Store) -> Result<bool, StoreError> {
         if store.get(CHALLENGE)?.is_some_and(|entry| !entry.value.is_empty()) {
-            return Ok(self.commit(store, vec![Op::Put(CHALLENGE.into(), Vec::new())])?.is_some());
+            let ops = vec![Op::Put(CHALLENGE.into(), Vec::new())];
+            return Ok(store.commit(&Transaction { guards: vec![self.guard()], ops })?.is_some());
         }
         self.is_held(store)
     }
 
-    /// Gives the revision, or `None` if the seat has been taken.
-    pub fn commit(self, store: &dyn Store, ops: Vec<Op>) -> Result<Option<u64>, StoreError> {
-        store.commit(&Transaction { guards: vec![(SEAT.into(), self.tenure)], ops })
+    /// The guard of every transaction of its holder.
+    pub fn guard(self) -> (String, u64) {
+        (SEAT.into(), self.tenure)
     }
 }

@@ -15,7 +15,8 @@ use super::seat::Seat;
 use super::watch::Watch;
 use crate::api::{HEARTBEAT, Heard, Heartbeat};
 use crate::cluster::{Change, Cluster, Policy, Rejection, Topic};
-use crate::metadata::{Store, StoreError, schema};
+use crate::metadata::state::{Scan, Stored};
+use crate::metadata::{Store, StoreError};
 
 /// The least pause between two rounds of planning, in which reports gather.
 const PLANNING_PAUSE: Duration = Duration::from_millis(5);
@@ -40,7 +41,7 @@ pub struct Tenure {
     began: Instant,
     cluster: Mutex<Cluster>,
     /// Held from a decision until it is applied. Reports and reads go on while the store works.
-    deciding: Mutex<()>,
+    deciding: Mutex<Stored>,
     edits: Mutex<Vec<(NodeId, Edit)>>,
     editions: Mutex<HashMap<Topic, watch::Sender<u64>>>,
     nudge: SyncSender<()>,
@@ -48,27 +49,31 @@ pub struct Tenure {
 }
 
 impl Tenure {
-    /// Reads the whole state. Gives `None` if the seat was lost meanwhile, since the scan may be torn.
+    /// Reads the whole state and begins a timeline. Gives `None` if the seat was lost meanwhile, since the
+    /// scan may be torn.
     pub fn load(
         store: Arc<dyn Store>,
         seat: Seat,
         policy: Policy,
         nudge: SyncSender<()>,
     ) -> Result<Option<Self>, StoreError> {
-        let entries = store.scan(schema::STATE)?;
+        let scan = Scan::read(&*store)?;
         if !seat.is_held(&*store)? {
             return Ok(None);
         }
-        let changes = entries.iter().map(schema::decode).collect::<Result<Vec<Change>, _>>()?;
+        let (mut stored, changes) = scan.check(seat.cluster)?;
         let mut cluster = Cluster::new(seat.cluster, policy, Time::default());
-        cluster.apply(seat.tenure, changes);
+        cluster.apply(stored.revision(), changes);
+        let changes = cluster.begin_timeline(seat.timeline);
+        let Some(revision) = stored.commit(&*store, seat.guard(), &changes)? else { return Ok(None) };
+        cluster.apply(revision, changes);
         Ok(Some(Self {
             seat,
             watch: Watch::default(),
             store,
             began: Instant::now(),
             cluster: Mutex::new(cluster),
-            deciding: Mutex::default(),
+            deciding: Mutex::new(stored),
             edits: Mutex::default(),
             editions: Mutex::default(),
             nudge,
@@ -100,13 +105,33 @@ impl Tenure {
         result
     }
 
-    /// Makes a decision, stores it, applies it, and reads the outcome before any other decision. Blocks.
+    /// Makes a decision that was asked for, stores it, applies it, and reads the outcome before any other
+    /// decision. Blocks.
     pub fn decide<T>(
         &self,
         decide: impl FnOnce(&Cluster, Time) -> Result<Vec<Change>, Rejection>,
         outcome: impl FnOnce(&mut Cluster, Time) -> Result<T, Rejection>,
     ) -> Result<T, Denial> {
-        let _deciding = lock(&self.deciding);
+        let mut stores_something = false;
+        let decide = |cluster: &Cluster, now| {
+            cluster.check_metadata(now)?;
+            decide(cluster, now).inspect(|changes| stores_something = !changes.is_empty())
+        };
+        let answer = self.carry_out(decide, outcome);
+        // A transaction proves that this manager is active. Without one, the answer may be out of date.
+        if !stores_something {
+            self.confirm()?;
+        }
+        answer
+    }
+
+    /// The same without the checks, for a caller that makes them itself.
+    fn carry_out<T>(
+        &self,
+        decide: impl FnOnce(&Cluster, Time) -> Result<Vec<Change>, Rejection>,
+        outcome: impl FnOnce(&mut Cluster, Time) -> Result<T, Rejection>,
+    ) -> Result<T, Denial> {
+        let mut stored = lock(&self.deciding);
         if self.has_ended() {
             return Err(deposed());
         }
@@ -114,9 +139,12 @@ impl Tenure {
         if !changes.is_empty() {
             // After a transaction in doubt, memory may differ from the store. Taking the seat anew settles it.
             let start = Instant::now();
-            let stored = self.seat.commit(&*self.store, schema::ops(&changes));
+            let committed = stored.commit(&*self.store, self.seat.guard(), &changes);
             lock(&self.watch.decisions).record(start.elapsed());
-            let revision = self.or_end(stored)?;
+            let revision = self.or_end(committed)?;
+            if let [Change::Outdated(node)] = changes[..] {
+                tracing::error!("{}", Rejection::Outdated(node));
+            }
             self.update(|cluster, _| cluster.apply(revision, changes));
         }
         Ok(self.update(outcome)?)
@@ -132,9 +160,12 @@ impl Tenure {
         let (sender, answers) = mpsc::channel();
         let edit = move |cluster: &Cluster, now| {
             let mut changes = Vec::new();
-            let answer = edit(cluster, now).map(|mut made| {
-                changes.append(&mut made.0);
-                made.1
+            let answer = edit(cluster, now).and_then(|(made, answer)| {
+                if !made.is_empty() {
+                    cluster.check_metadata(now)?;
+                }
+                changes = made;
+                Ok(answer)
             });
             sender.send(answer).ok();
             changes
@@ -147,8 +178,10 @@ impl Tenure {
         };
         // The answer is looked for between decisions, when whatever was decided has been stored.
         loop {
-            if let Some(answer) = self.decide(waiting, |_, _| answers.try_recv().ok().transpose())? {
-                return Ok(answer);
+            if let Some(answer) = self.carry_out(waiting, |_, _| Ok(answers.try_recv().ok()))? {
+                // It may have stored nothing, as when there is no mark to take.
+                self.confirm()?;
+                return Ok(answer?);
             }
         }
     }
@@ -157,13 +190,17 @@ impl Tenure {
     pub fn hear(&self, beat: Box<Heartbeat>) -> Result<Heard, Box<Heartbeat>> {
         self.update(|cluster, now| match cluster.admit(now, &beat) {
             Ok(changes) if changes.is_empty() => Ok(cluster.hear(now, *beat)),
+            Err(Rejection::ForeignDisk(node)) => {
+                cluster.note_foreign(now, node);
+                Err(beat)
+            }
             _ => Err(beat),
         })
     }
 
     /// Takes in any heartbeat. Blocks.
     pub fn admit(&self, beat: &Heartbeat) -> Result<Heard, Denial> {
-        self.decide(
+        self.carry_out(
             |cluster, now| cluster.admit(now, beat),
             |cluster, now| Ok(cluster.hear(now, beat.clone())),
         )
@@ -190,7 +227,7 @@ impl Tenure {
             let plan = |cluster: &Cluster, now| {
                 let start = Instant::now();
                 let mut changes = Vec::new();
-                if !cluster.is_warming_up(now) {
+                if !cluster.is_warming_up(now) && cluster.check_metadata(now).is_ok() {
                     changes = cluster.repair(now);
                     if changes.is_empty() && balanced_at.replace(cluster.stirs()) != Some(cluster.stirs()) {
                         changes = cluster.balance(now);
@@ -199,7 +236,7 @@ impl Tenure {
                 spent = start.elapsed();
                 Ok(changes)
             };
-            self.decide(plan, |_, _| Ok(())).ok();
+            self.carry_out(plan, |_, _| Ok(())).ok();
             thread::sleep(PLANNING_PAUSE.max(4 * spent));
             nudged.recv_timeout(HEARTBEAT / 2).ok();
         }

@@ -60,7 +60,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         cluster: None,
         disk,
         trust: TrustId(disk.0),
-        revision: 0,
+        version: Default::default(),
         capacity_bytes: 4000 * GIB,
         used_bytes: 0,
         reserve_bytes: 0,
@@ -212,7 +212,7 @@ impl World {
         if orders.disk != disk.id {
             return;
         }
-        *obeyed = (disk.id, orders.revision);
+        *obeyed = (disk.id, orders.version.revision);
         for (chunk, replica) in orders.removals {
             let is_deleted = self.cluster.attachment(self.now, chunk.volume).is_err();
             assert!(
@@ -284,6 +284,7 @@ impl World {
         let mut beat = heartbeat(id, node.location.clone(), node.disk.id);
         (beat.report.trust, beat.report.capacity_bytes) = (node.trust, node.capacity_bytes);
         beat.report.full = node.full;
+        beat.report.version.revision = node.obeyed.1;
         for (&chunk, held) in &node.disk.replicas {
             let (reached, in_sync) = (&self.groups[&chunk].reached, self.in_sync(chunk));
             let leader =
@@ -304,6 +305,7 @@ impl World {
                 term,
                 suspect: node.suspect,
                 leading,
+                newest: Default::default(),
             });
         }
         beat

@@ -22,7 +22,7 @@ const NONE: Budget = Budget {
 };
 
 const fn write(epoch: u64, first: u64, count: u64) -> Deed {
-    Deed::Issue(Epoch(epoch), Job::Write(sectors(first, count)))
+    Deed::Issue(Epoch::new(epoch), Job::Write(sectors(first, count)))
 }
 
 /// The second is disjoint from the first, and the third overlaps it.

@@ -190,7 +190,8 @@ impl Game {
         let Some(process) = &host.process else { return prods };
         let group = &process.group;
         if left.reads > 0 && group.is_serving() {
-            let owners = (1..=world.owners.latest().0).map(Epoch).filter(|&it| world.owners.is_attached(it));
+            let owners =
+                (1..=world.owners.latest().number).map(Epoch::new).filter(|&it| world.owners.is_attached(it));
             prods.extend(owners.map(|epoch| Prod::Read(epoch, at)));
         }
         if left.elections > 0 && !group.is_serving() {

@@ -153,7 +153,7 @@ fn a_fenced_gateway_tells_old_clients_and_new_ones() {
     let mut rig = Rig::new(1);
     let conn = rig.connect();
     rig.prove_alive(conn, 0);
-    rig.script.chunks[0].epoch = Epoch(2);
+    rig.script.chunks[0].epoch = Epoch::new(2);
     for bytes in [write(7, 0, 512, 1), command(0, READ, 7, CHUNK, 512), command(0, FLUSH, 7, 0, 0)] {
         rig.send(conn, &bytes);
         assert_eq!(rig.reply(conn), (7, 1));

@@ -43,7 +43,7 @@ pub struct Rig {
 impl Rig {
     pub fn new(seed: u64) -> Self {
         let script = Script::new(seed, 3);
-        let volume = Volume::attach(script.layout(3), Epoch(1), Options::default()).unwrap();
+        let volume = Volume::attach(script.layout(3), Epoch::new(1), Options::default()).unwrap();
         let gateway_net = script.world.host([10, 0, 1, 1]).listen(10809);
         let clients = script.world.host([10, 0, 2, 1]).start();
         Self { script, gateway: Gateway::new("disk", volume), gateway_net, clients }

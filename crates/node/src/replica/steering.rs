@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use parvol_consensus::{Group, Links};
-use parvol_types::control::{ReplicaReport, Target};
+use parvol_types::control::{Newest, ReplicaInventory, ReplicaReport, Target};
 use parvol_types::limits::{MAX_REQUEST_BYTES, space_for_entry};
 use parvol_types::{ChunkId, NodeId, ReplicaId, Term, Time};
 
 use super::Replica;
 use crate::host::{Host, Turn};
+use crate::saved::MetadataCopy;
 
 /// A node must have been back, and a leader in office, this long before the leadership is evened out.
 const HAND_OVER_AFTER: Duration = Duration::from_secs(2);
@@ -19,7 +20,8 @@ const VOLUNTEER_STAYS: Duration = Duration::from_secs(60);
 const HEAD_START: Duration = Duration::from_secs(1);
 
 pub(super) struct Steering {
-    generation: Option<u64>,
+    target: Option<Target>,
+    pub metadata: MetadataCopy,
     preferred_leader: Option<ReplicaId>,
     hand_over_at: Time,
     head_start_ends: Time,
@@ -27,16 +29,18 @@ pub(super) struct Steering {
 }
 
 impl Steering {
-    pub fn new(chunk: ChunkId, group: &Group, now: Time) -> Self {
+    pub fn new(chunk: ChunkId, group: &Group, metadata: MetadataCopy, now: Time) -> Self {
         let report = ReplicaReport {
             chunk,
             replica: group.id(),
             term: group.term(),
             suspect: group.is_suspect(),
             leading: None,
+            newest: newest(group, None, &metadata),
         };
         Self {
-            generation: None,
+            target: None,
+            metadata,
             preferred_leader: None,
             hand_over_at: Time::default(),
             head_start_ends: now + HEAD_START,
@@ -57,14 +61,26 @@ impl Steering {
 
 impl Replica {
     pub fn is_steered(&self, target: &Target, preferred_leader: Option<ReplicaId>) -> bool {
-        (self.steering.generation, self.steering.preferred_leader)
-            == (Some(target.generation), preferred_leader)
+        (self.steering.target.as_ref(), self.steering.preferred_leader) == (Some(target), preferred_leader)
     }
 
     pub fn steer(&mut self, target: Target, preferred_leader: Option<ReplicaId>) {
-        (self.steering.generation, self.steering.preferred_leader) =
-            (Some(target.generation), preferred_leader);
+        (self.steering.target, self.steering.preferred_leader) = (Some(target.clone()), preferred_leader);
         self.group.set_target(target);
+    }
+
+    pub fn metadata(&self) -> &MetadataCopy {
+        &self.steering.metadata
+    }
+
+    pub fn set_metadata(&mut self, metadata: MetadataCopy) {
+        self.steering.metadata = metadata;
+        self.group.request_save();
+    }
+
+    pub fn inventory(&self) -> ReplicaInventory {
+        let (members, record) = (self.group.latest_members(), self.steering.metadata.record.clone());
+        ReplicaInventory { record, generation: members.generation, members: members.all().collect() }
     }
 
     pub(super) fn volunteer(&mut self, host: &Host) {
@@ -114,6 +130,7 @@ impl Replica {
             term: group.term(),
             suspect: group.is_suspect(),
             leading: group.report(links),
+            newest: newest(group, self.steering.target.as_ref(), &self.steering.metadata),
             ..*old
         };
         if old.suspect && !new.suspect {
@@ -128,5 +145,13 @@ impl Replica {
             leading.copy_bytes_left = self.copy_bytes_left();
         }
         report
+    }
+}
+
+fn newest(group: &Group, target: Option<&Target>, metadata: &MetadataCopy) -> Newest {
+    Newest {
+        epoch: group.ledger().epoch,
+        generation: group.latest_members().generation.max(target.map_or(0, |target| target.generation)),
+        volume_bytes: metadata.volume_bytes,
     }
 }

@@ -11,7 +11,9 @@ use parvol_types::control::{
     Assignment, Founding, Layout, NodeAddress, NodeCounters, NodeReport, Orders, Target,
 };
 use parvol_types::limits::{MIB, MIN_CHUNK_BYTES};
-use parvol_types::{ChunkId, ClusterId, Epoch, NodeId, Range, ReplicaId, Time, TrustId, VolumeId};
+use parvol_types::{
+    ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, Time, TrustId, VolumeId,
+};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -71,7 +73,7 @@ impl Cluster {
         let mut config = Config::new(NodeId(0), Ordering::Parallel);
         tune(&mut config);
         let mut cluster = Self {
-            volume: Volume::attach(layout(&machines, chunks), Epoch(1), Default::default()).unwrap(),
+            volume: Volume::attach(layout(&machines, chunks), Epoch::new(1), Default::default()).unwrap(),
             net: world.host([10, 0, 1, 1]).start(),
             world,
             machines,
@@ -123,14 +125,18 @@ impl Cluster {
                 chunk_bytes: MIN_CHUNK_BYTES,
                 replica: machine.member,
                 trust: machine.trust.unwrap(),
-                founding: Founding { voters: (0..3).map(founder).collect(), epoch: Epoch(0) },
+                founding: Founding { voters: (0..3).map(founder).collect(), epoch: Epoch::new(0) },
                 target: target.clone(),
                 preferred_leader: Some(target.voters[0]),
+                volume_bytes: u64::from(self.chunks) * MIN_CHUNK_BYTES,
+                record: Vec::new(),
             };
             let orders = Orders {
                 cluster: ClusterId(1),
                 disk: node.report().disk,
-                revision: self.generation,
+                version: MetadataVersion { revision: self.generation, ..Default::default() },
+                ancestor: Default::default(),
+                record: Vec::new(),
                 assignments: (0..self.chunks).map(assignment).collect(),
                 removals: Vec::new(),
                 peers: peers.clone(),

@@ -53,6 +53,11 @@ impl Follower {
                     self.mailbox.send(News::Deleted);
                     return;
                 }
+                // The nodes store a new size within a few milliseconds.
+                Err(CallError::TooEarly(_)) => {
+                    thread::sleep(RETRY / 10);
+                    continue;
+                }
                 Err(_) => {
                     thread::sleep(RETRY);
                     continue;

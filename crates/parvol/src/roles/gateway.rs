@@ -15,6 +15,7 @@ use parvol_client::{Options, State, Volume};
 use parvol_io::{Reactor, now};
 use parvol_manager::api::{self, Attachment, GatewayReport, Owner};
 use parvol_manager::metrics::Page;
+use parvol_manager::remote::{CallError, Managers};
 use parvol_nbd::Gateway;
 use parvol_tls::{Callers, Shield};
 use parvol_types::access::VolumeKey;
@@ -100,7 +101,11 @@ pub fn serve(
 
     let name = format!("process {} on {}", std::process::id(), process::host_name());
     let request = api::Attach { owner: Owner { name, token: rand::random() }, force: options.force };
-    let Attachment { epoch, layout, grant, .. } = managers.attach(&options.name, &request)?;
+    let Some(Attachment { epoch, layout, grant, .. }) =
+        take_epoch(&managers, &options.name, &request, &news)?
+    else {
+        return Ok(());
+    };
     let volume = VolumeKey { cluster: layout.cluster, volume: layout.volume };
     // A Unix socket is private to its owner, whereas anyone on the machine can reach a port.
     let is_guarded = options.listen.is_some() && !global.insecure;
@@ -133,6 +138,27 @@ pub fn serve(
         warn!("the volume was not released, so the next attach will need --force: {error}");
     }
     served
+}
+
+/// Waits for as long as the manager waits for the volume's nodes. Gives `None` if told to stop first.
+fn take_epoch(
+    managers: &Managers,
+    name: &str,
+    request: &api::Attach,
+    news: &Receiver<News>,
+) -> Result<Option<Attachment>> {
+    let mut warned = false;
+    while !news.try_iter().any(|news| matches!(news, News::Stop)) {
+        match managers.attach(name, request) {
+            Err(CallError::TooEarly(_)) if warned => {}
+            Err(CallError::TooEarly(reason)) => {
+                warn!("the attachment waits: {reason}");
+                warned = true;
+            }
+            attachment => return Ok(Some(attachment?)),
+        }
+    }
+    Ok(None)
 }
 
 impl Session<'_> {

@@ -12,7 +12,7 @@ use parvol_types::limits::{
     CALLER_CONNECTIONS, CLIENT_UNSENT_BYTES, CREDENTIAL_CONNECTIONS, MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES,
     NBD_STRANGERS, STRANGERS,
 };
-use parvol_types::{ChunkId, Epoch, Range};
+use parvol_types::{ChunkId, Range};
 use parvol_wire::{Ask, Payload, Request, Response};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use rustls::{ClientConnection, StreamOwned};
@@ -157,16 +157,17 @@ fn an_owner_that_asks_for_much_and_reads_nothing_is_sent_little() {
     cluster.run("volume create other --size 384M --chunk-size 64M");
     let (key, admin) = (cluster.key("disk"), cluster.path("tls/admin"));
     let grant = cluster.take(&admin, "disk").unwrap().grant;
+    let epoch = grant.as_ref().unwrap().epoch;
     let mut deaf = Intruder::call(&cluster, load(&admin).client_config(), grant.as_ref(), as_user_of(key));
     let request = |index, ask| Request { tag: 1, chunk: ChunkId { volume: key.volume, index }, ask };
     let mut index = 0;
     wait_until("it owns a chunk that node 1 leads", || {
         index = (index + 1) % 6;
-        deaf.send(&request(index, Ask::Fence(Epoch(1))));
+        deaf.send(&request(index, Ask::Fence(epoch)));
         deaf.receive::<Response>().unwrap().answer.is_ok()
     });
 
-    let read = request(index, Ask::Read { epoch: Epoch(1), range: Range::new(0, MAX_REQUEST_BYTES) });
+    let read = request(index, Ask::Read { epoch, range: Range::new(0, MAX_REQUEST_BYTES) });
     let sent = || cluster.json("node list")[0]["counters"]["read_bytes"].as_u64().unwrap();
     deaf.stream.write_all(&parvol_wire::encode_head(&read, &Payload::EMPTY).repeat(256)).unwrap();
     wait_until("the node has answered some", || sent() > 0);

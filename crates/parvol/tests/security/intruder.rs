@@ -66,7 +66,7 @@ impl Cluster {
 
     pub fn key(&self, volume: &str) -> VolumeKey {
         let number = |report: &str, field: &str| self.json(report)[field].as_u64().unwrap();
-        let id = VolumeId(number(&format!("volume show {volume}"), "id") as u32);
+        let id = VolumeId(number(&format!("volume show {volume}"), "id"));
         VolumeKey { cluster: number("status", "cluster").into(), volume: id }
     }
 

@@ -29,7 +29,7 @@ fn ask(rng: &mut StdRng, epoch: Epoch, seq: u64) -> Ask {
         let usual = (seq + 1).saturating_sub(rng.random_range(0..4));
         Seq(number(rng, usual))
     };
-    let border = BorderId { epoch: Epoch(number(rng, epoch.0)), seq: near(rng) };
+    let border = BorderId { epoch: Epoch { number: number(rng, epoch.number), ..epoch }, seq: near(rng) };
     let op = match rng.random_range(0..11) {
         0 => return Ask::Read { epoch, range },
         1 => return Ask::Extents { epoch, range },

@@ -40,7 +40,7 @@ fn a_node_lets_a_client_in_only_with_a_valid_certificate_and_a_managers_grant_fo
         Intruder::call(&cluster, load(credential).client_config(), grant, as_user_of(volume)).gets_in()
     };
     let sign = |signer: &Path, volume, holder: &Path| {
-        Grant::sign(&load(signer), volume, Epoch(1), load(holder).certificate())
+        Grant::sign(&load(signer), volume, Epoch::new(1), load(holder).certificate())
     };
     let manager = cluster.path("tls/manager");
     assert!(enters(&client, Some(&granted), mine));
@@ -61,7 +61,7 @@ fn a_node_lets_a_client_in_only_with_a_valid_certificate_and_a_managers_grant_fo
     assert!(!enters(&cluster.issue("twin", "client mine"), Some(&granted), mine), "with a stolen grant");
     assert!(!enters(&cluster.issue("viewer", "viewer"), None, mine));
     let mut edited = granted.clone();
-    edited.epoch = Epoch(9);
+    edited.epoch = Epoch::new(9);
     assert!(!enters(&client, Some(&edited), mine), "with an edited grant");
     let signers = [cluster.path("tls/admin"), cluster.path("tls/node-2"), client.clone()];
     let managers =
@@ -77,23 +77,27 @@ fn an_owner_cannot_invent_an_epoch_or_touch_another_volume() {
     let (mine, theirs) = (cluster.key("mine"), cluster.key("theirs"));
     let client = cluster.issue("client", "client mine");
     let grant = cluster.take(&client, "mine").unwrap().grant;
+    let epoch = grant.as_ref().unwrap().epoch;
     let mut owner = Intruder::call(&cluster, load(&client).client_config(), grant.as_ref(), as_user_of(mine));
     let (invalid, range) = (Some(Err(Refusal::Invalid)), Range::new(0, 512));
     let asks = |epoch| {
         let zero = Command { epoch, seq: Seq(1), after: Default::default(), op: Op::Zero(range) };
         [Ask::Fence(epoch), Ask::Command(zero), Ask::Read { epoch, range }, Ask::Extents { epoch, range }]
     };
-    for (granted, invented) in asks(Epoch(1)).into_iter().zip(asks(Epoch(1000))) {
+    for (granted, invented) in asks(epoch).into_iter().zip(asks(Epoch { number: 1000, ..epoch })) {
         assert_ne!(owner.ask(mine.volume, granted.clone()).unwrap(), Err(Refusal::Invalid), "{granted:?}");
         assert_eq!(owner.ask(mine.volume, invented), invalid);
         assert_eq!(owner.ask(theirs.volume, granted), invalid);
+    }
+    for in_another_timeline in asks(Epoch::new(epoch.number)) {
+        assert_eq!(owner.ask(mine.volume, in_another_timeline), invalid);
     }
     assert_eq!(owner.ask(mine.volume, Ask::Digest { range }), invalid);
 
     let admin = load(&cluster.path("tls/admin"));
     let mut admin = Intruder::call(&cluster, admin.client_config(), None, as_user_of(mine));
     assert!(admin.ask(mine.volume, Ask::Digest { range }).unwrap().is_ok());
-    assert_eq!(admin.ask(mine.volume, Ask::Fence(Epoch(1000))), invalid);
+    assert_eq!(admin.ask(mine.volume, Ask::Fence(Epoch::new(1000))), invalid);
     // Had a fence of epoch 1000 been taken, epoch 2 would be shut out.
     qemu_io(&cluster.attach("mine", "--force").uri, &["write -P 1 0 4k", "read -P 1 0 4k"]);
 }
@@ -125,7 +129,7 @@ fn only_a_node_speaks_as_that_node() {
         cluster: None,
         disk: 1.into(),
         trust: 1.into(),
-        revision: 0,
+        version: Default::default(),
         capacity_bytes: 1 << 30,
         used_bytes: 0,
         reserve_bytes: 0,
@@ -181,7 +185,7 @@ fn a_manager_keeps_each_role_to_its_own_business() {
     let nobody = Owner { name: "an intruder".into(), token: 0 };
     assert_forbidden(managers.volume("theirs"));
     assert_forbidden(managers.layout(theirs, Tag::default()));
-    assert_forbidden(managers.release(theirs, Epoch(0)));
+    assert_forbidden(managers.release(theirs, Epoch::new(0)));
     assert_forbidden(managers.renew_grant(theirs, &nobody));
     let mine = cluster.take(&client, "mine").unwrap().layout.volume;
     assert_eq!(managers.renew_grant(mine, &nobody), Ok(None), "only the owner's grant is renewed");

@@ -126,7 +126,7 @@ fn first_beat(id: u32) -> Heartbeat {
         cluster: None,
         disk: u64::from(id).into(),
         trust: 1.into(),
-        revision: 0,
+        version: Default::default(),
         capacity_bytes: 7000 * GIB,
         used_bytes: rand::random_range(3000..4200) * GIB,
         reserve_bytes: 0,
@@ -173,6 +173,7 @@ fn obeyed(assignment: &Assignment) -> ReplicaReport {
         term: 1.into(),
         suspect: false,
         leading,
+        newest: Default::default(),
     }
 }
 

@@ -11,6 +11,7 @@ use super::{Active, Answer, Routes, garbled, json, pack, unpack};
 use crate::api::{Duty, Heartbeat, NodeView, Tag};
 use crate::cluster::{Cluster, Rejection, Topic};
 use crate::server::access::Caller;
+use crate::server::tenure::Denial;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -72,11 +73,12 @@ async fn orders(active: Active, Path(id): Path<NodeId>, Query(seen): Query<Tag>)
     if !active.0.read(|cluster, _| cluster.has(Topic::Orders(id))) {
         return Err(Rejection::NoSuchNode(id).into());
     }
+    active.0.read(Cluster::check_metadata)?;
     let tag = active.news(Topic::Orders(id), seen).await?;
     pack(tag.and_then(|tag| {
         let since = if seen.tenure == tag.tenure { seen.revision } else { 0 };
         let orders = active.0.read(|cluster, _| cluster.orders(id, since))?;
-        Some((Tag { revision: orders.revision, ..tag }, orders))
+        Some((Tag { revision: orders.version.revision, ..tag }, orders))
     }))
 }
 
@@ -94,5 +96,8 @@ async fn keep_farewell(active: Active, Path(id): Path<NodeId>, body: Bytes) -> A
 #[utoipa::path(delete, path = "/v1/nodes/{id}/farewell", tag = "internal", params(("id" = NodeId, Path)),
     responses((status = OK, content_type = "application/octet-stream")))]
 async fn take_farewell(active: Active, Path(id): Path<NodeId>) -> Answer {
+    if !active.0.update(|cluster, now| cluster.may_answer_for_mark(now, id)) {
+        return Err(Denial::Unavailable("this manager is still hearing from the nodes".into()));
+    }
     pack(active.block(move |tenure| tenure.edit(id, move |cluster, _| Ok(cluster.take_farewell(id)))).await?)
 }

@@ -36,14 +36,14 @@ pub(super) fn routes() -> Routes {
 #[utoipa::path(get, path = "/v1/volumes", tag = "volumes",
     responses((status = OK, body = Vec<VolumeSummary>)))]
 async fn list_volumes(active: Active) -> Answer {
-    json(active.informed()?.0.read(Cluster::volume_summaries))
+    json(active.current()?.0.read(Cluster::volume_summaries))
 }
 
 /// One volume, and where its chunks are
 #[utoipa::path(get, path = "/v1/volumes/{name}", tag = "volumes",
     responses((status = OK, body = VolumeView)))]
 async fn show(active: Active, Extension(caller): Extension<Caller>, Path(name): Path<String>) -> Answer {
-    json(active.informed()?.0.read(|cluster, now| {
+    json(active.current()?.0.read(|cluster, now| {
         caller.check_name(cluster, &name).and_then(|()| cluster.volume_view(now, &name))
     })?)
 }
@@ -65,7 +65,7 @@ async fn resize(active: Active, Path(name): Path<String>, Json(request): Json<Re
 #[utoipa::path(delete, path = "/v1/volumes/{name}", tag = "volumes",
     params(Delete), responses((status = OK, description = "Done.")))]
 async fn delete(active: Active, Path(name): Path<String>, Query(request): Query<Delete>) -> Answer {
-    active.decide(move |cluster, _| cluster.delete(&name, request.force)).await
+    active.informed()?.decide(move |cluster, _| cluster.delete(&name, request.force)).await
 }
 
 /// Take a volume's next epoch
@@ -89,7 +89,7 @@ async fn attach(
         attachment.grant = grant(&manager, &caller, volume, attachment.epoch);
         Ok(attachment)
     };
-    json(active.block(attach).await?)
+    json(active.informed()?.block(attach).await?)
 }
 
 /// A new grant for the caller's credential
@@ -139,10 +139,14 @@ async fn layout(
     Query(seen): Query<Tag>,
 ) -> Answer {
     caller.check_volume(active.0.seat.cluster, volume)?;
+    let active = active.current()?;
     let exists = active.0.read(|cluster, _| cluster.has(Topic::Layout(volume)));
     let tag = if exists { active.news(Topic::Layout(volume), seen).await? } else { Some(seen) };
     let Some(tag) = tag else { return json(()) };
-    json(Edition { tag, attachment: active.0.read(|cluster, now| cluster.attachment(now, volume))? })
+    json(Edition {
+        tag,
+        attachment: active.0.read(|cluster, now| cluster.confirmed_attachment(now, volume))?,
+    })
 }
 
 /// Report an attachment's measurements, in postcard

@@ -11,10 +11,11 @@ use parvol_manager::api::{HEARTBEAT, Heard, Tag};
 use parvol_manager::remote::{CallError, Managers};
 use parvol_manager::reporter::Reporter;
 use parvol_types::NodeId;
-use parvol_types::control::{NodeReport, Orders};
+use parvol_types::control::{Inventory, NodeReport, Orders};
 use tracing::{info, warn};
 
 use crate::mailbox::{self, Mailbox};
+use crate::roles::metrics;
 
 /// The least pause between two reports, in which changes gather.
 const PAUSE: Duration = Duration::from_millis(5);
@@ -27,6 +28,8 @@ pub enum Request {
     Report,
     /// The same, for a scrape.
     Measure(SyncSender<NodeReport>),
+    /// For a recovery of the metadata.
+    Inventory(SyncSender<Inventory>),
     Stop,
     /// The manager knows another copy of this disk as the node. Stop at once.
     Replaced,
@@ -81,6 +84,8 @@ fn report(
                 mailbox.send(Request::Replaced);
                 return;
             }
+            Ok(Heard::SendInventory) => metrics::ask(mailbox, Request::Inventory)
+                .and_then(|inventory| managers.send_inventory(reporter.location(), &inventory).err()),
             heard => heard.err(),
         };
         match (&trouble, &error) {

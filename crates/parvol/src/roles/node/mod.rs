@@ -108,6 +108,7 @@ fn serve(
                 },
                 Request::Report => control.deliver(node.report()),
                 Request::Measure(reply) => _ = reply.send(node.report()),
+                Request::Inventory(reply) => _ = reply.send(node.inventory()),
                 Request::Stop => return Ok(End::Stopped),
                 Request::Replaced => return Ok(End::Replaced),
             }

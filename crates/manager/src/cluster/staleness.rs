@@ -1,0 +1,192 @@
+//! Noticing that the metadata is old or empty, and refusing to act on it (C16).
+//!
+//! Every node stores the version of the last orders that it obeyed, and reports it. If the metadata
+//! does not include that version, the manager records that it is outdated and decides nothing more
+//! until `parvol manager recover` has rebuilt it. Before a node has reported, the node itself refuses
+//! orders from such metadata, and a volume is not handed to a gateway until it is *confirmed*: a
+//! majority of the nodes of its first chunk have stored a version that includes its present size.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parvol_types::control::{NodeReport, ReplicaReport};
+use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
+use parvol_types::{ChunkId, MetadataVersion, NodeId, Time, TimelineId, VolumeId};
+
+use super::nodes::{DOWN_AFTER, WARM_UP};
+use super::timelines::Timeline;
+use super::{Change, ChunkRecord, Cluster, Rejection, Topic, VolumeRecord};
+use crate::api::{Attachment, Health, Status};
+
+/// What the manager has learnt of whether its metadata is current.
+#[derive(Debug, Default)]
+pub(super) struct Staleness {
+    /// The node that showed the metadata to be outdated. This alone is stored.
+    pub outdated: Option<NodeId>,
+    /// The last node of another cluster that called, and when.
+    foreign: Option<(NodeId, Time)>,
+    /// The volumes that are not confirmed, each with the revision that its nodes must store.
+    pub unconfirmed: BTreeMap<VolumeId, u64>,
+    /// The chunks whose records are [unverified](ChunkRecord::unverified).
+    pub unverified: BTreeSet<ChunkId>,
+    /// The nodes that have asked this manager for their clean-shutdown marks.
+    starting: BTreeSet<NodeId>,
+}
+
+impl Cluster {
+    /// The version of the metadata, as of the last change applied.
+    pub fn version(&self) -> MetadataVersion {
+        MetadataVersion { timeline: self.timelines.current(), revision: self.revision }
+    }
+
+    /// The first decision of a manager that has loaded the metadata. `id` must be random.
+    pub fn begin_timeline(&self, id: TimelineId) -> Vec<Change> {
+        vec![Change::Timeline(Timeline { id, first_revision: self.revision + 1, is_recovery: false })]
+    }
+
+    /// Fails if the metadata is known to be old or lost. The manager then must not store a decision,
+    /// give orders or describe a volume.
+    pub fn check_metadata(&self, now: Time) -> Result<(), Rejection> {
+        if let Some(node) = self.staleness.outdated {
+            return Err(Rejection::Outdated(node));
+        }
+        let is_empty = self.volumes.is_empty() && self.deleted.is_empty();
+        let foreign = self.staleness.foreign.filter(|&(_, at)| is_empty && now - at < DOWN_AFTER);
+        foreign.map_or(Ok(()), |(node, _)| Err(Rejection::EmptyMetadata(node)))
+    }
+
+    /// Fails until the volume is confirmed.
+    ///
+    /// A gateway learns of growth only once this holds, and a manager that has just loaded the metadata
+    /// needs it again. The two majorities share a node, so no gateway is given a size that has gone back.
+    pub fn check_confirmed(&self, volume: VolumeId) -> Result<(), Rejection> {
+        if let Some(chunk) = self.unknown_chunks(volume).next() {
+            return Err(Rejection::ChunkUnknown(chunk.index));
+        }
+        match self.staleness.unconfirmed.contains_key(&volume) {
+            true => Err(Rejection::Unconfirmed),
+            false => Ok(()),
+        }
+    }
+
+    /// [`Self::attachment`], if a gateway that is attached may be told of it.
+    pub fn confirmed_attachment(&self, now: Time, volume: VolumeId) -> Result<Attachment, Rejection> {
+        self.check_metadata(now)?;
+        self.check_confirmed(volume)?;
+        self.attachment(now, volume)
+    }
+
+    /// Notes that a heartbeat was rejected because the node's disk belongs to another cluster.
+    pub fn note_foreign(&mut self, now: Time, node: NodeId) {
+        let last = self.staleness.foreign.replace((node, now));
+        self.stirs += u64::from(last.is_none_or(|(_, at)| now - at >= DOWN_AFTER));
+    }
+
+    /// Whether a starting node may be answered now when it asks for its clean-shutdown mark.
+    ///
+    /// Restored metadata may hold a mark that was taken long ago, which only the nodes that have run
+    /// since can show. So a new manager first waits for each node to report or to ask for its own mark.
+    pub fn may_answer_for_mark(&mut self, now: Time, id: NodeId) -> bool {
+        if self.nodes.get(&id).is_none_or(|node| node.record.farewell.is_none()) {
+            return true;
+        }
+        self.staleness.starting.insert(id);
+        let mut unheard = self.nodes.iter().filter(|(_, node)| node.heard.is_none() && !node.is_removed());
+        now - self.started >= WARM_UP || unheard.all(|(id, _)| self.staleness.starting.contains(id))
+    }
+
+    /// Whether the node has seen a decision that the metadata lacks.
+    pub(super) fn is_behind(&self, report: &NodeReport) -> bool {
+        self.timelines.end_of(report.version, self.version()).is_none()
+            || report.replicas.iter().any(|replica| self.is_behind_replica(replica))
+    }
+
+    /// This finds what a version cannot: decisions that reached the node only through its peers,
+    /// and those of a node that was down while the metadata was rebuilt.
+    fn is_behind_replica(&self, replica: &ReplicaReport) -> bool {
+        let Some(volume) = self.volumes.get(&replica.chunk.volume) else { return false };
+        let Some(record) = volume.chunks.get(replica.chunk.index as usize) else { return true };
+        let leader = replica.leading.as_ref().filter(|_| record.unverified);
+        replica.newest.volume_bytes > volume.record.size_bytes
+            || replica.newest.generation > record.generation
+            || record.is_unknown()
+            || leader.is_some_and(|it| !record.explains(it.generation, it.voters.iter().chain(&it.learners)))
+    }
+
+    /// The volume's record, with a later owner if a replica reports one. That does not show the metadata to
+    /// be outdated, because without TLS any client can invent an epoch.
+    pub(super) fn with_reported_owner(&self, volume: VolumeId) -> VolumeRecord {
+        let reports = self.chunks_of(volume).flat_map(|(chunk, record)| {
+            record.members().filter_map(move |member| {
+                self.nodes[&member.replica.node].heard.as_ref()?.replicas.get(&(chunk, member.replica))
+            })
+        });
+        self.volumes[&volume].record.clone().with_epochs(reports.map(|report| report.newest.epoch))
+    }
+
+    /// Confirms the volumes that were waiting for a node to store a later version.
+    pub(super) fn confirm_volumes(&mut self) {
+        let has_stored = |node: NodeId, revision: u64| {
+            let stored = self.nodes[&node].heard.as_ref().map(|heard| heard.report.version);
+            stored.is_some_and(|it| MetadataVersion { revision, ..self.version() }.is_within(it))
+        };
+        let is_confirmed = |&(volume, &revision): &(&VolumeId, &u64)| {
+            let members = self.volumes[volume].chunks[0].target.iter().filter(|member| !self.is_lost(member));
+            members.filter(|member| has_stored(member.replica.node, revision)).count() > REPLICAS / 2
+        };
+        let confirmed: Vec<_> =
+            self.staleness.unconfirmed.iter().filter(is_confirmed).map(|it| *it.0).collect();
+        for volume in confirmed {
+            self.staleness.unconfirmed.remove(&volume);
+            self.news.insert(Topic::Layout(volume));
+        }
+    }
+
+    /// Marks as verified the rebuilt records that their groups' leaders agree with.
+    pub(super) fn verifications(&self, now: Time) -> Vec<Change> {
+        let verify = |&chunk: &ChunkId| {
+            let record = self.chunk(chunk);
+            let leader = self.serving(now, chunk, record)?.report;
+            let agrees = record.explains(leader.generation, leader.voters.iter().chain(&leader.learners));
+            agrees.then(|| Change::Chunk(chunk, ChunkRecord { unverified: false, ..record.clone() }))
+        };
+        self.staleness.unverified.iter().filter_map(verify).take(TRANSACTION_OPS).collect()
+    }
+
+    /// Puts what is wrong with the metadata first in the status.
+    pub(super) fn add_metadata_problem(&self, now: Time, status: &mut Status) {
+        let Some(problem) = self.metadata_problem(now) else { return };
+        status.problems.insert(0, problem);
+        status.health = status.health.max(Health::Degraded);
+    }
+
+    fn metadata_problem(&self, now: Time) -> Option<String> {
+        if let Err(rejection) = self.check_metadata(now) {
+            return Some(format!("This manager refuses to act: {rejection}."));
+        }
+        if self.nodes.is_empty() {
+            return Some("The metadata is empty and no node has reported yet; start the nodes.".into());
+        }
+        self.timelines.recovered_at()?;
+        if let Some(chunk) = self.volumes.keys().find_map(|&volume| self.unknown_chunks(volume).next()) {
+            let name = &self.volumes[&chunk.volume].record.name;
+            return Some(format!("Volume {name} is incomplete: {}.", Rejection::ChunkUnknown(chunk.index)));
+        }
+        let (node, _) = self.nodes.iter().find(|(_, node)| {
+            node.live(now).is_some_and(|heard| heard.replicas.keys().any(|key| self.is_unknown(key.0.volume)))
+        })?;
+        Some(format!(
+            "Node {node} holds a volume that the last recovery did not find; stop every manager and run `parvol \
+             manager recover` again, then delete the volume if it is not wanted."
+        ))
+    }
+
+    /// Whether the metadata has no record of the volume, not even of its deletion.
+    pub(super) fn is_unknown(&self, volume: VolumeId) -> bool {
+        !self.volumes.contains_key(&volume) && !self.deleted.contains(&volume)
+    }
+
+    fn unknown_chunks(&self, volume: VolumeId) -> impl Iterator<Item = ChunkId> {
+        let all = ChunkId { volume, index: 0 }..=ChunkId { volume, index: u32::MAX };
+        self.staleness.unverified.range(all).copied().filter(|&chunk| self.chunk(chunk).is_unknown())
+    }
+}

@@ -1,0 +1,183 @@
+//! `parvol manager recover`: gathers the nodes' inventories, and stores the metadata rebuilt from them.
+//!
+//! Only the nodes know where the nodes are, so it listens where the manager would, with the manager's
+//! credential, and answers each heartbeat by asking for an inventory.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::TcpListener;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::routing::{delete, post};
+use axum::{Extension, Router, middleware};
+use parvol_tls::Credential;
+use parvol_types::control::Inventory;
+use parvol_types::limits::MAX_CONTROL_BYTES;
+use parvol_types::{Incarnation, NodeId, Time};
+
+use super::access::{Caller, keep_out_web_pages, keep_to_roles};
+use super::routes::{Answer, garbled, pack, unpack};
+use super::seat::{Seat, random_timeline};
+use super::tenure::{Denial, lock};
+use super::{door, runtime};
+use crate::api::{Farewell, Heard, Heartbeat, Location};
+use crate::cluster::{Cluster, Findings, Policy, Survey};
+use crate::metadata::state::{Scan, Stored};
+use crate::metadata::{Store, StoreError, Transaction};
+use crate::remote::Managers;
+
+/// Every running node has called once no new one has for this long. They try five times a second.
+const QUIET: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// Changes in one transaction, few enough for the largest.
+const BATCH: usize = 16;
+
+/// Why the metadata was not rebuilt.
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    /// The store failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The listener failed.
+    #[error("cannot listen for the nodes: {0}")]
+    Listen(#[from] io::Error),
+    /// Another manager uses the store.
+    #[error("another manager is running; stop every manager, and run this again")]
+    ManagerRunning,
+    /// There was nothing to rebuild it from.
+    #[error(
+        "no node of any cluster reported, so nothing was changed; start the nodes, and check that their \
+         `managers` name this manager's address"
+    )]
+    NoNodes,
+}
+
+#[derive(Default)]
+struct Gathered {
+    survey: Survey,
+    /// The state of its replicas that each node was last asked to describe.
+    asked: BTreeMap<NodeId, (Incarnation, u64)>,
+    /// When each node's first inventory came.
+    arrivals: BTreeMap<NodeId, Instant>,
+}
+
+type Shared = Arc<Mutex<Gathered>>;
+
+/// A recovery that has heard the nodes and has not yet changed anything.
+pub struct Recovery {
+    address: String,
+    survey: Survey,
+    old: Option<Cluster>,
+    /// The store's revision of the seat at the start.
+    seat: u64,
+}
+
+impl Recovery {
+    /// Listens until every node that another knows of has reported, or for `wait`. `old` is the store, if
+    /// it opens.
+    pub fn gather(
+        listener: TcpListener,
+        address: String,
+        credential: Option<Credential>,
+        old: Option<&dyn Store>,
+        wait: Duration,
+    ) -> Result<Self, RecoveryError> {
+        let (seat, holder) = old.map(Seat::inspect).transpose()?.unwrap_or_default();
+        let other = holder.as_ref().map(|(_, holder)| holder.clone()).filter(|holder| *holder != address);
+        if other.is_some_and(|other| {
+            Managers::new(vec![other]).with_credential(credential.clone()).ping().is_ok()
+        }) {
+            return Err(RecoveryError::ManagerRunning);
+        }
+        let scan = old.map(Scan::read).transpose()?;
+        let old = scan.zip(holder).and_then(|(scan, (id, _))| {
+            let (stored, changes) = scan.check(id).ok()?;
+            let mut cluster = Cluster::new(id, Policy::default(), Time::default());
+            cluster.apply(stored.revision(), changes);
+            Some(cluster)
+        });
+        Ok(Self { address, survey: survey(listener, credential, wait)?, old, seat })
+    }
+
+    /// Whether the stored metadata is sound and has all that the nodes know.
+    pub fn is_needless(&self) -> bool {
+        self.old.as_ref().is_some_and(|old| self.survey.agrees_with(old))
+    }
+
+    /// Replaces all that `store` holds, which is the old store or an empty one. If this is cut short,
+    /// the metadata is left damaged, and no manager uses it. See [`Survey::rebuild`] for `is_complete`.
+    pub fn write(self, store: &dyn Store, is_complete: bool) -> Result<Findings, RecoveryError> {
+        let rebuilt = self.survey.rebuild(random_timeline(), self.old.as_ref(), is_complete);
+        let rebuilt = rebuilt.ok_or(RecoveryError::NoNodes)?;
+        let (present, _) = Seat::inspect(store)?;
+        let expected = if present == 0 { 0 } else { self.seat };
+        let seat = Seat::take_and_clear(store, expected, rebuilt.cluster, &self.address)?;
+        let seat = seat.ok_or(RecoveryError::ManagerRunning)?;
+        let mut stored = Stored::empty(rebuilt.cluster, rebuilt.revision - 1, seat.tenure);
+        for batch in rebuilt.changes.chunks(BATCH) {
+            let transaction = Transaction { guards: vec![seat.guard()], ops: stored.stage(batch) };
+            store.commit(&transaction)?.ok_or(RecoveryError::ManagerRunning)?;
+        }
+        stored.commit(store, seat.guard(), &[])?.ok_or(RecoveryError::ManagerRunning)?;
+        Ok(rebuilt.findings)
+    }
+}
+
+fn survey(listener: TcpListener, credential: Option<Credential>, wait: Duration) -> io::Result<Survey> {
+    let (gathered, start) = (Shared::default(), Instant::now());
+    let on_loopback = listener.local_addr()?.ip().to_canonical().is_loopback() && credential.is_none();
+    let router = Router::new()
+        .route("/v1/heartbeats", post(heartbeat))
+        .route("/v1/inventories", post(inventory))
+        // A node that stopped cleanly asks before it starts. Any mark of its is lost with the metadata.
+        .route("/v1/nodes/{id}/farewell", delete(async || pack(None::<Farewell>)))
+        .route_layer(middleware::from_fn(keep_to_roles))
+        .fallback(async || Denial::Unavailable("the metadata is being recovered".into()))
+        .layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES))
+        .layer(middleware::from_fn_with_state(on_loopback, keep_out_web_pages))
+        .with_state(gathered.clone());
+    let (runtime, listener) = runtime(listener)?;
+    runtime.spawn(door::serve(listener, router, credential, Arc::default()));
+    let has_heard_all = |gathered: &Gathered| {
+        gathered.arrivals.values().max().is_some_and(|last| last.elapsed() >= QUIET)
+            && gathered.survey.silent_nodes().is_empty()
+    };
+    while start.elapsed() < wait && !has_heard_all(&lock(&gathered)) {
+        thread::sleep(LOOK_EVERY);
+    }
+    drop(runtime);
+    Ok(std::mem::take(&mut lock(&gathered).survey))
+}
+
+async fn heartbeat(
+    State(gathered): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    body: Bytes,
+) -> Answer {
+    let Some(beat) = unpack::<Box<Heartbeat>>(&body) else { return Ok(garbled()) };
+    caller.check_node(beat.report.node)?;
+    let (mut gathered, edition) = (lock(&gathered), (beat.incarnation, beat.version));
+    let is_same = gathered.asked.insert(beat.report.node, edition) == Some(edition);
+    pack(if is_same && gathered.arrivals.contains_key(&beat.report.node) {
+        Heard::Current
+    } else {
+        Heard::SendInventory
+    })
+}
+
+async fn inventory(
+    State(gathered): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    body: Bytes,
+) -> Answer {
+    let Some((location, inventory)) = unpack::<(Location, Inventory)>(&body) else { return Ok(garbled()) };
+    caller.check_node(inventory.report.node)?;
+    let mut gathered = lock(&gathered);
+    gathered.arrivals.entry(inventory.report.node).or_insert_with(Instant::now);
+    gathered.survey.insert(location, inventory);
+    pack(())
+}
