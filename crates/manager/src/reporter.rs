@@ -8,6 +8,10 @@ use parvol_types::{ChunkId, Incarnation, ReplicaId};
 
 use crate::api::{Heartbeat, Location};
 
+/// A replica's size is sent again when it has changed by more than one part in this many. A replica
+/// that is being written would otherwise be in every heartbeat.
+const SIZE_PRECISION: u64 = 32;
+
 /// Turns one run's reports into heartbeats.
 #[derive(Debug)]
 pub struct Reporter {
@@ -25,6 +29,13 @@ impl Reporter {
 
     /// The next heartbeat. If any before it was lost, the manager asks for [`Self::complete`].
     pub fn next(&mut self, mut report: NodeReport) -> Heartbeat {
+        for replica in &mut report.replicas {
+            if let Some(sent) = self.sent.get(&(replica.chunk, replica.replica))
+                && replica.data_bytes.abs_diff(sent.data_bytes) <= sent.data_bytes / SIZE_PRECISION
+            {
+                replica.data_bytes = sent.data_bytes;
+            }
+        }
         let present =
             mem::take(&mut report.replicas).into_iter().map(|each| ((each.chunk, each.replica), each));
         let before = mem::replace(&mut self.sent, present.collect());

@@ -140,9 +140,10 @@ impl Node {
             version: self.durable_version,
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,
+            room_bytes: self.host.space.writable_bytes(&self.host.store),
             reserve_bytes: self.host.space.reserve_bytes(&self.host.store),
             full: self.host.is_full(),
-            replicas: self.replicas.iter().map(Replica::report).collect(),
+            replicas: self.replicas.iter().map(|replica| replica.report(&self.host)).collect(),
             reachable_peers: self.host.peers.reachable().collect(),
             counters: self.host.counters,
             meters: NodeMeters {

@@ -141,6 +141,11 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// Its share of the blocks that its piece occupies.
+    pub fn share_bytes(self) -> u64 {
+        self.piece.run().len_bytes() as u64 * u64::from(self.len) / u64::from(self.piece.sectors)
+    }
+
     /// The extents of a whole payload that is put at `offset`.
     pub fn lay_out(pieces: &[Piece], offset: u64, stamp: Index) -> Extents {
         let mut start = sectors(Range::new(offset, 0)).start;

@@ -23,6 +23,8 @@ pub struct BlockMap {
     /// By first sector. None is empty.
     leaves: BTreeMap<u32, Leaf>,
     pub zeroed: Steps,
+    /// The sum of its extents' [`Extent::share_bytes`].
+    pub data_bytes: u64,
 }
 
 fn leaf_start(sector: u32) -> u32 {
@@ -33,12 +35,24 @@ fn offset(sector: u32) -> u64 {
     byte_range(sector..sector).offset
 }
 
+/// Keeps `data_bytes` in step with the extents that `tell` is told of.
+fn counting(data_bytes: &mut u64, mut tell: impl FnMut(Move, Extent)) -> impl FnMut(Move, Extent) {
+    move |way, extent| {
+        match way {
+            Move::Came => *data_bytes += extent.share_bytes(),
+            Move::Gone => *data_bytes -= extent.share_bytes(),
+        }
+        tell(way, extent);
+    }
+}
+
 impl BlockMap {
     pub const fn new() -> Self {
-        Self { leaves: BTreeMap::new(), zeroed: Steps::new() }
+        Self { leaves: BTreeMap::new(), zeroed: Steps::new(), data_bytes: 0 }
     }
 
-    pub fn put(&mut self, extent: Extent, mut tell: impl FnMut(Move, Extent)) {
+    pub fn put(&mut self, extent: Extent, tell: impl FnMut(Move, Extent)) {
+        let mut tell = counting(&mut self.data_bytes, tell);
         for first in (leaf_start(extent.start)..extent.end()).step_by(LEAF_SECTORS as usize) {
             let leaf = self.leaves.entry(first).or_insert_with(|| Leaf::new(first));
             let part = extent.clip(leaf.span()).expect("the leaf was chosen to overlap");
@@ -46,7 +60,8 @@ impl BlockMap {
         }
     }
 
-    pub fn zero(&mut self, span: Span, stamp: Index, mut tell: impl FnMut(Move, Extent)) {
+    pub fn zero(&mut self, span: Span, stamp: Index, tell: impl FnMut(Move, Extent)) {
+        let mut tell = counting(&mut self.data_bytes, tell);
         let mut emptied = Vec::new();
         for (&first, leaf) in self.leaves.range_mut(leaf_start(span.start)..span.end) {
             leaf.replace(span.clone(), None, &mut tell);

@@ -175,6 +175,11 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.growth.limit_blocks(&self.space) * BLOCK_BYTES
     }
 
+    /// About how much space a chunk's blocks take, without the entries that it holds.
+    pub fn data_bytes(&self, chunk: ChunkId) -> u64 {
+        self.state.map(chunk).data_bytes
+    }
+
     /// How many bytes have been accepted and are not yet durable. The caller bounds this.
     pub fn backlog_bytes(&self) -> u64 {
         self.lanes.backlog_bytes() + self.journal.backlog_bytes()

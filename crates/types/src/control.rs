@@ -125,6 +125,9 @@ pub struct NodeReport {
     pub capacity_bytes: u64,
     /// How much of that cannot be reused.
     pub used_bytes: u64,
+    /// How much more clients' writes may add before it is full. This leaves out the reserve, unless
+    /// that is released.
+    pub room_bytes: u64,
     /// How much of the reserve it still keeps from clients' writes. Zero while the reserve is released.
     pub reserve_bytes: u64,
     /// Whether it is turning writes away for lack of space.
@@ -139,7 +142,7 @@ pub struct NodeReport {
     pub meters: NodeMeters,
 }
 
-/// What a node says of one replica. It does not change while the group is healthy.
+/// What a node says of one replica. Only its size changes while the group is healthy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaReport {
     /// The chunk.
@@ -150,6 +153,8 @@ pub struct ReplicaReport {
     pub term: Term,
     /// Whether it may not vote until it is shown to have forgotten nothing.
     pub suspect: bool,
+    /// About how much space its blocks take, which is what a new replica would need.
+    pub data_bytes: u64,
     /// Present if it leads and serves.
     pub leading: Option<LeaderReport>,
     /// The latest decisions that it knows of.

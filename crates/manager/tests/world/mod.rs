@@ -63,6 +63,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         version: Default::default(),
         capacity_bytes: 4000 * GIB,
         used_bytes: 0,
+        room_bytes: 4000 * GIB,
         reserve_bytes: 0,
         full: false,
         replicas: Vec::new(),
@@ -304,6 +305,7 @@ impl World {
                 replica: held.replica,
                 term,
                 suspect: node.suspect,
+                data_bytes: 0,
                 leading,
                 newest: Default::default(),
             });

@@ -35,6 +35,7 @@ impl Steering {
             replica: group.id(),
             term: group.term(),
             suspect: group.is_suspect(),
+            data_bytes: 0,
             leading: None,
             newest: newest(group, None, &metadata),
         };
@@ -139,8 +140,9 @@ impl Replica {
         std::mem::replace(old, new) != *old
     }
 
-    pub fn report(&self) -> ReplicaReport {
+    pub fn report(&self, host: &Host) -> ReplicaReport {
         let mut report = self.steering.report.clone();
+        report.data_bytes = host.store.data_bytes(self.chunk);
         if let Some(leading) = &mut report.leading {
             leading.copy_bytes_left = self.copy_bytes_left();
         }

@@ -132,6 +132,7 @@ fn only_a_node_speaks_as_that_node() {
         version: Default::default(),
         capacity_bytes: 1 << 30,
         used_bytes: 0,
+        room_bytes: 1 << 30,
         reserve_bytes: 0,
         full: false,
         replicas: Vec::new(),

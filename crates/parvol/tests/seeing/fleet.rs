@@ -129,6 +129,7 @@ fn first_beat(id: u32) -> Heartbeat {
         version: Default::default(),
         capacity_bytes: 7000 * GIB,
         used_bytes: rand::random_range(3000..4200) * GIB,
+        room_bytes: 3000 * GIB,
         reserve_bytes: 0,
         full: false,
         replicas: Vec::new(),
@@ -172,6 +173,7 @@ fn obeyed(assignment: &Assignment) -> ReplicaReport {
         replica: assignment.replica,
         term: 1.into(),
         suspect: false,
+        data_bytes: 0,
         leading,
         newest: Default::default(),
     }

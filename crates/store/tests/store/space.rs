@@ -46,6 +46,21 @@ fn writes_of_one_sector_do_not_keep_a_block_each() {
 }
 
 #[test]
+fn a_chunks_size_follows_writes_overwrites_and_trims_and_survives_a_restart() {
+    let (mut rig, _) = Rig::new(8 * MIB);
+    rig.write(0, MIB);
+    rig.write(PAGE, PAGE);
+    assert_eq!(rig.store().data_bytes(CHUNK), MIB);
+    rig.write(2 * MIB, SECTOR);
+    assert_eq!(rig.store().data_bytes(CHUNK), MIB + BLOCK, "a lone sector takes a block");
+    rig.store().zero(CHUNK, Range::new(BLOCK, 3 * MIB), Index(1000));
+    assert_eq!(rig.store().data_bytes(CHUNK), BLOCK);
+    rig.settle();
+    rig.reopen();
+    assert_eq!(rig.store().data_bytes(CHUNK), BLOCK);
+}
+
+#[test]
 fn compaction_rests_when_it_has_nothing_to_gain() {
     let (mut rig, _) = Rig::new(4 * MIB);
     // Each is cut by the border of a leaf, and so stays ragged wherever it is put.
