@@ -14,6 +14,7 @@ mod records;
 mod recovery;
 mod rejection;
 mod repair;
+mod space;
 mod staleness;
 mod status;
 mod timelines;
@@ -44,7 +45,8 @@ pub struct Policy {
     pub repair_wait: Duration,
     /// How many replicas one node sends at a time, and how many it receives.
     pub copies_per_node: usize,
-    /// Whether healthy replicas move, to even out the nodes and to spread over racks.
+    /// Whether healthy replicas move, to even out the nodes and to spread over racks. They move off a
+    /// full node in any case.
     pub rebalance: bool,
 }
 
@@ -152,8 +154,8 @@ impl Cluster {
         mem::take(&mut self.news)
     }
 
-    /// Rises whenever a record or a replica changes, or a node returns. While it stands still,
-    /// [`Self::balance`] has nothing new to say.
+    /// Rises whenever a record or a replica changes, a node returns, or its fill moves by a hundredth.
+    /// While it stands still, [`Self::balance`] has nothing new to say.
     pub fn stirs(&self) -> u64 {
         self.stirs
     }

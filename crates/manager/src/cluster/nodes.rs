@@ -8,6 +8,7 @@ use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_NAME_BYTES, REPLICAS};
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, Time};
 
+use super::space::Space;
 use super::{Change, Cluster, NodeRecord, Rejection, Topic};
 use crate::api::{Duty, Farewell, HEARTBEAT, Heard, Heartbeat};
 
@@ -41,6 +42,8 @@ pub(super) struct Hearing {
     synced_at: Time,
     /// Whether it has said farewell since.
     pub stopped: bool,
+    /// Its space when that last made balancing look again.
+    noted_space: Space,
     /// Without its replicas.
     pub report: NodeReport,
     pub replicas: BTreeMap<(ChunkId, ReplicaId), ReplicaReport>,
@@ -155,18 +158,29 @@ impl Cluster {
         }
         let known =
             |heard: &Hearing| Some(heard.edition) == beat.since.map(|since| (beat.incarnation, since));
+        let space = Space::of(&report);
+        let noted_space =
+            node.heard.as_ref().map(|heard| heard.noted_space).filter(|noted| !space.differs_from(noted));
+        stirred |= noted_space.is_none();
+        let noted_space = noted_space.unwrap_or(space);
         let (replicas, doomed) = match node.heard.take_if(|heard| known(heard)) {
             Some(heard) => (heard.replicas, heard.doomed),
             None if beat.since.is_none() => Default::default(),
             None => return Heard::Resend,
         };
         let changed = mem::take(&mut report.replicas);
-        let mut heard = Hearing { at: now, edition, synced_at, stopped, report, replicas, doomed };
+        let mut heard =
+            Hearing { at: now, edition, synced_at, stopped, noted_space, report, replicas, doomed };
         for key in &beat.gone {
             heard.replicas.remove(key);
             heard.doomed.remove(key);
         }
-        let chunks: Vec<_> = changed.iter().map(|replica| replica.chunk).collect();
+        // A change of size alone is no news: the node's fill stands for all of those.
+        let is_news = |new: &&ReplicaReport| {
+            let old = heard.replicas.get(&(new.chunk, new.replica));
+            old.is_none_or(|old| ReplicaReport { data_bytes: new.data_bytes, ..old.clone() } != **new)
+        };
+        let chunks: Vec<_> = changed.iter().filter(is_news).map(|replica| replica.chunk).collect();
         heard.replicas.extend(changed.into_iter().map(|each| ((each.chunk, each.replica), each)));
         node.heard = Some(heard);
         for chunk in chunks {

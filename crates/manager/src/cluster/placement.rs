@@ -7,7 +7,9 @@ use parvol_types::control::Founding;
 use parvol_types::limits::REPLICAS;
 use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Time, TrustId};
 
+use super::nodes::Node;
 use super::records::Member;
+use super::space::{FILL_MARGIN, HIGH_FILL, Space};
 use super::{ChunkRecord, Cluster};
 use crate::api::Duty;
 
@@ -18,16 +20,17 @@ pub(super) struct Site {
     disk: DiskId,
     trust: TrustId,
     host: usize,
-    rack: usize,
+    pub rack: usize,
     pub cell: u32,
     pub capacity_bytes: u64,
     serves: bool,
     /// Whether it serves and has not been down for so long that it is written off.
     pub counts: bool,
-    up: bool,
-    full: bool,
-    /// Replicas count alike whatever their size. Volumes are thin, so size says little about bytes
-    /// held, and a volume of small chunks must spread as widely as any other.
+    pub up: bool,
+    pub full: bool,
+    pub space: Space,
+    /// Replicas count alike whatever they hold. Volumes are thin, so an empty one may yet fill, and a
+    /// volume of small chunks must spread as widely as any other.
     pub load: usize,
     pub preferred: usize,
     pub sending: usize,
@@ -42,6 +45,11 @@ impl Site {
 
     pub fn is_welcoming(&self) -> bool {
         self.serves && self.up && !self.full
+    }
+
+    /// Whether it takes replicas that could as well stay where they are.
+    pub fn accepts_moves(&self) -> bool {
+        self.is_welcoming()
     }
 
     fn member(&self, serial: u32) -> Member {
@@ -65,6 +73,8 @@ pub(super) struct Placer {
     /// Positions in `sites`.
     cells: BTreeMap<u32, Vec<usize>>,
     distinct_hosts: bool,
+    /// A node with a higher fill is clearly fuller than the cluster, and is chosen last.
+    usual_fill: f64,
 }
 
 impl Index<NodeId> for Placer {
@@ -82,8 +92,12 @@ impl Placer {
             let next = numbers.len();
             *numbers.entry(name).or_insert(next)
         };
-        let mut placer =
-            Self { sites: Vec::new(), cells: BTreeMap::new(), distinct_hosts: cluster.has_three_hosts() };
+        let mut placer = Self {
+            sites: Vec::new(),
+            cells: BTreeMap::new(),
+            distinct_hosts: cluster.has_three_hosts(),
+            usual_fill: HIGH_FILL,
+        };
         for (&id, node) in &cluster.nodes {
             let (record, live) = (&node.record, node.live(now));
             placer.cells.entry(record.cell).or_default().push(placer.sites.len());
@@ -99,6 +113,7 @@ impl Placer {
                 counts: record.duty == Duty::Serve && !cluster.is_dead(now, node),
                 up: live.is_some(),
                 full: node.is_full(now),
+                space: space_of(cluster, now, id, node),
                 load: node.load(),
                 preferred: node.preferred,
                 sending: 0,
@@ -109,6 +124,11 @@ impl Placer {
         for &chunk in &cluster.moving {
             let record = cluster.chunk(chunk);
             let joiner = record.newest();
+            let site = placer.site_mut(joiner.replica.node);
+            // A full node has counted this already.
+            if !site.full && !cluster.is_lost(joiner) {
+                site.space.expect(cluster.missing_bytes(now, chunk, joiner));
+            }
             if let Some(serving) = cluster.serving(now, chunk, record)
                 && placer[joiner.replica.node].is_welcoming()
                 && !cluster.is_lost(joiner)
@@ -116,8 +136,18 @@ impl Placer {
             {
                 placer.site_mut(serving.leader).sending += 1;
                 placer.site_mut(joiner.replica.node).receiving += 1;
+                for member in &record.leaving {
+                    placer
+                        .site_mut(member.replica.node)
+                        .space
+                        .release(cluster.held_bytes(now, chunk, member));
+                }
             }
         }
+        let spaces = || placer.sites.iter().filter(|site| site.serves && site.up).map(|site| site.space);
+        let usable: f64 = spaces().map(|space| space.usable_bytes()).sum();
+        let used: f64 = spaces().map(|space| space.fill() * space.usable_bytes()).sum();
+        placer.usual_fill = HIGH_FILL.max(used / usable.max(1.0) + FILL_MARGIN);
         placer
     }
 
@@ -135,7 +165,7 @@ impl Placer {
         let mut sites = Vec::with_capacity(REPLICAS);
         while sites.len() < REPLICAS {
             let fittest = self.fittest(&sites, |_| true);
-            sites.push(emptiest(chunk, fittest)?);
+            sites.push(self.emptiest(chunk, 0, fittest)?);
         }
         if 2 * sites.iter().filter(|site| site.up).count() <= REPLICAS {
             return None;
@@ -155,8 +185,17 @@ impl Placer {
         })
     }
 
-    /// The chunk's next target, with a new member on `to` in place of `old`, copied from `from`.
-    pub fn replace(&mut self, record: &ChunkRecord, old: &Member, from: NodeId, to: NodeId) -> ChunkRecord {
+    /// The chunk's next target, with a new member on `to` in place of `old`. `from` sends it `bytes`.
+    pub fn replace(
+        &mut self,
+        record: &ChunkRecord,
+        old: &Member,
+        from: NodeId,
+        to: NodeId,
+        bytes: u64,
+    ) -> ChunkRecord {
+        self.site_mut(to).space.expect(bytes);
+        self.site_mut(old.replica.node).space.release(bytes);
         self.replace_with(record, old, from, self[to].member(record.last_serial() + 1))
     }
 
@@ -180,9 +219,11 @@ impl Placer {
         self.site_mut(to).load += 1;
         // Any other heir would take over in the middle of the copy, and begin it again.
         if record.preferred_leader == old.replica {
+            let heir =
+                next.target.iter().rfind(|member| !self[member.replica.node].full).unwrap_or(&new).replica;
             self.site_mut(old.replica.node).preferred -= 1;
-            self.site_mut(to).preferred += 1;
-            next.preferred_leader = next.newest().replica;
+            self.site_mut(heir.node).preferred += 1;
+            next.preferred_leader = heir;
         }
         next
     }
@@ -220,6 +261,32 @@ impl Placer {
         self.sites.iter().filter(eligible).filter(|site| Some(flaws(site, company)) == least).collect()
     }
 
+    /// The site that would have the fewest replicas for its capacity with one more, of those that `bytes`
+    /// more would leave least overfilled. Ties fall differently for each chunk, or the same three nodes
+    /// would always meet, and a lost node would have just two peers to copy from.
+    pub fn emptiest<'a>(
+        &self,
+        chunk: ChunkId,
+        bytes: u64,
+        sites: impl IntoIterator<Item = &'a Site>,
+    ) -> Option<&'a Site> {
+        let salt = scramble(chunk.volume.0.rotate_left(32) ^ u64::from(chunk.index));
+        // Positive floats order as their bits do.
+        sites.into_iter().min_by_key(|site| {
+            (
+                self.overfill(site, bytes),
+                site.share(site.load + 1).to_bits(),
+                scramble(salt ^ u64::from(site.id.0)),
+            )
+        })
+    }
+
+    /// By how many tenths `bytes` more would take the site past the usual fill. Finer steps would send
+    /// all the chunks of a new volume, which are empty, to the three nodes that happen to be emptiest.
+    fn overfill(&self, site: &Site, bytes: u64) -> u32 {
+        ((site.space.fill_with(bytes) - self.usual_fill) * 10.0).ceil() as u32
+    }
+
     fn position(&self, id: NodeId) -> usize {
         self.sites.binary_search_by_key(&id, |site| site.id).expect("nodes are never forgotten")
     }
@@ -241,12 +308,19 @@ pub(super) fn crowding(site: &Site, company: &[&Site]) -> (usize, usize) {
     (flaws.same_host, flaws.same_rack)
 }
 
-/// The site that would be least loaded with one more replica. Ties fall differently for each chunk,
-/// or the same three nodes would always meet, and a lost node would have just two peers to copy from.
-pub(super) fn emptiest<'a>(chunk: ChunkId, sites: impl IntoIterator<Item = &'a Site>) -> Option<&'a Site> {
-    let salt = scramble(chunk.volume.0.rotate_left(32) ^ u64::from(chunk.index));
-    // Positive floats order as their bits do.
-    sites.into_iter().min_by_key(|s| (s.share(s.load + 1).to_bits(), scramble(salt ^ u64::from(s.id.0))))
+/// A node's space, with what it is about to destroy and, if it is full, what it has had no room for.
+fn space_of(cluster: &Cluster, now: Time, id: NodeId, node: &Node) -> Space {
+    let Some(heard) = node.live(now) else { return Space::default() };
+    let mut space = Space::of(&heard.report);
+    heard.doomed.iter().for_each(|key| space.release(heard.replicas[key].data_bytes));
+    if heard.report.full {
+        for &chunk in node.chunks.keys() {
+            let mut target = cluster.chunk(chunk).target.iter();
+            let own = target.find(|member| member.replica.node == id && !cluster.is_lost(member));
+            space.expect(own.map_or(0, |member| cluster.missing_bytes(now, chunk, member)));
+        }
+    }
+    space
 }
 
 fn least_leading<'a>(sites: impl Iterator<Item = &'a Site>) -> NodeId {

@@ -11,7 +11,7 @@ use parvol_types::{ChunkId, Time};
 
 use super::groups::Serving;
 use super::nodes::Node;
-use super::placement::{Placer, emptiest};
+use super::placement::{Placer, Site};
 use super::records::Member;
 use super::{Change, ChunkRecord, Cluster};
 use crate::api::Duty;
@@ -21,6 +21,15 @@ struct Need<'a> {
     chunk: ChunkId,
     member: &'a Member,
     serving: Serving<'a>,
+    /// What its successor needs room for.
+    bytes: u64,
+}
+
+impl Need<'_> {
+    /// Whether the site has room for the successor, once it has freed `freed_bytes`.
+    fn fits(&self, site: &Site, freed_bytes: u64) -> bool {
+        site.is_welcoming() && site.space.has_room_for_repair(self.bytes.saturating_sub(freed_bytes))
+    }
 }
 
 impl Cluster {
@@ -37,7 +46,7 @@ impl Cluster {
             return finished;
         }
         let mut placer = Placer::new(self, now);
-        let mend = |need: Need| Some(Change::Chunk(need.chunk, self.mend(&mut placer, &need)?));
+        let mend = |need: Need| Some(Change::Chunk(need.chunk, self.mend(now, &mut placer, &need)?));
         needs.into_iter().filter_map(mend).take(TRANSACTION_OPS).collect()
     }
 
@@ -85,39 +94,56 @@ impl Cluster {
             };
             record.target.iter().find(gone).or_else(|| record.target.iter().find(unwanted))
         } else {
-            let stuck = |joiner: &Member| self.nodes[&joiner.replica.node].is_full(now) && !follows(joiner);
-            Some(record.newest())
-                .filter(|member| gone(member) || stuck(member) || serving.has_refused(record, member))
+            Some(record.newest()).filter(|member| {
+                gone(member) || self.is_stuck(now, serving, member) || serving.has_refused(record, member)
+            })
         }?;
-        Some(Need { chunk, member, serving })
+        Some(Need { chunk, member, serving, bytes: self.data_bytes(now, chunk, record) })
+    }
+
+    /// Whether a new member's node filled up before its copy ended.
+    fn is_stuck(&self, now: Time, serving: Serving, joiner: &Member) -> bool {
+        self.nodes[&joiner.replica.node].is_full(now) && !serving.report.voters.contains(&joiner.replica)
     }
 
     /// The chunk's next record, unless it must wait for a copy to finish or for a node to be added.
-    fn mend(&self, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
+    fn mend(&self, now: Time, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
         let (record, limit) = (self.chunk(need.chunk), self.policy.copies_per_node);
+        // An unfinished replica is destroyed only once the group has reached its target. Going back to
+        // the old member frees that space at once, and balancing can then choose another move.
+        if !record.leaving.is_empty()
+            && self.is_stuck(now, need.serving, need.member)
+            && let Some(next) = self.make_room(now, placer, need)
+        {
+            return Some(next);
+        }
         if placer[need.serving.leader].sending >= limit {
             return None;
         }
         let company = placer.company(record, need.member);
-        let fittest =
-            placer.fittest(&company, |site| site.is_welcoming() && Placer::is_free_of(site, record));
+        let fittest = placer.fittest(&company, |site| need.fits(site, 0) && Placer::is_free_of(site, record));
         if fittest.is_empty() {
-            return self.make_room(placer, need);
+            return self.make_room(now, placer, need);
         }
-        let to = emptiest(need.chunk, fittest.into_iter().filter(|site| site.receiving < limit))?.id;
-        Some(placer.replace(record, need.member, need.serving.leader, to))
+        let to = placer
+            .emptiest(need.chunk, need.bytes, fittest.into_iter().filter(|site| site.receiving < limit))?
+            .id;
+        Some(placer.replace(record, need.member, need.serving.leader, to, need.bytes))
     }
 
     /// A member that was written off has returned, its successor is gone, and its own disk is the only
     /// place left. If it still votes it is reinstated, since destroying it would leave two copies.
     /// Otherwise it is retired, and its node starts afresh.
-    fn make_room(&self, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
+    fn make_room(&self, now: Time, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
         let record = self.chunk(need.chunk);
         let company = placer.company(record, need.member);
         let refused = Some(need.member).filter(|member| need.serving.has_refused(record, member));
         let in_the_way = record.leaving.iter().chain(refused).find(|member| {
             let site = &placer[member.replica.node];
-            !self.is_lost(member) && site.is_welcoming() && placer.may_join(site, &company)
+            // A voter has its data already, so it needs no room.
+            let has_room = need.serving.report.voters.contains(&member.replica)
+                || need.fits(site, self.held_bytes(now, need.chunk, member));
+            !self.is_lost(member) && site.up && has_room && placer.may_join(site, &company)
         })?;
         let (from, to) = (need.serving.leader, in_the_way.replica.node);
         let mut next = if need.serving.report.voters.contains(&in_the_way.replica) {
@@ -126,12 +152,12 @@ impl Cluster {
             let is_safe = in_the_way.replica.serial < need.member.replica.serial || refused.is_some();
             is_safe.then(|| placer.replace_with(record, need.member, from, *in_the_way))?
         } else {
-            let has_room = placer[to].receiving < self.policy.copies_per_node;
+            let is_idle = placer[to].receiving < self.policy.copies_per_node;
             // It may have been promoted since that report, so the other two must be able to do without it.
             let others =
                 self.in_sync(record, need.serving.report).filter(|member| record.target.contains(member));
             let is_spare = others.filter(|&member| member != need.member).count() >= REPLICAS - 1;
-            (has_room && is_spare).then(|| placer.replace(record, need.member, from, to))?
+            (is_idle && is_spare).then(|| placer.replace(record, need.member, from, to, need.bytes))?
         };
         next.leaving.retain(|member| member != in_the_way);
         Some(next)

@@ -19,7 +19,9 @@ pub const REPAIR_WAIT: Duration = Duration::from_secs(60);
 pub struct Node {
     pub up: bool,
     pub suspect: bool,
+    /// Whether it says that it is full whatever it holds.
     pub full: bool,
+    pub reserve_released: bool,
     pub location: Location,
     pub capacity_bytes: u64,
     pub trust: TrustId,
@@ -33,12 +35,39 @@ pub struct Node {
 pub struct Disk {
     pub id: DiskId,
     pub replicas: BTreeMap<ChunkId, Assignment>,
+    /// What each replica holds, unless that is nothing.
+    data_bytes: BTreeMap<ChunkId, u64>,
+}
+
+impl Node {
+    pub fn used_bytes(&self) -> u64 {
+        self.disk.data_bytes.values().sum()
+    }
+
+    fn reserve_bytes(&self) -> u64 {
+        if self.reserve_released { 0 } else { self.capacity_bytes / 25 }
+    }
+
+    pub fn room_bytes(&self) -> u64 {
+        let usable = if self.full { 0 } else { self.capacity_bytes - self.reserve_bytes() };
+        usable.saturating_sub(self.used_bytes())
+    }
+
+    pub fn fill(&self) -> f64 {
+        self.used_bytes() as f64 / (self.used_bytes() + self.room_bytes()) as f64
+    }
+
+    fn held_bytes(&self, chunk: ChunkId) -> u64 {
+        self.disk.data_bytes.get(&chunk).copied().unwrap_or(0)
+    }
 }
 
 struct Group {
     reached: Target,
     latest: Target,
     left_out: BTreeSet<ReplicaId>,
+    /// What a replica that is in sync holds.
+    data_bytes: u64,
 }
 
 pub struct World {
@@ -47,6 +76,9 @@ pub struct World {
     pub nodes: BTreeMap<NodeId, Node>,
     /// Whether copies finish.
     pub copying: bool,
+    /// Whether a group refuses a member that it has removed, as a real one does, or the test fails. The
+    /// manager can ask for one when it calls a move off on the last report of a leader that has died.
+    pub may_refuse: bool,
     /// How many targets have been issued.
     pub moves: usize,
     groups: BTreeMap<ChunkId, Group>,
@@ -88,6 +120,7 @@ impl World {
             now: Time::default(),
             nodes: BTreeMap::new(),
             copying: true,
+            may_refuse: false,
             moves: 0,
             groups: BTreeMap::new(),
             removed: BTreeSet::new(),
@@ -116,6 +149,7 @@ impl World {
             up: true,
             suspect: false,
             full: false,
+            reserve_released: false,
             location,
             capacity_bytes,
             trust: TrustId(disk.id.0),
@@ -161,6 +195,24 @@ impl World {
         self.cluster.volume_view(self.now, name).unwrap().chunks
     }
 
+    /// Adds to what a chunk holds, if a majority of its replicas has room. Gives whether it had.
+    pub fn write(&mut self, name: &str, index: u32, bytes: u64) -> bool {
+        let chunk = ChunkId { volume: self.cluster.lookup(name).unwrap(), index };
+        let has_room = |voter: &&ReplicaId| self.nodes[&voter.node].room_bytes() >= bytes;
+        let admitted = self.in_sync(chunk).iter().filter(has_room).count() >= 2;
+        if admitted {
+            self.groups.get_mut(&chunk).unwrap().data_bytes += bytes;
+            self.catch_up(chunk);
+        }
+        admitted
+    }
+
+    pub fn trim(&mut self, name: &str, index: u32) {
+        let chunk = ChunkId { volume: self.cluster.lookup(name).unwrap(), index };
+        self.groups.get_mut(&chunk).unwrap().data_bytes = 0;
+        self.nodes.values_mut().for_each(|node| _ = node.disk.data_bytes.remove(&chunk));
+    }
+
     pub fn status(&self) -> Status {
         self.cluster.status(self.now, String::new())
     }
@@ -183,6 +235,9 @@ impl World {
     pub fn round(&mut self) -> bool {
         let up: Vec<_> = self.nodes.iter().filter(|(_, node)| node.up).map(|(&id, _)| id).collect();
         up.iter().for_each(|&id| self.obey(id));
+        let written: Vec<_> =
+            self.groups.iter().filter(|(_, group)| group.data_bytes > 0).map(|(&chunk, _)| chunk).collect();
+        written.into_iter().for_each(|chunk| self.catch_up(chunk));
         let reachable: Vec<_> = self.groups.keys().copied().filter(|&chunk| self.can_reach(chunk)).collect();
         for chunk in reachable {
             self.groups.entry(chunk).and_modify(|group| group.reached = group.latest.clone());
@@ -208,12 +263,12 @@ impl World {
     }
 
     fn obey(&mut self, id: NodeId) {
-        let Node { disk, obeyed, .. } = self.nodes.get_mut(&id).unwrap();
+        let Node { disk, obeyed, reserve_released, .. } = self.nodes.get_mut(&id).unwrap();
         let orders = self.cluster.orders(id, if obeyed.0 == disk.id { obeyed.1 } else { 0 }).unwrap();
         if orders.disk != disk.id {
             return;
         }
-        *obeyed = (disk.id, orders.version.revision);
+        (*obeyed, *reserve_released) = ((disk.id, orders.version.revision), orders.reserve_released);
         for (chunk, replica) in orders.removals {
             let is_deleted = self.cluster.attachment(self.now, chunk.volume).is_err();
             assert!(
@@ -222,21 +277,27 @@ impl World {
             );
             self.removed.insert((chunk, replica));
             disk.replicas.retain(|&held, assignment| (held, assignment.replica) != (chunk, replica));
+            if !disk.replicas.contains_key(&chunk) {
+                disk.data_bytes.remove(&chunk);
+            }
         }
         for assignment in orders.assignments {
             let Assignment { chunk, replica, trust, ref target, .. } = assignment;
             assert!(!self.removed.contains(&(chunk, replica)), "a removed replica was assigned again");
             let founders = Target { generation: 0, voters: assignment.founding.voters.clone() };
-            let new = || Group { reached: founders.clone(), latest: founders, left_out: BTreeSet::new() };
+            let new = || Group {
+                reached: founders.clone(),
+                latest: founders,
+                left_out: BTreeSet::new(),
+                data_bytes: 0,
+            };
             let group = self.groups.entry(chunk).or_insert_with(new);
             if *target != group.latest {
                 assert!(target.generation > group.latest.generation, "a target went back");
                 let joiners: Vec<_> =
                     target.voters.iter().filter(|voter| !group.reached.voters.contains(voter)).collect();
-                assert!(
-                    joiners.iter().all(|voter| !group.left_out.contains(voter)),
-                    "a removed member came back"
-                );
+                let is_refused = joiners.iter().any(|voter| group.left_out.contains(voter));
+                assert!(self.may_refuse || !is_refused, "a removed member came back");
                 assert!(joiners.len() <= 1, "a group was asked to change by more than one replica");
                 // So a target without a joiner can only call a move off.
                 assert_eq!(target.voters.iter().collect::<BTreeSet<_>>().len(), REPLICAS);
@@ -244,6 +305,9 @@ impl World {
                     .left_out
                     .extend(group.latest.voters.iter().filter(|voter| !target.voters.contains(voter)));
                 group.latest = target.clone();
+                if is_refused {
+                    group.reached.generation = target.generation;
+                }
                 self.moves += 1;
             }
             // A replica that is due for removal keeps its successor waiting.
@@ -261,13 +325,30 @@ impl World {
         node.up && !node.suspect && node.disk.replicas.get(&chunk).is_some_and(|held| held.replica == replica)
     }
 
+    fn is_current(&self, chunk: ChunkId, replica: ReplicaId) -> bool {
+        self.is_present(chunk, replica)
+            && self.nodes[&replica.node].held_bytes(chunk) == self.groups[&chunk].data_bytes
+    }
+
+    /// Each of the chunk's members takes as much of what it lacks as its node has room for.
+    fn catch_up(&mut self, chunk: ChunkId) {
+        let Group { reached, latest, data_bytes, .. } = &self.groups[&chunk];
+        for &replica in reached.voters.iter().chain(latest.voters.iter().filter(|_| self.copying)) {
+            if self.is_present(chunk, replica) {
+                let node = self.nodes.get_mut(&replica.node).unwrap();
+                let held = (node.held_bytes(chunk) + node.room_bytes()).min(*data_bytes);
+                node.disk.data_bytes.insert(chunk, held);
+            }
+        }
+    }
+
     fn in_sync(&self, chunk: ChunkId) -> Vec<ReplicaId> {
         self.groups[&chunk]
             .reached
             .voters
             .iter()
             .copied()
-            .filter(|&voter| self.is_present(chunk, voter))
+            .filter(|&voter| self.is_current(chunk, voter))
             .collect()
     }
 
@@ -275,16 +356,17 @@ impl World {
         let Group { reached, latest, .. } = &self.groups[&chunk];
         let mut joiners = latest.voters.iter().filter(|voter| !reached.voters.contains(voter));
         self.copying
-            && reached != latest
+            && reached.generation != latest.generation
             && self.in_sync(chunk).len() >= 2
-            && joiners.all(|&joiner| self.is_present(chunk, joiner))
+            && joiners.all(|&joiner| self.is_current(chunk, joiner))
     }
 
     pub fn heartbeat(&self, id: NodeId) -> Heartbeat {
         let node = &self.nodes[&id];
         let mut beat = heartbeat(id, node.location.clone(), node.disk.id);
         (beat.report.trust, beat.report.capacity_bytes) = (node.trust, node.capacity_bytes);
-        beat.report.full = node.full;
+        (beat.report.used_bytes, beat.report.room_bytes) = (node.used_bytes(), node.room_bytes());
+        (beat.report.reserve_bytes, beat.report.full) = (node.reserve_bytes(), node.room_bytes() == 0);
         beat.report.version.revision = node.obeyed.1;
         for (&chunk, held) in &node.disk.replicas {
             let (reached, in_sync) = (&self.groups[&chunk].reached, self.in_sync(chunk));
@@ -305,7 +387,7 @@ impl World {
                 replica: held.replica,
                 term,
                 suspect: node.suspect,
-                data_bytes: 0,
+                data_bytes: node.held_bytes(chunk),
                 leading,
                 newest: Default::default(),
             });

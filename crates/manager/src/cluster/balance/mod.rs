@@ -1,20 +1,30 @@
 //! Moves that nothing forces: apart across racks, onto emptier nodes and cells, and of leaders.
 //!
 //! A chunk's *home* is the cell of its newest member. One move to another cell changes its home, and its
-//! other replicas follow. No move crowds a rack, and each of the others lowers a count of its own, so
-//! balancing ends.
+//! other replicas follow.
+//!
+//! While the data stays the same, balancing ends. Each move lowers one of these and raises none before it:
+//! 1. the replicas of one chunk that share a host or a rack;
+//! 2. the fill of the nodes that are nearly full, the fullest first;
+//! 3. the unevenness of the cells, by their chunks;
+//! 4. the replicas outside their home;
+//! 5. the fill of the nodes that are above [`HIGH_FILL`](super::space::HIGH_FILL), the fullest first;
+//! 6. the unevenness of the nodes, by their replicas.
+
+mod bytes;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use parvol_types::control::ReplicaReport;
 use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, NodeId, Time};
 
-use super::groups::health;
-use super::placement::{Placer, Site, crowding, emptiest};
+use super::groups::Serving;
+use super::placement::{Placer, Site, crowding};
 use super::records::Member;
+use super::space::{LOW_FILL, MOST_FILL, NEARLY_FULL};
 use super::{Change, ChunkRecord, Cluster};
-use crate::api::Health;
 
 /// How much fuller than another a node must be before it gives that one anything.
 const TOLERANCE: f64 = 1.04;
@@ -38,6 +48,7 @@ impl Cluster {
         let limit = self.policy.copies_per_node.div_ceil(2);
         let placer = Placer::new(self, now);
         let mut balancer = Balancer { cluster: self, now, placer, limit, moves: BTreeMap::new() };
+        balancer.even_out_bytes();
         if self.policy.rebalance {
             balancer.spread_over_racks();
             balancer.gather_into_cells();
@@ -49,18 +60,20 @@ impl Cluster {
     }
 }
 
-/// A replica, the node that would send a copy, and the node that would receive it.
+/// A replica, the node that would send a copy, the node that would receive it, and its size.
 struct Move {
     chunk: ChunkId,
     old: Member,
     from: NodeId,
     to: NodeId,
+    bytes: u64,
 }
 
 impl Balancer<'_> {
     fn spread_over_racks(&mut self) {
         // With two racks every chunk is crowded, and asking once for each pair of nodes is enough.
-        let mut hopeless = BTreeSet::new();
+        // This holds the least size for which each has found no place.
+        let mut hopeless = BTreeMap::new();
         for (chunk, record) in self.cluster.chunks() {
             let crowded = record.target.iter().map(|member| {
                 let company = self.placer.company(record, member);
@@ -68,25 +81,31 @@ impl Balancer<'_> {
             });
             let Some((worst, &old, company)) = crowded.max_by_key(|each| each.0) else { continue };
             let case = || (company.iter().map(|site| site.id).collect::<Vec<_>>(), worst);
-            if worst == (0, 0) || hopeless.contains(&case()) {
+            if worst == (0, 0) {
+                continue;
+            }
+            let bytes = self.cluster.data_bytes(self.now, chunk, record);
+            if hopeless.get(&case()).is_some_and(|&least| bytes >= least) {
                 continue;
             }
             let Some(from) = self.source(chunk, record) else { continue };
-            let fittest = self.placer.fittest(&company, Site::is_welcoming).into_iter();
-            match emptiest(
-                chunk,
-                fittest.filter(|site| crowding(site, &company) < worst && self.can_take(site)),
-            ) {
-                Some(to) => self.start(&Move { chunk, old, from, to: to.id }),
-                None => _ = hopeless.insert(case()),
+            let has_room = |site: &Site| site.accepts_moves() && site.space.has_room(bytes, MOST_FILL);
+            let fittest = self.placer.fittest(&company, has_room).into_iter();
+            let takers = fittest.filter(|site| crowding(site, &company) < worst && self.can_take(site));
+            match self.placer.emptiest(chunk, bytes, takers) {
+                Some(to) => self.start(&Move { chunk, old, from, to: to.id, bytes }),
+                None => _ = hopeless.insert(case(), bytes),
             }
         }
     }
 
     fn gather_into_cells(&mut self) {
         for (chunk, record) in self.cluster.chunks() {
-            let takers = || self.placer.cell(self.home(record));
-            if let Some(step) = self.stray(record).and_then(|stray| self.propose(chunk, stray, takers())) {
+            let Some(stray) = self.stray(record) else { continue };
+            let bytes = self.cluster.data_bytes(self.now, chunk, record);
+            let takers =
+                self.placer.cell(self.home(record)).filter(|site| site.space.fill_with(bytes) <= NEARLY_FULL);
+            if let Some(step) = self.propose(chunk, stray, bytes, takers) {
                 self.start(&step);
             }
         }
@@ -137,10 +156,16 @@ impl Balancer<'_> {
                 let site = &self.placer[member.replica.node];
                 site.share(site.preferred + 1).to_bits()
             };
-            let welcoming = |member: &&Member| self.placer[member.replica.node].is_welcoming();
-            let Some(heir) = record.target.iter().filter(welcoming).min_by_key(burden) else { continue };
-            if f64::from_bits(burden(&heir)) * TOLERANCE < giver.share(giver.preferred)
-                && self.leader_at_rest(chunk, record).is_some()
+            // A node that is about to be full would soon have to hand over again.
+            let has_room = |member: &&Member| {
+                let site = &self.placer[member.replica.node];
+                site.is_welcoming() && site.space.has_room(0, MOST_FILL)
+            };
+            let Some(heir) = record.target.iter().filter(has_room).min_by_key(burden) else { continue };
+            let is_fairer = f64::from_bits(burden(&heir)) * TOLERANCE < giver.share(giver.preferred);
+            let follows = |serving: Serving| serving.report.in_sync.contains(&heir.replica);
+            if (giver.full && self.serving_at_rest(chunk, record).is_some_and(follows))
+                || (is_fairer && self.leader_at_rest(chunk, record).is_some())
             {
                 self.placer.site_mut(record.preferred_leader.node).preferred -= 1;
                 self.placer.site_mut(heir.replica.node).preferred += 1;
@@ -165,15 +190,24 @@ impl Balancer<'_> {
 
     /// A move of any of the giver's replicas, of a chunk that is all at home, to one of the takers.
     fn gift<'s>(&self, giver: &Site, takers: impl Iterator<Item = &'s Site>) -> Option<Move> {
-        let takers: Vec<_> = takers.filter(|site| self.can_take(site)).collect();
+        let takers: Vec<_> =
+            takers.filter(|site| self.can_take(site) && keeps_bytes_even(giver, site, 0)).collect();
         if takers.is_empty() || self.moves.len() == TRANSACTION_OPS {
             return None;
         }
-        self.cluster.nodes[&giver.id].chunks.keys().find_map(|&chunk| {
-            let record = Some(self.cluster.chunk(chunk)).filter(|record| self.stray(record).is_none())?;
-            let member = record.target.iter().find(|member| member.replica.node == giver.id)?;
-            self.propose(chunk, member, takers.iter().copied())
+        self.cluster.nodes[&giver.id].live(self.now)?.replicas.values().find_map(|held| {
+            let is_harmless = |site: &&Site| keeps_bytes_even(giver, site, held.data_bytes);
+            let mut takers = takers.iter().copied().filter(is_harmless).peekable();
+            takers.peek()?;
+            let (_, member) = self.targeted(held).filter(|(record, _)| self.stray(record).is_none())?;
+            self.propose(held.chunk, member, held.data_bytes, takers)
         })
+    }
+
+    /// The chunk of a replica that a node reports, and its member, if the target names it.
+    fn targeted(&self, held: &ReplicaReport) -> Option<(&ChunkRecord, &Member)> {
+        let record = self.cluster.volumes.get(&held.chunk.volume)?.chunks.get(held.chunk.index as usize)?;
+        Some((record, record.target.iter().find(|member| member.replica == held.replica)?))
     }
 
     /// A move of this replica to the emptiest of the takers that would be no more crowded.
@@ -181,32 +215,39 @@ impl Balancer<'_> {
         &self,
         chunk: ChunkId,
         old: &Member,
+        bytes: u64,
         takers: impl Iterator<Item = &'s Site>,
     ) -> Option<Move> {
         let record = self.cluster.chunk(chunk);
         let from = self.source(chunk, record)?;
         let company = self.placer.company(record, old);
-        let before = crowding(&self.placer[old.replica.node], &company);
-        let fits = |site: &&Site| {
-            self.can_take(site) && self.placer.may_join(site, &company) && crowding(site, &company) <= before
-        };
-        Some(Move { chunk, old: *old, from, to: emptiest(chunk, takers.filter(fits))?.id })
+        let giver = &self.placer[old.replica.node];
+        let fits = |site: &&Site| self.can_take(site) && self.may_replace(giver, site, &company, bytes);
+        let to = self.placer.emptiest(chunk, bytes, takers.filter(fits))?.id;
+        Some(Move { chunk, old: *old, from, to, bytes })
+    }
+
+    /// Whether the taker has room for the giver's replica, and would be no more crowded beside the others.
+    fn may_replace(&self, giver: &Site, taker: &Site, company: &[&Site], bytes: u64) -> bool {
+        taker.space.has_room(bytes, MOST_FILL)
+            && self.placer.may_join(taker, company)
+            && crowding(taker, company) <= crowding(giver, company)
     }
 
     fn can_take(&self, site: &Site) -> bool {
-        site.is_welcoming() && site.receiving < self.limit
+        site.accepts_moves() && site.receiving < self.limit
     }
 
-    /// The leader of a chunk that is healthy and otherwise left alone, while the transaction has room.
+    /// The group of a chunk that serves and is otherwise left alone, while the transaction has room.
+    fn serving_at_rest(&self, chunk: ChunkId, record: &ChunkRecord) -> Option<Serving<'_>> {
+        let is_free = !self.moves.contains_key(&chunk) && record.leaving.is_empty();
+        (is_free && self.moves.len() < TRANSACTION_OPS)
+            .then(|| self.cluster.serving(self.now, chunk, record))?
+    }
+
+    /// The leader of such a chunk, if all its replicas are in sync.
     fn leader_at_rest(&self, chunk: ChunkId, record: &ChunkRecord) -> Option<NodeId> {
-        if self.moves.len() == TRANSACTION_OPS
-            || self.moves.contains_key(&chunk)
-            || !record.leaving.is_empty()
-        {
-            return None;
-        }
-        let serving = self.cluster.serving(self.now, chunk, record);
-        Some(serving.filter(|_| health(serving) == Health::Ok)?.leader)
+        Some(self.serving_at_rest(chunk, record).filter(|serving| serving.in_sync >= REPLICAS)?.leader)
     }
 
     /// The node that would send a copy of the chunk, if it can now.
@@ -215,7 +256,13 @@ impl Balancer<'_> {
     }
 
     fn start(&mut self, step: &Move) {
-        let next = self.placer.replace(self.cluster.chunk(step.chunk), &step.old, step.from, step.to);
+        let next =
+            self.placer.replace(self.cluster.chunk(step.chunk), &step.old, step.from, step.to, step.bytes);
         self.moves.insert(step.chunk, next);
     }
+}
+
+/// Whether a move for the sake of the counts would give balancing by bytes nothing to undo.
+fn keeps_bytes_even(giver: &Site, taker: &Site, bytes: u64) -> bool {
+    taker.space.fill_with(bytes) <= LOW_FILL.max(giver.space.fill_without(bytes))
 }

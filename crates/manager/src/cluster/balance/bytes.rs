@@ -1,0 +1,119 @@
+//! Moves that take data off the fullest nodes (C11).
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use parvol_types::control::ReplicaReport;
+use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
+use parvol_types::{ChunkId, NodeId};
+
+use super::{Balancer, Move};
+use crate::cluster::ChunkRecord;
+use crate::cluster::placement::{Site, crowding};
+use crate::cluster::records::Member;
+use crate::cluster::space::{FILL_MARGIN, HIGH_FILL, NEARLY_FULL};
+
+/// How many of a node's largest movable replicas are compared.
+const CANDIDATES: usize = 16;
+
+/// Which replicas may move.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Chunks {
+    /// Those of chunks that lie wholly in one cell.
+    InOneCell,
+    Any,
+}
+
+impl Balancer<'_> {
+    /// Starts at most one move from each node that is too full, the fullest first.
+    pub(super) fn even_out_bytes(&mut self) {
+        let may_give = |site: &&Site| self.cluster.policy.rebalance || site.full;
+        let mut givers: Vec<_> =
+            self.placer.sites.iter().filter(|site| site.counts).filter(may_give).collect();
+        givers.retain(|site| site.space.fill() > HIGH_FILL);
+        givers.sort_by_key(|site| Reverse(site.space.fill().to_bits()));
+        for giver in givers.into_iter().map(|site| site.id).collect::<Vec<_>>() {
+            if self.moves.len() < TRANSACTION_OPS
+                && let Some(step) = self.move_from(&self.placer[giver])
+            {
+                self.start(&step);
+            }
+        }
+    }
+
+    fn move_from(&self, giver: &Site) -> Option<Move> {
+        let cell = || self.placer.cell(giver.cell);
+        let idle = |site: &&Site| self.can_take(site);
+        let near = self.best_move(giver, Chunks::InOneCell, cell().filter(idle));
+        if near.is_some() || giver.space.fill() <= NEARLY_FULL {
+            return near;
+        }
+        // A move to another cell costs three copies, so a node of this cell that is only busy is waited for.
+        if self.best_move(giver, Chunks::InOneCell, cell().filter(|site| !idle(site))).is_some() {
+            return None;
+        }
+        self.best_move(giver, Chunks::Any, self.placer.sites.iter().filter(idle))
+    }
+
+    /// The move that leaves the fuller of its two nodes emptiest. The taker must end clearly emptier
+    /// than the giver began, so no move can be undone by the next.
+    fn best_move<'s>(
+        &self,
+        giver: &Site,
+        which: Chunks,
+        takers: impl Iterator<Item = &'s Site>,
+    ) -> Option<Move> {
+        let most_fill = giver.space.fill() - FILL_MARGIN;
+        let takers: Vec<_> =
+            takers.filter(|site| site.accepts_moves() && site.space.fill() < most_fill).collect();
+        if takers.is_empty() {
+            return None;
+        }
+        let racks: BTreeSet<_> = takers.iter().map(|site| site.rack).collect();
+        let steps = self.replicas_by_size(giver).into_iter().filter_map(|(bytes, held)| {
+            let (chunk, (record, old)) = (held.chunk, self.targeted(held)?);
+            let company = self.placer.company(record, old);
+            // With three racks of which one is fuller, this spares a search for every one of its replicas.
+            let is_taken = |rack: &usize| company.iter().any(|site| site.rack == *rack);
+            if crowding(giver, &company) == (0, 0) && racks.iter().all(is_taken) {
+                return None;
+            }
+            if which == Chunks::InOneCell && self.stray(record).is_some() {
+                return None;
+            }
+            let from = self.source_for(giver, chunk, record, old)?;
+            let fits = |site: &&&Site| {
+                site.space.fill_with(bytes) < most_fill && self.may_replace(giver, site, &company, bytes)
+            };
+            let to = takers.iter().filter(fits).min_by_key(|site| site.space.fill_with(bytes).to_bits())?;
+            let fuller = to.space.fill_with(bytes).max(giver.space.fill_without(bytes));
+            Some((fuller, Move { chunk, old: *old, from, to: to.id, bytes }))
+        });
+        steps.take(CANDIDATES).min_by_key(|(fuller, _)| fuller.to_bits()).map(|(_, step)| step)
+    }
+
+    /// The giver's replicas that hold anything, the largest first.
+    fn replicas_by_size(&self, giver: &Site) -> Vec<(u64, &ReplicaReport)> {
+        // A replica on a full node may lack much of its chunk.
+        let size = |held: &ReplicaReport| match giver.full.then(|| self.targeted(held)).flatten() {
+            Some((record, _)) => self.cluster.data_bytes(self.now, held.chunk, record),
+            None => held.data_bytes,
+        };
+        let heard = self.cluster.nodes[&giver.id].live(self.now);
+        let held = heard.into_iter().flat_map(|heard| heard.replicas.values());
+        let mut replicas: Vec<_> =
+            held.map(|held| (size(held), held)).filter(|&(bytes, _)| bytes > 0).collect();
+        replicas.sort_by_key(|&(bytes, _)| Reverse(bytes));
+        replicas
+    }
+
+    /// Like [`Self::source`], but a replica on a full node may also move when it has fallen behind.
+    fn source_for(&self, giver: &Site, chunk: ChunkId, record: &ChunkRecord, old: &Member) -> Option<NodeId> {
+        if !giver.full {
+            return self.source(chunk, record);
+        }
+        let serving = self.serving_at_rest(chunk, record)?;
+        let others = self.cluster.in_sync(record, serving.report).filter(|&member| member != old).count();
+        (others == REPLICAS - 1 && self.placer[serving.leader].sending < self.limit).then_some(serving.leader)
+    }
+}
