@@ -80,6 +80,8 @@ struct Write {
     range: Range,
     after: Vec<WriteId>,
     fate: Fate,
+    /// Whether its owner has cancelled it, so that its command may be done without it.
+    cancelled: bool,
 }
 
 /// The oldest write that a sector may show, and the promise that says so.
@@ -114,7 +116,7 @@ impl Oracle {
     pub fn issue(&mut self, epoch: Epoch, range: Range, after: Vec<WriteId>) -> WriteId {
         let id = WriteId { epoch, number: self.writes.len() + 1 };
         let fate = if self.is_fenced(epoch, range) { Fate::Absent(Promise::OneWriter) } else { Fate::Open };
-        self.writes.insert(id, Write { range, after, fate });
+        self.writes.insert(id, Write { range, after, fate, cancelled: false });
         id
     }
 
@@ -133,9 +135,25 @@ impl Oracle {
                     *floor = (id, promise);
                 }
                 let after = std::mem::take(&mut write.after);
-                after.into_iter().try_for_each(|earlier| self.present(earlier, Promise::Ordered))
+                after.into_iter().try_for_each(|earlier| self.done(earlier, Promise::Ordered))
             }
         }
+    }
+
+    /// The owner has cancelled the write. One across the border then vouches for no earlier write.
+    pub fn cancel(&mut self, id: WriteId, crosses: bool) {
+        let write = self.writes.get_mut(&id).expect("it was issued");
+        write.cancelled = true;
+        write.after.retain(|_| !crosses);
+    }
+
+    /// The write's command is done. Even if it was cancelled, those that it follows are done too.
+    pub fn done(&mut self, id: WriteId, promise: Promise) -> Result<(), Violation> {
+        let Some(write) = self.writes.get_mut(&id).filter(|write| write.cancelled) else {
+            return self.present(id, promise);
+        };
+        let after = std::mem::take(&mut write.after);
+        after.into_iter().try_for_each(|earlier| self.done(earlier, Promise::Ordered))
     }
 
     /// Someone has learnt that the write never takes effect. If it does, that breaks `promise`.

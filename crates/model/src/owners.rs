@@ -142,6 +142,26 @@ impl Owners {
         Some(self.command(epoch, chunk, op, halves[chunk], write))
     }
 
+    /// Replaces an unanswered write with its cancellation. Either may still be put to a replica.
+    pub fn cancel(&mut self, id: RequestId, oracle: &mut Oracle) {
+        let Some(at) = self.open.iter().position(|open| open.0 == id) else { return };
+        let mut request = self.requests[id].clone();
+        let Some(command) = &mut request.command else { return };
+        let Some(cancelled) = command.op.cancelled() else { return };
+        if let Op::Decide(..) = command.op {
+            let later =
+                self.requests[id..].iter().filter(|it| (it.epoch, it.chunk) == (request.epoch, UPPER));
+            if later.filter_map(|it| it.command.as_ref()).any(|it| it.after.contains(&command.seq)) {
+                return;
+            }
+            self.owner(request.epoch).crossing.as_mut().expect("it is under way").unnamed[UPPER] = true;
+        }
+        oracle.cancel(request.write, !matches!(command.op, Op::Write(_)));
+        command.op = cancelled;
+        self.open[at].0 = self.requests.len();
+        self.requests.push(request);
+    }
+
     /// Takes an answer. One that comes twice is checked twice, and acted on once.
     pub fn answer(
         &mut self,
@@ -165,6 +185,10 @@ impl Owners {
                 oracle.absent(write, Promise::Atomic)?;
             }
             (Some(Op::Prepare(..) | Op::Resolve(..)), Ok(Outcome::Done)) => {}
+            (Some(Op::Cancel(_)), Ok(Outcome::Done)) => {
+                sights.note(Sight::Cancelled, true);
+                oracle.done(write, Promise::Fresh)?;
+            }
             (None, Ok(Outcome::Owned { .. })) => oracle.fenced(chunk, epoch),
             (_, Err(Refusal::Fenced { by, certain })) if by > epoch => {
                 if certain && op.is_some_and(|op| op.range().is_some()) {
@@ -201,6 +225,14 @@ impl Owners {
             (Some(Op::Prepare(border, _)), _) => {
                 let half = owner.name_half(UPPER);
                 self.command(epoch, UPPER, Op::Decide(border, half), half, write);
+            }
+            (Some(Op::Cancel(_)), _) => {
+                let first =
+                    self.requests.iter().find(|it| it.write == write).and_then(|it| it.command.as_ref());
+                if let Some(Op::Prepare(border, _)) = first.map(|command| command.op) {
+                    let half = self.owner(epoch).name_half(LOWER);
+                    self.command(epoch, LOWER, Op::Resolve(border, Decision::Abort), half, write);
+                }
             }
             (Some(Op::Decide(border, _) | Op::Abort(border)), Outcome::Decided(decision)) => {
                 let committed = decision == Decision::Commit;

@@ -49,6 +49,7 @@ sights! {
     Read: "a read is answered",
     TakenOver: "a takeover returns",
     Refused: "a fenced owner's write is refused",
+    Cancelled: "a cancelled write is answered",
     BorderCommitted: "a new owner finds a border write committed",
     BorderAborted: "a new owner aborts a border write",
     FullLoad: "64 writes are in flight",

@@ -46,6 +46,7 @@ const TROUBLE: &[(u32, Act)] = &[
     (1_000, |walk, _| walk.on_packet(Step::Deliver)),
     (100, Walk::hold),
     (100, Walk::replay),
+    (200, Walk::cancel),
     (20, Walk::cut),
     (20, Walk::slow_down),
     (20, Walk::misjudge),
@@ -273,6 +274,11 @@ impl Walk {
     fn retry(&mut self, _: HostId) -> Result<(), Violation> {
         let oldest = self.world.owners.unanswered().take(self.random.random_range(1..=IN_FLIGHT));
         oldest.choose(&mut self.random).map_or(Ok(()), |id| self.submit(id))
+    }
+
+    fn cancel(&mut self, _: HostId) -> Result<(), Violation> {
+        let id = self.world.owners.unanswered().choose(&mut self.random);
+        id.map_or(Ok(()), |id| self.step(Step::Cancel(id)))
     }
 
     /// An old request, answered or not, turns up again.

@@ -109,6 +109,8 @@ pub enum Step {
     TakeOver,
     /// An owner makes a job's first request, unless it has to wait.
     Issue(Epoch, Job),
+    /// An owner cancels a write, unless it is answered.
+    Cancel(RequestId),
     /// A request reaches a host.
     Submit(RequestId, HostId),
     /// The same, but the answer will be lost.
@@ -240,6 +242,7 @@ impl World {
             Step::Reinstate(at) => return self.reinstate(at),
             Step::TakeOver => self.owners.take_over(),
             Step::Issue(epoch, job) => drop(self.owners.issue(epoch, job, &mut self.oracle)),
+            Step::Cancel(id) => self.owners.cancel(id, &mut self.oracle),
             Step::Submit(id, at) | Step::SubmitUnheard(id, at) => {
                 let (request, heard) = (self.owners.requests[id].clone(), matches!(step, Step::Submit(..)));
                 return self.on_host(at, |host, out| host.submit(&request, heard, out));

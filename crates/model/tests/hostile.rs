@@ -132,7 +132,13 @@ impl Bedlam {
         let (epoch, seq) = (ledger.epoch, Seq(ledger.done.last().0 + self.random.random_range(0..8)));
         let (border, range) = (BorderId { epoch, seq }, sectors(self.random.random_range(0..3), 2));
         let resolved = ledger.intent.map_or(border, |intent| intent.border);
-        let ops = [Op::Write(range), Op::Write(range), Op::Zero(range), Op::Prepare(border, range)];
+        let ops = [
+            Op::Write(range),
+            Op::Write(range),
+            Op::Zero(range),
+            Op::Cancel(range),
+            Op::Prepare(border, range),
+        ];
         let more = [Op::Decide(border, range), Op::Abort(border), Op::Resolve(resolved, Decision::Commit)];
         let op = *[&ops[..], &more].concat().choose(&mut self.random)?;
         let command = self.tamper(Command { epoch, seq, after: [ledger.done.prefix()][..].into(), op })?;

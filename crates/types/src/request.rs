@@ -66,6 +66,7 @@ impl Op {
 
     /// The operation without a payload that an owner may send in this one's place, with the same
     /// number and predecessors. Exactly one of the two takes effect, and both get the same answer.
+    /// A `Decide` may be cancelled only if no command names it as a predecessor.
     pub fn cancelled(&self) -> Option<Self> {
         match *self {
             Self::Write(range) | Self::Prepare(_, range) => Some(Self::Cancel(range)),

@@ -30,7 +30,7 @@ fn ask(rng: &mut StdRng, epoch: Epoch, seq: u64) -> Ask {
         Seq(number(rng, usual))
     };
     let border = BorderId { epoch: Epoch { number: number(rng, epoch.number), ..epoch }, seq: near(rng) };
-    let op = match rng.random_range(0..11) {
+    let op = match rng.random_range(0..12) {
         0 => return Ask::Read { epoch, range },
         1 => return Ask::Extents { epoch, range },
         2 => return Ask::Fence(epoch),
@@ -40,6 +40,7 @@ fn ask(rng: &mut StdRng, epoch: Epoch, seq: u64) -> Ask {
         6 => Op::Abort(border),
         7 => Op::Resolve(border, Decision::Commit),
         8 => Op::Resolve(border, Decision::Abort),
+        9 => Op::Cancel(range),
         _ => Op::Write(range),
     };
     let predecessors = *[0, 0, 0, 0, 0, 1, 2, 40].choose(rng).unwrap();
