@@ -10,6 +10,9 @@ Figures here date from their decision, and many from a busy machine. [The docume
 ## The store
 - [store-layout.md](store-layout.md): an append is one synced write, and a mirrored journal follows behind.
 - [space-reuse.md](space-reuse.md): new writes go into the gaps; cleaning segments lost.
+- [old-copies-of-a-disk.md](old-copies-of-a-disk.md): one proof for each disk, wherever its copies are.
+- [formatting-a-device.md](formatting-a-device.md): what counts as blank, and how other contents are recognised.
+- [transient-disk-errors.md](transient-disk-errors.md): which completions are submitted again, and why a failed sync is not.
 
 ## The gateway
 - [overlap-tracker.md](overlap-tracker.md): one array for each chunk keeps overlapping writes in order.

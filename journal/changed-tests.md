@@ -56,3 +56,11 @@ An independent review agreed that the history is legal, and saw three altered ve
 `full_disks_still_elect_fence_read_and_trim` filled three equal nodes, asserted that the first leader reported itself full, and
 killed it. Writes now stall when no majority has room, which can happen while the leader still has some, and a leader that
 fills first hands over. The test now asserts that two nodes are full, and kills whichever node leads then. Its demands are the same.
+
+## Changed with the witness's name and the format command
+These were changed along with the design, before they were run. No one else has checked them yet.
+- **The recipe "Two disks are gone"** now deletes the node's witnesses before the old disk returns, as moving it to another machine
+  would. The empty disk used to overwrite the old disk's witness. Each disk now has its own, so on the same machine it needs no `node trust`.
+- **`forget_witness`** in the process tests deletes every witness of the node, since it can now have several.
+- **`two_bad_copies_of_the_checkpoint_or_the_superblock_are_refused`** expects the new error for the superblocks, and the old one for the checkpoint.
+- **`a_foreign_a_shortened_and_a_newer_file_are_refused_and_left_alone`** uses version 200 as the newer one, because 2 is now ours.
