@@ -49,3 +49,8 @@ and 30% on pages, so the aim is missed.
 
 Reading the code found that a full node or gateway turned newcomers away, so that 64 silent connections could
 lock out every new NBD client. Now the oldest stranger goes.
+
+## TLS 1.2 for NBD clients
+At first every listener accepted only TLS 1.3, but the NBD specification requires servers to support 1.2. A gateway's NBD port now has
+its own server settings, with three suites for 1.2, all ECDHE with an AEAD cipher. Nodes and managers still accept only 1.3. The test
+limits qemu to each version in turn.
