@@ -78,6 +78,12 @@ impl Gateway {
         self.volume.is_idle() && self.volume.state() != State::Attaching && !self.is_hungry()
     }
 
+    /// Its client goes away without its answers, and another takes its place.
+    pub fn disconnect(&mut self) {
+        std::mem::take(&mut self.in_flight).into_keys().for_each(|id| self.volume.abandon(id));
+        self.process.wake();
+    }
+
     pub fn is_fenced(&self) -> bool {
         matches!(self.volume.state(), State::Fenced { .. })
     }

@@ -176,6 +176,11 @@ impl Simulation {
             .sum()
     }
 
+    /// Makes the client of every gateway give up the requests that it has in flight.
+    pub fn disconnect_clients(&mut self) {
+        self.gateways.iter_mut().for_each(Gateway::disconnect);
+    }
+
     /// Kills a volume's gateways.
     pub fn detach(&mut self, volume: VolumeId) {
         self.gateways.retain(|gateway| gateway.id != volume);

@@ -75,6 +75,9 @@ impl Simulation {
             if self.machine(storm.victim).is_damaged && self.rng.random() {
                 self.inflict(Fault::Inspect, storm.victim);
             }
+            if self.rng.random_ratio(1, 16) {
+                self.disconnect_clients();
+            }
             if self.admits(storm, fault, node) {
                 self.inflict(fault, node);
                 let lasts = one_of(&mut self.rng, [20, 500, 500, 2500, 9000]);

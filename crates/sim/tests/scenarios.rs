@@ -137,6 +137,34 @@ fn full_disks_still_elect_fence_read_and_trim() -> Outcome {
 }
 
 #[test]
+fn a_trim_frees_a_volume_whose_writes_are_stalled() -> Outcome {
+    for seed in 0..8 {
+        let plan = Plan { cramped_bytes: vec![2 * MIN_STORE_BYTES; 3], ..Plan::plain(seed) };
+        let (mut cluster, [leader, ..]) = start(plan)?;
+        let (len, mut end) = ([4 * KIB, 16 * KIB, 128 * KIB, MIB][seed as usize % 4], 0);
+        while cluster.run_until(Duration::from_secs(5), |cluster| cluster.is_idle())? {
+            for _ in 0..24 {
+                cluster.write(VOLUME, Range::new(end, len))?;
+                end += len;
+            }
+        }
+        // Once their client has gone, the trim need not cover the stalled writes whole.
+        let is_gone = seed >= 4;
+        if is_gone {
+            cluster.disconnect_clients();
+        }
+        cluster.submit(VOLUME, Request::Zero(Range::new(0, if is_gone { end - 512 } else { end })))?;
+        cluster.run_for(Duration::from_millis(100 * seed))?;
+        cluster.inflict(Fault::Kill, leader);
+        cluster.submit(VOLUME, Request::Read(Range::new(end - MIB, MIB)))?;
+        cluster.demand_answers()?;
+        cluster.cure(Fault::Kill, leader);
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_drained_node_and_a_lost_one_end_up_with_nothing_to_hold() -> Outcome {
     let mut cluster = Simulation::start(Plan { nodes: 5, volumes: vec![6], ..Plan::plain(1) })?;
     cluster.burst(500);

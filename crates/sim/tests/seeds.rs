@@ -7,7 +7,7 @@ use parvol_sim::{Plan, run, soak};
 
 const SEEDS: u64 = 400;
 
-const MUST_REACH: [&str; 25] = [
+const MUST_REACH: [&str; 27] = [
     "changes acknowledged",
     "reads checked",
     "block status checked",
@@ -29,6 +29,8 @@ const MUST_REACH: [&str; 25] = [
     "logged: cleared to vote again",
     "logged: an earlier owner's border write stands",
     "logged: an earlier owner's border write is aborted",
+    "logged: cancelling a stalled write that nobody waits for",
+    "logged: cancelling a stalled write that a trim covers",
     "logged: a copy failed, and will start again",
     "logged: a node retired its disk",
     "logged: a store was too damaged to open",
