@@ -14,7 +14,7 @@ use crate::recorder::{act_as, count};
 use crate::{Fault, Probe, Simulation, Violation};
 
 /// How long anything that is promised may take. Speed is the benchmarks' business.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 /// On top of that for repair, which the manager may do one chunk at a time.
 const PATIENCE_PER_CHUNK: Duration = Duration::from_secs(1);
 const GLANCE: Duration = Duration::from_millis(10);
@@ -70,16 +70,16 @@ impl Simulation {
     ) -> Result<(), Violation> {
         act_as("audit", 0);
         tracing::trace!(awaited, "waits");
-        if self.run_until(patience, holds)? {
-            Ok(())
-        } else {
-            Err(Violation::Stuck { awaited, state: self.describe() })
-        }
+        if self.run_until(patience, holds)? { Ok(()) } else { Err(self.stuck(awaited)) }
     }
 
-    /// Runs until every request is answered.
+    pub(crate) fn stuck(&self, awaited: &'static str) -> Violation {
+        Violation::Stuck { awaited, state: self.describe() }
+    }
+
+    /// Runs until every request is answered, but for those that a lack of space may stall.
     pub fn demand_answers(&mut self) -> Result<(), Violation> {
-        self.demand("answers", |simulation| simulation.is_idle())
+        self.demand_answers_to("answers")
     }
 
     /// Ends every fault.
@@ -101,11 +101,7 @@ impl Simulation {
     }
 
     pub(crate) fn heal_machine(&mut self, node: NodeId) {
-        let machine = self.machine(node);
-        machine.drive.lose_power_after(None);
-        if machine.cramped_bytes.take().is_some() {
-            machine.kill();
-        }
+        self.machine(node).drive.lose_power_after(None);
         for fault in [
             Fault::FailWrites,
             Fault::SlowDisk,
@@ -136,9 +132,31 @@ impl Simulation {
     /// Demands all that a healed cluster owes.
     pub fn audit(&mut self) -> Result<(), Violation> {
         self.demand_answers()?;
+        if self.rng.random() {
+            self.free_space()?;
+        }
         self.burst(20);
         self.demand_answers()?;
         self.read_everything()?;
+        self.free_space()?;
+        // The manager may meanwhile move a replica to a node that has no room for it.
+        while let Err(violation) = self.demand_convergence() {
+            if !matches!(violation, Violation::Stuck { .. }) || self.occupancy().excess_bytes.is_empty() {
+                return Err(violation);
+            }
+            count("moves to a node without room", 1);
+            self.free_space()?;
+        }
+        self.compare_replicas()?;
+        for machine in &mut self.machines {
+            machine.is_doubted &= machine.running.is_none();
+        }
+        count("audits", 1);
+        Ok(())
+    }
+
+    fn demand_convergence(&mut self) -> Result<(), Violation> {
+        self.demand("the writes that there is room for", |simulation| simulation.is_idle())?;
         self.demand_after_moves("three cleared voters for every chunk", |simulation| simulation.is_whole())?;
         let mut stirred = self.now();
         self.demand_after_moves("silence", |simulation| {
@@ -146,13 +164,7 @@ impl Simulation {
                 stirred = simulation.now();
             }
             simulation.now() - stirred >= QUIET_FOR
-        })?;
-        self.compare_replicas()?;
-        for machine in &mut self.machines {
-            machine.is_doubted &= machine.running.is_none();
-        }
-        count("audits", 1);
-        Ok(())
+        })
     }
 
     /// Has a new owner read all that may have been written, which settles every outcome.
@@ -178,7 +190,7 @@ impl Simulation {
         })
     }
 
-    fn groups(&self) -> BTreeMap<ChunkId, Vec<ReplicaReport>> {
+    pub(crate) fn groups(&self) -> BTreeMap<ChunkId, Vec<ReplicaReport>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for running in self.machines.iter().filter_map(|machine| machine.running.as_ref()) {
             for replica in running.node.report().replicas {
@@ -249,15 +261,22 @@ impl Simulation {
 
     fn describe(&self) -> String {
         let mut text = String::new();
+        let occupancy = self.occupancy();
         for gateway in self.gateways.iter().filter(|gateway| !gateway.is_idle()) {
             _ = writeln!(text, "  {}", gateway.describe(self.now()));
+            if let Some(owed) = gateway.first_unexcused(|chunk| occupancy.may_stall(chunk)) {
+                _ = writeln!(text, "    is owed an answer to {owed}");
+            }
         }
         for machine in &self.machines {
             let state = machine.running.as_ref().map(|running| {
                 let (report, busy) = (running.node.report(), running.node.busy_groups());
                 format!(
-                    "{busy} busy groups, {} of {} bytes, full: {}",
-                    report.used_bytes, report.capacity_bytes, report.full
+                    "{busy} busy groups, {} of {} bytes, full: {}, should have room: {}",
+                    report.used_bytes,
+                    report.capacity_bytes,
+                    report.full,
+                    occupancy.has_room(machine.id)
                 )
             });
             _ = writeln!(text, "  node {}: {}", machine.id, state.as_deref().unwrap_or("down"));

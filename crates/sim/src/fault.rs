@@ -6,6 +6,7 @@ use parvol_io::Net;
 use parvol_io::virt::{Failure, Host, Image, Latency};
 use parvol_manager::api::{Duty, Farewell};
 use parvol_types::control::ReplicaReport;
+use parvol_types::limits::MIN_STORE_BYTES;
 use parvol_types::{NodeId, VolumeId};
 use parvol_wire::{Ask, Caller, Request};
 use rand::Rng as _;
@@ -68,7 +69,7 @@ faults! {
     FailWrites,
     /// Syncs get EIO, and lose what they should have kept.
     FailSyncs,
-    /// Its file cannot grow.
+    /// Its file cannot grow. If the plan is short of space, that is for good.
     FillFileSystem,
     /// Reads get EIO.
     FailReads,
@@ -158,6 +159,11 @@ impl Simulation {
             Fault::FailWrites => machine.drive.fail(Failure::Writes),
             Fault::FailSyncs => machine.drive.fail(Failure::Syncs),
             Fault::FailReads => machine.drive.fail(Failure::Reads),
+            Fault::FillFileSystem if self.plan.is_short_of_space() => {
+                let bytes = machine.drive.size_bytes().max(MIN_STORE_BYTES);
+                machine.capacity.file_system_bytes = machine.capacity.file_system_bytes.min(bytes);
+                machine.drive.set_room_bytes(machine.capacity.file_system_bytes);
+            }
             Fault::FillFileSystem => machine.drive.set_room_bytes(0),
             Fault::BadSectors | Fault::FlipData | Fault::FlipMetadata => self.damage(fault, node),
             Fault::Wipe => replace_disk(machine, &Image::default(), rng.random()),
@@ -174,7 +180,10 @@ impl Simulation {
             Fault::Inspect => self.inspect(node),
             Fault::Verify => _ = self.verify(),
             Fault::Grow => _ = self.grow(),
-            Fault::ReplaceVolume => _ = self.replace_volume(),
+            Fault::ReplaceVolume => {
+                let old = self.any_volume();
+                self.replace_volume(old);
+            }
         }
     }
 
@@ -206,7 +215,7 @@ impl Simulation {
             Fault::StallDisk => machine.drive.stall(false),
             Fault::SlowDisk => machine.drive.set_latency(self.plan.drive.latency),
             Fault::FailWrites | Fault::FailSyncs | Fault::FailReads => machine.drive.heal(),
-            Fault::FillFileSystem => machine.drive.set_room_bytes(u64::MAX),
+            Fault::FillFileSystem => machine.drive.set_room_bytes(machine.capacity.file_system_bytes),
             Fault::Drain => _ = self.control.decide(|cluster| cluster.set_duty(node, Duty::Serve)),
             Fault::StopManager => self.control.restart(now),
             Fault::TakeOverFromPaused | Fault::TakeOverFromIsolated => {
@@ -306,8 +315,8 @@ impl Simulation {
         self.control.decide(|cluster| cluster.resize(now, &volume.to_string(), size_bytes)).map(drop)
     }
 
-    fn replace_volume(&mut self) -> Option<()> {
-        let (old, chunks) = (self.any_volume(), *self.plan.volumes.choose(&mut self.rng)?);
+    pub(crate) fn replace_volume(&mut self, old: VolumeId) -> Option<()> {
+        let chunks = *self.plan.volumes.choose(&mut self.rng)?;
         self.create_volume(chunks)?;
         self.delete(old);
         Some(())

@@ -6,13 +6,15 @@ use std::time::Duration;
 use parvol_client::{Failure, Options, Reply, Request, RequestId, State, Volume};
 use parvol_io::virt::{Host, VirtNet};
 use parvol_manager::api::Attachment;
-use parvol_types::{Epoch, Time, VolumeId};
+use parvol_types::control::Layout;
+use parvol_types::limits::SECTOR_BYTES;
+use parvol_types::{ChunkId, Epoch, Range, Time, VolumeId};
 use rand::{Rng as _, SeedableRng};
 
 use crate::process::Process;
 use crate::recorder::{act_as, count};
-use crate::workload::cost;
-use crate::{History, Plan, Rng, Turn, Violation, Workload};
+use crate::workload::{CHUNK_BYTES, cost};
+use crate::{History, Plan, Rng, Turn, Violation, Workload, fill};
 
 pub(crate) struct Gateway {
     pub id: VolumeId,
@@ -23,13 +25,27 @@ pub(crate) struct Gateway {
     pub appetite: u64,
     /// Requests that go before any drawn from the workload.
     pub script: VecDeque<Request>,
+    /// Writes that go after the script. Their data names them, so it is made when they are issued.
+    pub writes: VecDeque<Range>,
+    /// How many requests have ended.
+    pub answers: u64,
+    pub has_io_timeout: bool,
     volume: Volume,
     net: VirtNet,
     rng: Rng,
     workload: Workload,
     /// Whether the manager tells it of later owners. If not, only nodes do.
     hears_of_owners: bool,
-    in_flight: BTreeMap<RequestId, Turn>,
+    in_flight: BTreeMap<RequestId, InFlight>,
+    /// How many of those are stalled for lack of space, and so do not count towards the workload's depth.
+    stalled: usize,
+}
+
+struct InFlight {
+    turn: Turn,
+    range: Range,
+    is_write: bool,
+    is_read: bool,
 }
 
 impl Gateway {
@@ -47,6 +63,9 @@ impl Gateway {
             process: Process::start(plan, rng),
             appetite: 0,
             script: VecDeque::new(),
+            writes: VecDeque::new(),
+            answers: 0,
+            has_io_timeout: io_timeout.is_some(),
             volume: Volume::attach(layout, epoch, Options { io_timeout })
                 .expect("the manager's layouts are sound"),
             net: host.start(),
@@ -55,6 +74,7 @@ impl Gateway {
             workload: plan.workload,
             hears_of_owners: rng.random_ratio(1, 4),
             in_flight: BTreeMap::new(),
+            stalled: 0,
         }
     }
 
@@ -71,6 +91,54 @@ impl Gateway {
 
     pub fn size_bytes(&self) -> u64 {
         self.volume.layout().size_bytes
+    }
+
+    pub fn layout(&self) -> &Layout {
+        self.volume.layout()
+    }
+
+    /// The ranges of the requests in flight.
+    pub fn waiting(&self) -> impl Iterator<Item = Range> {
+        self.in_flight.values().map(|request| request.range)
+    }
+
+    pub fn waiting_writes(&self) -> impl Iterator<Item = Range> {
+        self.in_flight.values().filter(|request| request.is_write).map(|request| request.range)
+    }
+
+    /// The first thing that it waits for although it neither is a write to a chunk that `may_stall`,
+    /// nor has to wait behind one.
+    pub fn first_unexcused(&self, may_stall: impl Fn(ChunkId) -> bool) -> Option<String> {
+        let may_stall = |offset| may_stall(ChunkId { volume: self.id, index: (offset / CHUNK_BYTES) as u32 });
+        if self.volume.state() == State::Attaching {
+            return Some("its takeover".into());
+        }
+        if self.in_flight.is_empty() && !self.volume.is_idle() {
+            let mut chunks = (0..self.size_bytes()).step_by(CHUNK_BYTES as usize);
+            return (!chunks.any(may_stall)).then(|| "requests that have timed out".into());
+        }
+        let unexcused = self.in_flight.iter().find(|&(id, request)| {
+            let InFlight { range, is_write, is_read, .. } = *request;
+            let mut earlier = self.in_flight.range(..id).map(|(_, earlier)| earlier);
+            !(is_write && (may_stall(range.offset) || may_stall(range.end() - 1))
+                || earlier.any(|earlier| earlier.range.overlaps(range) && !(earlier.is_read && is_read)))
+        });
+        unexcused
+            .map(|(_, it)| format!("{}, a {}", it.turn, if it.is_write { "write" } else { "read or trim" }))
+    }
+
+    /// Leaves the requests in flight to stall, and drops the writes that it had yet to issue.
+    pub fn leave_stalled(&mut self) {
+        (self.stalled, self.appetite) = (self.in_flight.len(), 0);
+        self.writes.clear();
+    }
+
+    /// Reads the first, the middle and the last sector of every chunk.
+    pub fn read_every_chunk(&mut self) {
+        for start in (0..self.size_bytes()).step_by(CHUNK_BYTES as usize) {
+            let offsets = [0, CHUNK_BYTES / 2, CHUNK_BYTES - SECTOR_BYTES];
+            self.script.extend(offsets.map(|offset| Request::Read(Range::new(start + offset, SECTOR_BYTES))));
+        }
     }
 
     /// Whether it waits for nothing and wants nothing.
@@ -98,15 +166,21 @@ impl Gateway {
     }
 
     pub fn next_step(&mut self) -> Option<Time> {
-        let may_submit = self.is_hungry() && self.in_flight.len() < self.workload.depth;
-        self.process.next_step(self.net.has_news() || may_submit)
+        self.process.next_step(self.net.has_news() || self.may_submit())
     }
 
     pub fn step(&mut self, now: Time, history: &mut History) -> Result<(), Violation> {
         act_as("gateway", self.id.0 * 1000 + self.epoch.number);
         let clock = self.process.clock(now);
-        while self.is_hungry() && self.in_flight.len() < self.workload.depth {
-            let request = self.script.pop_front().unwrap_or_else(|| {
+        while self.may_submit() {
+            let planned = self.script.pop_front().or_else(|| {
+                let range = self.writes.pop_front()?;
+                Some(Request::Write {
+                    offset: range.offset,
+                    data: fill(self.id, history.next_write(), range),
+                })
+            });
+            let request = planned.unwrap_or_else(|| {
                 let request = self.workload.request(
                     &mut self.rng,
                     self.id,
@@ -118,8 +192,14 @@ impl Gateway {
             });
             let turn = history.issue(self.epoch, &request);
             tracing::trace!(%turn, kind = kind(&request), "issued");
+            let in_flight = InFlight {
+                turn,
+                range: request.range(),
+                is_write: matches!(request, Request::Write { .. }),
+                is_read: matches!(request, Request::Read(_) | Request::Extents(_)),
+            };
             match self.volume.submit(clock, request) {
-                Ok(id) => drop(self.in_flight.insert(id, turn)),
+                Ok(id) => drop(self.in_flight.insert(id, in_flight)),
                 Err(failure) => history.answer(turn, &Err(failure))?,
             }
         }
@@ -130,7 +210,8 @@ impl Gateway {
             State::Attaching | State::Fenced { .. } => {}
         }
         while let Some(completion) = self.volume.poll() {
-            let turn = self.in_flight.remove(&completion.id).expect("a request ends once");
+            let turn = self.in_flight.remove(&completion.id).expect("a request ends once").turn;
+            (self.answers, self.stalled) = (self.answers + 1, self.stalled.min(self.in_flight.len()));
             tracing::trace!(%turn, outcome = outcome(&completion.result), "answered");
             count(outcome(&completion.result), 1);
             history.answer(turn, &completion.result)?;
@@ -139,8 +220,12 @@ impl Gateway {
         if self.process.is_spinning() { Err(Violation::Spinning(self.describe(now))) } else { Ok(()) }
     }
 
-    fn is_hungry(&self) -> bool {
-        self.appetite > 0 || !self.script.is_empty()
+    pub fn is_hungry(&self) -> bool {
+        self.appetite > 0 || !self.script.is_empty() || !self.writes.is_empty()
+    }
+
+    fn may_submit(&self) -> bool {
+        self.is_hungry() && self.in_flight.len() < self.workload.depth + self.stalled
     }
 }
 

@@ -6,6 +6,7 @@
 //! those outcomes, and no outcome may be settled both ways. A stale read, a lost or torn write, a
 //! swapped overlap and a revived write all come down to that.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use parvol_client::{Failure, Reply, Request};
@@ -14,6 +15,9 @@ use parvol_types::{Epoch, Range, VolumeId};
 
 use crate::sectors::{self, Content};
 use crate::{Violation, WriteId};
+
+/// The unit in which a store takes space.
+const BLOCK_BYTES: u64 = 4096;
 
 /// A request's place in the order of its volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -163,6 +167,34 @@ impl History {
             Err(Failure::Fenced { .. } | Failure::TimedOut { .. }) => Ok(()),
             Err(Failure::Malformed | Failure::BeyondEnd | Failure::Refused) => Err(Violation::Refused(turn)),
         }
+    }
+
+    /// The whole blocks that may hold data, now or when the writes in flight end. No range crosses a border.
+    pub(crate) fn occupied(&self) -> Vec<Range> {
+        let mut blocks = BTreeSet::new();
+        for Change { range, content, outcome, .. } in &self.changes {
+            match (content, outcome.map(Outcome::is_in)) {
+                (Content::Written(_), None | Some(true)) => {
+                    blocks.extend(range.offset / BLOCK_BYTES..range.end().div_ceil(BLOCK_BYTES));
+                }
+                (Content::Zeroes, Some(true)) => {
+                    let (first, end) = (range.offset.div_ceil(BLOCK_BYTES), range.end() / BLOCK_BYTES);
+                    let freed: Vec<u64> = blocks.range(first..end.max(first)).copied().collect();
+                    freed.iter().for_each(|block| _ = blocks.remove(block));
+                }
+                _ => {}
+            }
+        }
+        let mut ranges = Vec::<Range>::new();
+        for offset in blocks.into_iter().map(|block| block * BLOCK_BYTES) {
+            match ranges.last_mut() {
+                Some(last) if last.end() == offset && offset % self.chunk_bytes != 0 => {
+                    last.len += BLOCK_BYTES
+                }
+                _ => ranges.push(Range::new(offset, BLOCK_BYTES)),
+            }
+        }
+        ranges
     }
 
     fn place_of(&self, turn: Turn) -> usize {

@@ -4,10 +4,15 @@
 //! A seed draws a [`Plan`]. Each round of it is a storm of [`Fault`]s, then a spell with one node
 //! broken, in which every request must be answered, then healing and an audit. All along, the
 //! [`History`] of each volume judges every answer. Scenarios drive a [`Simulation`] by hand.
+//!
+//! Some plans give the nodes a small [`Capacity`] and fill it. Only trims and deletions then make room.
 
 mod audit;
+mod capacity;
 mod control;
 mod fault;
+mod filling;
+mod full;
 mod gateway;
 mod history;
 mod machine;
@@ -23,6 +28,7 @@ mod verification;
 mod violation;
 mod workload;
 
+pub use capacity::Capacity;
 pub use fault::Fault;
 pub use history::{History, Turn};
 pub use plan::Plan;

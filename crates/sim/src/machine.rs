@@ -1,24 +1,24 @@
 //! A storage server: its hardware, and the node that a supervisor keeps running on it.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use parvol_io::Witness;
-use parvol_io::virt::{Drive, Host, Image, VirtNet, VirtWitness, World};
+use parvol_io::virt::{Drive, DriveConfig, Host, Image, VirtNet, VirtWitness, World};
 use parvol_manager::api::Location;
 use parvol_manager::reporter::Reporter;
 use parvol_node::{CleanMark, Config, Node, OpenError, StoreOptions};
 use parvol_store::OpenError as StoreError;
 use parvol_types::control::{NodeCounters, Orders};
-use parvol_types::limits::{MIB, MIN_STORE_BYTES};
+use parvol_types::limits::MIN_STORE_BYTES;
 use parvol_types::{Incarnation, NodeId, Time};
 use rand::Rng as _;
 
 use crate::process::Process;
 use crate::recorder::{act_as, count};
-use crate::{Plan, Rng, Violation};
+use crate::{Capacity, Plan, Rng, Violation};
 
 pub(crate) const PORT: u16 = 7000;
-const AMPLE_BYTES: u64 = 512 * MIB;
 const RESTART_AFTER: Duration = Duration::from_millis(300);
 
 pub(crate) struct Machine {
@@ -29,7 +29,7 @@ pub(crate) struct Machine {
     pub running: Option<Running>,
     /// Absent while the node runs, and while a fault keeps it down.
     pub start_at: Option<Time>,
-    pub cramped_bytes: Option<u64>,
+    pub capacity: Capacity,
     /// An image to roll back to.
     pub backup: Image,
     /// Cut off from the manager.
@@ -58,14 +58,15 @@ pub(crate) struct Running {
 
 impl Machine {
     pub fn new(id: NodeId, world: &World, plan: &Plan) -> Self {
+        let capacity = plan.capacities.get(id.0 as usize - 1).copied().unwrap_or(Capacity::AMPLE);
         Self {
             id,
             host: world.host([10, 0, 0, id.0 as u8]),
-            drive: world.drive(plan.drive),
+            drive: world.drive(DriveConfig { room_bytes: capacity.file_system_bytes, ..plan.drive }),
             witness: VirtWitness::default(),
             running: None,
             start_at: Some(Time::default()),
-            cramped_bytes: plan.cramped_bytes.get(id.0 as usize - 1).copied(),
+            capacity,
             backup: Image::default(),
             is_isolated: false,
             is_doubted: false,
@@ -82,11 +83,10 @@ impl Machine {
     ) -> Result<(), Violation> {
         act_as("node", self.id.0.into());
         let process = Process::start(plan, rng);
-        let capacity_bytes = self.cramped_bytes.unwrap_or(AMPLE_BYTES);
         let options = StoreOptions {
             initial_bytes: MIN_STORE_BYTES,
             clean_mark,
-            ..StoreOptions::new(capacity_bytes, rng.random())
+            ..StoreOptions::new(self.capacity.store_bytes, rng.random())
         };
         let config = Config { id: self.id, ..plan.node };
         let errors = self.drive.counts().errors;
@@ -118,7 +118,12 @@ impl Machine {
                     orders: None,
                 });
             }
-            Err(OpenError::Store(StoreError::Io(_))) if self.drive.counts().errors > errors => {
+            // Only a file that is yet to be made may fail for lack of space.
+            Err(OpenError::Store(StoreError::Io(error)))
+                if self.drive.counts().errors > errors
+                    && (error.kind() != ErrorKind::StorageFull
+                        || self.drive.size_bytes() < MIN_STORE_BYTES) =>
+            {
                 count("a start failed with its disk", 1);
             }
             Err(OpenError::Store(error @ (StoreError::Damaged(_) | StoreError::NotAStore)))
@@ -188,7 +193,8 @@ impl Machine {
             return Err(Violation::Spinning(format!("node {}", self.id)));
         }
         if let Err(error) = result {
-            assert!(self.drive.counts().errors > 0, "node {} retired a sound disk: {error}", self.id);
+            let is_sound = self.drive.counts().errors == 0 || error.kind() == ErrorKind::StorageFull;
+            assert!(!is_sound, "node {} retired a sound disk: {error}", self.id);
             tracing::warn!(%error, "a node retired its disk");
             self.kill();
             self.start_at = Some(now + RESTART_AFTER);

@@ -27,6 +27,9 @@ enum Command {
         /// Stop after this many have failed.
         #[arg(long, default_value_t = 10)]
         most_failures: usize,
+        /// Play only the seeds whose nodes are small enough to fill.
+        #[arg(long)]
+        short_of_space: bool,
     },
     /// Plays one seed again, exactly, and tells all that happens.
     Replay {
@@ -37,10 +40,10 @@ enum Command {
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
-        Command::Soak { seeds, from, threads, most_failures } => {
+        Command::Soak { seeds, from, threads, most_failures, short_of_space } => {
             let from = from.unwrap_or_else(|| rand::random_range(1..1_000_000) * 1_000_000);
             let threads = threads.or(available_parallelism().ok()).map_or(1, NonZero::get);
-            soak(from..from + seeds, threads, most_failures)
+            soak(from..from + seeds, threads, most_failures, short_of_space)
         }
         Command::Replay { seed } => {
             let plan = Plan::draw(seed);
@@ -53,7 +56,7 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn soak(seeds: std::ops::Range<u64>, threads: usize, most_failures: usize) -> bool {
+fn soak(seeds: std::ops::Range<u64>, threads: usize, most_failures: usize, short_of_space: bool) -> bool {
     println!("playing seeds {seeds:?} on {threads} threads");
     let (began, mut told, mut shown) = (Instant::now(), Instant::now(), 0);
     let summary = |soak: &Soak| {
@@ -63,7 +66,8 @@ fn soak(seeds: std::ops::Range<u64>, threads: usize, most_failures: usize) -> bo
             began.elapsed()
         );
     };
-    let soak = parvol_sim::soak(seeds.map(Plan::draw), threads, |soak| {
+    let plans = seeds.map(Plan::draw).filter(|plan| !short_of_space || plan.is_short_of_space());
+    let soak = parvol_sim::soak(plans, threads, |soak| {
         soak.failed[shown..].iter().for_each(|failed| println!("{failed}"));
         shown = soak.failed.len();
         if told.elapsed() >= PROGRESS_EVERY {

@@ -6,10 +6,10 @@ use parvol_io::virt::{DriveConfig, Latency, NetConfig};
 use parvol_manager::cluster::Policy;
 use parvol_node::{Config, Ordering};
 use parvol_types::NodeId;
-use parvol_types::limits::{KIB, MIB, MIN_STORE_BYTES};
+use parvol_types::limits::{KIB, MAX_REQUEST_BYTES, MIB, REPLICAS};
 use rand::{Rng as _, SeedableRng};
 
-use crate::{Fault, Rng, Workload};
+use crate::{Capacity, Fault, Rng, Workload};
 
 /// The settings of one run.
 #[derive(Clone, Debug)]
@@ -22,8 +22,8 @@ pub struct Plan {
     pub volumes: Vec<u64>,
     /// Every node's settings, but for its id.
     pub node: Config,
-    /// The capacities that the first few nodes have until the first healing. Others have ample.
-    pub cramped_bytes: Vec<u64>,
+    /// Each node's space. If this is empty, all have [`Capacity::AMPLE`].
+    pub capacities: Vec<Capacity>,
     /// The manager's settings.
     pub policy: Policy,
     /// The longest time between two of the manager's dealings with its nodes.
@@ -63,13 +63,11 @@ impl Plan {
         let mut faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| rng.random_bool(share)).collect();
         faults.push(one_of(rng, Fault::ALL));
         let rounds = rng.random_range(1..=3);
-        Self {
+        let plan = Self {
             seed,
             nodes: one_of(rng, [3, 3, 4, 4, 5, 6, 7]),
             node: node_config(rng),
-            cramped_bytes: (0..one_of(rng, [0, 0, 0, 0, 0, 1, 2, 7]))
-                .map(|_| MIN_STORE_BYTES + one_of(rng, [0, 0, 1, 4]) * MIB)
-                .collect(),
+            capacities: Vec::new(),
             policy: Policy {
                 repair_wait: Duration::from_secs(rng.random_range(4..=8)),
                 copies_per_node: one_of(rng, [1, 4]),
@@ -96,7 +94,28 @@ impl Plan {
             rounds,
             faults_per_round: one_of(rng, [12, 40, 100]) / rounds,
             fault_gap: Duration::from_millis(one_of(rng, [10, 100, 400, 1500])),
-        }
+        };
+        if rng.random_ratio(1, 3) { plan.short_of_space(rng) } else { plan }
+    }
+
+    /// Makes some nodes small, and the arenas large enough to fill them.
+    fn short_of_space(mut self, rng: &mut Rng) -> Self {
+        self.capacities = Capacity::draw(rng, self.nodes);
+        self.volumes.iter_mut().for_each(|chunks| *chunks = (*chunks).min(one_of(rng, [1, 2, 4])));
+        let small = self.capacities.iter().filter(|&&capacity| capacity != Capacity::AMPLE);
+        let largest_bytes = small.map(|capacity| capacity.bytes()).max().expect("one node is small");
+        let replicas_per_node =
+            (self.volumes.iter().sum::<u64>() * REPLICAS as u64 / self.nodes as u64).max(1);
+        let reach_bytes = largest_bytes * one_of(rng, [3, 4, 6]) / 6 / replicas_per_node;
+        self.workload.reach_bytes = reach_bytes.next_multiple_of(64 * KIB).min(MAX_REQUEST_BYTES / 2);
+        self.workload.longest_bytes = one_of(rng, [320 * KIB, MIB, 4 * MIB]);
+        self.rounds = self.rounds.min(2);
+        self
+    }
+
+    /// Whether the workload can fill a node.
+    pub fn is_short_of_space(&self) -> bool {
+        !self.capacities.is_empty()
     }
 
     /// The settings that ship, on three nodes with one volume of two chunks. Scenarios begin here.
@@ -106,7 +125,7 @@ impl Plan {
             nodes: 3,
             volumes: vec![2],
             node: Config::new(NodeId(0), Ordering::Parallel),
-            cramped_bytes: Vec::new(),
+            capacities: Vec::new(),
             policy: Policy { repair_wait: Duration::from_secs(5), ..Policy::default() },
             control_pause: Duration::from_millis(20),
             net: NetConfig::default(),
@@ -115,6 +134,7 @@ impl Plan {
             drift: 0,
             workload: Workload {
                 reach_bytes: 256 * KIB,
+                longest_bytes: MAX_REQUEST_BYTES,
                 depth: 64,
                 kinds: [100, 30, 3, 2],
                 sizes: [100, 100, 5, 0],

@@ -29,6 +29,8 @@ pub struct Simulation {
     pub(crate) histories: BTreeMap<VolumeId, History>,
     pub(crate) control: Control,
     pub(crate) verification: Option<Verification>,
+    /// The node that a lasting fault keeps from taking part, while answers are demanded of the others.
+    pub(crate) broken: Option<NodeId>,
     next_control: Time,
     hosts: u16,
     fingerprint: DefaultHasher,
@@ -46,6 +48,7 @@ impl Simulation {
             histories: BTreeMap::new(),
             control: Control::new(plan.policy),
             verification: None,
+            broken: None,
             next_control: Time::default(),
             hosts: 0,
             fingerprint: DefaultHasher::new(),
@@ -210,6 +213,11 @@ impl Simulation {
 
     pub(crate) fn volumes(&self) -> Vec<VolumeId> {
         self.histories.keys().copied().collect()
+    }
+
+    /// A volume's latest gateway.
+    pub(crate) fn owner(&mut self, volume: VolumeId) -> &mut Gateway {
+        self.gateways.iter_mut().rfind(|gateway| gateway.id == volume).expect("it has an owner")
     }
 
     pub(crate) fn machine(&mut self, node: NodeId) -> &mut Machine {

@@ -43,14 +43,22 @@ impl Simulation {
             let victim = damaged.unwrap_or_else(|| self.any_node());
             let mut storm = Storm { victim, is_written_off: false, is_lost: false, cures: BTreeMap::new() };
             self.inflict(Fault::BackUp, victim);
+            if self.plan.is_short_of_space() && self.rng.random() {
+                self.fill_volumes()?;
+            }
             self.rage(&mut storm)?;
             self.heal_all_but(Some(victim))?;
+            self.broken = Some(victim);
             self.outlast(&storm)?;
-            self.heal_all_but(storm.is_lost.then_some(victim))?;
+            self.broken = storm.is_lost.then_some(victim);
+            self.heal_all_but(self.broken)?;
             let may_need_trust = storm.is_written_off || self.machine(victim).is_damaged;
             self.recover(may_need_trust.then_some(victim))?;
+            if self.plan.is_short_of_space() {
+                self.demand_service_while_full()?;
+            }
             self.audit()?;
-            if storm.is_lost {
+            if self.broken.take().is_some() {
                 self.heal()?;
                 self.audit()?;
             }
@@ -69,6 +77,9 @@ impl Simulation {
             // A fault in a quiet cluster finds little, and steady traffic would take too long.
             let requests = one_of(&mut self.rng, [8, 60, 60, 200]) / self.histories.len() as u64;
             self.burst(requests);
+            if self.plan.is_short_of_space() && self.rng.random_ratio(2, self.plan.faults_per_round) {
+                self.move_data();
+            }
             let fuse = self.plan.net.latency.most + self.plan.drive.latency.most + self.plan.step_time;
             let fuse = self.rng.random_range(Duration::ZERO..=4 * fuse);
             self.run_with_cures(storm, fuse)?;
@@ -132,7 +143,7 @@ impl Simulation {
         if self.machines.iter().any(|machine| machine.id != victim && machine.is_doubted) {
             return Ok(());
         }
-        self.demand_answers()?;
+        self.demand_answers_to("answers with one node broken")?;
         if self.rng.random() {
             let nodes = self.machines.iter_mut().filter_map(|machine| machine.running.as_mut());
             nodes.for_each(|running| running.wants_orders = true);
@@ -140,6 +151,11 @@ impl Simulation {
             self.inflict(Fault::StopManager, victim);
         }
         self.burst(100);
+        if self.plan.is_short_of_space() {
+            self.move_data();
+            self.count_if_full("outages", 1);
+            self.demand_reads("answers with one node broken")?;
+        }
         self.demand_answers()?;
         count("outages that were outlasted", 1);
         Ok(())

@@ -21,6 +21,8 @@ const HOT_BYTES: u64 = 64 * KIB;
 pub struct Workload {
     /// How far an arena reaches on each side of its border.
     pub reach_bytes: u64,
+    /// The longest request that is drawn, but for trims and block status.
+    pub longest_bytes: u64,
     /// How many requests a gateway keeps in flight.
     pub depth: usize,
     /// The weights of writes, reads, trims and requests for block status.
@@ -44,6 +46,7 @@ impl Workload {
         };
         Self {
             reach_bytes: one_of(rng, [64 * KIB, 256 * KIB, widest, widest]).min(widest),
+            longest_bytes: MAX_REQUEST_BYTES,
             depth: one_of(rng, [4, 16, 64, 64, 64, 200]),
             kinds: [100, one_of(rng, [5, 30, 100]), one_of(rng, [0, 3, 20]), one_of(rng, [0, 2, 10])],
             sizes: [
@@ -98,7 +101,7 @@ impl Workload {
             0 => (rng.random_range(1..=8 * KIB), SECTOR_BYTES),
             1 => (16 * KIB, 16 * KIB),
             2 => (rng.random_range(1..=320 * KIB), one_of(rng, [SECTOR_BYTES, 4 * KIB])),
-            _ => (rng.random_range(1..=arena.len), SECTOR_BYTES),
+            _ => (rng.random_range(1..=arena.len.min(self.longest_bytes)), SECTOR_BYTES),
         };
         let len = len.next_multiple_of(grain).min(arena.len);
         let (offset, grain) = if rng.random_bool(self.crossing) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parvol_client::Request;
-use parvol_sim::{Fault, Plan, Simulation, Violation};
+use parvol_sim::{Capacity, Fault, Plan, Simulation, Violation};
 use parvol_types::limits::{KIB, MIB, MIN_STORE_BYTES};
 use parvol_types::{ChunkId, NodeId, Range, VolumeId};
 
@@ -110,7 +110,7 @@ fn a_deposed_leader_that_asks_nobody_is_caught() {
 #[test]
 fn full_disks_still_elect_fence_read_and_trim() -> Outcome {
     for seed in 0..8 {
-        let plan = Plan { cramped_bytes: vec![2 * MIN_STORE_BYTES; 3], ..Plan::plain(seed) };
+        let plan = Plan { capacities: vec![Capacity::of(2 * MIN_STORE_BYTES); 3], ..Plan::plain(seed) };
         let (mut cluster, _) = start(plan)?;
         let len = [4 * KIB, 16 * KIB, 128 * KIB, MIB][seed as usize % 4];
         let mut written = Range::new(0, 0);

@@ -1,0 +1,154 @@
+//! Workloads that fill small nodes, add to their metadata, and free their space again.
+
+use std::time::Duration;
+
+use parvol_client::Request;
+use parvol_types::limits::{KIB, MIB, SECTOR_BYTES};
+use parvol_types::{ChunkId, Range, VolumeId};
+use rand::Rng as _;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::plan::one_of;
+use crate::recorder::count;
+use crate::workload::CHUNK_BYTES;
+use crate::{Fault, Simulation, Violation};
+
+/// The most writes that fill one arena. Larger arenas get larger writes, to keep a run short.
+const MOST_FILLING_WRITES: u64 = 1500;
+
+impl Simulation {
+    /// Writes every arena from end to end, as far as there is room.
+    pub(crate) fn fill_volumes(&mut self) -> Result<(), Violation> {
+        let mut arenas = self.all_arenas();
+        arenas.shuffle(&mut self.rng);
+        arenas.into_iter().for_each(|(volume, arena)| self.queue_writes(volume, arena));
+        self.demand_answers()
+    }
+
+    /// Trims one arena and fills another, so that a node that is away returns to data that has moved.
+    pub(crate) fn move_data(&mut self) {
+        let arenas = self.all_arenas();
+        let [(trimmed, from), (written, to)] =
+            [(); 2].map(|()| *arenas.choose(&mut self.rng).expect("there is a volume"));
+        self.owner(trimmed).script.push_back(Request::Zero(from));
+        self.queue_writes(written, to);
+    }
+
+    /// Trims single sectors all over the data. Each splits an extent, and none frees a block.
+    pub(crate) fn scatter_trims(&mut self) -> Result<(), Violation> {
+        let mut trims = Vec::new();
+        for volume in self.volumes() {
+            let pieces = self.trimmable(volume).into_iter();
+            let offsets = pieces.flat_map(|it| (it.offset..it.end()).step_by(2 * SECTOR_BYTES as usize));
+            trims.extend(offsets.map(|offset| (volume, Range::new(offset, SECTOR_BYTES))));
+        }
+        let most = one_of(&mut self.rng, [0, 0, 0, 0, 100, 100, 2000, 20_000]) / self.plan.rounds as usize;
+        let (trims, _) = trims.partial_shuffle(&mut self.rng, most);
+        self.count_if_full("scattered trims", trims.len() as u64);
+        trims.iter().for_each(|&(volume, range)| self.owner(volume).script.push_back(Request::Zero(range)));
+        self.demand_answers_to("scattered trims")
+    }
+
+    /// Trims or deletes until every node has room, and little more. Stalled writes must then go through.
+    pub(crate) fn free_space(&mut self) -> Result<(), Violation> {
+        while self.plan.is_short_of_space() {
+            let occupancy = self.occupancy();
+            let Some((node, &excess_bytes)) = occupancy.excess_bytes.first_key_value() else { break };
+            let mut pieces = Vec::new();
+            for volume in self.volumes() {
+                let is_held = |piece: &Range| {
+                    let chunk = ChunkId { volume, index: (piece.offset / CHUNK_BYTES) as u32 };
+                    occupancy.holders.get(&chunk).is_some_and(|holders| holders.contains(node))
+                };
+                pieces.extend(self.trimmable(volume).into_iter().filter(is_held).map(|it| (volume, it)));
+            }
+            pieces.shuffle(&mut self.rng);
+            let stalled = self.waiting_writes();
+            match pieces.first() {
+                // All that is left to trim overlaps a stalled write, and would wait behind it (C3).
+                None => self.replace_owners(),
+                Some(&(volume, _)) if self.rng.random_ratio(1, 8) => {
+                    self.count_if_full("deletions", 1);
+                    self.replace_volume(volume).expect("the manager is up and a node has room");
+                }
+                Some(_) => {
+                    self.count_if_full("trims that free space", 1);
+                    let mut freed_bytes = 0;
+                    for (volume, piece) in pieces {
+                        if freed_bytes < excess_bytes {
+                            freed_bytes += piece.len;
+                            self.owner(volume).script.push_back(Request::Zero(piece));
+                        }
+                    }
+                }
+            }
+            let is_same_owner = self.waiting_writes() == stalled;
+            self.demand_answers_to("trims that free space, and the writes that they make room for")?;
+            if is_same_owner {
+                count(
+                    "stalled writes that went through",
+                    stalled.saturating_sub(self.waiting_writes()) as u64,
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends every gateway, and with them their stalled writes. Each volume gets a new owner.
+    pub(crate) fn replace_owners(&mut self) {
+        for volume in self.volumes() {
+            self.detach(volume);
+            self.attach(volume, None).expect("the manager is up");
+        }
+    }
+
+    /// Restarts a node that is full, if there is one.
+    pub(crate) fn restart_a_full_node(&mut self) -> Result<(), Violation> {
+        let Some(&node) = self.full_nodes().choose(&mut self.rng) else { return Ok(()) };
+        let fault = one_of(&mut self.rng, [Fault::Kill, Fault::Shutdown]);
+        self.inflict(fault, node);
+        let absence = self.rng.random_range(Duration::ZERO..Duration::from_secs(1));
+        self.run_for(absence)?;
+        self.cure(fault, node);
+        self.run_for(Duration::ZERO)
+    }
+
+    /// The parts of a volume that may hold data and that no write waits for, in pieces of up to 1 MiB.
+    /// An owner with an I/O timeout has none, since its writes go on unseen after they time out.
+    fn trimmable(&mut self, volume: VolumeId) -> Vec<Range> {
+        let owner = self.owner(volume);
+        if owner.has_io_timeout {
+            return Vec::new();
+        }
+        let waiting: Vec<Range> = owner.waiting().collect();
+        let mut pieces = Vec::new();
+        for range in self.histories[&volume].occupied() {
+            pieces.extend(cut(range, MIB).filter(|piece| !waiting.iter().any(|it| it.overlaps(*piece))));
+        }
+        pieces
+    }
+
+    fn queue_writes(&mut self, volume: VolumeId, arena: Range) {
+        let len =
+            one_of(&mut self.rng, [4 * KIB, 16 * KIB, 16 * KIB, 50 * KIB + SECTOR_BYTES, 192 * KIB, MIB]);
+        let len = len.max((arena.len / MOST_FILLING_WRITES).next_multiple_of(4 * KIB));
+        self.owner(volume).writes.extend(cut(arena, len));
+    }
+
+    fn all_arenas(&mut self) -> Vec<(VolumeId, Range)> {
+        let mut arenas = Vec::new();
+        for volume in self.volumes() {
+            let size_bytes = self.owner(volume).size_bytes();
+            arenas.extend(self.plan.workload.arenas(size_bytes).map(|arena| (volume, arena)));
+        }
+        arenas
+    }
+
+    fn waiting_writes(&self) -> usize {
+        self.gateways.iter().flat_map(|gateway| gateway.waiting_writes()).count()
+    }
+}
+
+fn cut(range: Range, len: u64) -> impl Iterator<Item = Range> {
+    (range.offset..range.end()).step_by(len as usize).map(move |at| Range::new(at, len.min(range.end() - at)))
+}
