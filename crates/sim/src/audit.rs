@@ -9,6 +9,7 @@ use parvol_types::control::ReplicaReport;
 use parvol_types::limits::{MIB, REPLICAS};
 use parvol_types::{ChunkId, NodeId, Range};
 use parvol_wire::{Answer, Ask};
+use rand::Rng as _;
 
 use crate::recorder::{act_as, count};
 use crate::{Fault, Probe, Simulation, Violation};
@@ -132,7 +133,7 @@ impl Simulation {
     /// Demands all that a healed cluster owes.
     pub fn audit(&mut self) -> Result<(), Violation> {
         self.demand_answers()?;
-        if self.rng.random() {
+        if self.plan.is_short_of_space() && self.rng.random() {
             self.free_space()?;
         }
         self.burst(20);

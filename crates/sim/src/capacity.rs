@@ -10,7 +10,6 @@ use parvol_types::{ChunkId, NodeId};
 use rand::Rng as _;
 
 use crate::plan::one_of;
-use crate::workload::CHUNK_BYTES;
 use crate::{Rng, Simulation};
 
 /// What a store may need for itself, beside a quarter of its capacity.
@@ -101,7 +100,7 @@ impl Simulation {
         let mut needs = BTreeMap::new();
         for (&volume, history) in &self.histories {
             for range in history.occupied() {
-                let chunk = ChunkId { volume, index: (range.offset / CHUNK_BYTES) as u32 };
+                let chunk = ChunkId { volume, index: (range.offset / self.plan.workload.chunk_bytes) as u32 };
                 for &node in holders.get(&chunk).into_iter().flatten() {
                     *needs.entry(node).or_insert(0) += range.len;
                 }

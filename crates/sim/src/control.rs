@@ -11,7 +11,6 @@ use crate::Rng;
 use crate::gateway::Gateway;
 use crate::machine::Machine;
 use crate::recorder::{act_as, count};
-use crate::workload::CHUNK_BYTES;
 
 pub(crate) const CLUSTER: ClusterId = ClusterId(7);
 
@@ -56,11 +55,11 @@ impl Control {
     }
 
     /// Volumes are named by their numbers, which the manager hands out in order.
-    pub fn create(&mut self, now: Time, volume: VolumeId, chunks: u64) -> Option<()> {
+    pub fn create(&mut self, now: Time, volume: VolumeId, chunks: u64, chunk_bytes: u64) -> Option<()> {
         let request = Create {
             name: volume.to_string(),
-            size: chunks * CHUNK_BYTES,
-            chunk_size: CHUNK_BYTES,
+            size: chunks * chunk_bytes,
+            chunk_size: chunk_bytes,
             token: 0,
         };
         let cluster = self.decide(|cluster| cluster.create(now, &request))?;

@@ -15,7 +15,6 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use crate::machine::Machine;
 use crate::recorder::{act_as, count};
 use crate::verification::Verification;
-use crate::workload::CHUNK_BYTES;
 use crate::{Probe, Simulation, sectors};
 
 const MOST_GATEWAYS: usize = 8;
@@ -309,9 +308,10 @@ impl Simulation {
 
     fn grow(&mut self) -> Option<()> {
         let (now, volume) = (self.now(), self.any_volume());
-        let size_bytes = self.control.attachment(now, volume)?.layout.size_bytes + CHUNK_BYTES;
+        let size_bytes =
+            self.control.attachment(now, volume)?.layout.size_bytes + self.plan.workload.chunk_bytes;
         let most_chunks = self.plan.volumes.iter().max()? + 2;
-        (size_bytes <= most_chunks * CHUNK_BYTES).then_some(())?;
+        (size_bytes <= most_chunks * self.plan.workload.chunk_bytes).then_some(())?;
         self.control.decide(|cluster| cluster.resize(now, &volume.to_string(), size_bytes)).map(drop)
     }
 

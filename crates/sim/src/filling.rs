@@ -10,7 +10,6 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::plan::one_of;
 use crate::recorder::count;
-use crate::workload::CHUNK_BYTES;
 use crate::{Fault, Simulation, Violation};
 
 /// The most writes that fill one arena. Larger arenas get larger writes, to keep a run short.
@@ -34,15 +33,21 @@ impl Simulation {
         self.queue_writes(written, to);
     }
 
-    /// Trims single sectors all over the data. Each splits an extent, and none frees a block.
+    /// Trims single sectors, all over the data or all over the space between the arenas. Each trim
+    /// splits an extent or a zeroed range, and so adds metadata, and none frees a block.
     pub(crate) fn scatter_trims(&mut self) -> Result<(), Violation> {
-        let mut trims = Vec::new();
+        let (mut trims, is_in_data) = (Vec::new(), self.rng.random_ratio(1, 3));
         for volume in self.volumes() {
-            let pieces = self.trimmable(volume).into_iter();
-            let offsets = pieces.flat_map(|it| (it.offset..it.end()).step_by(2 * SECTOR_BYTES as usize));
-            trims.extend(offsets.map(|offset| (volume, Range::new(offset, SECTOR_BYTES))));
+            let (ranges, stride_bytes) = if is_in_data {
+                (self.trimmable(volume), 2 * SECTOR_BYTES)
+            } else {
+                (self.plan.workload.middles(self.owner(volume).size_bytes()).collect(), 2 * MIB)
+            };
+            let starts = ranges.into_iter().flat_map(|range| cut(range, stride_bytes));
+            trims.extend(starts.map(|start| (volume, Range::new(start.offset, SECTOR_BYTES))));
         }
-        let most = one_of(&mut self.rng, [0, 0, 0, 0, 100, 100, 2000, 20_000]) / self.plan.rounds as usize;
+        let most = one_of(&mut self.rng, [0, 0, 100, 100, 100, 100, 2000, 2000, 2000, 30_000])
+            / self.plan.rounds as usize;
         let (trims, _) = trims.partial_shuffle(&mut self.rng, most);
         self.count_if_full("scattered trims", trims.len() as u64);
         trims.iter().for_each(|&(volume, range)| self.owner(volume).script.push_back(Request::Zero(range)));
@@ -52,12 +57,12 @@ impl Simulation {
     /// Trims or deletes until every node has room, and little more. Stalled writes must then go through.
     pub(crate) fn free_space(&mut self) -> Result<(), Violation> {
         while self.plan.is_short_of_space() {
-            let occupancy = self.occupancy();
+            let (occupancy, chunk_bytes) = (self.occupancy(), self.plan.workload.chunk_bytes);
             let Some((node, &excess_bytes)) = occupancy.excess_bytes.first_key_value() else { break };
             let mut pieces = Vec::new();
             for volume in self.volumes() {
                 let is_held = |piece: &Range| {
-                    let chunk = ChunkId { volume, index: (piece.offset / CHUNK_BYTES) as u32 };
+                    let chunk = ChunkId { volume, index: (piece.offset / chunk_bytes) as u32 };
                     occupancy.holders.get(&chunk).is_some_and(|holders| holders.contains(node))
                 };
                 pieces.extend(self.trimmable(volume).into_iter().filter(is_held).map(|it| (volume, it)));

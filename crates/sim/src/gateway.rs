@@ -13,7 +13,7 @@ use rand::{Rng as _, SeedableRng};
 
 use crate::process::Process;
 use crate::recorder::{act_as, count};
-use crate::workload::{CHUNK_BYTES, cost};
+use crate::workload::cost;
 use crate::{History, Plan, Rng, Turn, Violation, Workload, fill};
 
 pub(crate) struct Gateway {
@@ -109,12 +109,14 @@ impl Gateway {
     /// The first thing that it waits for although it neither is a write to a chunk that `may_stall`,
     /// nor has to wait behind one.
     pub fn first_unexcused(&self, may_stall: impl Fn(ChunkId) -> bool) -> Option<String> {
-        let may_stall = |offset| may_stall(ChunkId { volume: self.id, index: (offset / CHUNK_BYTES) as u32 });
+        let may_stall = |offset| {
+            may_stall(ChunkId { volume: self.id, index: (offset / self.workload.chunk_bytes) as u32 })
+        };
         if self.volume.state() == State::Attaching {
             return Some("its takeover".into());
         }
         if self.in_flight.is_empty() && !self.volume.is_idle() {
-            let mut chunks = (0..self.size_bytes()).step_by(CHUNK_BYTES as usize);
+            let mut chunks = (0..self.size_bytes()).step_by(self.workload.chunk_bytes as usize);
             return (!chunks.any(may_stall)).then(|| "requests that have timed out".into());
         }
         let unexcused = self.in_flight.iter().find(|&(id, request)| {
@@ -135,8 +137,8 @@ impl Gateway {
 
     /// Reads the first, the middle and the last sector of every chunk.
     pub fn read_every_chunk(&mut self) {
-        for start in (0..self.size_bytes()).step_by(CHUNK_BYTES as usize) {
-            let offsets = [0, CHUNK_BYTES / 2, CHUNK_BYTES - SECTOR_BYTES];
+        for start in (0..self.size_bytes()).step_by(self.workload.chunk_bytes as usize) {
+            let offsets = [0, self.workload.chunk_bytes / 2, self.workload.chunk_bytes - SECTOR_BYTES];
             self.script.extend(offsets.map(|offset| Request::Read(Range::new(start + offset, SECTOR_BYTES))));
         }
     }

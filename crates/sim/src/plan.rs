@@ -6,7 +6,9 @@ use parvol_io::virt::{DriveConfig, Latency, NetConfig};
 use parvol_manager::cluster::Policy;
 use parvol_node::{Config, Ordering};
 use parvol_types::NodeId;
-use parvol_types::limits::{KIB, MAX_REQUEST_BYTES, MIB, REPLICAS};
+use parvol_types::limits::{
+    DEFAULT_CHUNK_BYTES, KIB, MAX_CHUNK_BYTES, MAX_REQUEST_BYTES, MIB, MIN_CHUNK_BYTES, REPLICAS,
+};
 use rand::{Rng as _, SeedableRng};
 
 use crate::{Capacity, Fault, Rng, Workload};
@@ -109,6 +111,8 @@ impl Plan {
         let reach_bytes = largest_bytes * one_of(rng, [3, 4, 6]) / 6 / replicas_per_node;
         self.workload.reach_bytes = reach_bytes.next_multiple_of(64 * KIB).min(MAX_REQUEST_BYTES / 2);
         self.workload.longest_bytes = one_of(rng, [320 * KIB, MIB, 4 * MIB]);
+        // The larger a chunk, the more metadata its trims can add.
+        self.workload.chunk_bytes = one_of(rng, [MIN_CHUNK_BYTES, DEFAULT_CHUNK_BYTES, MAX_CHUNK_BYTES]);
         self.rounds = self.rounds.min(2);
         self
     }
@@ -133,6 +137,7 @@ impl Plan {
             step_time: Duration::from_micros(20),
             drift: 0,
             workload: Workload {
+                chunk_bytes: MIN_CHUNK_BYTES,
                 reach_bytes: 256 * KIB,
                 longest_bytes: MAX_REQUEST_BYTES,
                 depth: 64,

@@ -16,7 +16,7 @@ use crate::gateway::Gateway;
 use crate::machine::Machine;
 use crate::recorder::set_time;
 use crate::verification::Verification;
-use crate::{History, Plan, Rng, Violation, fill, workload};
+use crate::{History, Plan, Rng, Violation, fill};
 
 /// A cluster and its clients.
 pub struct Simulation {
@@ -206,8 +206,8 @@ impl Simulation {
 
     pub(crate) fn create_volume(&mut self, chunks: u64) -> Option<()> {
         let volume = VolumeId(self.histories.last_key_value().map_or(1, |(last, _)| last.0 + 1));
-        self.control.create(self.now(), volume, chunks)?;
-        self.histories.insert(volume, History::new(volume, workload::CHUNK_BYTES));
+        self.control.create(self.now(), volume, chunks, self.plan.workload.chunk_bytes)?;
+        self.histories.insert(volume, History::new(volume, self.plan.workload.chunk_bytes));
         self.attach(volume, self.plan.io_timeout)
     }
 

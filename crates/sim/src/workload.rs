@@ -13,12 +13,13 @@ use crate::history::common;
 use crate::plan::one_of;
 use crate::{Rng, WriteId, fill};
 
-pub(crate) const CHUNK_BYTES: u64 = MIN_CHUNK_BYTES;
 const HOT_BYTES: u64 = 64 * KIB;
 
 /// A mix of requests.
 #[derive(Clone, Copy, Debug)]
 pub struct Workload {
+    /// The size of every chunk.
+    pub chunk_bytes: u64,
     /// How far an arena reaches on each side of its border.
     pub reach_bytes: u64,
     /// The longest request that is drawn, but for trims and block status.
@@ -45,6 +46,7 @@ impl Workload {
             _ => (8 * MIB / chunks.next_power_of_two()).max(64 * KIB),
         };
         Self {
+            chunk_bytes: MIN_CHUNK_BYTES,
             reach_bytes: one_of(rng, [64 * KIB, 256 * KIB, widest, widest]).min(widest),
             longest_bytes: MAX_REQUEST_BYTES,
             depth: one_of(rng, [4, 16, 64, 64, 64, 200]),
@@ -64,17 +66,23 @@ impl Workload {
     /// Every part of a volume of this size that may be written.
     pub(crate) fn arenas(&self, size_bytes: u64) -> impl Iterator<Item = Range> + use<> {
         let workload = *self;
-        (0..=size_bytes / CHUNK_BYTES).map(move |border| workload.arena(border, size_bytes))
+        (0..=size_bytes / self.chunk_bytes).map(move |border| workload.arena(border, size_bytes))
+    }
+
+    /// The parts between the arenas, which are never written.
+    pub(crate) fn middles(self, size_bytes: u64) -> impl Iterator<Item = Range> {
+        let starts = (0..size_bytes).step_by(self.chunk_bytes as usize);
+        starts.map(move |start| Range::new(start + self.reach_bytes, self.chunk_bytes - 2 * self.reach_bytes))
     }
 
     /// Every part of a chunk that may be written.
     pub(crate) fn ends_of_a_chunk(&self) -> [Range; 2] {
-        [0, CHUNK_BYTES - self.reach_bytes].map(|offset| Range::new(offset, self.reach_bytes))
+        [0, self.chunk_bytes - self.reach_bytes].map(|offset| Range::new(offset, self.reach_bytes))
     }
 
     fn arena(&self, border: u64, size_bytes: u64) -> Range {
-        let start = (border * CHUNK_BYTES).saturating_sub(self.reach_bytes);
-        Range::new(start, size_bytes.min(border * CHUNK_BYTES + self.reach_bytes) - start)
+        let start = (border * self.chunk_bytes).saturating_sub(self.reach_bytes);
+        Range::new(start, size_bytes.min(border * self.chunk_bytes + self.reach_bytes) - start)
     }
 
     pub(crate) fn request(
@@ -95,7 +103,7 @@ impl Workload {
 
     fn range(&self, rng: &mut Rng, size_bytes: u64) -> Range {
         let border =
-            if rng.random_bool(self.skew) { 1 } else { rng.random_range(0..=size_bytes / CHUNK_BYTES) };
+            if rng.random_bool(self.skew) { 1 } else { rng.random_range(0..=size_bytes / self.chunk_bytes) };
         let arena = self.arena(border, size_bytes);
         let (len, grain) = match weighted(rng, self.sizes) {
             0 => (rng.random_range(1..=8 * KIB), SECTOR_BYTES),
@@ -105,7 +113,7 @@ impl Workload {
         };
         let len = len.next_multiple_of(grain).min(arena.len);
         let (offset, grain) = if rng.random_bool(self.crossing) {
-            ((border * CHUNK_BYTES).saturating_sub(rng.random_range(0..len)), SECTOR_BYTES)
+            ((border * self.chunk_bytes).saturating_sub(rng.random_range(0..len)), SECTOR_BYTES)
         } else {
             let among = if rng.random_bool(self.heat) { HOT_BYTES / 2 } else { arena.len };
             (arena.offset + rng.random_range(0..among), grain)
@@ -114,7 +122,7 @@ impl Workload {
     }
 
     fn now_and_then_longer(&self, rng: &mut Rng, range: Range, size_bytes: u64) -> Range {
-        let more = if rng.random_ratio(1, 40) { rng.random_range(1..=2) * CHUNK_BYTES } else { 0 };
+        let more = if rng.random_ratio(1, 40) { rng.random_range(1..=2) * MIN_CHUNK_BYTES } else { 0 };
         common(Range::new(range.offset, range.len + more), Range::new(0, size_bytes))
     }
 }
