@@ -1,6 +1,6 @@
 //! A disk that keeps the rule on [`Effect`](parvol_consensus::Effect), and nothing more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_consensus::{Entry, State};
 use parvol_types::limits::SECTOR_BYTES;
@@ -14,6 +14,8 @@ use crate::shared::Shared;
 pub struct Block {
     pub write: WriteId,
     pub stamp: Index,
+    /// False if it is blank or trimmed.
+    pub takes_space: bool,
 }
 
 /// An entry with its payload.
@@ -55,6 +57,8 @@ struct Queued {
 
 #[derive(Clone, Debug, Hash)]
 pub struct Disk {
+    /// How many writes' payloads it has room for, if it can fill at all.
+    pub capacity: Option<usize>,
     /// What every change before the queue has made.
     pub durable: Shared<Image>,
     /// What every change has made, which is what the host reads.
@@ -95,8 +99,25 @@ impl Change {
 }
 
 impl Disk {
-    pub fn holding(image: Shared<Image>) -> Self {
-        Self { durable: image.clone(), live: image, queue: Vec::new(), unreported: Vec::new() }
+    pub fn holding(image: Shared<Image>, capacity: Option<usize>) -> Self {
+        Self { capacity, durable: image.clone(), live: image, queue: Vec::new(), unreported: Vec::new() }
+    }
+
+    /// How many more payloads fit. A payload takes its space until its entry is released and every
+    /// one of its sectors is overwritten or trimmed.
+    pub fn room(&self) -> usize {
+        self.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(self.payloads().len()))
+    }
+
+    /// Whether this write's payload fits, or is here already.
+    pub fn has_room_for(&self, write: WriteId) -> bool {
+        self.room() > 0 || self.payloads().contains(&write)
+    }
+
+    fn payloads(&self) -> BTreeSet<WriteId> {
+        let records = self.live.records.values().filter(|record| record.entry.payload_bytes() > 0);
+        let blocks = self.live.blocks.iter().filter(|block| block.takes_space);
+        records.map(|record| record.payload).chain(blocks.map(|block| block.write)).collect()
     }
 
     pub fn write(&mut self, change: Change) {

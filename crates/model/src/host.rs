@@ -126,13 +126,19 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(id: ReplicaId, chunk: usize, state: State, settings: Settings) -> Self {
+    pub fn new(
+        id: ReplicaId,
+        chunk: usize,
+        state: State,
+        settings: Settings,
+        capacity: Option<usize>,
+    ) -> Self {
         let blocks = vec![Block::default(); span(Range::new(0, settings.chunk_bytes)).len()];
         let image = Image { state: Shared::new(state), records: Default::default(), blocks };
         Self {
             id,
             chunk,
-            disk: Disk::holding(Shared::new(image)),
+            disk: Disk::holding(Shared::new(image), capacity),
             process: None,
             starts: 0,
             unannounced: false,
@@ -150,7 +156,7 @@ impl Host {
 
     pub fn crash(&mut self, out: &mut Outbox) {
         out.sights.note(Sight::LostInCrash, self.disk.awaited().next().is_some());
-        self.disk = Disk::holding(self.disk.survivors());
+        self.disk = Disk::holding(self.disk.survivors(), self.disk.capacity);
         self.process = None;
     }
 
@@ -161,7 +167,7 @@ impl Host {
         self.forgotten.extend(self.disk.durable.records.keys().filter(|id| !backup.records.contains_key(id)));
         out.sights.note(Sight::Forgot, self.forgotten.len() > before);
         backup.state.suspect = true;
-        (self.disk, self.forgetful) = (Disk::holding(backup), true);
+        (self.disk, self.forgetful) = (Disk::holding(backup, self.disk.capacity), true);
     }
 
     pub fn start(&mut self, settings: Settings, suspect: bool) {
@@ -179,7 +185,7 @@ impl Host {
             outgoing: Vec::new(),
             incoming: None,
         });
-        self.disk = Disk::holding(image);
+        self.disk = Disk::holding(image, self.disk.capacity);
         self.unannounced = self.starts > 0;
         self.starts += 1;
     }
@@ -187,6 +193,9 @@ impl Host {
     pub fn receive(&mut self, from: ReplicaId, packet: Packet, out: &mut Outbox) {
         let Some(process) = &mut self.process else { return };
         match packet {
+            Packet::Message(message, payload)
+                if message.entry().is_some_and(|entry| entry.payload_bytes() > 0)
+                    && !self.disk.has_room_for(payload) => {}
             Packet::Message(message, payload) => {
                 process.arrived.extend(message.entry().map(|entry| (entry.id, payload)));
                 let was_suspect = process.group.is_suspect();
@@ -246,6 +255,10 @@ impl Host {
         self.forgetful &= self.disk.durable.state.suspect;
         if let Some(process) = &mut self.process {
             while process.poll(&mut self.disk, out) {}
+            if self.disk.room() == 0 && process.group.can_compact() {
+                process.group.compact();
+                while process.poll(&mut self.disk, out) {}
+            }
         }
     }
 }
@@ -309,7 +322,10 @@ impl Process {
         let mut put = |record: &Record, range, stamp| {
             let newer = blocks[span(range)].iter().find(|block| serving && block.write > record.payload);
             out.events.extend(newer.map(|newer| Event::Reordered(record.payload, newer.write)));
-            Change::Put(range, Block { write: record.payload, stamp })
+            Change::Put(
+                range,
+                Block { write: record.payload, stamp, takes_space: record.entry.payload_bytes() > 0 },
+            )
         };
         Ok(match effect {
             Effect::Store { entry, range, stamp } => put(records.get(&entry).ok_or(entry)?, range, stamp),

@@ -19,6 +19,8 @@ use crate::{Envelope, HostId, Job, Link, Setup, Sight, Sights, Step, Violation, 
 
 const IN_FLIGHT: usize = 64;
 const MAX_HOSTS: usize = 16;
+/// From this seed on, hosts have unequal, finite space.
+pub const SHORT_OF_SPACE: u64 = 1_000_000_000;
 
 type Act = fn(&mut Walk, HostId) -> Result<(), Violation>;
 
@@ -136,8 +138,13 @@ impl Walk {
             patience: pick(&[1, 3]) as u8,
             ..Settings::new(pick(&[4, 16, 64, 256]) * SECTOR_BYTES, ordering)
         };
-        let mut setup = Setup { chunks: pick(&[1, 2]) as usize, settings, black_box: false };
+        let mut setup =
+            Setup { chunks: pick(&[1, 2]) as usize, settings, black_box: false, capacities: [None; 5] };
         let batching = pick(&[0, 0, 3, 8]) as f64 / 10.0;
+        if seed >= SHORT_OF_SPACE {
+            setup.capacities =
+                [(); 5].map(|()| Some(pick(&[0, 0, 2, 3, 5, 8, 20]) as usize).filter(|&writes| writes > 0));
+        }
         adjust(&mut setup);
         let world = World::new(setup);
         Self {

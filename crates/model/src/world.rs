@@ -1,5 +1,6 @@
 //! Hosts, the network between them, the owners, and every step that can happen to them.
 
+mod full;
 mod heal;
 mod manager;
 mod play;
@@ -37,6 +38,8 @@ pub struct Setup {
     pub settings: Settings,
     /// Whether to judge by answers and final disks alone, without looking inside the replicas.
     pub black_box: bool,
+    /// How many writes' payloads each host's disk has room for, repeating for later hosts. `None` never fills.
+    pub capacities: [Option<usize>; 5],
 }
 
 /// A packet in flight.
@@ -307,7 +310,8 @@ impl World {
 
     fn add_host(&mut self, chunk: usize) {
         let (id, settings) = (replica(self.hosts.len()), self.setup.settings);
-        let mut host = Host::new(id, chunk, State::founding(&founding(chunk)), settings);
+        let capacity = self.setup.capacities[self.hosts.len() % self.setup.capacities.len()];
+        let mut host = Host::new(id, chunk, State::founding(&founding(chunk)), settings, capacity);
         host.start(settings, false);
         self.hosts.push(Shared::new(host));
     }

@@ -17,7 +17,7 @@ const Q: Range = sectors(1, 1);
 /// A leads term 1 of a chunk that has the pages P and Q.
 fn world() -> Result<World, Violation> {
     let settings = Settings::new(Q.end(), Ordering::Parallel);
-    let mut world = World::new(Setup { chunks: 1, settings, black_box: false });
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities: [None; 5] });
     world.elect(A, 1, &[A, B, C])?;
     Ok(world)
 }

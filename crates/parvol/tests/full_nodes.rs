@@ -127,9 +127,10 @@ fn full_followers_do_not_block_a_takeover() {
 #[test]
 fn full_followers_do_not_block_an_election() {
     let (mut cluster, attachment, _writer) = with_full_followers(&[256, 32, 32], "1M");
-    for names in [&["node-2", "node-3"][..], &["node-1", "node-2", "node-3"]] {
-        names.iter().for_each(|name| cluster.signal(name, Signal::KILL));
-        names.iter().for_each(|name| cluster.restart(name));
+    ["node-2", "node-3"].iter().for_each(|name| cluster.signal(name, Signal::KILL));
+    cluster.wait_for_status("node 1 has stepped down", |status| status["chunks"]["leaderless"] == 1);
+    for name in ["node-2", "node-3"] {
+        cluster.restart(name);
         qemu_io(&attachment.uri, &[READ_EARLY_DATA]);
     }
     cluster.signal("node-1", Signal::KILL);

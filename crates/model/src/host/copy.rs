@@ -100,6 +100,8 @@ impl Process {
         let next = match piece {
             Piece::Begin if self.group.begin_copy(from, stream.term, stream.since, stream.through) => Some(1),
             Piece::Block(..) | Piece::End(..) if !expected => return,
+            // The copy hangs until it is broken off.
+            Piece::Block(_, block) if block.takes_space && !disk.has_room_for(block.write) => return,
             Piece::Block(sector, block) if self.group.is_receiving_copy() => {
                 out.sights.note(Sight::FuzzyCopy, block.stamp > stream.through);
                 disk.write(Change::Put(sectors(sector as u64, 1), block));

@@ -43,6 +43,7 @@ pub fn quick() -> Vec<Search> {
         promotion("promotion", Budget { elections: 1, cuts: 1, losses: 1, delays: 1, ..NONE }),
         damage("damage", Budget { elections: 2, cuts: 2, damages: 1, ..NONE }),
         border("border", Budget { elections: 1, cuts: 2, ..NONE }),
+        full("full", Budget { elections: 1, cuts: 1, ..NONE }),
         any_writes("any-order-writes", 2, Budget { duplicates: 1, ..NONE }),
         any_merge("any-order-merge", Budget { elections: 1, duplicates: 1, ..NONE }),
     ]
@@ -80,7 +81,7 @@ fn search(name: &'static str, script: &[Deed], budget: Budget, sights: &[Sight])
     let settings = Settings::new(2 * SECTOR_BYTES, Ordering::Parallel);
     Search {
         name,
-        setup: Setup { chunks: 1, settings, black_box: false },
+        setup: Setup { chunks: 1, settings, black_box: false, capacities: [None; 5] },
         opening: |_| Ok(()),
         script: script.to_vec(),
         budget,
@@ -152,6 +153,15 @@ fn border(name: &'static str, budget: Budget) -> Search {
     let sights = [Sight::BorderCommitted, Sight::BorderAborted, Sight::Refused, Sight::TakenOver];
     let mut search = search(name, &[write(1, 1, 2), Deed::TakeOver], budget, &sights);
     search.setup.chunks = 2;
+    search
+}
+
+/// The leader has room for every write, and its followers for one and for two.
+fn full(name: &'static str, budget: Budget) -> Search {
+    let script = [write(1, 0, 1), write(1, 1, 1), write(1, 2, 1)];
+    let mut search = search(name, &script, budget, &[]);
+    search.setup.settings.chunk_bytes = 3 * SECTOR_BYTES;
+    search.setup.capacities = [None, Some(1), Some(2), None, None];
     search
 }
 

@@ -27,19 +27,26 @@ impl World {
                 self.step(Step::Announce(at))?;
             }
         }
-        self.come_to_rest()?;
-
-        let whole = Range::new(0, self.setup.settings.chunk_bytes);
+        if self.setup.capacities.iter().any(Option::is_some) {
+            self.serve_while_full()?;
+        }
+        self.run_until(Self::unrest)?;
         for chunk in 0..self.setup.chunks {
-            let leader = self.leaders(chunk).next().expect("a group at rest has a leader");
-            let sights = std::mem::take(&mut self.sights);
-            self.step(Step::Read(self.owners.latest(), whole, leader))?;
-            self.drain()?;
-            let answered = std::mem::replace(&mut self.sights, sights).contains(crate::Sight::Read);
-            Promise::Live.require(answered, || format!("chunk {chunk} cannot be read"))?;
-            self.compare_disks(chunk, leader)?;
+            self.read_whole(chunk)?;
+            self.compare_disks(chunk, self.leaders(chunk).next().expect("it has just served a read"))?;
         }
         Promise::Live.require(self.unrest().is_none(), || "a read left a group awake".to_owned())
+    }
+
+    /// The latest owner must be able to read a chunk, which has a leader.
+    pub(super) fn read_whole(&mut self, chunk: usize) -> Result<(), Violation> {
+        let whole = Range::new(0, self.setup.settings.chunk_bytes);
+        let leader = self.leaders(chunk).next().expect("the chunk has a leader");
+        let sights = std::mem::take(&mut self.sights);
+        self.step(Step::Read(self.owners.latest(), whole, leader))?;
+        self.drain()?;
+        let answered = std::mem::replace(&mut self.sights, sights).contains(crate::Sight::Read);
+        Promise::Live.require(answered, || format!("chunk {chunk} cannot be read"))
     }
 
     /// Syncs and delivers, oldest first, until nothing is in flight.
@@ -71,13 +78,14 @@ impl World {
         report.or_else(|| disk.awaited().next().map(|n| Step::Sync(at, n)))
     }
 
-    fn come_to_rest(&mut self) -> Result<(), Violation> {
+    /// Lets timers run out until nothing is `missing`, which must happen.
+    pub(super) fn run_until(&mut self, missing: fn(&Self) -> Option<String>) -> Result<(), Violation> {
         for round in 0..PATIENCE {
             self.drain()?;
             self.retry()?;
             self.replace_the_refused()?;
             self.retire()?;
-            if self.unrest().is_none() {
+            if missing(self).is_none() {
                 return Ok(());
             }
             if round == PATIENCE / 2 {
@@ -95,7 +103,7 @@ impl World {
                 self.drain()?;
             }
         }
-        Promise::Live.require(false, || self.unrest().unwrap_or("rest came too late".to_owned()))
+        Promise::Live.require(false, || missing(self).unwrap_or("it came too late".to_owned()))
     }
 
     /// Puts every unanswered request to whoever claims to lead, for as long as that gets answers.
@@ -146,13 +154,18 @@ impl World {
         })
     }
 
-    /// The first reason why the world is not at rest.
-    fn unrest(&self) -> Option<String> {
+    /// The first chunk without a leader, or request without an answer.
+    pub(super) fn unserved(&self) -> Option<String> {
         if let Some(chunk) = (0..self.setup.chunks).find(|&chunk| self.leaders(chunk).count() != 1) {
             return Some(format!("chunk {chunk} does not have one leader"));
         }
-        if let Some(id) = self.owners.unanswered().next() {
-            return Some(format!("request {id} is unanswered"));
+        self.owners.unanswered().next().map(|id| format!("{:?} is unanswered", self.owners.requests[id]))
+    }
+
+    /// The first reason why the world is not at rest.
+    fn unrest(&self) -> Option<String> {
+        if let Some(unserved) = self.unserved() {
+            return Some(unserved);
         }
         self.hosts.iter().enumerate().find_map(|(at, host)| {
             let process = host.process.as_ref()?;

@@ -1,0 +1,51 @@
+//! C11: what a group owes while its hosts are full, once the faults have ended. No disk is enlarged.
+
+use parvol_types::Range;
+use parvol_types::limits::REPLICAS;
+
+use super::{Step, World};
+use crate::{Job, Sight, Violation};
+
+impl World {
+    /// Demands the writes that a majority has room for, the changes of members, a takeover and its
+    /// reads. Then the new owner trims everything, after which every host must take a write again.
+    pub(super) fn serve_while_full(&mut self) -> Result<(), Violation> {
+        self.run_until(Self::owed_while_full)?;
+        let (is_stalled, chunk_bytes) = (self.owners.unanswered().len() > 0, self.setup.settings.chunk_bytes);
+        self.sights.note(Sight::StalledForSpace, is_stalled);
+
+        // The old owner's stalled writes are refused from now on, so every request is owed an answer.
+        self.step(Step::TakeOver)?;
+        self.run_until(Self::unserved)?;
+        (0..self.setup.chunks).try_for_each(|chunk| self.read_whole(chunk))?;
+        for job in [|chunk| Job::Zero(chunk), |chunk: Range| Job::Write(Range { len: 512, ..chunk })] {
+            for chunk in 0..self.setup.chunks as u64 {
+                self.step(Step::Issue(
+                    self.owners.latest(),
+                    job(Range::new(chunk * chunk_bytes, chunk_bytes)),
+                ))?;
+            }
+            self.run_until(Self::unserved)?;
+        }
+        Ok(())
+    }
+
+    /// The first thing that is missing although it needs no room on a host of finite capacity.
+    fn owed_while_full(&self) -> Option<String> {
+        let is_finite = |&at: &usize| self.hosts[at].disk.capacity.is_some();
+        let may_stall = |chunk| self.hosts_of(chunk).into_iter().filter(is_finite).count() > REPLICAS / 2;
+        if !(0..self.setup.chunks).any(may_stall) && self.unserved().is_some() {
+            return self.unserved();
+        }
+        (0..self.setup.chunks).find_map(|chunk| {
+            let Some(leader) = self.leaders(chunk).next() else {
+                return Some(format!("chunk {chunk} has no leader"));
+            };
+            let members = &self.group(leader)?.ledger().members;
+            let mut joining = self.targets[chunk].voters.iter().filter(|&&id| !members.has_voter(id));
+            let fits = !joining.any(|id| is_finite(&(id.node.0 as usize)));
+            (fits && !self.is_on_target(leader))
+                .then(|| format!("chunk {chunk} is off target while it is full"))
+        })
+    }
+}
