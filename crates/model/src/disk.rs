@@ -9,6 +9,9 @@ use parvol_types::{EntryId, Index, Range};
 use crate::oracle::WriteId;
 use crate::shared::Shared;
 
+/// The room, in payloads, that new writes and copies leave free.
+pub const HEADROOM: usize = 1;
+
 /// One sector. The write that made it stands for its bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Block {
@@ -57,7 +60,7 @@ struct Queued {
 
 #[derive(Clone, Debug, Hash)]
 pub struct Disk {
-    /// How many writes' payloads it has room for, if it can fill at all.
+    /// How many writes' payloads it has room for beside the headroom, if it can fill at all.
     pub capacity: Option<usize>,
     /// What every change before the queue has made.
     pub durable: Shared<Image>,
@@ -106,12 +109,19 @@ impl Disk {
     /// How many more payloads fit. A payload takes its space until its entry is released and every
     /// one of its sectors is overwritten or trimmed.
     pub fn room(&self) -> usize {
-        self.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(self.payloads().len()))
+        self.capacity
+            .map_or(usize::MAX, |capacity| (capacity + HEADROOM).saturating_sub(self.payloads().len()))
     }
 
-    /// Whether this write's payload fits, or is here already.
-    pub fn has_room_for(&self, write: WriteId) -> bool {
-        self.room() > 0 || self.payloads().contains(&write)
+    /// Whether this write's payload fits, or is here already, with room for `kept` more.
+    pub fn has_room_for(&self, write: WriteId, kept: usize) -> bool {
+        self.room() > kept || self.payloads().contains(&write)
+    }
+
+    /// Its file system fills: for good, it has no room but the headroom. One write always fits an empty disk.
+    pub fn shrink(&mut self) {
+        let used = self.payloads().len().max(1);
+        self.capacity = Some(self.capacity.map_or(used, |capacity| capacity.min(used)));
     }
 
     fn payloads(&self) -> BTreeSet<WriteId> {

@@ -3,13 +3,15 @@
 mod copy;
 
 use parvol_consensus::{
-    Admission, Asked, Body, Effect, Group, Links, Marks, Message, Recovered, Round, Settings, State,
+    Admission, Asked, Body, Demand, Effect, Group, Links, Marks, Message, Recovered, Room, Round, Settings,
+    State,
 };
+use parvol_types::limits::{SECTOR_BYTES, space_for_entry};
 use parvol_types::request::{Outcome, Refusal};
 use parvol_types::{EntryId, Incarnation, Index, NodeId, Range, ReplicaId, Term};
 
 use self::copy::{Incoming, Outgoing, Piece, Stream};
-use crate::disk::{Block, Change, Completion, Disk, Image, Record, span};
+use crate::disk::{Block, Change, Completion, Disk, HEADROOM, Image, Record, span};
 use crate::oracle::{Reading, WriteId};
 use crate::owners::Request;
 use crate::shared::Shared;
@@ -37,11 +39,19 @@ pub enum Link {
     Down,
 }
 
-/// One bit for each node.
-#[derive(Clone, Copy, Debug, Default, Hash)]
+/// What a host believes of each node.
+#[derive(Clone, Debug, Default, Hash)]
 pub struct Beliefs {
+    /// One bit for each.
     down: u64,
     full: u64,
+    /// For how many more payloads each has room. It is empty if no disk can fill.
+    pub rooms: Vec<usize>,
+}
+
+/// How many payloads this much reserved space stands for. A trim takes no space here.
+pub fn payloads_in(bytes: u64) -> usize {
+    (bytes / space_for_entry(SECTOR_BYTES)) as usize
 }
 
 impl Beliefs {
@@ -62,6 +72,18 @@ impl Links for Beliefs {
 
     fn reserve(&mut self, node: NodeId, _payload_bytes: u64) -> bool {
         self.is_drained(node)
+    }
+
+    fn room(&mut self, node: NodeId, demand: Demand) -> Room {
+        let kept = if matches!(demand, Demand::Write(_)) { HEADROOM } else { 0 };
+        let fits = |&room: &usize| room >= kept + payloads_in(demand.bytes());
+        if self.rooms.get(node.0 as usize).is_none_or(fits) { Room::Yes } else { Room::No }
+    }
+
+    fn take_room(&mut self, node: NodeId, demand: Demand) {
+        if let Some(room) = self.rooms.get_mut(node.0 as usize) {
+            *room -= payloads_in(demand.bytes());
+        }
     }
 }
 
@@ -195,7 +217,7 @@ impl Host {
         match packet {
             Packet::Message(message, payload)
                 if message.entry().is_some_and(|entry| entry.payload_bytes() > 0)
-                    && !self.disk.has_room_for(payload) => {}
+                    && !self.disk.has_room_for(payload, 0) => {}
             Packet::Message(message, payload) => {
                 process.arrived.extend(message.entry().map(|entry| (entry.id, payload)));
                 let was_suspect = process.group.is_suspect();
@@ -255,7 +277,7 @@ impl Host {
         self.forgetful &= self.disk.durable.state.suspect;
         if let Some(process) = &mut self.process {
             while process.poll(&mut self.disk, out) {}
-            if self.disk.room() == 0 && process.group.can_compact() {
+            if self.disk.room() <= HEADROOM && process.group.can_compact() {
                 process.group.compact();
                 while process.poll(&mut self.disk, out) {}
             }

@@ -182,6 +182,9 @@ impl Walk {
         for &(weight, act) in TROUBLE {
             acts.push((weight * pace * [0, 0, 1, 1, 1, 8][self.random.random_range(0..6)], act));
         }
+        if self.world.setup.is_short_of_space() && self.random.random() {
+            acts.push((10, |walk, at| walk.step(Step::Shrink(at))));
+        }
         let weights = WeightedIndex::new(acts.iter().map(|act| act.0)).expect("work has weight");
         for _ in 0..self.random.random_range(1_000..30_000) {
             let at = self.any_host();

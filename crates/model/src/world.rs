@@ -84,6 +84,8 @@ pub enum Step {
     Volunteer(HostId),
     /// It is short of space.
     Compact(HostId),
+    /// Its file system fills, whatever room it has promised.
+    Shrink(HostId),
     /// The first changes its mind about the way to the second.
     Link(HostId, HostId, Link),
     /// Its copies fail.
@@ -145,6 +147,12 @@ fn founding(chunk: usize) -> Founding {
     Founding {
         voters: (chunk * REPLICAS..(chunk + 1) * REPLICAS).map(replica).collect(),
         epoch: Epoch::new(1),
+    }
+}
+
+impl Setup {
+    pub(crate) fn is_short_of_space(&self) -> bool {
+        self.capacities.iter().any(Option::is_some)
     }
 }
 
@@ -241,6 +249,7 @@ impl World {
                 });
             }
             Step::Rot(at, id) => self.hosts[at].disk.damage(id),
+            Step::Shrink(at) => self.hosts[at].disk.shrink(),
             Step::Replace(at) => return self.replace(at),
             Step::Reinstate(at) => return self.reinstate(at),
             Step::TakeOver => self.owners.take_over(),
@@ -294,6 +303,7 @@ impl World {
 
     fn on_host(&mut self, at: HostId, act: impl FnOnce(&mut Host, &mut Outbox)) -> Result<(), Violation> {
         let mut out = Outbox::default();
+        self.tell_rooms(at);
         act(&mut self.hosts[at], &mut out);
         if self.batching { self.take_outbox(at, out) } else { self.poll(at, out) }
     }
@@ -303,6 +313,7 @@ impl World {
     }
 
     fn poll(&mut self, at: HostId, mut out: Outbox) -> Result<(), Violation> {
+        self.tell_rooms(at);
         self.hosts[at].poll(&mut out);
         self.take_outbox(at, out)?;
         self.watch_leader(at)

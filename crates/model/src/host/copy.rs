@@ -4,7 +4,7 @@ use parvol_consensus::Checkpoint;
 use parvol_types::{Index, ReplicaId, Term};
 
 use super::{Event, Outbox, Packet, Process};
-use crate::disk::{Block, Change, Disk};
+use crate::disk::{Block, Change, Disk, HEADROOM};
 use crate::oracle::WriteId;
 use crate::{Sight, sectors};
 
@@ -16,7 +16,8 @@ pub struct Stream {
     through: Index,
 }
 
-/// Piece 0 begins a copy, piece `n` follows on from block `n - 1`, and the last ends it.
+/// Piece 0 begins a copy, piece `n` follows on from place `n - 1`, and the last ends it. A copy goes
+/// through the sectors twice, the first time for the trimmed ones only. A place counts both rounds.
 #[derive(Clone, Debug, Hash)]
 pub enum Piece {
     Begin,
@@ -79,9 +80,13 @@ impl Process {
             self.outgoing.remove(at);
             return self.group.handle_copy_ended(from);
         };
-        let (copy, mut blocks) = (&self.outgoing[at], disk.live.blocks.iter().enumerate().skip(n - 1));
-        let piece = match blocks.find(|(_, block)| block.stamp > stream.since) {
-            Some((sector, &block)) => Piece::Block(sector, block),
+        let (copy, blocks) = (&self.outgoing[at], &disk.live.blocks);
+        let mut places = blocks.iter().chain(blocks).enumerate().skip(n - 1);
+        let is_due = |(place, block): &(usize, &Block)| {
+            block.stamp > stream.since && (*place >= blocks.len() || !block.takes_space)
+        };
+        let piece = match places.find(is_due) {
+            Some((place, &block)) => Piece::Block(place, block),
             None => Piece::End(Box::new(copy.checkpoint.clone()), copy.intent_payload),
         };
         out.events.push(Event::Send(from, Packet::Piece(stream, n, piece)));
@@ -101,11 +106,13 @@ impl Process {
             Piece::Begin if self.group.begin_copy(from, stream.term, stream.since, stream.through) => Some(1),
             Piece::Block(..) | Piece::End(..) if !expected => return,
             // The copy hangs until it is broken off.
-            Piece::Block(_, block) if block.takes_space && !disk.has_room_for(block.write) => return,
-            Piece::Block(sector, block) if self.group.is_receiving_copy() => {
+            Piece::Block(_, block) if block.takes_space && !disk.has_room_for(block.write, HEADROOM) => {
+                return;
+            }
+            Piece::Block(place, block) if self.group.is_receiving_copy() => {
                 out.sights.note(Sight::FuzzyCopy, block.stamp > stream.through);
-                disk.write(Change::Put(sectors(sector as u64, 1), block));
-                Some(sector + 2)
+                disk.write(Change::Put(sectors((place % disk.live.blocks.len()) as u64, 1), block));
+                Some(place + 2)
             }
             Piece::End(checkpoint, payload) => {
                 let intent = checkpoint.ledger.intent;

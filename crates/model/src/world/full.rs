@@ -1,12 +1,27 @@
 //! C11: what a group owes while its hosts are full, once the faults have ended. No disk is enlarged.
 
 use parvol_types::Range;
-use parvol_types::limits::REPLICAS;
+use parvol_types::limits::{REPLICAS, SECTOR_BYTES};
 
-use super::{Step, World};
+use super::{HostId, Step, World};
+use crate::host::payloads_in;
 use crate::{Job, Sight, Violation};
 
 impl World {
+    /// Tells a host how much room every disk has, less what its own group has reserved there. Other
+    /// leaders, copies and [`Step::Shrink`] may still take that room before an entry arrives.
+    pub(super) fn tell_rooms(&mut self, at: HostId) {
+        if !self.setup.is_short_of_space() {
+            return;
+        }
+        let mut rooms: Vec<usize> = self.hosts.iter().map(|host| host.disk.room()).collect();
+        let Some(process) = &mut self.hosts[at].process else { return };
+        for (node, bytes) in process.group.reservations() {
+            rooms[node.0 as usize] = rooms[node.0 as usize].saturating_sub(payloads_in(bytes));
+        }
+        process.links.rooms = rooms;
+    }
+
     /// Demands the writes that a majority has room for, the changes of members, a takeover and its
     /// reads. Then the new owner trims everything, after which every host must take a write again.
     pub(super) fn serve_while_full(&mut self) -> Result<(), Violation> {
@@ -18,7 +33,8 @@ impl World {
         self.step(Step::TakeOver)?;
         self.run_until(Self::unserved)?;
         (0..self.setup.chunks).try_for_each(|chunk| self.read_whole(chunk))?;
-        for job in [|chunk| Job::Zero(chunk), |chunk: Range| Job::Write(Range { len: 512, ..chunk })] {
+        for job in [|chunk| Job::Zero(chunk), |chunk: Range| Job::Write(Range { len: SECTOR_BYTES, ..chunk })]
+        {
             for chunk in 0..self.setup.chunks as u64 {
                 self.step(Step::Issue(
                     self.owners.latest(),

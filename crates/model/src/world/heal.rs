@@ -27,7 +27,7 @@ impl World {
                 self.step(Step::Announce(at))?;
             }
         }
-        if self.setup.capacities.iter().any(Option::is_some) {
+        if self.setup.is_short_of_space() {
             self.serve_while_full()?;
         }
         self.run_until(Self::unrest)?;
@@ -95,9 +95,12 @@ impl World {
             for turn in 0..self.hosts.len() {
                 let at = (turn + round) % self.hosts.len();
                 let Some(process) = &self.hosts[at].process else { continue };
-                if process.is_copying() {
+                let (is_copying, is_idle) = (process.is_copying(), process.is_idle());
+                if is_copying {
                     self.step(Step::BreakCopies(at))?;
-                } else if !process.is_idle() {
+                }
+                // A copy to a full host never ends, and the timer must not wait for it.
+                if !is_idle && (!is_copying || self.setup.is_short_of_space()) {
                     self.step(Step::Timeout(at))?;
                 }
                 self.drain()?;
