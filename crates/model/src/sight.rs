@@ -53,7 +53,7 @@ sights! {
     BorderCommitted: "a new owner finds a border write committed",
     BorderAborted: "a new owner aborts a border write",
     FullLoad: "64 writes are in flight",
-    StalledForSpace: "a write stalls for lack of space",
+    NoRoom: "a write is refused for lack of room",
 }
 
 /// A set of them.

@@ -91,3 +91,8 @@ fn a_read_without_confirmation() {
 fn a_second_membership_change_before_the_barrier() {
     search(Fault::ChangeBeforeBarrier, "members", Promise::Fresh);
 }
+
+#[test]
+fn a_write_that_only_the_leader_has_room_for() {
+    search(Fault::AdmitWithoutRoom, "full", Promise::Live);
+}

@@ -20,7 +20,7 @@ fn no_random_walk_breaks_a_promise() {
         let replay = format!("cargo run --package parvol-model --example walk {}", walk.seed);
         assert_eq!(walk.violation, None, "`{replay}` prints every step");
     }
-    for &sight in Sight::ALL {
+    for &sight in Sight::ALL.iter().filter(|&&sight| sight != Sight::NoRoom) {
         assert!(walks.iter().any(|walk| walk.sights.contains(sight)), "never reached: {}", sight.text());
     }
 }

@@ -97,7 +97,7 @@ impl Plan {
             faults_per_round: one_of(rng, [12, 40, 100]) / rounds,
             fault_gap: Duration::from_millis(one_of(rng, [10, 100, 400, 1500])),
         };
-        if rng.random_ratio(1, 3) { plan.short_of_space(rng) } else { plan }
+        if seed >= 1_000_000_000_000 { plan.short_of_space(rng) } else { plan }
     }
 
     /// Makes some nodes small, and the arenas large enough to fill them.

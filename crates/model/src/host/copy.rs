@@ -39,6 +39,12 @@ pub(super) struct Incoming {
     next: usize,
 }
 
+/// Whether a disk has room for a block of a copy. One that replaces data may use the headroom.
+fn fits(disk: &Disk, place: usize, block: Block) -> bool {
+    let is_overwrite = disk.live.blocks[place % disk.live.blocks.len()].takes_space;
+    !block.takes_space || disk.has_room_for(block.write, if is_overwrite { 0 } else { HEADROOM })
+}
+
 impl Process {
     pub fn is_copying(&self) -> bool {
         !self.outgoing.is_empty() || self.group.is_receiving_copy()
@@ -106,9 +112,7 @@ impl Process {
             Piece::Begin if self.group.begin_copy(from, stream.term, stream.since, stream.through) => Some(1),
             Piece::Block(..) | Piece::End(..) if !expected => return,
             // The copy hangs until it is broken off.
-            Piece::Block(_, block) if block.takes_space && !disk.has_room_for(block.write, HEADROOM) => {
-                return;
-            }
+            Piece::Block(place, block) if !fits(disk, place, block) => return,
             Piece::Block(place, block) if self.group.is_receiving_copy() => {
                 out.sights.note(Sight::FuzzyCopy, block.stamp > stream.through);
                 disk.write(Change::Put(sectors((place % disk.live.blocks.len()) as u64, 1), block));

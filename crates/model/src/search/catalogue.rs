@@ -159,7 +159,7 @@ fn border(name: &'static str, budget: Budget) -> Search {
 /// The leader has room for every write, and its followers for one and for two.
 fn full(name: &'static str, budget: Budget) -> Search {
     let script = [write(1, 0, 1), write(1, 1, 1), write(1, 2, 1)];
-    let mut search = search(name, &script, budget, &[]);
+    let mut search = search(name, &script, budget, &[Sight::NoRoom, Sight::HandedOver]);
     search.setup.settings.chunk_bytes = 3 * SECTOR_BYTES;
     search.setup.capacities = [None, Some(1), Some(2), None, None];
     search

@@ -5,7 +5,7 @@ use parvol_types::limits::{REPLICAS, SECTOR_BYTES};
 
 use super::{HostId, Step, World};
 use crate::host::payloads_in;
-use crate::{Job, Sight, Violation};
+use crate::{Job, Violation};
 
 impl World {
     /// Tells a host how much room every disk has, less what its own group has reserved there. Other
@@ -26,8 +26,7 @@ impl World {
     /// reads. Then the new owner trims everything, after which every host must take a write again.
     pub(super) fn serve_while_full(&mut self) -> Result<(), Violation> {
         self.run_until(Self::owed_while_full)?;
-        let (is_stalled, chunk_bytes) = (self.owners.unanswered().len() > 0, self.setup.settings.chunk_bytes);
-        self.sights.note(Sight::StalledForSpace, is_stalled);
+        let chunk_bytes = self.setup.settings.chunk_bytes;
 
         // The old owner's stalled writes are refused from now on, so every request is owed an answer.
         self.step(Step::TakeOver)?;
@@ -41,7 +40,7 @@ impl World {
                     job(Range::new(chunk * chunk_bytes, chunk_bytes)),
                 ))?;
             }
-            self.run_until(Self::unserved)?;
+            self.run_until(Self::unrest)?;
         }
         Ok(())
     }

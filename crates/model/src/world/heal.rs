@@ -166,7 +166,7 @@ impl World {
     }
 
     /// The first reason why the world is not at rest.
-    fn unrest(&self) -> Option<String> {
+    pub(super) fn unrest(&self) -> Option<String> {
         if let Some(unserved) = self.unserved() {
             return Some(unserved);
         }
