@@ -31,7 +31,13 @@ impl World {
         // The old owner's stalled writes are refused from now on, so every request is owed an answer.
         self.step(Step::TakeOver)?;
         self.run_until(Self::unserved)?;
-        (0..self.setup.chunks).try_for_each(|chunk| self.read_whole(chunk))?;
+        for chunk in 0..self.setup.chunks {
+            // The group is not at rest, so the first read may be how its leader learns of a later term.
+            if !self.try_to_read(chunk)? {
+                self.run_until(Self::unserved)?;
+                self.read_whole(chunk)?;
+            }
+        }
         for job in [|chunk| Job::Zero(chunk), |chunk: Range| Job::Write(Range { len: SECTOR_BYTES, ..chunk })]
         {
             for chunk in 0..self.setup.chunks as u64 {

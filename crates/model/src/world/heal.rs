@@ -40,13 +40,17 @@ impl World {
 
     /// The latest owner must be able to read a chunk, which has a leader.
     pub(super) fn read_whole(&mut self, chunk: usize) -> Result<(), Violation> {
+        Promise::Live.require(self.try_to_read(chunk)?, || format!("chunk {chunk} cannot be read"))
+    }
+
+    /// Returns whether the read was answered.
+    pub(super) fn try_to_read(&mut self, chunk: usize) -> Result<bool, Violation> {
         let whole = Range::new(0, self.setup.settings.chunk_bytes);
         let leader = self.leaders(chunk).next().expect("the chunk has a leader");
         let sights = std::mem::take(&mut self.sights);
         self.step(Step::Read(self.owners.latest(), whole, leader))?;
         self.drain()?;
-        let answered = std::mem::replace(&mut self.sights, sights).contains(crate::Sight::Read);
-        Promise::Live.require(answered, || format!("chunk {chunk} cannot be read"))
+        Ok(std::mem::replace(&mut self.sights, sights).contains(crate::Sight::Read))
     }
 
     /// Syncs and delivers, oldest first, until nothing is in flight.
