@@ -156,11 +156,11 @@ fn border(name: &'static str, budget: Budget) -> Search {
     search
 }
 
-/// The leader has room for every write, and its followers for one and for two.
+/// The leader has room for every write, and its followers for one and for two, beside their headroom.
 fn full(name: &'static str, budget: Budget) -> Search {
-    let script = [write(1, 0, 1), write(1, 1, 1), write(1, 2, 1)];
+    let script = [write(1, 0, 1), write(1, 1, 1), write(1, 2, 1), write(1, 3, 1)];
     let mut search = search(name, &script, budget, &[Sight::NoRoom, Sight::HandedOver]);
-    search.setup.settings.chunk_bytes = 3 * SECTOR_BYTES;
+    search.setup.settings.chunk_bytes = 4 * SECTOR_BYTES;
     search.setup.capacities = [None, Some(1), Some(2), None, None];
     search
 }
