@@ -151,6 +151,7 @@ impl Gateway {
     /// Its client goes away without its answers, and another takes its place.
     pub fn disconnect(&mut self) {
         std::mem::take(&mut self.in_flight).into_keys().for_each(|id| self.volume.abandon(id));
+        self.stalled = 0;
         self.process.wake();
     }
 

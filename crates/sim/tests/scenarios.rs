@@ -129,7 +129,7 @@ fn full_disks_still_elect_fence_read_and_trim() -> Outcome {
         cluster.attach(VOLUME, None);
         cluster.submit(VOLUME, Request::Read(written))?;
         cluster.submit(VOLUME, Request::Zero(written))?;
-        cluster.demand_answers()?;
+        cluster.demand("every answer", |cluster| cluster.is_idle())?;
         cluster.cure(Fault::Kill, leader);
         cluster.audit()?;
     }
@@ -139,7 +139,7 @@ fn full_disks_still_elect_fence_read_and_trim() -> Outcome {
 #[test]
 fn a_trim_frees_a_volume_whose_writes_are_stalled() -> Outcome {
     for seed in 0..8 {
-        let plan = Plan { cramped_bytes: vec![2 * MIN_STORE_BYTES; 3], ..Plan::plain(seed) };
+        let plan = Plan { capacities: vec![Capacity::of(2 * MIN_STORE_BYTES); 3], ..Plan::plain(seed) };
         let (mut cluster, [leader, ..]) = start(plan)?;
         let (len, mut end) = ([4 * KIB, 16 * KIB, 128 * KIB, MIB][seed as usize % 4], 0);
         while cluster.run_until(Duration::from_secs(5), |cluster| cluster.is_idle())? {
@@ -157,7 +157,7 @@ fn a_trim_frees_a_volume_whose_writes_are_stalled() -> Outcome {
         cluster.run_for(Duration::from_millis(100 * seed))?;
         cluster.inflict(Fault::Kill, leader);
         cluster.submit(VOLUME, Request::Read(Range::new(end - MIB, MIB)))?;
-        cluster.demand_answers()?;
+        cluster.demand("every answer", |cluster| cluster.is_idle())?;
         cluster.cure(Fault::Kill, leader);
         cluster.audit()?;
     }
