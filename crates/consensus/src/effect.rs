@@ -65,7 +65,7 @@ pub enum Effect {
     Copy {
         /// The follower.
         to: ReplicaId,
-        /// Its applied prefix.
+        /// The slot through which its blocks are current.
         since: Index,
     },
     /// This replica has won an election and merged the voters' logs.
@@ -114,6 +114,8 @@ pub struct State {
     pub base: Index,
     /// Where applying starts again.
     pub checkpoint: Checkpoint,
+    /// Present if a copy was cut short: its blocks may lack the entries after this slot.
+    pub incomplete_after: Option<Index>,
 }
 
 impl State {
@@ -125,6 +127,7 @@ impl State {
             lineage: Lineage::founding(),
             base: Index(0),
             checkpoint: Checkpoint { index: Index(0), ledger: Ledger::founding(founding) },
+            incomplete_after: None,
         }
     }
 
@@ -132,6 +135,7 @@ impl State {
     pub fn is_well_formed(&self, chunk_bytes: u64) -> bool {
         self.lineage.is_well_formed()
             && self.checkpoint.is_well_formed(chunk_bytes)
+            && self.incomplete_after <= Some(self.checkpoint.index)
             && self.lineage.term() <= self.term
             && self.term.0 <= parvol_types::limits::MAX_COUNTER
             && (self.lineage.base()..=self.checkpoint.index).contains(&self.base)

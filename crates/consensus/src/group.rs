@@ -11,6 +11,7 @@ mod copy;
 mod damage;
 mod election;
 mod following;
+mod incomplete;
 mod leadership;
 mod membership;
 mod merge;
@@ -52,6 +53,7 @@ pub struct Group {
     incarnation: Incarnation,
     term: Term,
     suspect: bool,
+    incomplete_after: Option<Index>,
     role: Role,
     /// For how many more timeouts it lets others stand.
     withdrawn: u8,
@@ -83,6 +85,7 @@ impl Group {
             incarnation,
             term: state.term,
             suspect: state.suspect && !planted!(settings, SuspectVotes),
+            incomplete_after: state.incomplete_after,
             role: Role::Follower(Follower::default()),
             withdrawn: 0,
             log: Log::open(state.lineage, state.base, state.checkpoint.index, found),

@@ -65,6 +65,8 @@ pub struct Ledger {
     /// The last write across the lower border that was decided here. The next cannot be prepared
     /// until this one is resolved, so by then nobody needs it.
     pub decision: Option<(BorderId, Decision)>,
+    /// The last slot that has brought a payload.
+    pub last_write: Index,
     /// The members.
     pub members: Members,
 }
@@ -77,6 +79,7 @@ impl Ledger {
             previous: None,
             intent: None,
             decision: None,
+            last_write: Index(0),
             members: Members {
                 index: Index(0),
                 generation: 0,
@@ -92,6 +95,9 @@ impl Ledger {
             Action::Command(seq, op) => {
                 if self.done.reaches(*seq, MAX_MARKS_SPAN) {
                     self.done.insert(*seq);
+                }
+                if op.payload_bytes() > 0 {
+                    self.last_write = self.last_write.max(entry.id.index);
                 }
                 return self.apply_op(entry.id, *op);
             }

@@ -29,6 +29,8 @@ pub enum Fault {
     ChangeBeforeBarrier,
     /// A write gets a slot, and keeps it, although only the leader has room for it.
     AdmitWithoutRoom,
+    /// A replica whose copy was cut short counts as complete.
+    IncompleteServes,
 }
 
 #[cfg(feature = "planted-faults")]

@@ -44,9 +44,8 @@ impl Credit {
         self.left = less(self.left, demand.bytes());
     }
 
-    /// The peer's room for writes, as last heard.
-    pub fn writable_bytes(&self) -> u64 {
-        self.left.writable_bytes
+    pub fn is_peer_full(&self) -> bool {
+        self.left.is_full
     }
 
     /// Makes the claim for a ping. `reserved_bytes` is for entries that the peer has yet to acknowledge.
@@ -89,5 +88,6 @@ fn less(grant: Grant, bytes: u64) -> Grant {
         credit_bytes: grant.credit_bytes.saturating_sub(bytes),
         writable_bytes: grant.writable_bytes.saturating_sub(bytes),
         spare_bytes: grant.spare_bytes.saturating_sub(bytes),
+        ..grant
     }
 }

@@ -61,6 +61,8 @@ pub struct Grant {
     pub writable_bytes: u64,
     /// That, and the usable part of the reserve and the headroom.
     pub spare_bytes: u64,
+    /// Whether it has lately refused anything for lack of room.
+    pub is_full: bool,
 }
 
 /// What one replica says to another.
@@ -98,6 +100,8 @@ pub enum CopyMessage {
     Probe(u64),
     /// From the leader: that was all. The payload is that of the checkpoint's intent.
     End(Box<Checkpoint>),
+    /// From the leader: like `End`, but blocks are missing. The group cannot wait for them.
+    CutShort(Box<Checkpoint>),
     /// The checkpoint is taken.
     Done,
     /// The pass cannot go on.

@@ -22,6 +22,7 @@ use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::saved::{self, SavedNode, SavedReplica};
 use crate::scrub::Scrub;
+use crate::space::is_out_of_headroom;
 use crate::{Config, PeerMessage, StoreOptions};
 
 /// How soon after any work the node looks at its space and its report.
@@ -280,7 +281,11 @@ impl Node {
         net.flush();
 
         if is_full {
-            self.replicas.touch_where(Replica::can_compact, Replica::compact);
+            // An incomplete replica's log may be all that can bring an absent voter up to date.
+            let is_out_of_headroom = is_out_of_headroom(&self.host.store);
+            let may_compact = |replica: &Replica| is_out_of_headroom || !replica.group().is_incomplete();
+            self.replicas
+                .touch_where(|replica| replica.can_compact() && may_compact(replica), Replica::compact);
         } else if retained_bytes > NODE_RETAIN_BYTES.min(self.host.store.capacity_bytes() / 4) {
             let greatest =
                 self.replicas.iter().max_by_key(|replica| replica.retained_bytes()).map(Replica::chunk);

@@ -140,9 +140,9 @@ impl Peers {
         self.peers.contains_key(&node)
     }
 
-    /// A peer's room for writes, as last heard.
-    pub fn writable_bytes(&self, node: NodeId) -> u64 {
-        self.peers.get(&node).map_or(0, |peer| peer.credit.writable_bytes())
+    /// Whether a peer was refusing writes when it last answered a ping.
+    pub fn is_full(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.credit.is_peer_full())
     }
 
     /// Lets `action` use a peer's credit, and pings the peer if more is then needed.

@@ -217,7 +217,10 @@ impl Replica {
             Talk::Copy(id, CopyMessage::Probe(bytes)) => self.on_probe(turn, from, id, bytes),
             Talk::Copy(id, CopyMessage::Piece(piece)) => self.on_piece(turn, from, id, &piece, &payload),
             Talk::Copy(id, CopyMessage::End(checkpoint)) => {
-                self.on_copy_end(turn, from, id, *checkpoint, &payload)
+                self.on_copy_end(turn, from, id, *checkpoint, &payload, Group::finish_copy)
+            }
+            Talk::Copy(id, CopyMessage::CutShort(checkpoint)) => {
+                self.on_copy_end(turn, from, id, *checkpoint, &payload, Group::cut_copy_short)
             }
             Talk::Copy(id, reply) => self.on_copy_reply(turn.host, from, id, &reply),
             Talk::Mend(id, message) => self.on_mend_message(turn, from, id, &message, payload),

@@ -137,7 +137,12 @@ impl Space {
         let promise = Promise { reserved_bytes, credit_bytes: credit_bytes.max(kept_bytes) };
         self.promised_bytes += promise.bytes();
         self.promises.insert(to, promise);
-        Grant { credit_bytes, writable_bytes, spare_bytes: spare_bytes(store) }
+        Grant {
+            credit_bytes,
+            writable_bytes,
+            spare_bytes: spare_bytes(store),
+            is_full: self.is_full(store, now),
+        }
     }
 
     /// Ends the promise to a peer, for instance because it is down.
@@ -177,6 +182,11 @@ impl Space {
 /// Whether one more replica's saved state fits.
 pub(crate) fn has_room_for_replica(store: &Store) -> bool {
     store.room_bytes() > headroom_bytes(store) / 2
+}
+
+/// Whether not even a short trim fits.
+pub(crate) fn is_out_of_headroom(store: &Store) -> bool {
+    spare_bytes(store) < space_for_entry(0)
 }
 
 fn headroom_bytes(store: &Store) -> u64 {

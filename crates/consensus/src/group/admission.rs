@@ -113,7 +113,7 @@ impl Group {
 
     pub(super) fn serving_leader(&self) -> Result<&Leader, Refusal> {
         match &self.role {
-            Role::Leader(leader) if leader.serving => Ok(leader),
+            Role::Leader(leader) if leader.serving && !self.is_incomplete() => Ok(leader),
             Role::Leader(_) | Role::Candidate(_) => Err(Refusal::Busy),
             Role::Follower(follower) => Err(Refusal::NotLeader { leader: follower.leader.map(|id| id.node) }),
         }

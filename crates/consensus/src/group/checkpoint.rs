@@ -49,11 +49,13 @@ impl Group {
 
     /// Entries are kept until every member has them, within bounds: a laggard must not pin the log.
     fn releasable(&self) -> Index {
+        let bound = || self.log.base_within(self.settings.retain_entries, self.settings.retain_bytes);
         let unneeded = match &self.role {
+            // It cannot send a copy, so only its log could bring an absent voter up to date.
+            _ if self.is_incomplete() => bound(),
             Role::Leader(leader) => {
                 let everywhere = leader.followers.iter().map(|peer| peer.stored.prefix()).min();
-                let bound = self.log.base_within(self.settings.retain_entries, self.settings.retain_bytes);
-                everywhere.unwrap_or_default().max(bound)
+                everywhere.unwrap_or_default().max(bound())
             }
             Role::Follower(follower) => follower.leader_base,
             Role::Candidate(_) => Index(0),
@@ -80,6 +82,7 @@ impl Group {
             lineage: self.log.accepted.lineage.clone(),
             base: self.log.base,
             checkpoint: self.checkpoint(),
+            incomplete_after: self.incomplete_after,
         };
         (self.saved_index, self.unsaved_bytes) = (state.checkpoint.index, 0);
         self.unsaved += u32::from(urgent);

@@ -13,7 +13,8 @@ impl Group {
     /// `through`. It replaces any copy under way, and nothing is applied until it ends.
     pub fn begin_copy(&mut self, from: ReplicaId, term: Term, since: Index, through: Index) -> bool {
         let applied = self.log.applied.prefix();
-        if term != self.term || !(since..through).contains(&applied) {
+        let is_news = applied < through || applied == through && self.is_incomplete();
+        if term != self.term || since > self.blocks_through() || !is_news {
             return false;
         }
         let Some(follower) = self.hear_leader(from) else { return false };
@@ -38,6 +39,7 @@ impl Group {
     /// A leader may give a copy up without a word, and then sends the log if that can serve.
     pub(super) fn abandon_needless_copy(&mut self) {
         if self.stage() == Stage::Joined
+            && !self.is_incomplete()
             && let Role::Follower(follower) = &mut self.role
         {
             follower.copy.take_if(|through| *through <= self.log.accepted.stored.prefix());
@@ -47,6 +49,14 @@ impl Group {
     /// All blocks are installed, as ordered disk effects. If the checkpoint has an intent, its
     /// payload comes with this call. Returns whether the checkpoint was taken.
     pub fn finish_copy(&mut self, checkpoint: Checkpoint) -> bool {
+        self.take_checkpoint(checkpoint, None)
+    }
+
+    pub(super) fn take_checkpoint(
+        &mut self,
+        checkpoint: Checkpoint,
+        incomplete_after: Option<Index>,
+    ) -> bool {
         let Role::Follower(follower) = &mut self.role else { return false };
         if follower.copy.take() != Some(checkpoint.index)
             || !checkpoint.is_well_formed(self.settings.chunk_bytes)
@@ -54,7 +64,7 @@ impl Group {
             return false;
         }
         follower.owes_ack = true;
-        self.ledger = checkpoint.ledger;
+        (self.ledger, self.incomplete_after) = (checkpoint.ledger, incomplete_after);
         (self.log.applied, self.log.base) = (Marks::through(checkpoint.index), checkpoint.index);
         self.log.review();
         if let Some(intent) = self.ledger.intent {

@@ -131,8 +131,15 @@ impl Group {
             (_, Some(offered)) => offered.stored.clone(),
             (_, None) => self.log.accepted.stored.clone(),
         };
-        let (applied, base) = (self.log.applied.prefix(), self.log.base);
-        let ack = Ack { incarnation: self.incarnation, stage, suspect: self.suspect, stored, applied, base };
+        let ack = Ack {
+            incarnation: self.incarnation,
+            stage,
+            suspect: self.suspect,
+            stored,
+            applied: self.log.applied.prefix(),
+            base: self.log.base,
+            incomplete_after: self.incomplete_after,
+        };
         self.send(leader, Body::Ack(ack));
     }
 

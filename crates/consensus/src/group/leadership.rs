@@ -44,6 +44,7 @@ pub(super) struct Progress {
     pub stored: Marks<Index>,
     pub applied: Index,
     pub base: Index,
+    pub incomplete_after: Option<Index>,
     /// Whether it has answered since messages were last known to be lost.
     pub heard: bool,
     /// Whether it has been asked to.
@@ -69,9 +70,9 @@ impl Progress {
         self.stage == Stage::Joined && !self.suspect
     }
 
-    /// Whether it counts and follows the log.
+    /// Whether it counts, follows the log and has all its blocks.
     pub fn is_in_sync(&self, links: &impl Links, base: Index) -> bool {
-        self.counts() && self.takes_log(base, links) && !self.is_full
+        self.counts() && self.takes_log(base, links) && !self.is_full && self.incomplete_after.is_none()
     }
 
     /// Whether it is being sent the log, as opposed to a copy or nothing.
@@ -152,6 +153,7 @@ impl Group {
         }
         self.start_serving();
         self.advance_membership(links);
+        self.hand_over_if_incomplete(links);
         self.advance_transfer();
         self.reserve_room(links);
         self.replicate(links);
@@ -174,9 +176,9 @@ impl Group {
 
     pub(super) fn leader_timer(&self, leader: &Leader, links: &impl Links) -> Option<Timer> {
         let reachable = || leader.followers.iter().filter(|peer| links.is_up(peer.id.node));
-        let owes =
-            |peer: &Progress| !peer.copying && !peer.holds(leader.last) || leader.awaits_confirmation(peer);
-        if leader.transfer.is_some() || reachable().any(owes) {
+        let lacks = |peer: &Progress| !peer.holds(leader.last) || peer.incomplete_after.is_some();
+        let owes = |peer: &Progress| !peer.copying && lacks(peer) || leader.awaits_confirmation(peer);
+        if leader.transfer.is_some() || self.is_incomplete() || reachable().any(owes) {
             return Some(Timer::Lead);
         }
         let is_untidy = self.can_checkpoint() || reachable().any(|peer| !self.is_settled(leader, peer));
@@ -189,11 +191,11 @@ impl Group {
         peer.copying
             || peer.holds(leader.last)
                 && peer.applied >= self.log.applied.prefix()
-                && peer.base >= self.log.base
+                && (peer.base >= self.log.base || peer.incomplete_after.is_some())
     }
 
     pub(super) fn on_leader_timeout(&mut self, links: &impl Links) {
-        if self.holds_unstorable_entries(links) {
+        if self.holds_unstorable_entries(links) || self.lacks_a_successor(links) {
             return self.withdraw_for(TURNS_OF_OTHERS);
         }
         let has_rested = self.timer(links) == Some(Timer::Rest);

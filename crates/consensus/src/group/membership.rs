@@ -4,8 +4,8 @@ use parvol_types::ReplicaId;
 use parvol_types::control::Target;
 use parvol_types::limits::REPLICAS;
 
+use super::Group;
 use super::leadership::Leader;
-use super::{Group, Role};
 use crate::{Action, Links, Members};
 
 enum Step {
@@ -41,12 +41,12 @@ impl Group {
     }
 
     pub(super) fn advance_membership(&mut self, links: &impl Links) {
-        let Role::Leader(leader) = &self.role else { return };
+        let Ok(leader) = self.serving_leader() else { return };
         // The barrier: the last change is applied only once a majority of the new voters holds the
         // whole log up to it. The seal is the same barrier against other terms' changes.
         let passed =
             self.log.applied.contains(leader.members.index) || planted!(self.settings, ChangeBeforeBarrier);
-        if !leader.serving || !passed || leader.transfer.is_some() {
+        if !passed || leader.transfer.is_some() {
             return;
         }
         match self.next_step(leader, links) {

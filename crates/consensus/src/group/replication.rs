@@ -10,6 +10,7 @@ use crate::{Ack, Action, Body, Effect, Entry, Links, Marks, Notice, Ordering, St
 impl Group {
     /// Sends each follower what it lacks. New entries and catch-up from the log are one thing.
     pub(super) fn replicate(&mut self, links: &mut impl Links) {
+        let to_complete = self.followers_to_complete(links);
         let Role::Leader(leader) = &mut self.role else { return };
         let (log, term) = (&self.log, self.term);
         let notice = || Notice { committed: leader.committed.clone(), base: log.base };
@@ -36,11 +37,15 @@ impl Group {
             }
             // A later entry may trim what a full follower has no room for. A copy carries the trims first.
             let is_stuck = peer.is_full && peer.stored.prefix() < log.applied.prefix();
-            if peer.stored.prefix() < log.base || is_stuck {
+            if peer.stored.prefix() < log.base || is_stuck || to_complete.contains(&peer.id) {
+                if self.incomplete_after.is_some() {
+                    continue;
+                }
                 // It applies and releases what it holds first, so that the copy does not store that twice.
                 self.effects.extend(is_stuck.then(|| send(term, peer.id, Body::Settle(notice()))));
                 (peer.copying, peer.reserved) = (true, Index(0));
-                self.effects.push(Effect::Copy { to: peer.id, since: peer.applied });
+                self.effects
+                    .push(Effect::Copy { to: peer.id, since: peer.incomplete_after.unwrap_or(peer.applied) });
                 continue;
             }
             while let Some(index) = log.accepted.known.next_not_in(&peer.stored, peer.sent)
@@ -110,7 +115,10 @@ impl Group {
         peer.stage = peer.stage.max(ack.stage);
         peer.suspect &= ack.suspect;
         peer.stored.extend(&ack.stored);
-        peer.applied = peer.applied.max(ack.applied);
+        // Becoming incomplete raises the applied prefix, so no overtaken ack can hide that.
+        if ack.applied >= peer.applied {
+            (peer.applied, peer.incomplete_after) = (ack.applied, ack.incomplete_after);
+        }
         peer.base = peer.base.max(ack.base);
     }
 

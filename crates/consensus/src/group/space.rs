@@ -17,10 +17,20 @@ use crate::{Demand, Links, Room};
 
 impl Progress {
     /// Whether it will come to hold the whole log, and then count.
-    fn can_finish(&self, log: &Log, links: &impl Links) -> bool {
+    pub(super) fn can_finish(&self, log: &Log, links: &impl Links) -> bool {
         self.takes_log(log.base, links)
             && !self.suspect
             && log.accepted.known.next_not_in(&self.stored, self.reserved).is_none()
+    }
+
+    /// Whether a new entry with this demand could commit with its help, if its node has the room.
+    fn could_store(&self, demand: Demand, log: &Log, links: &impl Links) -> bool {
+        let follows = self.counts() && self.can_finish(log, links);
+        match demand {
+            Demand::Write(_) => follows && self.incomplete_after.is_none(),
+            // A copy that has no room to finish is cut short once an entry waits for it.
+            Demand::Headroom(_) => follows || self.copying && !self.suspect && links.is_up(self.id.node),
+        }
     }
 
     /// The entries that it lacks after a slot and within its window, and the room that each needs.
@@ -40,7 +50,11 @@ impl Progress {
     fn reserve(&mut self, log: &Log, window: u64, links: &mut impl Links) -> Room {
         let (node, mut room, mut reserved) = (self.id.node, Room::Yes, self.reserved);
         for (index, demand) in self.lacks(log, reserved, window) {
-            room = demand.map_or(Room::Yes, |demand| take_room(links, node, demand));
+            room = match demand {
+                Some(Demand::Write(_)) if self.incomplete_after.is_some() => Room::No,
+                Some(demand) => take_room(links, node, demand),
+                None => Room::Yes,
+            };
             if room != Room::Yes {
                 break;
             }
@@ -74,9 +88,10 @@ fn take_room(links: &mut impl Links, node: NodeId, demand: Demand) -> Room {
 }
 
 impl Leader {
-    /// Whether a majority holds the whole log, or has room reserved for the rest of it.
-    fn can_finish(&self, log: &Log, links: &impl Links) -> bool {
-        self.members.majority(|id| self.progress(id).is_none_or(|peer| peer.can_finish(log, links)))
+    /// Whether a majority holds the whole log, or has room reserved for the rest of it. `is_suspect`
+    /// is about the leader itself.
+    fn can_finish(&self, is_suspect: bool, log: &Log, links: &impl Links) -> bool {
+        self.members.majority(|id| self.progress(id).map_or(!is_suspect, |peer| peer.can_finish(log, links)))
     }
 }
 
@@ -92,10 +107,7 @@ impl Group {
         }
         let mut able = smallvec::SmallVec::<[ReplicaId; 4]>::new();
         for peer in leader.voters() {
-            if peer.counts()
-                && peer.can_finish(&self.log, links)
-                && links.room(peer.id.node, demand) == Room::Yes
-            {
+            if peer.could_store(demand, &self.log, links) && links.room(peer.id.node, demand) == Room::Yes {
                 able.push(peer.id);
             }
         }
@@ -125,7 +137,7 @@ impl Group {
             if is_any_short
                 && leader.members.has_voter(peer.id)
                 && peer.takes_log(log.base, links)
-                && !leader.can_finish(log, links)
+                && !leader.can_finish(self.suspect, log, links)
             {
                 let peer = &mut leader.followers[at];
                 peer.is_full = peer.reserve_headroom(log, window, links) == Room::No;
@@ -139,7 +151,7 @@ impl Group {
         let Role::Leader(leader) = &self.role else { return false };
         let may_vote = |peer: &Progress| peer.heard && !peer.suspect && links.is_up(peer.id.node);
         leader.voters().any(|peer| peer.is_full && peer.stored.prefix() >= self.log.applied.prefix())
-            && !leader.can_finish(&self.log, links)
+            && !leader.can_finish(self.suspect, &self.log, links)
             && leader.members.majority(|id| leader.progress(id).is_some_and(may_vote))
             && !planted!(self.settings, AdmitWithoutRoom)
     }

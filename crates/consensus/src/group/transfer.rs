@@ -31,6 +31,7 @@ impl Group {
                     && peer.counts()
                     && !peer.copying
                     && !peer.is_full
+                    && peer.incomplete_after.is_none()
                     && peer.stored.reaches(leader.last, self.settings.window)
             })
         {

@@ -1,6 +1,6 @@
 //! The follower's side of a streamed copy.
 
-use parvol_consensus::Checkpoint;
+use parvol_consensus::{Checkpoint, Group};
 use parvol_types::limits::{MAX_COUNTER, MAX_REQUEST_BYTES, space_for_entry, space_for_trim};
 use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
 use parvol_wire::Payload;
@@ -30,7 +30,7 @@ impl Replica {
     ) {
         // Whatever can be applied from the log need not be copied.
         self.poll(turn);
-        let since = self.group.applied().prefix();
+        let since = self.group.blocks_through();
         if !self.group.begin_copy(from, term, since, through) {
             return self.reply_to_copy(turn, from, id, CopyMessage::Refused);
         }
@@ -98,6 +98,7 @@ impl Replica {
         id: u64,
         checkpoint: Checkpoint,
         intent: &Payload,
+        end: fn(&mut Group, Checkpoint) -> bool,
     ) {
         let bytes = intent.len() as u64;
         let is_expected = self.expects(turn.host, from, id)
@@ -105,7 +106,7 @@ impl Replica {
         if is_expected && !turn.host.store.has_room(bytes) {
             return self.reply_to_copy(turn, from, id, CopyMessage::NoRoom(Range::default(), bytes));
         }
-        let taken = is_expected && self.group.finish_copy(checkpoint);
+        let taken = is_expected && end(&mut self.group, checkpoint);
         self.store_payload(turn, intent);
         self.reply_to_copy(turn, from, id, if taken { CopyMessage::Done } else { CopyMessage::Refused });
     }

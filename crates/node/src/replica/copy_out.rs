@@ -80,15 +80,26 @@ struct Pause {
     bytes: u64,
     /// Absent while a probe is unanswered.
     probe_at: Option<Time>,
+    /// Whether room was still lacking when it was asked for again.
+    is_lasting: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
     Offered,
-    Planning { since: Index, offset: u64 },
+    Planning {
+        since: Index,
+        offset: u64,
+    },
     Sending,
-    Ending,
-    Over { done: bool },
+    /// It sends nothing more, and ends without the remaining blocks.
+    CuttingShort,
+    Ending {
+        is_whole: bool,
+    },
+    Over {
+        done: bool,
+    },
 }
 
 impl Outgoing {
@@ -254,6 +265,13 @@ impl Replica {
     }
 
     fn advance_pass(&mut self, turn: &mut Turn, to: ReplicaId, pass: &mut Pass) {
+        let is_paused = pass.pause.is_some_and(|pause| pause.is_lasting);
+        if matches!(pass.step, Step::Planning { .. } | Step::Sending)
+            && self.group.must_cut_copy_short(to, is_paused, &turn.links(self.chunk))
+        {
+            tracing::info!(chunk = %self.chunk, %to, "cutting a copy short, since the chunk cannot wait for it");
+            (pass.step, pass.pause) = (Step::CuttingShort, None);
+        }
         if let Step::Planning { since, offset } = pass.step {
             match self.plan(turn.host, since, offset, &mut pass.todo) {
                 Some(offset) => pass.step = Step::Planning { since, offset },
@@ -278,14 +296,14 @@ impl Replica {
         while self.next_piece_at(turn.host, pass).is_some_and(|due| due <= turn.host.now) {
             self.start_piece(turn, to, pass);
         }
-        if pass.step == Step::Sending
-            && pass.todo.bytes() == 0
+        let has_sent_all = pass.step == Step::Sending && pass.todo.bytes() == 0 && pass.pause.is_none();
+        if (has_sent_all || pass.step == Step::CuttingShort)
             && pass.pieces_in_flight == 0
-            && pass.pause.is_none()
             && let Some(intent) = &pass.intent
         {
-            pass.step = Step::Ending;
-            let end = CopyMessage::End(Box::new(pass.checkpoint.clone()));
+            pass.step = Step::Ending { is_whole: has_sent_all };
+            let end = if has_sent_all { CopyMessage::End } else { CopyMessage::CutShort };
+            let end = end(Box::new(pass.checkpoint.clone()));
             self.send(turn, to, Lane::Repair, Talk::Copy(pass.id, end), intent);
         }
     }
@@ -424,21 +442,25 @@ impl Replica {
                     if host.pace.has_vacancy() {
                         pass.set_active(&mut host.pace, true);
                     } else {
-                        pass.pause = Some(Pause { probe_at: Some(host.now + PROBE_AFTER), ..pause });
+                        let probe_at = Some(host.now + PROBE_AFTER);
+                        pass.pause = Some(Pause { probe_at, is_lasting: false, ..pause });
                     }
                 }
             }
-            (&CopyMessage::NoRoom(range, bytes), Step::Sending | Step::Ending)
+            (&CopyMessage::NoRoom(range, bytes), Step::Sending | Step::Ending { is_whole: true })
                 if range.end() <= chunk_bytes =>
             {
                 pass.land(bytes);
                 pass.todo.insert(range);
                 pass.set_active(&mut host.pace, false);
                 let bytes = bytes.max(pass.pause.map_or(0, |pause| pause.bytes));
-                (pass.step, pass.pause) =
-                    (Step::Sending, Some(Pause { bytes, probe_at: Some(host.now + PROBE_AFTER) }));
+                let (probe_at, is_lasting) = (Some(host.now + PROBE_AFTER), range.len == 0);
+                (pass.step, pass.pause) = (Step::Sending, Some(Pause { bytes, probe_at, is_lasting }));
             }
-            (CopyMessage::Done, Step::Ending) => pass.step = Step::Over { done: true },
+            (&CopyMessage::Got(bytes) | &CopyMessage::NoRoom(_, bytes), Step::CuttingShort) => {
+                pass.land(bytes)
+            }
+            (CopyMessage::Done, Step::Ending { .. }) => pass.step = Step::Over { done: true },
             _ => pass.step = Step::Over { done: false },
         }
     }

@@ -155,7 +155,7 @@ impl Replica {
         let host = &mut *turn.host;
         if let &MendMessage::Ask(range, through) = message {
             let is_fair = range.len <= REPAIR_PIECE_BYTES && range.is_sectors_within(self.chunk_bytes);
-            if !is_fair || self.group.applied().prefix() < through || host.held_bytes >= 2 * NODE_HELD_BYTES {
+            if !is_fair || self.group.blocks_through() < through || host.held_bytes >= 2 * NODE_HELD_BYTES {
                 return self.on_mend_read(turn, from, id, through, None);
             }
             let (read, stamp) = (host.store.read(self.chunk, range), host.store.max_stamp(self.chunk, range));

@@ -196,7 +196,7 @@ impl Replica {
         let after = host.store.extents(self.chunk, Range::new(range.end(), self.chunk_bytes - range.end()));
         let answer = Answer::Digest {
             digest: 0,
-            applied: self.group.applied().prefix(),
+            applied: self.group.blocks_through(),
             stamp: host.store.max_stamp(self.chunk, range),
             next_written: after.found.first().map(|written| written.offset).or(after.resume),
         };

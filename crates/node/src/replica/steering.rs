@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use parvol_consensus::{Group, Links};
 use parvol_types::control::{Newest, ReplicaInventory, ReplicaReport, Target};
-use parvol_types::limits::{MAX_REQUEST_BYTES, space_for_entry};
 use parvol_types::{ChunkId, NodeId, ReplicaId, Term, Time};
 
 use super::Replica;
@@ -110,11 +109,9 @@ impl Replica {
             && let Some(successor) = self.successor(turn.host)
         {
             self.steering.wait_to_hand_over(turn.host);
-            // A successor with less room than this node and than one write would hand back.
-            let host = &*turn.host;
-            let least_bytes = host.space.writable_bytes(&host.store).min(space_for_entry(MAX_REQUEST_BYTES));
-            // A hand-over ends every copy, and would make a long one start again.
-            if self.copies.is_empty() && host.peers.writable_bytes(successor.node) >= least_bytes {
+            // A hand-over ends every copy, and would make a long one start again. A full successor
+            // would hand back.
+            if self.copies.is_empty() && !turn.host.peers.is_full(successor.node) {
                 self.group.transfer(successor);
             }
         }

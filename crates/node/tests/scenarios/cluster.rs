@@ -27,6 +27,7 @@ pub struct Machine {
     pub witness: VirtWitness,
     pub running: Option<(Node, VirtNet)>,
     pub is_paused: bool,
+    capacity_bytes: u64,
     /// The member that it is in every group, and its trust when it became that.
     member: ReplicaId,
     trust: Option<TrustId>,
@@ -38,6 +39,7 @@ pub struct Cluster {
     pub config: Config,
     chunks: u32,
     generation: u64,
+    owners: u64,
     volume: Volume,
     net: VirtNet,
     rng: ChaCha8Rng,
@@ -59,6 +61,16 @@ impl Cluster {
 
     /// The same before any time has passed.
     pub fn new(chunks: u32, tune: impl FnOnce(&mut Config)) -> Self {
+        Self::build(chunks, [512; 3], tune)
+    }
+
+    pub fn with_capacities(chunks: u32, capacities_mib: [u64; 3]) -> Self {
+        let mut cluster = Self::build(chunks, capacities_mib, |_| {});
+        cluster.settle();
+        cluster
+    }
+
+    fn build(chunks: u32, capacities_mib: [u64; 3], tune: impl FnOnce(&mut Config)) -> Self {
         let world = World::new(1);
         let machine = |at: usize| Machine {
             drive: world.drive(DriveConfig::default()),
@@ -66,6 +78,7 @@ impl Cluster {
             witness: VirtWitness::default(),
             running: None,
             is_paused: false,
+            capacity_bytes: capacities_mib[at] * MIB,
             member: founder(at),
             trust: None,
         };
@@ -80,6 +93,7 @@ impl Cluster {
             config,
             chunks,
             generation: 0,
+            owners: 1,
             rng: ChaCha8Rng::seed_from_u64(2),
             pages: BTreeMap::new(),
         };
@@ -90,8 +104,10 @@ impl Cluster {
     pub fn boot(&mut self, at: usize) {
         let machine = &mut self.machines[at];
         let config = Config { id: machine.member.node, ..self.config };
-        let options =
-            StoreOptions { initial_bytes: 8 * MIB, ..StoreOptions::new(512 * MIB, self.rng.random()) };
+        let options = StoreOptions {
+            initial_bytes: 8 * MIB,
+            ..StoreOptions::new(machine.capacity_bytes, self.rng.random())
+        };
         let node =
             Node::open(config, machine.drive.open(), machine.witness.clone(), options, self.world.now())
                 .unwrap();
@@ -243,6 +259,22 @@ impl Cluster {
         (0..in_flight).for_each(|_| assert_eq!(self.reply_within(PATIENCE), Some(Reply::Done)));
     }
 
+    pub fn trim(&mut self, pages: std::ops::Range<u64>) {
+        let range = Range::new(pages.start * PAGE, (pages.end - pages.start) * PAGE);
+        let zeroes = Bytes::from(vec![0; PAGE as usize]);
+        self.pages.range_mut(range.offset..range.end()).for_each(|(_, page)| *page = zeroes.clone());
+        self.submit(Request::Zero(range));
+        assert_eq!(self.reply_within(PATIENCE), Some(Reply::Done));
+    }
+
+    /// Drops the gateway with whatever it waits for, and attaches another.
+    pub fn take_over(&mut self) {
+        self.owners += 1;
+        let (layout, epoch) = (layout(&self.machines, self.chunks), Epoch::new(self.owners));
+        self.volume = Volume::attach(layout, epoch, Default::default()).unwrap();
+        self.net = self.world.host([10, 0, 2, self.owners as u8]).start();
+    }
+
     pub fn page(&self, page: u64) -> Bytes {
         self.pages[&(page * PAGE)].clone()
     }
@@ -258,13 +290,18 @@ impl Cluster {
         drive.flip_bit(found.expect("the page is on the disk"), 3);
     }
 
-    /// Every page reads back right, and the replicas are equal.
-    pub fn check(&mut self) {
-        self.settle();
+    /// Every page reads back right.
+    pub fn read_back(&mut self) {
         for (offset, data) in self.pages.clone() {
             self.submit(Request::Read(Range::new(offset, PAGE)));
             assert!(self.reply_within(PATIENCE) == Some(Reply::Data(data)), "the page at {offset} is wrong");
         }
+    }
+
+    /// Every page reads back right, and the replicas are equal.
+    pub fn check(&mut self) {
+        self.settle();
+        self.read_back();
         let mut verifier = Verifier::new(layout(&self.machines, self.chunks)).unwrap();
         let mut net = self.world.host([10, 0, 1, 2]).start();
         self.run_until(|cluster| {

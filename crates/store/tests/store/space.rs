@@ -133,3 +133,36 @@ fn restart_reads_in_proportion_to_the_state_and_not_to_its_history() {
     let read_bytes = rig.drive.counts().read_bytes - before;
     assert!(read_bytes < 4 * MIB, "{read_bytes}");
 }
+
+#[test]
+fn trims_alone_do_not_fill_a_store() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    let room_bytes = rig.store().room_bytes();
+    for trim in 1..30_000 {
+        rig.store().zero(CHUNK, Range::new(2 * trim * MIB, BLOCK), Index(trim));
+        if trim % 100 == 0 {
+            assert!(!rig.settle().iter().any(|event| matches!(event, Event::Failed(_))));
+        }
+    }
+    rig.settle();
+    rig.reopen();
+    assert!(rig.store().room_bytes() > room_bytes * 9 / 10);
+    for trim in 1..30_000 {
+        assert!(rig.store().max_stamp(CHUNK, Range::new(2 * trim * MIB, BLOCK)) >= Index(trim));
+    }
+}
+
+#[test]
+fn a_store_that_metadata_has_filled_opens_with_a_greater_capacity() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    let filled = fill(&mut rig, PAGE);
+    let has_failed = (1..100_000).any(|index| {
+        rig.store().save(chunk(index), Bytes::from(vec![1; 1000]), true);
+        rig.settle().iter().any(|event| matches!(event, Event::Failed(_)))
+    });
+    assert!(has_failed);
+    rig.options.capacity_bytes = 16 * MIB;
+    rig.reopen();
+    assert!(rig.read(CHUNK, 0, filled).is_ok());
+    rig.write(filled, PAGE);
+}

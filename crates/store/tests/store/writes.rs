@@ -146,3 +146,18 @@ fn changes_are_reported_closely_and_in_one_step_on_a_nearly_empty_chunk() {
     assert_eq!(rig.store().max_stamp(CHUNK, Range::new(3 * GIB, MIB)), Index(5));
     assert_eq!(rig.store().max_stamp(CHUNK, Range::new(10 * GIB, MIB)), Index(0));
 }
+
+#[test]
+fn the_report_of_an_append_does_not_vouch_for_a_later_one_of_the_same_entry() {
+    let (mut rig, _) = Rig::new(16 * MIB);
+    // The first is one short write. The second is long, and durable only with the journal.
+    let (id, _) = rig.append(BLOCK);
+    rig.store().release(CHUNK, id);
+    let second = crate::rig::payload(99, MIB);
+    rig.store().append(CHUNK, id, Bytes::new(), second.clone());
+    rig.until_appended(id);
+    rig.lose_power();
+    rig.reopen();
+    let read = rig.store().read_entry(CHUNK, id).expect("the entry was reported durable");
+    assert!(rig.answer(read) == Ok(second));
+}
