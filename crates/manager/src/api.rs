@@ -143,6 +143,8 @@ pub struct Attachment {
     pub owner: Option<String>,
     /// The layout.
     pub layout: Layout,
+    /// The smallest reserve of the volume's nodes: how much more it can be sent once they are full.
+    pub reserve_bytes: u64,
     /// What nodes ask for under TLS. Only the owner is sent it, when it attaches.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -163,6 +165,16 @@ pub struct Edition {
 pub struct Release {
     /// The owner's epoch.
     pub epoch: Epoch,
+}
+
+/// What becomes of the space that a node keeps for ending a stall in a full cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Reserve {
+    /// Clients' writes leave it free.
+    Held,
+    /// They may use it.
+    Released,
 }
 
 /// What the operator wants of a node.
@@ -280,6 +292,8 @@ pub struct NodeView {
     pub capacity_bytes: u64,
     /// How much of that is in use.
     pub used_bytes: u64,
+    /// Whether writes may use its reserve.
+    pub reserve: Reserve,
     /// Whether it is turning writes away.
     pub full: bool,
     /// What it has done since it started.

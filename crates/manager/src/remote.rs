@@ -15,7 +15,7 @@ use ureq::http::{Method, Request, Response, StatusCode, header};
 
 use crate::api::{
     Attach, Attachment, Create, Duty, Edition, Failure, Farewell, GatewayReport, Heard, Heartbeat, LONG_POLL,
-    Location, NodeView, Overview, Owner, Release, Resize, Status, Tag, VolumeSummary, VolumeView,
+    Location, NodeView, Overview, Owner, Release, Reserve, Resize, Status, Tag, VolumeSummary, VolumeView,
 };
 use crate::cluster::check_name;
 use crate::https;
@@ -176,6 +176,11 @@ impl Managers {
     /// Drains a node, removes it, or puts it back to work.
     pub fn set_duty(&self, node: NodeId, duty: Duty) -> Result<(), CallError> {
         self.post(&format!("nodes/{node}/duty"), &duty)
+    }
+
+    /// Releases a node's reserve, or holds it again.
+    pub fn set_reserve(&self, node: NodeId, reserve: Reserve) -> Result<(), CallError> {
+        self.post(&format!("nodes/{node}/reserve"), &reserve)
     }
 
     /// Vouches for a node's disk.

@@ -5,7 +5,7 @@ mod world;
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use parvol_manager::api::{Duty, Health};
+use parvol_manager::api::{Duty, Health, Reserve};
 use parvol_manager::reporter::Reporter;
 use parvol_types::limits::{CELL_NODES, GIB, MIB};
 use parvol_types::{Incarnation, NodeId};
@@ -283,6 +283,33 @@ fn any_run_of_faults_on_full_nodes_ends_whole_once_there_is_room() {
         world.settle();
         assert_at_rest(&world);
     }
+}
+
+#[test]
+fn a_reserve_is_released_only_where_it_is_needed_and_is_held_again_once_there_is_room() {
+    let mut world = with_nodes(&[25, 25, 100], 3);
+    write_each(&mut world, &[0, 1, 2], 8 * GIB);
+    world.settle();
+    assert!(!world.write("db", 0, MIB));
+    let set = |world: &mut World, reserve| {
+        (1..=3).for_each(|id| {
+            world.decide(|cluster, now| cluster.set_reserve(now, NodeId(id), reserve)).unwrap()
+        });
+        world.settle();
+    };
+    let released = |world: &World| world.nodes.values().map(|node| node.reserve_released).collect::<Vec<_>>();
+    set(&mut world, Reserve::Released);
+    assert_eq!(released(&world), [true, true, false]);
+    set(&mut world, Reserve::Held);
+    assert!(!world.write("db", 0, MIB));
+
+    set(&mut world, Reserve::Released);
+    assert!(world.write("db", 0, MIB));
+    world.pass(REPAIR_WAIT);
+    assert!(world.status().problems.concat().contains("The reserve of node 1 and 1 more is released"));
+    world.trim("db", 1);
+    world.settle();
+    assert_eq!(released(&world), [false; 3]);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! and never answer.
 
 mod device;
+mod dirty;
 mod filesystem;
 mod fuse;
 mod kernel;
@@ -12,4 +13,5 @@ pub mod signatures;
 mod tool;
 
 pub use crate::device::{Device, Driver};
+pub use crate::dirty::DirtyLimit;
 pub use crate::filesystem::{Mount, check_formatter, format, is_blank, probe};

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use parvol_consensus::{Demand, Room};
 use parvol_types::limits::{
-    HEADROOM_BYTES, HEADROOM_DIVISOR, RESERVE_BYTES, SECTOR_BYTES, STANDING_CREDIT_BYTES, space_for_entry,
+    HEADROOM_BYTES, HEADROOM_DIVISOR, SECTOR_BYTES, STANDING_CREDIT_BYTES, reserve_bytes, space_for_entry,
 };
 use parvol_types::{NodeId, Time};
 
@@ -60,11 +60,7 @@ pub(crate) struct Space {
 impl Space {
     /// How much of the reserve is kept from writes.
     pub fn reserve_bytes(&self, store: &Store) -> u64 {
-        if self.is_reserve_released {
-            0
-        } else {
-            (store.capacity_bytes() / HEADROOM_DIVISOR).min(RESERVE_BYTES)
-        }
+        if self.is_reserve_released { 0 } else { reserve_bytes(store.capacity_bytes()) }
     }
 
     fn write_floor_bytes(&self, store: &Store) -> u64 {

@@ -293,6 +293,9 @@ pub enum NodeCommand {
         /// The node
         id: u32,
     },
+    /// Let writes use the space that nodes keep back, to end a stall in a full cluster
+    #[command(subcommand)]
+    Reserve(ReserveCommand),
     /// Vouch that these nodes' disks were not restored from older copies, so that they may vote
     ///
     /// After a power cut a node cannot prove that its disk is current. If another replica is down as
@@ -300,6 +303,23 @@ pub enum NodeCommand {
     Trust {
         /// The nodes
         #[arg(required = true)]
+        ids: Vec<u32>,
+    },
+}
+
+#[derive(Debug, Subcommand)]
+pub enum ReserveCommand {
+    /// Release the reserves of nodes that are nearly full
+    ///
+    /// Stop whatever is filling the cluster first, or it will use up the reserves too. Then delete and
+    /// trim. A node holds its reserve again by itself once it is under 85% full.
+    Release {
+        /// The nodes [default: all]
+        ids: Vec<u32>,
+    },
+    /// Keep the reserves from writes again now
+    Hold {
+        /// The nodes [default: all]
         ids: Vec<u32>,
     },
 }

@@ -44,6 +44,8 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("node drain", &["parvol node drain 7", "parvol node drain 7 --no-wait"]),
     ("node remove", &["parvol node remove 7"]),
     ("node resume", &["parvol node resume 7"]),
+    ("node reserve release", &["parvol node reserve release", "parvol node reserve release 2 3"]),
+    ("node reserve hold", &["parvol node reserve hold"]),
     ("node trust", &["parvol node trust 2 3"]),
     ("manager run", &["parvol manager run --config manager.toml"]),
     ("dashboard", &["parvol dashboard --port 8080"]),

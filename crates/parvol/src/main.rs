@@ -57,6 +57,7 @@ fn run(cli: &Cli) -> Result<()> {
             NodeCommand::Drain(evacuation) => admin()?.drain(evacuation),
             NodeCommand::Remove(evacuation) => admin()?.remove(evacuation),
             NodeCommand::Resume { id } => admin()?.resume((*id).into()),
+            NodeCommand::Reserve(command) => admin()?.set_reserves(command),
             NodeCommand::Trust { ids } => admin()?.trust(ids),
         },
         Command::Manager(ManagerCommand::Run) => roles::manager::run(global),

@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use parvol_mount::{Device, Driver, Mount};
+use parvol_mount::{Device, DirtyLimit, Driver, Mount};
 use serde_json::json;
 use signal_hook::consts::SIGHUP;
 use tracing::{error, info, warn};
@@ -64,13 +64,17 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
             served
         });
         let mounted = match news.recv() {
-            Ok(News::Gateway(Event::Ready { .. })) => driver.connect(&socket).and_then(|mut device| {
-                let kind = file_system(options, &*device, &socket)?;
-                let mount = Mount::new(&mut *device, &kind, &point.path, options.options.as_deref())?;
-                drop(directory);
-                announce(global, options, &*device, &point.path);
-                watch(&mount, &mut *device, &point, &news)
-            }),
+            Ok(News::Gateway(Event::Ready { reserve_bytes, .. })) => {
+                driver.connect(&socket).and_then(|mut device| {
+                    let kind = file_system(options, &*device, &socket)?;
+                    // The other half is for the journal, and for whatever frees space.
+                    let limit = DirtyLimit::new(&*device, reserve_bytes / 2);
+                    let mount = Mount::new(&mut *device, &kind, &point.path, options.options.as_deref())?;
+                    drop(directory);
+                    announce(global, options, &*device, &point.path);
+                    watch(&mount, &mut *device, limit.as_ref(), &point, &news)
+                })
+            }
             _ => Ok(()),
         };
         stop_gateway.send(()).ok();
@@ -103,7 +107,13 @@ fn announce(global: &Global, options: &cli::Mount, device: &dyn Device, point: &
 }
 
 /// Returns when the file system has gone. It is unmounted on a signal, and when it has lost its disk.
-fn watch(mount: &Mount, device: &mut dyn Device, place: &MountPoint, news: &Receiver<News>) -> Result<()> {
+fn watch(
+    mount: &Mount,
+    device: &mut dyn Device,
+    limit: Option<&DirtyLimit>,
+    place: &MountPoint,
+    news: &Receiver<News>,
+) -> Result<()> {
     let point = place.path.display();
     let (mut stopping, mut loss, mut busy_since, mut advised) = (false, None, None, false);
     loop {
@@ -123,6 +133,7 @@ fn watch(mount: &Mount, device: &mut dyn Device, place: &MountPoint, news: &Rece
             loss = Some(trouble);
         }
         if !stopping && loss.is_none() && mount.is_mounted() {
+            limit.inspect(|limit| limit.renew());
             continue;
         }
         if mount.unmount().inspect(|()| place.remove()).is_ok() && device.is_unused() {

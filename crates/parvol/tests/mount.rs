@@ -5,9 +5,11 @@ mod harness;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::thread;
 
 use harness::{Cluster, PARVOL, Process, Signal, as_root, qemu_io, succeed, wait_until};
+use serde_json::Value;
 
 /// A running `parvol mount db`.
 struct Mount {
@@ -207,4 +209,46 @@ fn a_mount_whose_nbdfuse_dies_says_so_and_releases_the_volume() {
     succeed(as_root("sh").args(["-c", &format!("kill -KILL {server}")]));
     mount.ends(false, "nbdfuse ended");
     assert!(Mount::start(&cluster, "").load("kept") == data);
+}
+
+/// The writer has far more to write than the cluster can hold, and syncs nothing.
+#[test]
+fn a_mount_that_filled_the_cluster_is_freed_by_releasing_the_reserve() {
+    let (cluster, data) = (Cluster::start("--node-capacity 256M"), noise());
+    cluster.run("volume create db --size 2G");
+    let mut mount = Mount::start(&cluster, "--format");
+    mount.save("kept", &data).unwrap();
+    let all_nodes = |field: &str, value: Value| {
+        cluster.json("node list").as_array().unwrap().iter().all(|node| node[field] == value)
+    };
+    let finish = |command: &mut Command| {
+        let mut process = Process::spawn(command, cluster.path("tools.log"));
+        assert!(process.wait().success(), "{}", process.log());
+    };
+    // The second time shows that the reserve has come back.
+    for _ in 0..2 {
+        let (junk, stalls) =
+            (mount.point.join("junk"), mount.process.log().matches("I/O is stalled").count());
+        let mut dd = Command::new("dd");
+        dd.args(["if=/dev/urandom", "bs=1M", "count=1500"]).arg(format!("of={}", junk.display()));
+        let mut writer = Process::spawn(&mut dd, cluster.path("dd.log"));
+        wait_until("the writes stall", || {
+            mount.process.log().matches("I/O is stalled").count() > stalls && all_nodes("full", true.into())
+        });
+
+        writer.signal(Signal::KILL);
+        cluster.run("node reserve release");
+        assert!(all_nodes("reserve", "released".into()));
+        finish(Command::new("rm").arg(&junk));
+        finish(Command::new("sync").arg("-f").arg(&mount.point));
+        finish(as_root("fstrim").arg(&mount.point));
+        wait_until("the reserves are held again", || all_nodes("reserve", "held".into()));
+        mount.save("later", &data).unwrap();
+    }
+    mount.signal("TERM");
+    mount.ends(true, "");
+    let mount = Mount::start(&cluster, "");
+    assert!(mount.load("kept") == data && mount.load("later") == data);
+    cluster.wait_healthy();
+    cluster.run("volume verify db");
 }

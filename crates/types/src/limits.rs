@@ -126,7 +126,13 @@ pub const HEADROOM_DIVISOR: u64 = 32;
 /// The most headroom: space that writes leave free for elections, trims and repair.
 pub const HEADROOM_BYTES: u64 = 256 * MIB;
 /// The largest reserve: space that writes leave free until the operator releases it.
-pub const RESERVE_BYTES: u64 = 16 * GIB;
+const RESERVE_BYTES: u64 = 16 * GIB;
+
+/// The reserve of a node of this capacity.
+pub fn reserve_bytes(capacity_bytes: u64) -> u64 {
+    (capacity_bytes / HEADROOM_DIVISOR).min(RESERVE_BYTES)
+}
+
 /// The most credit that a node gives a peer before the peer has asked for any.
 pub const STANDING_CREDIT_BYTES: u64 = GIB;
 /// The longest extent of a store.

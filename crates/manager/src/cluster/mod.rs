@@ -14,6 +14,7 @@ mod records;
 mod recovery;
 mod rejection;
 mod repair;
+mod reserve;
 mod space;
 mod staleness;
 mod status;

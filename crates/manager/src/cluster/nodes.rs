@@ -8,6 +8,7 @@ use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_NAME_BYTES, REPLICAS};
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, Time};
 
+use super::reserve::needs_reserve;
 use super::space::Space;
 use super::{Change, Cluster, NodeRecord, Rejection, Topic};
 use crate::api::{Duty, Farewell, HEARTBEAT, Heard, Heartbeat};
@@ -127,6 +128,9 @@ impl Cluster {
             return Ok(self.enrol(id, record));
         }
         (record.cell, record.duty) = (old.cell, old.duty);
+        if needs_reserve(report) {
+            record.reserve = old.reserve;
+        }
         Ok(if record == *old { Vec::new() } else { vec![Change::Node(id, record)] })
     }
 

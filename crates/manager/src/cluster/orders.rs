@@ -7,7 +7,7 @@ use parvol_types::{ChunkId, NodeId, ReplicaId, Time, VolumeId};
 
 use super::records::{ChunkCopy, NodeCopy};
 use super::{Cluster, Rejection, Topic};
-use crate::api::Attachment;
+use crate::api::{Attachment, Reserve};
 
 impl Cluster {
     /// A node's orders, once it has registered and unless the metadata is outdated. If it has
@@ -53,7 +53,7 @@ impl Cluster {
             removals,
             peers: self.addresses(node.peers.keys().copied()),
             trusted: node.record.trusted,
-            reserve_released: false,
+            reserve_released: node.record.reserve == Reserve::Released,
         })
     }
 
@@ -86,6 +86,7 @@ impl Cluster {
         Ok(Attachment {
             epoch: volume.epoch,
             owner: volume.owner.as_ref().map(|o| o.name.clone()),
+            reserve_bytes: self.least_reserve_bytes(layout.nodes.iter().map(|each| &each.node)),
             layout,
             grant: None,
         })

@@ -11,7 +11,7 @@ use super::nodes::Node;
 use super::records::Member;
 use super::space::{FILL_MARGIN, HIGH_FILL, Space};
 use super::{ChunkRecord, Cluster};
-use crate::api::Duty;
+use crate::api::{Duty, Reserve};
 
 /// A node, as placement sees it. Its counts include what the decision in hand has added.
 #[derive(Debug)]
@@ -29,6 +29,7 @@ pub(super) struct Site {
     pub up: bool,
     pub full: bool,
     pub space: Space,
+    reserve: Reserve,
     /// Replicas count alike whatever they hold. Volumes are thin, so an empty one may yet fill, and a
     /// volume of small chunks must spread as widely as any other.
     pub load: usize,
@@ -47,9 +48,9 @@ impl Site {
         self.serves && self.up && !self.full
     }
 
-    /// Whether it takes replicas that could as well stay where they are.
+    /// Whether it takes replicas that could as well stay where they are. A reserve is not released for those.
     pub fn accepts_moves(&self) -> bool {
-        self.is_welcoming()
+        self.is_welcoming() && self.reserve == Reserve::Held
     }
 
     fn member(&self, serial: u32) -> Member {
@@ -114,6 +115,7 @@ impl Placer {
                 up: live.is_some(),
                 full: node.is_full(now),
                 space: space_of(cluster, now, id, node),
+                reserve: record.reserve,
                 load: node.load(),
                 preferred: node.preferred,
                 sending: 0,

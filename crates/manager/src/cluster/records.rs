@@ -6,7 +6,7 @@ use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, TrustId, VolumeId}
 use serde::{Deserialize, Serialize};
 
 use super::timelines::Timeline;
-use crate::api::{Duty, Farewell, Location, Owner};
+use crate::api::{Duty, Farewell, Location, Owner, Reserve};
 
 /// One step of a decision. A decision's changes are stored together or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +34,7 @@ pub struct NodeRecord {
     pub(super) location: Location,
     pub(super) cell: u32,
     pub(super) duty: Duty,
+    pub(super) reserve: Reserve,
     pub(super) capacity_bytes: u64,
     pub(super) disk: DiskId,
     pub(super) trust: TrustId,
@@ -66,6 +67,7 @@ impl NodeRecord {
             location: location.clone(),
             cell: 0,
             duty: Duty::Serve,
+            reserve: Reserve::Held,
             capacity_bytes: report.capacity_bytes,
             disk: report.disk,
             trust: report.trust,

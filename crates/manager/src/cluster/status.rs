@@ -56,6 +56,7 @@ impl Cluster {
         }
         problems.extend(abridge(self.explain_racks(now)));
         problems.extend(abridge(present().filter_map(|(&id, node)| self.explain_node(now, id, node))));
+        problems.extend(self.explain_reserves());
         if total < REPLICAS {
             problems.push(format!("The cluster has {}, and a volume needs three.", plural(total, "node")));
         }

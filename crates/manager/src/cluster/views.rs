@@ -72,6 +72,7 @@ impl Cluster {
             suspects: reports().filter(|report| report.suspect).count(),
             capacity_bytes: node.record.capacity_bytes,
             used_bytes: node.heard.as_ref().map_or(0, |heard| heard.report.used_bytes),
+            reserve: node.record.reserve,
             full: node.is_full(now),
             counters: node.heard.as_ref().map(|heard| heard.report.counters).unwrap_or_default(),
         }

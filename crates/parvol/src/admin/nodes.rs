@@ -4,12 +4,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use parvol_manager::api::{Duty, NodeState};
+use parvol_manager::api::{Duty, NodeState, Reserve};
 use parvol_types::NodeId;
 use serde_json::json;
 
 use super::{Admin, status};
-use crate::cli::Evacuation;
+use crate::cli::{Evacuation, ReserveCommand};
 use crate::output::{list, report, table, word};
 use crate::size::Size;
 
@@ -22,7 +22,9 @@ impl Admin {
             let rows = nodes.iter().map(|node| {
                 [
                     node.id.to_string(),
-                    word(node.state) + if node.full { ", full" } else { "" },
+                    word(node.state)
+                        + if node.full { ", full" } else { "" }
+                        + if node.reserve == Reserve::Released { ", reserve released" } else { "" },
                     node.location.address.to_string(),
                     node.location.host.clone(),
                     list(&node.location.rack),
@@ -47,6 +49,30 @@ impl Admin {
     pub fn resume(&self, id: NodeId) -> Result<()> {
         self.managers.set_duty(id, Duty::Serve)?;
         report(self.json, &json!({ "id": id }), |_| format!("Node {id} may hold replicas again."))
+    }
+
+    pub fn set_reserves(&self, command: &ReserveCommand) -> Result<()> {
+        let (reserve, ids) = match command {
+            ReserveCommand::Release { ids } => (Reserve::Released, ids),
+            ReserveCommand::Hold { ids } => (Reserve::Held, ids),
+        };
+        let mut ids: Vec<_> = ids.iter().copied().map(NodeId).collect();
+        if ids.is_empty() {
+            ids.extend(self.managers.nodes()?.iter().map(|node| node.id));
+        }
+        ids.iter().try_for_each(|&id| self.managers.set_reserve(id, reserve))?;
+        let nodes = self.managers.nodes()?.into_iter();
+        let released: Vec<_> =
+            nodes.filter(|node| node.reserve == Reserve::Released).map(|node| node.id).collect();
+        report(self.json, &json!({ "released": released }), |_| match (&released[..], reserve) {
+            ([], Reserve::Held) => "Every node holds its reserve.".into(),
+            ([], Reserve::Released) => {
+                "Nothing was released: only a node that is over 85% full needs its reserve.".into()
+            }
+            _ => {
+                format!("Writes may use the reserve of node {}, until it is under 85% full.", list(&released))
+            }
+        })
     }
 
     pub fn trust(&self, ids: &[u32]) -> Result<()> {

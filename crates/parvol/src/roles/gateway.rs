@@ -42,6 +42,8 @@ const RETRY: Duration = Duration::from_millis(250);
 pub enum Event {
     Ready {
         uri: String,
+        /// See [`Attachment::reserve_bytes`].
+        reserve_bytes: u64,
     },
     /// The volume can no longer be used, for this reason, and clients are still connected.
     Lost(String),
@@ -55,6 +57,7 @@ struct Session<'a> {
     gateway: Gateway,
     news: Receiver<News>,
     epoch: Epoch,
+    reserve_bytes: u64,
     began: Time,
     state: State,
     /// The chunks that the operator was last told of, and when to look again.
@@ -66,7 +69,7 @@ pub fn run(global: &Global, options: &Attach) -> Result<()> {
     let (name, mut signals) = (&options.name, process::stop_signals(global.supervised)?);
     let stops = std::iter::from_fn(move || signals.forever().next().map(drop));
     serve(global, options, stops, &|event| match event {
-        Event::Ready { uri } => {
+        Event::Ready { uri, .. } => {
             let ready = json!({ "name": name, "uri": uri });
             report(global.json, &ready, |_| format!("{name} is ready at {uri}")).ok();
         }
@@ -101,7 +104,7 @@ pub fn serve(
 
     let name = format!("process {} on {}", std::process::id(), process::host_name());
     let request = api::Attach { owner: Owner { name, token: rand::random() }, force: options.force };
-    let Some(Attachment { epoch, layout, grant, .. }) =
+    let Some(Attachment { epoch, layout, grant, reserve_bytes, .. }) =
         take_epoch(&managers, &options.name, &request, &news)?
     else {
         return Ok(());
@@ -127,6 +130,7 @@ pub fn serve(
             gateway,
             news,
             epoch,
+            reserve_bytes,
             began: now(),
             state,
             awaited,
@@ -221,7 +225,7 @@ impl Session<'_> {
             }
         } else if self.state == State::Ready && self.stop_by.is_none() {
             let uri = self.listen()?;
-            (self.tell)(Event::Ready { uri });
+            (self.tell)(Event::Ready { uri, reserve_bytes: self.reserve_bytes });
         }
         Ok(())
     }

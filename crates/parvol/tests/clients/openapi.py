@@ -73,6 +73,7 @@ call("post", "/v1/layouts/{volume}/report", b"", 400, volume=volume)
 call("post", "/v1/layouts/{volume}/release", {"epoch": epoch}, volume=volume)
 
 call("post", "/v1/nodes/{id}/trust", id=1)
+call("post", "/v1/nodes/{id}/reserve", "released", id=1)
 call("post", "/v1/nodes/{id}/duty", "drain", id=4)
 call("get", "/v1/nodes/{id}", id=4)
 call("get", "/v1/nodes/{id}/orders", id=1)

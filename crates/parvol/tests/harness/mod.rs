@@ -163,6 +163,28 @@ impl Cluster {
         cluster
     }
 
+    /// Starts one node of each of these capacities.
+    pub fn with_capacities(capacities_mib: &[u64]) -> Self {
+        let least = capacities_mib.iter().min().unwrap();
+        let mut cluster = Self::start(&format!("--nodes {} --node-capacity {least}M", capacities_mib.len()));
+        cluster.stop();
+        for (id, capacity) in (1..).zip(capacities_mib) {
+            let path = cluster.path(&format!("node-{id}.toml"));
+            let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+            config["capacity"] = format!("{capacity}M").into();
+            fs::write(path, config.to_string()).unwrap();
+        }
+        cluster.start_again("");
+        wait_until("the nodes have their capacities", || {
+            let nodes = cluster.json("node list");
+            capacities_mib
+                .iter()
+                .enumerate()
+                .all(|(at, capacity)| nodes[at]["capacity_bytes"] == capacity << 20)
+        });
+        cluster
+    }
+
     /// Runs `parvol dev` on the same directory, after [`Self::stop`] or [`Self::kill_all`].
     pub fn start_again(&mut self, arguments: &str) {
         let client = self.path("client.toml");

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 
-use parvol_manager::api::{Heartbeat, Location, Owner, Tag};
+use parvol_manager::api::{Heartbeat, Location, Owner, Reserve, Tag};
 use parvol_manager::remote::CallError;
 use parvol_node::PeerMessage;
 use parvol_tls::{Grant, Role};
@@ -178,6 +178,7 @@ fn a_manager_keeps_each_role_to_its_own_business() {
         let managers = cluster.managers(credential);
         assert_forbidden(managers.delete("mine", true));
         assert_forbidden(managers.resize("mine", 1 << 30));
+        assert_forbidden(managers.set_reserve(NodeId(1), Reserve::Released));
         assert_forbidden(managers.trust(NodeId(1)));
         assert_forbidden(cluster.take(credential, "theirs"));
         assert_forbidden(cluster.take(credential, "nothing"));

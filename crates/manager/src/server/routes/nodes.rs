@@ -8,7 +8,7 @@ use parvol_types::limits::MAX_CONTROL_BYTES;
 use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, garbled, json, pack, unpack};
-use crate::api::{Duty, Heartbeat, NodeView, Tag};
+use crate::api::{Duty, Heartbeat, NodeView, Reserve, Tag};
 use crate::cluster::{Cluster, Rejection, Topic};
 use crate::server::access::Caller;
 use crate::server::tenure::Denial;
@@ -18,6 +18,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(list_nodes))
         .routes(routes!(show_node))
         .routes(routes!(set_duty))
+        .routes(routes!(set_reserve))
         .routes(routes!(trust))
         .routes(routes!(orders))
         .routes(routes!(keep_farewell, take_farewell))
@@ -42,6 +43,15 @@ async fn show_node(active: Active, Path(id): Path<NodeId>) -> Answer {
     responses((status = OK, description = "Done.")))]
 async fn set_duty(active: Active, Path(id): Path<NodeId>, Json(duty): Json<Duty>) -> Answer {
     active.decide(move |cluster, _| cluster.set_duty(id, duty)).await
+}
+
+/// Release a node's reserve to clients' writes, or hold it again
+///
+/// A node that is under 85% full holds its reserve whatever is asked.
+#[utoipa::path(post, path = "/v1/nodes/{id}/reserve", tag = "nodes", params(("id" = NodeId, Path)),
+    responses((status = OK, description = "Done.")))]
+async fn set_reserve(active: Active, Path(id): Path<NodeId>, Json(reserve): Json<Reserve>) -> Answer {
+    active.informed()?.decide(move |cluster, now| cluster.set_reserve(now, id, reserve)).await
 }
 
 /// Vouch that a node's disk has forgotten nothing
