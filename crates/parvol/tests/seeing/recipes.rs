@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::kill_process_group;
 
-use crate::harness::{LIMIT, PARVOL, Process, Signal};
+use crate::harness::{LIMIT, PARVOL, Process, Signal, as_root};
 use crate::{free_port, in_tree};
 
 #[test]
@@ -39,5 +39,7 @@ fn every_recipe_works_as_written() {
     kill_process_group(bash.pid(), Signal::TERM).ok();
     bash.wait();
     kill_process_group(bash.pid(), Signal::KILL).ok();
+    // A recipe that fails may leave its file system mounted.
+    as_root("umount").arg("--lazy").arg(dir.path().join("mnt")).output().unwrap();
     assert!(done == recipes.len(), "{}\nthis did not end well:\n{}", bash.log(), recipes[done]);
 }
