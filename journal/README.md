@@ -5,6 +5,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 
 ## The protocol
 - [recovery.md](recovery.md): a new leader chooses a lineage, not a value for each hole.
+- [space-in-the-protocol.md](space-in-the-protocol.md): a write gets a slot only when a majority has room, and what a full replica can still do.
 - [look-behind.md](look-behind.md): how an entry says which earlier ones it must wait for.
 
 ## The store

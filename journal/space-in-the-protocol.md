@@ -1,0 +1,69 @@
+# Space is part of the protocol
+
+## The problem
+Six stalls were reproduced on real processes with small disks, and none had shown in the simulator, which enlarged a disk
+whenever a run could not finish.
+
+- With two full followers, a takeover and an election never ended.
+- A full follower never applied the trim that would have freed it.
+- A resync went by offset, filled a node that was 60% used, and started again for ever.
+- One full leader stalled its chunks in a cluster that was 44% used.
+- A million trims stopped all three nodes, which then could not open their stores.
+
+The first four have one cause. A leader checked only its own disk, and a follower without room dropped the entry. Everything
+that could have freed room then waited behind that slot.
+
+## Who must have room
+| Option | For | Against |
+|---|---|---|
+| Nobody promises; drop a stuck entry by an election | No new messages. | It needs both followers. With one down, the entry may be committed and cannot be dropped. |
+| Every reachable replica, as Ceph does | A full replica never falls behind, so any election works. | A full node is then worse than a dead one: one file system filled by logs stops the database. |
+| **A majority** | One full node costs what one dead node costs. | The full replica falls behind without bound, and the next failure needs it. |
+
+These were compared by argument, and only the last was built. The first remains as the way out when a promise is broken, since a
+file system can take back room that the store has not yet grown into. It needed no change to the merge: the leader withdraws,
+the followers elect one of themselves, and entries that neither has are skipped as usual.
+
+## Credit between nodes, not between replicas
+A node has 400 replicas and at most 31 peers. Credit for each group would divide the free space by 400, and an idle group's first
+write would have to ask for some. Credit for each pair of nodes travels in the pings that exist. Each grant replaces the last, and
+each ping restates what is still in flight, so a lost message or a restart leaves no count to repair.
+
+A follower's reservation is always a prefix of the log. Reserving entry by entry would let two followers take turns, each with
+holes that only the other can fill; once both are full, neither can win a merge.
+
+## A majority was not enough
+With the rule alone all six cases passed. The simulator, given finite disks, went from 154 stalls in 211 seeds to 32 in 105.
+Nearly all of those were one replica down, or recovering from a power loss, and another full and far behind. A seal needs a
+majority that holds the whole log, so the chunk could not even be read, although its leader had every byte.
+
+| Option | Why not |
+|---|---|
+| Call it two failures | A power loss with all three nodes back would still need the operator. |
+| Record the missing ranges in the store as damage | Exact, but up to 80,000 ranges for a chunk, to be written on a full disk. |
+| **One saved slot: "my blocks may lack what came after this"** | Chosen. The replica's blocks are then unusable as a whole until a copy finishes. |
+
+That has a price. If the last complete replica that is up is destroyed while the other is behind the incomplete one's log, nobody
+can serve. Three rules make that narrow: an incomplete replica keeps its log, it never counts for a new write, and a follower that
+holds the last write is never made incomplete.
+
+## Trims
+A trim added metadata in three ways, and each needed its own answer, because a long trim must never be refused.
+
+| What it added | Now |
+|---|---|
+| A stamp for its range, even where nothing was written | A trim of unwritten space changes nothing. Stamps are bounded by the data beside them, and merged beyond that. |
+| A second extent, when it fell inside one | Only a trim under 16 KiB can. Those are charged against the headroom, and compaction joins the extents again. |
+| Its entry | A full node releases its logs. |
+
+## An append's report
+It was suspected that the report of one append could vouch for a second append of the same entry. It could: release and append
+again while the first write is in flight, and a power loss after the first report keeps the release and loses the second write.
+A store test shows that. Within one replica an urgent save lies between the two and holds back the ack, so it took a replica that
+was destroyed and made again. The store now reports neither append until both are durable.
+
+## Wrong guesses
+- **Standing credit seemed harmless at a quarter of the room.** A write that needed more than the other three quarters then waited
+  for ever, on a node that did not call itself full. An existing test caught it at 128 KiB writes. Unused credit is now recalled.
+- **Handing back to the preferred leader only if it had as much room as the present one** kept a small node from ever leading. It
+  is now enough that it has refused nothing for two seconds.
