@@ -10,6 +10,28 @@ groups:
         annotations:
           summary: "{{ $value }} chunks do not serve; `parvol status` says why."
 
+      - alert: ParvolVolumeUnavailable
+        expr: max by (volume) (parvol_cluster_volume_health) == 2
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Some I/O to {{ $labels.volume }} is not served; `parvol volume show {{ $labels.volume }}` says why."
+
+      - alert: ParvolOwnerSilent
+        expr: max by (volume) (parvol_cluster_volume_owner_silent) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The owner of {{ $labels.volume }} is dead or cut off; take the volume over, or detach it."
+
+      - alert: ParvolChunksUnknown
+        expr: max(parvol_cluster_chunks_unknown) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The manager cannot tell whether {{ $value }} chunks serve; their nodes are down or cut off from it."
+
+      # This needs no manager if gateways are scraped at their own ports.
       - alert: ParvolVolumeStalled
         expr: max by (volume) (parvol_gateway_oldest_wait_seconds) > 5
         labels: { severity: critical }
@@ -43,6 +65,13 @@ groups:
         annotations:
           summary: "Node {{ $labels.node }} is down; start it, or remove it."
 
+      - alert: ParvolNodeUnknown
+        expr: max by (node) (parvol_cluster_node_unknown) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.node }} does not report and may be running; check that it reaches the managers."
+
       - alert: ParvolChunksDegraded
         expr: max(parvol_cluster_chunks_degraded) > 0
         for: 30m
@@ -51,18 +80,27 @@ groups:
           summary: "{{ $value }} chunks still have fewer than three replicas in sync."
 
       - alert: ParvolRepairStuck
-        expr: max(parvol_cluster_repair_replicas) > 0 unless max(parvol_cluster_repair_seconds)
+        expr: max(parvol_cluster_repair_replicas) + max(parvol_cluster_repair_bytes) > 0 unless max(parvol_cluster_repair_seconds)
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} replicas wait to be placed, and nothing is being copied."
+          summary: "A repair cannot finish; `parvol status` says why."
 
       - alert: ParvolNodeFilling
-        expr: max by (node) (parvol_node_used_bytes / parvol_node_capacity_bytes) > 0.85
+        expr: max by (node) (parvol_node_used_bytes / parvol_node_capacity_bytes) >= 0.8
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: "Node {{ $labels.node }} is {{ $value | humanizePercentage }} full."
+
+      - alert: ParvolNodeFillingFast
+        expr: >
+          max by (node) (parvol_node_used_bytes / parvol_node_capacity_bytes) > 0.5
+          and max by (node) (predict_linear(parvol_node_used_bytes[30m], 4 * 3600) / parvol_node_capacity_bytes) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "At its present rate, node {{ $labels.node }} will be full within four hours."
 
       - alert: ParvolDamageFound
         expr: max by (node) (increase(parvol_node_damage_found_total[1h])) > 0

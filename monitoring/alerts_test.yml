@@ -28,6 +28,91 @@ tests:
             exp_annotations:
               summary: "A request to db has waited 12s."
 
+  # Degraded and unknown are not unavailable.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_volume_health{volume="db"}', values: 1 1 3 3 2 2 }
+    alert_rule_test:
+      - { alertname: ParvolVolumeUnavailable, eval_time: 1m }
+      - { alertname: ParvolVolumeUnavailable, eval_time: 3m }
+      - { alertname: ParvolVolumeUnavailable, eval_time: 4m }
+      - alertname: ParvolVolumeUnavailable
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: critical, volume: db }
+            exp_annotations:
+              summary: "Some I/O to db is not served; `parvol volume show db` says why."
+
+  # A quick takeover is no alarm.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_volume_owner_silent{volume="db"}', values: 0 1 0 1 1 }
+    alert_rule_test:
+      - { alertname: ParvolOwnerSilent, eval_time: 1m }
+      - { alertname: ParvolOwnerSilent, eval_time: 3m }
+      - alertname: ParvolOwnerSilent
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: critical, volume: db }
+            exp_annotations:
+              summary: "The owner of db is dead or cut off; take the volume over, or detach it."
+
+  # A new manager takes a moment to hear from every leader.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_chunks_unknown', values: 0 130 0 8 8 }
+    alert_rule_test:
+      - { alertname: ParvolChunksUnknown, eval_time: 1m }
+      - { alertname: ParvolChunksUnknown, eval_time: 3m }
+      - alertname: ParvolChunksUnknown
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The manager cannot tell whether 8 chunks serve; their nodes are down or cut off from it."
+
+  # A brief partition is no alarm.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_node_unknown{node="4"}', values: 0 1 0 1 1 1 }
+    alert_rule_test:
+      - { alertname: ParvolNodeUnknown, eval_time: 2m }
+      - { alertname: ParvolNodeUnknown, eval_time: 4m }
+      - alertname: ParvolNodeUnknown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: "4" }
+            exp_annotations:
+              summary: "Node 4 does not report and may be running; check that it reaches the managers."
+
+  # First it stays 60% used, and then it grows by 12% an hour.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_node_used_bytes{node="4"}', values: 600x60 602+2x60 }
+      - { series: 'parvol_node_capacity_bytes{node="4"}', values: 1000x121 }
+    alert_rule_test:
+      - { alertname: ParvolNodeFillingFast, eval_time: 60m }
+      - alertname: ParvolNodeFillingFast
+        eval_time: 105m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: "4" }
+            exp_annotations:
+              summary: "At its present rate, node 4 will be full within four hours."
+
+  # A replica that is catching up has no replacement waiting, and can be stuck all the same.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_repair_replicas', values: 0x20 }
+      - { series: 'parvol_cluster_repair_bytes', values: 4096x20 }
+    alert_rule_test:
+      - { alertname: ParvolRepairStuck, eval_time: 9m }
+      - alertname: ParvolRepairStuck
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "A repair cannot finish; `parvol status` says why."
+
   # Old failures are no news.
   - interval: 1m
     input_series:
@@ -100,6 +185,7 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'parvol_cluster_repair_replicas', values: 9x40 }
+      - { series: 'parvol_cluster_repair_bytes', values: 0x40 }
       - { series: 'parvol_cluster_repair_seconds', values: 60x20 stale }
     alert_rule_test:
       - { alertname: ParvolRepairStuck, eval_time: 20m }
@@ -108,11 +194,11 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: "9 replicas wait to be placed, and nothing is being copied."
+              summary: "A repair cannot finish; `parvol status` says why."
 
   - interval: 1m
     input_series:
-      - { series: 'parvol_node_used_bytes{node="4"}', values: 80x15 90x15 }
+      - { series: 'parvol_node_used_bytes{node="4"}', values: 79x15 84x15 }
       - { series: 'parvol_node_capacity_bytes{node="4"}', values: 100x31 }
     alert_rule_test:
       - { alertname: ParvolNodeFilling, eval_time: 15m }
@@ -121,7 +207,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, node: "4" }
             exp_annotations:
-              summary: "Node 4 is 90% full."
+              summary: "Node 4 is 84% full."
 
   # A restart resets the counter, which is not damage.
   - interval: 1m

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parvol_io::{Net, NetEvent};
 use parvol_types::control::Layout;
-use parvol_types::limits::SECTOR_BYTES;
+use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
 use parvol_types::request::Refusal;
 use parvol_types::{ChunkId, Epoch, NodeId, Range, Time, VolumeId};
 use parvol_wire::{Answer, Ask, Frame, Payload, Request, Response};
@@ -136,6 +136,20 @@ impl Router {
     pub fn stalled_chunks(&self, now: Time, patience: Duration) -> Vec<u32> {
         let stalled = self.calls.range(..self.first_new).filter(|(_, call)| now - call.made >= patience);
         stalled.map(|(_, call)| call.chunk() as u32).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// How long the oldest call has gone unanswered.
+    pub fn oldest_wait(&self, now: Time) -> Duration {
+        self.calls.range(..self.first_new).next().map_or(Duration::ZERO, |(_, call)| now - call.made)
+    }
+
+    /// Asks whether the chunk's first sector is written, which only a leader with a majority answers.
+    pub fn check_health(&mut self, chunk: usize) {
+        let ask = Ask::Extents { epoch: self.epoch, range: Range::new(0, SECTOR_BYTES) };
+        let checks = self.calls.values().filter(|call| call.request.is_none() && call.message.ask == ask);
+        if checks.count() < HEALTH_CHECKS {
+            self.call(None, chunk, ask, Payload::EMPTY);
+        }
     }
 
     pub fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {

@@ -127,8 +127,17 @@ impl Volume {
 
     /// What the attachment has measured of its requests.
     pub fn meters(&self, now: Time) -> VolumeMeters {
-        let oldest_wait = self.jobs.values().next().map_or(Duration::ZERO, |job| now - job.submitted);
+        let oldest_job = self.jobs.values().next().map_or(Duration::ZERO, |job| now - job.submitted);
+        let oldest_wait = oldest_job.max(self.sessions.router.oldest_wait(now));
         VolumeMeters { in_flight: self.jobs.len() as u64, oldest_wait, ..self.meters.clone() }
+    }
+
+    /// Sends the chunk a request that moves no data and has no [`Completion`]. If the chunk does not
+    /// answer, the [meters](Self::meters) show a stall although no client is waiting.
+    pub fn check_health(&mut self, chunk: u32) {
+        if self.state() == State::Ready && (chunk as usize) < self.layout.chunks.len() {
+            self.sessions.router.check_health(chunk as usize);
+        }
     }
 
     /// The layout in use.

@@ -1,5 +1,6 @@
 //! What a manager is asked and what it answers. Nodes speak postcard, and everyone else JSON.
 
+mod health;
 mod overview;
 
 use std::net::SocketAddr;
@@ -7,10 +8,12 @@ use std::time::Duration;
 
 use parvol_tls::Grant;
 use parvol_types::control::{Layout, NodeCounters, NodeReport};
+use parvol_types::text::escape;
 use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, VolumeId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+pub use self::health::{GatewayState, Health, Obstacle};
 pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
 
 /// How often a node reports when nothing changes.
@@ -25,9 +28,21 @@ pub struct Location {
     #[schema(value_type = String)]
     pub address: SocketAddr,
     /// Its machine.
+    #[serde(deserialize_with = "escaped")]
     pub host: String,
     /// Its rack. A host with none is a rack by itself.
+    #[serde(default, deserialize_with = "escaped_if_any")]
     pub rack: Option<String>,
+}
+
+/// A name that a node or a gateway chose is escaped as it is decoded, so no view, log or error can show
+/// it raw. The decision that stores it then refuses one that is too long.
+fn escaped<'de, D: Deserializer<'de>>(decoder: D) -> Result<String, D::Error> {
+    String::deserialize(decoder).map(|name| escape(&name))
+}
+
+fn escaped_if_any<'de, D: Deserializer<'de>>(decoder: D) -> Result<Option<String>, D::Error> {
+    Ok(Option::<String>::deserialize(decoder)?.map(|name| escape(&name)))
 }
 
 /// A node's sign of life. The first one registers it.
@@ -128,7 +143,8 @@ pub struct Attach {
 /// A gateway.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Owner {
-    /// How an operator would find it.
+    /// How an operator would find it. Control characters in it are replaced with their escapes.
+    #[serde(deserialize_with = "escaped")]
     pub name: String,
     /// Drawn at random, so that a repeat of its request is recognised.
     pub token: u64,
@@ -189,18 +205,6 @@ pub enum Duty {
     Leave,
 }
 
-/// The cluster in one word, from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum Health {
-    /// Every node is up, and every chunk has three replicas in sync.
-    Ok,
-    /// Every chunk serves, but something needs mending.
-    Degraded,
-    /// Some chunk does not serve.
-    Unavailable,
-}
-
 /// The cluster on one screen.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -226,6 +230,8 @@ pub struct Status {
     pub repair: Option<Repair>,
     /// What is wrong and what is being done about it, a sentence each, the worst first.
     pub problems: Vec<String>,
+    /// What needs attention soon and does not affect `health` yet, a sentence each.
+    pub warnings: Vec<String>,
 }
 
 /// How many chunks are in each condition.
@@ -235,6 +241,8 @@ pub struct ChunkCounts {
     pub total: usize,
     /// Those that no leader with a majority serves.
     pub leaderless: usize,
+    /// Those whose leader, if they have one, does not reach the manager.
+    pub unknown: usize,
     /// Those that serve with fewer than three replicas in sync.
     pub degraded: usize,
     /// Those that are having a replica replaced.
@@ -248,8 +256,10 @@ pub struct NodeCounts {
     pub total: usize,
     /// Those that report.
     pub up: usize,
-    /// Those that do not.
+    /// Those that have stopped, or that their peers cannot reach either.
     pub down: usize,
+    /// Those that do not report, and may be running.
+    pub unknown: usize,
 }
 
 /// A node in one word.
@@ -258,8 +268,10 @@ pub struct NodeCounts {
 pub enum NodeState {
     /// It reports, and takes replicas.
     Up,
-    /// It has stopped reporting.
+    /// It has shut down, or neither the manager nor its peers can reach it.
     Down,
+    /// It does not report, and may be running: a peer reaches it, or no peer reports either.
+    Unknown,
     /// Its replicas are moving to other nodes.
     Draining,
     /// It holds nothing and takes nothing.
@@ -294,8 +306,10 @@ pub struct NodeView {
     pub used_bytes: u64,
     /// Whether writes may use its reserve.
     pub reserve: Reserve,
-    /// Whether it is turning writes away.
+    /// Whether it has no room for new writes.
     pub full: bool,
+    /// Whether it has used enough of its capacity for a warning.
+    pub nearly_full: bool,
     /// What it has done since it started.
     pub counters: NodeCounters,
 }
@@ -315,8 +329,12 @@ pub struct VolumeSummary {
     pub epoch: Epoch,
     /// Its owner, if it is attached.
     pub owner: Option<String>,
-    /// The condition of its worst chunk.
+    /// What its owner says of its I/O, if it is attached.
+    pub gateway: Option<GatewayState>,
+    /// The worst of its chunks' health and its gateway's.
     pub health: Health,
+    /// Why that is not ok, a sentence each, the worst first.
+    pub problems: Vec<String>,
 }
 
 /// One volume.
@@ -334,6 +352,8 @@ pub struct VolumeView {
 pub struct ChunkView {
     /// Its position in the volume.
     pub index: u32,
+    /// In one word.
+    pub health: Health,
     /// The node that serves it.
     pub leader: Option<NodeId>,
     /// The three nodes that should hold it, in ascending order.

@@ -13,7 +13,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
 use self::Reading::{Counter, Gauge, Seconds};
-use crate::api::{Health, NodeState, Status};
+use crate::api::{GatewayState, Health, NodeState, Status, VolumeSummary};
 
 /// The media type of [`Page::render`].
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -38,8 +38,8 @@ pub struct ClusterFigures {
     pub status: Status,
     /// The number and the state of each node that has not been removed.
     pub nodes: Vec<(String, NodeState)>,
-    /// The name and the health of each volume.
-    pub volumes: Vec<(String, Health)>,
+    /// Each volume, by its name.
+    pub volumes: Vec<(String, VolumeSummary)>,
     /// How long the metadata store has taken over each decision.
     pub decisions: Histogram,
     /// When the first of the credentials in use expires, in seconds since 1970.
@@ -100,7 +100,7 @@ const NODE: &[Metric<NodeFigures>] = &[
     ("node_damage_mended", "Ranges rewritten from another replica", Counter(|n| n.report.counters.damage_mended)),
     ("node_capacity_bytes", "The most that its store may grow to", Gauge(|n| n.report.capacity_bytes as f64)),
     ("node_used_bytes", "Space that cannot be reused yet", Gauge(|n| n.report.used_bytes as f64)),
-    ("node_full", "Whether it turns writes away", Gauge(|n| n.report.full.into())),
+    ("node_full", "Whether it has no room for new writes", Gauge(|n| n.report.full.into())),
     ("node_file_bytes", "The size of its store's file", Gauge(|n| n.report.meters.store.file_bytes as f64)),
     ("node_waste_bytes", "Used space that compaction could free", Gauge(|n| n.report.meters.store.waste_bytes as f64)),
     ("node_stored_bytes", "Data written to its disk, in new or reused space", Counter(|n| n.report.meters.store.written_bytes)),
@@ -115,21 +115,22 @@ const GATEWAY: &[Metric<VolumeMeters>] = &[
     ("gateway_read_bytes", "Data read", Counter(|g| g.read_bytes)),
     ("gateway_failures", "Requests that were taken and then failed or timed out", Counter(|g| g.failures)),
     ("gateway_requests_in_flight", "Requests in progress", Gauge(|g| g.in_flight as f64)),
-    ("gateway_oldest_wait_seconds", "How long the oldest request has waited", Gauge(|g| g.oldest_wait.as_secs_f64())),
+    ("gateway_oldest_wait_seconds", "How long the oldest request, fence or health check has waited", Gauge(|g| g.oldest_wait.as_secs_f64())),
 ];
 
 #[rustfmt::skip]
 const CLUSTER: &[Metric<ClusterFigures>] = &[
-    ("cluster_health", "0 is ok, 1 degraded and 2 unavailable", Gauge(|c| level(&c.status.health))),
+    ("cluster_health", "0 is ok, 1 degraded, 2 unavailable and 3 unknown", Gauge(|c| level(c.status.health))),
     ("cluster_chunks", "Chunks", Gauge(|c| c.status.chunks.total as f64)),
     ("cluster_chunks_leaderless", "Chunks that do not serve", Gauge(|c| c.status.chunks.leaderless as f64)),
+    ("cluster_chunks_unknown", "Chunks whose leader, if any, does not report", Gauge(|c| c.status.chunks.unknown as f64)),
     ("cluster_chunks_degraded", "Chunks with under three replicas in sync", Gauge(|c| c.status.chunks.degraded as f64)),
     ("cluster_chunks_moving", "Chunks having a replica replaced", Gauge(|c| c.status.chunks.moving as f64)),
     ("cluster_capacity_bytes", "The capacity of the nodes that are up", Gauge(|c| c.status.capacity_bytes as f64)),
     ("cluster_used_bytes", "How much of that is used", Gauge(|c| c.status.used_bytes as f64)),
     ("cluster_repair_replicas", "Replicas yet to be placed anew", Gauge(|c| c.status.repair.map_or(0.0, |r| r.replicas_left as f64))),
     ("cluster_repair_bytes", "About how much is left to copy", Gauge(|c| c.status.repair.map_or(0.0, |r| r.bytes_left as f64))),
-    ("cluster_repair_seconds", "About how long that will take; absent while it makes no progress",
+    ("cluster_repair_seconds", "About how long that will take; absent while it is blocked",
         Gauge(|c| known(c.status.repair.map_or(Some(0), |r| r.seconds_left)))),
     ("cluster_credential_expiry_timestamp_seconds", "When the first credential in use expires", Gauge(|c| known(c.first_expiry))),
     ("manager_decision_seconds", "Transactions of the metadata store", Seconds(|c| &c.decisions)),
@@ -137,16 +138,27 @@ const CLUSTER: &[Metric<ClusterFigures>] = &[
 
 const MANAGER: &[Metric<bool>] =
     &[("manager_active", "Whether this manager is the active one", Gauge(|&is| is.into()))];
-const MEMBER: &[Metric<NodeState>] = &[(
-    "cluster_node_down",
-    "Whether a node that should hold replicas is silent",
-    Gauge(|&state| (state == NodeState::Down).into()),
-)];
-const VOLUME: &[Metric<Health>] =
-    &[("cluster_volume_health", "That of the volume's worst chunk", Gauge(level))];
 
-fn level(health: &Health) -> f64 {
-    (*health as u8).into()
+#[rustfmt::skip]
+const MEMBER: &[Metric<NodeState>] = &[
+    ("cluster_node_down", "Whether a node that should hold replicas is down", Gauge(|&n| (n == NodeState::Down).into())),
+    ("cluster_node_unknown", "Whether it does not report and may be running", Gauge(|&n| (n == NodeState::Unknown).into())),
+];
+
+#[rustfmt::skip]
+const VOLUME: &[Metric<VolumeSummary>] = &[
+    ("cluster_volume_health", "0 is ok, 1 degraded, 2 unavailable and 3 unknown", Gauge(|v| level(v.health))),
+    ("cluster_volume_owner_silent", "Whether it has an owner that does not report",
+        Gauge(|v| (v.gateway == Some(GatewayState::Silent)).into())),
+];
+
+fn level(health: Health) -> f64 {
+    match health {
+        Health::Ok => 0.0,
+        Health::Degraded => 1.0,
+        Health::Unavailable => 2.0,
+        Health::Unknown => 3.0,
+    }
 }
 
 fn known(value: Option<u64>) -> f64 {

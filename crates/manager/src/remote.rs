@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use parvol_tls::{Credential, Grant};
 use parvol_types::control::{Inventory, Orders};
-use parvol_types::limits::MAX_CONTROL_BYTES;
+use parvol_types::limits::{MAX_CONTROL_BYTES, MAX_MESSAGE_BYTES};
+use parvol_types::text::printable;
 use parvol_types::{ClusterId, Epoch, NodeId, VolumeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -158,8 +159,8 @@ impl Managers {
         Ok(edition.map(|edition| (edition.tag, edition.attachment)))
     }
 
-    /// Reports as a volume's gateway.
-    pub fn report(&self, volume: VolumeId, report: &GatewayReport) -> Result<(), CallError> {
+    /// Reports as a volume's gateway. Gives a chunk that the manager cannot see, for the gateway to check.
+    pub fn report(&self, volume: VolumeId, report: &GatewayReport) -> Result<Option<u32>, CallError> {
         self.post_packed(&format!("layouts/{volume}/report"), report)
     }
 
@@ -315,7 +316,8 @@ fn volume_path(name: &str) -> Result<String, CallError> {
 }
 
 fn reason(body: &[u8]) -> String {
-    from_json::<Failure>(body).map_or_else(|error| error.to_string(), |failure| failure.error)
+    from_json::<Failure>(body)
+        .map_or_else(|error| error.to_string(), |failure| printable(&failure.error, MAX_MESSAGE_BYTES))
 }
 
 fn from_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, CallError> {

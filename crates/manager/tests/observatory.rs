@@ -4,7 +4,7 @@ mod world;
 
 use std::time::Duration;
 
-use parvol_manager::api::{GatewayReport, Overview};
+use parvol_manager::api::{GatewayReport, Obstacle, Overview, Repair};
 use parvol_manager::cluster::Backlog;
 use parvol_manager::metrics::Page;
 use parvol_manager::observatory::Observatory;
@@ -35,7 +35,7 @@ fn rates_go_by_the_reporters_clock_and_a_quantile_is_of_all_requests() {
     world.create("fast", 1).unwrap();
     world.create("slow", 1).unwrap();
     let ids: Vec<VolumeId> = world.cluster.glance(world.now).volumes.into_keys().collect();
-    let first = GatewayReport { epoch: Epoch::new(1), uptime: SECOND, meters: VolumeMeters::default() };
+    let first = GatewayReport { epoch: Epoch::new(1), uptime: SECOND, ..GatewayReport::default() };
     for (&id, (count, millis)) in ids.iter().zip([(2000, 1), (10, 500)]) {
         let mut report = first.clone();
         write(&mut report.meters, 777, 9000);
@@ -54,29 +54,60 @@ fn rates_go_by_the_reporters_clock_and_a_quantile_is_of_all_requests() {
     assert_eq!(look(&mut world, &mut observatory).history[2].writes, Default::default());
 }
 
-#[test]
-fn the_forecast_counts_replicas_that_wait_and_is_withdrawn_when_copies_stop() {
-    let (mut world, mut observatory) = (World::new(3), Observatory::default());
-    let backlog = Backlog { replicas: 12, unbegun: 10, replica_bytes: GIB, moved: 0 };
-    let mut copied = 0;
-    let mut after = |seconds: u64, bytes_per_second: u64| {
+/// Ten replicas of 1 GiB wait, and two are being copied.
+struct Copying {
+    world: World,
+    observatory: Observatory,
+    backlog: Backlog,
+    sent: u64,
+}
+
+impl Copying {
+    fn new() -> Self {
+        let backlog = Backlog { replicas: 12, unbegun: 10, replica_bytes: GIB, ..Backlog::default() };
+        Self { world: World::new(3), observatory: Observatory::default(), backlog, sent: 0 }
+    }
+
+    /// `left` gives what the two copies have left, from all that has been sent.
+    fn after(&mut self, seconds: u64, bytes_per_second: u64, left: impl Fn(u64) -> u64) -> Repair {
+        let Self { world, observatory, backlog, sent } = self;
         let mut status = world.status();
         for _ in 0..seconds {
             world.pass(SECOND);
-            copied += bytes_per_second;
+            *sent += bytes_per_second;
             let mut glance = world.cluster.glance(world.now);
             let report = glance.nodes.get_mut(&NodeId(1)).unwrap().1.as_mut().unwrap();
-            (report.counters.copy_bytes, report.meters.uptime) = (copied, world.now - Default::default());
-            (glance.backlog, status.copy_bytes_left) = (backlog, 2 * GIB);
+            (report.counters.copy_bytes, report.meters.uptime) = (*sent, world.now - Default::default());
+            (glance.backlog, status.copy_bytes_left) = (*backlog, left(*sent));
             observatory.observe(world.now, 0, glance, &status);
         }
-        observatory.annotate(world.now, backlog, &mut status);
-        status.repair.unwrap().seconds_left
-    };
-    assert_eq!(after(3, 0), None);
-    assert_eq!(after(5, 128 * MIB), Some(96));
-    assert_eq!(after(40, 64 * MIB), Some(192));
-    assert_eq!(after(40, 0), None);
+        observatory.annotate(world.now, *backlog, &mut status);
+        status.repair.unwrap()
+    }
+}
+
+#[test]
+fn the_forecast_counts_replicas_that_wait_and_is_withdrawn_when_copies_stop() {
+    let (mut copying, left) = (Copying::new(), |sent| 6 * GIB - sent);
+    assert_eq!(copying.after(3, 0, left).seconds_left, None);
+    assert_eq!(copying.after(5, 128 * MIB, left).seconds_left, Some(16 * 8 - 5));
+    assert_eq!(copying.after(40, 64 * MIB, left).seconds_left, Some(16 * 16 - 10 - 40));
+    let stopped = copying.after(15, 0, left);
+    assert_eq!((stopped.seconds_left, stopped.blocked), (None, Some(Obstacle::NoProgress)));
+}
+
+#[test]
+fn copies_that_keep_starting_again_have_no_forecast_until_one_ends() {
+    let (mut copying, left) = (Copying::new(), |sent| 2 * GIB - sent % GIB);
+    assert!(copying.after(6, 128 * MIB, left).seconds_left.is_some());
+    let repeating = copying.after(60, 128 * MIB, left);
+    assert_eq!((repeating.seconds_left, repeating.blocked), (None, Some(Obstacle::NoProgress)));
+    (copying.backlog.replicas, copying.backlog.moved) = (11, 1);
+    assert!(copying.after(1, 128 * MIB, left).seconds_left.is_some());
+
+    copying.backlog.blocked = Some(Obstacle::NoRoom);
+    let blocked = copying.after(1, 128 * MIB, left);
+    assert_eq!((blocked.seconds_left, blocked.blocked), (None, Some(Obstacle::NoRoom)));
 }
 
 #[test]
@@ -117,7 +148,7 @@ fn a_gateway_that_lies_overflows_nothing() {
     let lie =
         VolumeMeters { writes, write_bytes: u64::MAX, oldest_wait: Duration::MAX, ..Default::default() };
     for (uptime, meters) in [(Duration::ZERO, VolumeMeters::default()), (SECOND / 2, lie.clone())] {
-        observatory.hear(world.now, id, GatewayReport { epoch: Epoch::new(1), uptime, meters });
+        observatory.hear(world.now, id, GatewayReport { epoch: Epoch::new(1), uptime, broken: false, meters });
     }
     assert_eq!(look(&mut world, &mut observatory).history[0].writes.bytes_per_second, u64::MAX);
     assert!(Page { gateways: vec![("db".into(), lie)], ..Page::default() }.render().ends_with("# EOF\n"));

@@ -253,6 +253,14 @@ pub enum VolumeCommand {
         /// The volume
         name: String,
     },
+    /// Fence an owner that has died, and leave the volume with none
+    Detach {
+        /// The volume
+        name: String,
+        /// Even if the owner is running; its reads and writes are refused from then on
+        #[arg(long)]
+        force: bool,
+    },
     /// Delete a volume and all its data
     Delete {
         /// The volume

@@ -26,6 +26,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("volume show", &["parvol volume show db"]),
     ("volume resize", &["parvol volume resize db --size 3T"]),
     ("volume verify", &["parvol volume verify db"]),
+    ("volume detach", &["parvol volume detach db"]),
     ("volume delete", &["parvol volume delete db", "parvol volume delete db --force --yes"]),
     (
         "attach",

@@ -48,6 +48,7 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::List => admin()?.list_volumes(),
             VolumeCommand::Show { name } => admin()?.show(name),
             VolumeCommand::Resize { name, size } => admin()?.resize(name, *size),
+            VolumeCommand::Detach { name, force } => admin()?.detach(global, name, *force),
             VolumeCommand::Delete { name, force, yes } => admin()?.delete(name, *force, *yes),
         },
         Command::Node(command) => match command {

@@ -32,3 +32,9 @@ pub fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
     let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
     if items.is_empty() { "-".into() } else { items.join(",") }
 }
+
+/// The text and, after a blank line, each of the sentences on a line of its own.
+pub fn with_sentences(text: String, sentences: impl IntoIterator<Item = String>) -> String {
+    let sentences: Vec<_> = sentences.into_iter().collect();
+    if sentences.is_empty() { text } else { format!("{text}\n\n{}", sentences.join("\n")) }
+}

@@ -8,6 +8,7 @@ pub mod limits;
 pub mod meters;
 mod range;
 pub mod request;
+pub mod text;
 mod time;
 
 pub use histogram::Histogram;

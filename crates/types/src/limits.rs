@@ -214,6 +214,8 @@ pub const MAX_VOLUME_CHUNKS: u64 = 8192;
 pub const MAX_NAME_BYTES: usize = 128;
 /// How many of a node's earlier trust ids the metadata keeps, to recognise an old copy of its disk.
 pub const EARLIER_TRUST_IDS: usize = 32;
+/// The longest error message from another process that is shown in full.
+pub const MAX_MESSAGE_BYTES: usize = 2048;
 /// The copy of a manager's record that a node stores.
 pub const MAX_RECORD_BYTES: usize = 16 << 10;
 /// The most records that one decision changes: etcd's default limit on a transaction, less one for the head.
@@ -233,3 +235,5 @@ pub const HISTOGRAM_BUCKETS: usize = 92;
 pub const HISTORY_SECONDS: usize = 300;
 /// How many recent events it keeps.
 pub const RECENT_EVENTS: usize = 100;
+/// How many health checks a gateway may have unanswered.
+pub const HEALTH_CHECKS: usize = 4;

@@ -1,4 +1,4 @@
-//! What nodes and gateways measure of themselves, since they started. Nothing decides by it.
+//! What nodes and gateways measure of themselves, since they started. Only the reports of health use it.
 //!
 //! Every duration is a difference of times that the event loop was told anyway.
 
@@ -51,6 +51,7 @@ pub struct VolumeMeters {
     pub failures: u64,
     /// The requests in progress at present.
     pub in_flight: u64,
-    /// How long the oldest of them has waited. A stall shows here long before it does in a histogram.
+    /// How long the oldest of them has waited, or the oldest of the gateway's own fences and health
+    /// checks. A stall shows here long before it does in a histogram.
     pub oldest_wait: Duration,
 }

@@ -1,7 +1,9 @@
 //! A chunk that does not answer (C7), with and without an I/O timeout (C5).
 
+use std::collections::BTreeSet;
+
 use parvol_client::{Failure, Request};
-use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, MIB, SESSION_COMMANDS};
+use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, HEALTH_CHECKS, MIB, SESSION_COMMANDS};
 use parvol_types::request::Op;
 use parvol_types::{Range, Seq};
 use parvol_wire::Ask;
@@ -27,6 +29,25 @@ fn a_stalled_chunk_waits_for_ever_and_holds_up_no_other() {
     let meters = rig.owner.volume.meters(rig.now());
     assert_eq!((meters.writes.count(), meters.write_bytes, meters.read_bytes), (3, 1024, 512));
     assert!(meters.writes.sum() >= millis(1_200_000) && meters.reads.sum() < millis(1000));
+}
+
+#[test]
+fn health_checks_show_a_stall_with_no_request_waiting_and_are_bounded() {
+    let mut rig = Rig::new(1, 2, Some(millis(100)));
+    rig.script.hold(|it| it.chunk.index == 1);
+    let check = |rig: &mut Rig, chunk| {
+        rig.owner.volume.check_health(chunk);
+        rig.pass(millis(1000));
+        rig.owner.volume.meters(rig.now()).oldest_wait
+    };
+    assert_eq!((check(&mut rig, 0), check(&mut rig, 2)), (millis(0), millis(0)));
+    assert_eq!((0..20).map(|_| check(&mut rig, 1)).last(), Some(millis(20_000)));
+    let sent = rig.script.log.iter().filter(|it| it.request.chunk.index == 1 && it.request.tag < 1 << 63);
+    let checks = sent.filter(|it| matches!(it.request.ask, Ask::Extents { .. })).map(|it| it.request.tag);
+    assert_eq!(checks.collect::<BTreeSet<_>>().len(), HEALTH_CHECKS);
+    rig.script.hold(|_| false);
+    rig.until(|rig| rig.owner.volume.meters(rig.now()).oldest_wait.is_zero());
+    assert!(rig.owner.ended.is_empty() && rig.owner.volume.is_idle());
 }
 
 #[test]

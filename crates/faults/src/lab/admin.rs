@@ -22,6 +22,7 @@ pub struct Status {
 pub struct Chunks {
     pub total: usize,
     pub leaderless: usize,
+    pub unknown: usize,
     pub moving: usize,
 }
 
@@ -83,6 +84,24 @@ fn ask<T: DeserializeOwned>(arguments: &str) -> Result<T> {
 
 pub fn status() -> Result<Status> {
     ask("status")
+}
+
+/// The health that `status`, `volume list`, `volume show` and `top` give, in a cluster with this one volume.
+pub fn healths(volume: &str) -> Result<Vec<String>> {
+    let show = format!("volume show {volume}");
+    let views = [
+        ("status", "/health"),
+        ("volume list", "/0/health"),
+        (&show, "/health"),
+        ("top", "/status/health"),
+        ("top", "/volumes/0/volume/health"),
+    ];
+    let health = |(command, field): (&str, &str)| {
+        let answer: serde_json::Value = ask(command)?;
+        let health = answer.pointer(field).and_then(|health| health.as_str());
+        Ok(health.with_context(|| format!("`parvol {command}` gives no health"))?.to_owned())
+    };
+    views.into_iter().map(health).collect()
 }
 
 pub fn nodes() -> Result<Vec<Node>> {

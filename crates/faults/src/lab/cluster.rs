@@ -177,8 +177,11 @@ impl Cluster {
         wait_for("the cluster is whole", || {
             self.ensure_running()?;
             let (status, nodes) = (admin::status()?, admin::nodes()?);
-            let is_well =
-                |&id| nodes.iter().any(|node| node.id == id && node.state != "down" && node.suspects == 0);
+            let is_well = |&id| {
+                nodes.iter().any(|node| {
+                    node.id == id && !["down", "unknown"].contains(&&*node.state) && node.suspects == 0
+                })
+            };
             let settled = status.health == "ok" && status.chunks.moving == 0;
             Ok(self.nodes.keys().all(is_well) && settled)
         })

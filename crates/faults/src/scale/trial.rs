@@ -180,7 +180,8 @@ impl Trial {
         self.fleet.nodes.retain(|id, _| !rack.contains(id));
         wait_for("the rack is missed, and every chunk has a majority", || {
             let down = admin::nodes()?.iter().filter(|node| node.state == "down").count();
-            Ok(down == rack.len() && admin::status()?.chunks.leaderless == 0)
+            let chunks = admin::status()?.chunks;
+            Ok(down == rack.len() && chunks.leaderless + chunks.unknown == 0)
         })?;
         let began = Instant::now();
         rack.iter().try_for_each(|id| admin::run(&format!("node remove {id} --no-wait")).map(drop))?;

@@ -16,12 +16,12 @@ use crate::rig::{Rig, Shape};
 use crate::{PAGE, Tally};
 
 /// Writes a page to chunk 0, and waits until all three replicas hold it.
-fn plant(rig: &mut Rig) -> Result<Moment> {
+pub(super) fn plant(rig: &mut Rig) -> Result<Moment> {
     let write = rig.probe(Verb::Write, [0])?.served()?[0].sent;
     admin::run(&format!("volume verify {}", crate::rig::VOLUME)).and(Ok(write))
 }
 
-fn damage(rig: &Rig, nodes: &[u32], write: Moment) -> Result<()> {
+pub(super) fn damage(rig: &Rig, nodes: &[u32], write: Moment) -> Result<()> {
     nodes.iter().try_for_each(|&node| {
         let damaged = rig.cluster.disk(node).damage_sectors(&write.0.to_le_bytes())?;
         ensure!(damaged as u64 >= PAGE, "the page was not found on the disk of node {node}");

@@ -3,6 +3,7 @@
 
 mod control;
 mod damage;
+mod health;
 mod majority;
 mod memory;
 mod owners;
@@ -61,6 +62,9 @@ pub const ALL: &[Scenario] = &[
     scenario("any-manager", false, control::any_manager),
     scenario("random-on-etcd", false, control::random_on_etcd),
     scenario("interrupted-repair", false, control::interrupted_repair),
+    scenario("health-of-cut-off-manager", true, health::cut_off_manager),
+    scenario("health-of-cut-off-gateway", true, health::cut_off_gateway),
+    scenario("health-of-damaged-volume", false, health::damaged_volume),
     scenario("strangers", true, strangers::strangers),
 ];
 

@@ -7,15 +7,17 @@ use parvol_types::meters::VolumeMeters;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{NodeView, Status, VolumeSummary};
+use super::{NodeView, Obstacle, Status, VolumeSummary};
 
 /// What a gateway says of itself each second.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GatewayReport {
     /// Its epoch. Only the latest owner's reports count.
     pub epoch: Epoch,
     /// How long it has been attached.
     pub uptime: Duration,
+    /// Whether it fails every request because a node refused one of its commands as invalid.
+    pub broken: bool,
     /// What it has measured.
     pub meters: VolumeMeters,
 }
@@ -104,8 +106,10 @@ pub struct Repair {
     pub bytes_left: u64,
     /// How fast copies have gone lately.
     pub bytes_per_second: u64,
-    /// How long the rest will take at that pace. Absent while there is no progress to judge by.
+    /// How long the rest will take at that pace. Absent while it is blocked or has only just begun.
     pub seconds_left: Option<u64>,
+    /// Why it cannot finish, if it cannot.
+    pub blocked: Option<Obstacle>,
 }
 
 /// Something that happened.

@@ -6,9 +6,10 @@ use parvol_types::control::NodeReport;
 use parvol_types::{Epoch, NodeId, Time, VolumeId};
 
 use super::Cluster;
+use super::health::Assessment;
 use super::nodes::Node;
 use super::records::Member;
-use crate::api::{Duty, NodeState};
+use crate::api::{Duty, GatewayState, NodeState, Obstacle};
 use crate::metrics::NodeFigures;
 
 /// The cluster at one moment.
@@ -33,6 +34,8 @@ pub struct VolumeGlance {
     pub epoch: Epoch,
     /// Its owner, if it is attached.
     pub owner: Option<String>,
+    /// What that owner's reports show.
+    pub gateway: Option<GatewayState>,
 }
 
 /// The replicas that have yet to be placed anew.
@@ -46,19 +49,25 @@ pub struct Backlog {
     pub replica_bytes: u64,
     /// How many moves this manager has seen end.
     pub moved: usize,
+    /// What keeps the work from finishing, catching up included.
+    pub blocked: Option<Obstacle>,
 }
 
 impl Cluster {
     /// The cluster at this moment.
     pub fn glance(&self, now: Time) -> Glance {
-        let node = |node: &Node| (node.state(now), node.live(now).map(|heard| heard.report.clone()));
+        let assessment = Assessment::new(self, now);
+        let node = |id, node: &Node| {
+            (assessment.node_state(id, node), node.live(now).map(|heard| heard.report.clone()))
+        };
         let volumes = self.volumes.iter().map(|(&id, volume)| {
             let (record, name) = (&volume.record, volume.record.name.clone());
             let owner = record.owner.as_ref().map(|owner| owner.name.clone());
-            (id, VolumeGlance { name, size_bytes: record.size_bytes, epoch: record.epoch, owner })
+            let gateway = self.gateway(now, id).map(|(state, _)| state);
+            (id, VolumeGlance { name, size_bytes: record.size_bytes, epoch: record.epoch, owner, gateway })
         });
         Glance {
-            nodes: self.nodes.iter().map(|(&id, each)| (id, node(each))).collect(),
+            nodes: self.nodes.iter().map(|(&id, each)| (id, node(id, each))).collect(),
             volumes: volumes.collect(),
             backlog: self.backlog(now),
         }
@@ -90,7 +99,13 @@ impl Cluster {
         });
         let replicas = waiting + self.moving.len();
         let replica_bytes = bytes / held.saturating_sub(self.moving.len()).max(1) as u64;
-        Backlog { replicas, unbegun: replicas - begun, replica_bytes, moved: self.moved }
+        Backlog {
+            replicas,
+            unbegun: replicas - begun,
+            replica_bytes,
+            moved: self.moved,
+            blocked: self.obstacle(now),
+        }
     }
 
     /// How many replicas the nodes lack that have clearly less than their share.

@@ -1,12 +1,10 @@
 //! What the reports say of one chunk's group.
 
 use parvol_types::control::{LeaderReport, ReplicaReport};
-use parvol_types::limits::REPLICAS;
 use parvol_types::{ChunkId, NodeId, Time};
 
 use super::records::Member;
 use super::{ChunkRecord, Cluster};
-use crate::api::Health;
 
 /// A group that has a leader with a majority.
 #[derive(Clone, Copy)]
@@ -28,14 +26,6 @@ impl Serving<'_> {
         self.report.generation == record.generation
             && self.report.voters.len() == record.target.len()
             && record.target.iter().all(|member| self.report.voters.contains(&member.replica))
-    }
-}
-
-pub(super) fn health(serving: Option<Serving>) -> Health {
-    match serving {
-        None => Health::Unavailable,
-        Some(serving) if serving.in_sync < REPLICAS => Health::Degraded,
-        Some(_) => Health::Ok,
     }
 }
 

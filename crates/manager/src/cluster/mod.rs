@@ -5,9 +5,12 @@
 
 mod balance;
 mod cells;
+mod gateways;
 mod glance;
 mod groups;
+mod health;
 mod nodes;
+mod obstacles;
 mod orders;
 mod placement;
 mod records;
@@ -28,6 +31,8 @@ use std::time::Duration;
 
 use parvol_types::{ChunkId, ClusterId, NodeId, Time, VolumeId};
 
+pub(crate) use self::gateways::GATEWAY_SILENCE;
+use self::gateways::Gateways;
 pub use self::glance::{Backlog, Glance, VolumeGlance};
 use self::nodes::Node;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
@@ -86,6 +91,7 @@ pub struct Cluster {
     nodes: BTreeMap<NodeId, Node>,
     volumes: BTreeMap<VolumeId, Volume>,
     names: BTreeMap<String, VolumeId>,
+    gateways: Gateways,
     deleted: BTreeSet<VolumeId>,
     /// The chunks with a member leaving.
     moving: BTreeSet<ChunkId>,
@@ -113,6 +119,7 @@ impl Cluster {
             nodes: BTreeMap::new(),
             volumes: BTreeMap::new(),
             names: BTreeMap::new(),
+            gateways: Gateways::default(),
             deleted: BTreeSet::new(),
             moving: BTreeSet::new(),
             moved: 0,
@@ -236,6 +243,7 @@ impl Cluster {
     fn drop_volume(&mut self, id: VolumeId) {
         self.deleted.insert(id);
         self.staleness.unconfirmed.remove(&id);
+        self.gateways.forget(id);
         let Some(volume) = self.volumes.remove(&id) else { return };
         self.names.remove(&volume.record.name);
         for (index, record) in (0..).zip(&volume.chunks) {

@@ -45,6 +45,8 @@ pub enum Rejection {
          a letter or a digit"
     )]
     BadName,
+    #[error("an owner's name may have {} bytes once its control characters are escaped; shorten it", 2 * MAX_NAME_BYTES)]
+    BadOwner,
     #[error("a volume's size must be a positive multiple of 512 bytes")]
     BadSize,
     #[error("a chunk's size must be a whole number of MiB from {}M to {}G", MIN_CHUNK_BYTES / MIB, MAX_CHUNK_BYTES / GIB)]

@@ -1,124 +1,96 @@
 //! What is wrong with the cluster and what is being done about it, in plain words.
 
+use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parvol_types::limits::REPLICAS;
-use parvol_types::{ChunkId, NodeId, Time};
+use parvol_types::{NodeId, Time, VolumeId};
 
+use super::Cluster;
+use super::health::{Affected, Assessment, Fault, Findings};
 use super::nodes::Node;
-use super::records::Member;
-use super::views::nodes_of;
-use super::{ChunkRecord, Cluster};
-use crate::api::{ChunkCounts, Duty, Health, NodeCounts, Status};
+use super::placement::Placer;
+use crate::api::{Duty, GatewayState, Health, NodeCounts, Obstacle, Status};
 
 /// How many sentences of one kind fit on a screen beside the others.
 const SENTENCES: usize = 4;
-
-/// Why a chunk has no leader, the worst first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Stall {
-    /// A majority's disks were replaced.
-    Lost(Vec<NodeId>),
-    /// A majority is up, but not a majority that may vote (C9).
-    Suspect {
-        suspects: Vec<NodeId>,
-        down: Vec<NodeId>,
-    },
-    Down(Vec<NodeId>),
-    Electing,
-}
+const MAKE_ROOM: &str = "trim, delete volumes or add nodes";
 
 impl Cluster {
     /// The cluster on one screen. This walks every chunk.
     pub fn status(&self, now: Time, dashboard: String) -> Status {
-        let mut chunks = ChunkCounts { moving: self.moving.len(), ..ChunkCounts::default() };
-        let mut stalls = BTreeMap::<Stall, Vec<ChunkId>>::new();
-        let mut copy_bytes_left = 0u64;
-        for (chunk, record) in self.chunks() {
-            chunks.total += 1;
-            if let Some(serving) = self.serving(now, chunk, record) {
-                chunks.degraded += usize::from(serving.in_sync < REPLICAS);
-                copy_bytes_left = copy_bytes_left.saturating_add(serving.report.copy_bytes_left);
-            } else {
-                chunks.leaderless += 1;
-                stalls.entry(self.stall(now, chunk, record)).or_default().push(chunk);
-            }
-        }
+        let assessment = Assessment::new(self, now);
+        let findings = assessment.findings(self.volumes.keys().copied());
         let present = || self.nodes.iter().filter(|(_, node)| !node.is_removed());
         let live = || present().filter_map(|(_, node)| node.live(now));
         let (total, up) = (present().count(), live().count());
+        let unknown = present().filter(|&(&id, _)| assessment.is_unknown(id)).count();
 
-        let mut problems = abridge(stalls.iter().map(|(stall, chunks)| self.explain_stall(stall, chunks)));
-        if chunks.degraded > 0 {
-            let count = plural(chunks.degraded, "chunk");
-            problems.push(format!("{count} can serve, but with fewer than three replicas in sync."));
+        let mut problems = self.explain(&findings);
+        if up == 0 && unknown > 0 {
+            problems
+                .push("No node reports. Either all are down, or the manager is cut off from them.".into());
+        } else {
+            let placer = LazyCell::new(|| Placer::new(self, now));
+            let obstacle = |id| self.obstacle_to_replacing(now, &placer, id);
+            problems.extend(abridge(self.dark_racks(&assessment), |sentence| sentence));
+            let troubled = present().filter(|(_, node)| is_troubled(now, node));
+            problems
+                .extend(abridge(troubled, |(&id, node)| self.explain_node(&assessment, id, node, obstacle)));
         }
-        problems.extend(abridge(self.explain_racks(now)));
-        problems.extend(abridge(present().filter_map(|(&id, node)| self.explain_node(now, id, node))));
         problems.extend(self.explain_reserves());
         if total < REPLICAS {
             problems.push(format!("The cluster has {}, and a volume needs three.", plural(total, "node")));
         }
-        if chunks.moving > 0 {
-            problems.push(format!("Copying {} to new nodes.", plural(chunks.moving, "chunk")));
+        if findings.chunks.moving > 0 {
+            problems.push(format!("Copying {} to new nodes.", plural(findings.chunks.moving, "chunk")));
         }
-        let missed = |node: &Node| node.live(now).is_none() && !node.chunks.is_empty();
-        let ailing = present().any(|(_, node)| missed(node)) || live().any(|heard| heard.report.full);
         let mut status = Status {
-            health: match chunks {
-                ChunkCounts { leaderless: 1.., .. } => Health::Unavailable,
-                ChunkCounts { degraded: 0, .. } if !ailing => Health::Ok,
-                _ => Health::Degraded,
-            },
+            health: findings.health(),
             dashboard,
             cluster: self.id,
-            chunks,
-            nodes: NodeCounts { total, up, down: total - up },
+            chunks: findings.chunks,
+            nodes: NodeCounts { total, up, down: total - up - unknown, unknown },
             volumes: self.volumes.len(),
             capacity_bytes: live().map(|heard| heard.report.capacity_bytes).fold(0, u64::saturating_add),
             used_bytes: live().map(|heard| heard.report.used_bytes).fold(0, u64::saturating_add),
-            copy_bytes_left,
+            copy_bytes_left: findings.copy_bytes_left,
             repair: None,
             problems,
+            warnings: self.space_warnings(now),
         };
         self.add_metadata_problem(now, &mut status);
         status
     }
 
-    fn stall(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> Stall {
-        // While a replica is being replaced, its successor is most likely still a learner.
-        let joining = |member: &&Member| !record.leaving.is_empty() && *member == record.newest();
-        let voters = || record.members().filter(|member| !joining(member));
-        let lost = nodes_of(voters().filter(|member| self.is_lost(member)));
-        let down = voters().filter(|m| !self.is_lost(m) && self.nodes[&m.replica.node].live(now).is_none());
-        let down = nodes_of(down);
-        let suspects =
-            nodes_of(voters().filter(|m| self.word_of(now, chunk, m).is_some_and(|word| word.suspect)));
-        let (absent, spare) = (lost.len() + down.len(), voters().count().saturating_sub(REPLICAS / 2 + 1));
-        if lost.len() > spare {
-            Stall::Lost(lost)
-        } else if absent > spare {
-            Stall::Down(down)
-        } else if absent > 0 && absent + suspects.len() > spare {
-            Stall::Suspect { suspects, down }
-        } else {
-            Stall::Electing
+    /// A sentence for each of the worst findings, the worst first.
+    pub(super) fn explain(&self, findings: &Findings) -> Vec<String> {
+        let mut sentences = Vec::new();
+        let mut gateways = findings.gateways.clone();
+        gateways.sort_by_key(|&(_, _, time)| Reverse(time));
+        for health in [Health::Unavailable, Health::Unknown, Health::Degraded] {
+            let faults = findings.faults.iter().filter(|(fault, _)| fault.health() == health);
+            sentences.extend(abridge(faults, |(fault, &chunks)| self.explain_fault(fault, chunks)));
+            let gateways = gateways.iter().filter(|(_, state, _)| state.health() == health);
+            sentences.extend(abridge(gateways, |&(id, state, time)| self.explain_gateway(id, state, time)));
         }
+        sentences
     }
 
-    fn explain_stall(&self, stall: &Stall, chunks: &[ChunkId]) -> String {
-        let first = format!("{}/{}", self.volumes[&chunks[0].volume].record.name, chunks[0].index);
-        let which = match chunks.len() {
+    fn explain_fault(&self, fault: &Fault, Affected { first, count }: Affected) -> String {
+        let first = format!("{}/{}", self.volumes[&first.volume].record.name, first.index);
+        let which = match count {
             1 => format!("Chunk {first} is"),
             count => format!("Chunk {first} and {} more are", count - 1),
         };
-        match stall {
-            Stall::Lost(nodes) => format!(
+        match fault {
+            Fault::Lost(nodes) => format!(
                 "{which} stalled: the disks of {} were replaced, and one of the old disks must come back.",
                 name_nodes(nodes)
             ),
-            Stall::Suspect { suspects, down } => {
+            Fault::Suspect { suspects, down } => {
                 let ids: Vec<_> = suspects.iter().map(NodeId::to_string).collect();
                 let start =
                     if down.is_empty() { String::new() } else { format!("start {}, or ", name_nodes(down)) };
@@ -129,20 +101,55 @@ impl Cluster {
                     ids.join(" ")
                 )
             }
-            Stall::Down(nodes) => {
+            Fault::Down(nodes) => {
                 format!("{which} stalled without a majority, waiting for {}.", name_nodes(nodes))
             }
-            Stall::Electing => format!("{which} waiting for a leader to be elected."),
+            Fault::NoRoom(nodes) => {
+                format!("{which} stalled for writes, for lack of room on {}.", name_nodes(nodes))
+            }
+            Fault::Electing => format!("{which} waiting for a leader to be elected."),
+            Fault::Unseen => {
+                format!("{which} in an unknown state: a node that does not report may be leading.")
+            }
+            Fault::OutOfSync => {
+                format!("{} can serve, but with fewer than three replicas in sync.", plural(count, "chunk"))
+            }
+            Fault::OnFullNode => format!("{which} held by a node that has no room for new writes."),
+            Fault::OnSilentNode => format!("{which} held by a node that does not report."),
+        }
+    }
+
+    fn explain_gateway(&self, volume: VolumeId, state: GatewayState, time: Duration) -> String {
+        let record = &self.volumes[&volume].record;
+        let (name, owner) = (&record.name, record.owner.as_ref().map_or("", |owner| &owner.name));
+        let time = roughly(time);
+        match state {
+            GatewayState::Serving => format!("Volume {name} serves."),
+            GatewayState::Slow => format!("Volume {name} is slow: a request has waited {time}."),
+            GatewayState::Failing => format!("Requests to volume {name} have just failed or timed out."),
+            GatewayState::Silent => format!(
+                "The owner of volume {name} ({owner}) has not reported for {time}; if it is dead, take the volume \
+                 over with --force, or run `parvol volume detach {name}`."
+            ),
+            GatewayState::Stalled => format!(
+                "Volume {name} is stalled: a request has waited {time}. If no node is down or full, check that its \
+                 owner ({owner}) reaches the nodes, and look for damage in their logs."
+            ),
+            GatewayState::Broken => format!(
+                "Volume {name} fails every request, because a node refused a command as invalid; check that all \
+                 run one version of parvol, and attach it again."
+            ),
         }
     }
 
     /// A whole rack that is down has one cause, which a list of its nodes would hide.
-    fn explain_racks(&self, now: Time) -> impl Iterator<Item = String> {
+    fn dark_racks(&self, assessment: &Assessment) -> impl Iterator<Item = String> {
         let mut racks = BTreeMap::<&str, (usize, bool)>::new();
-        for node in self.nodes.values().filter(|node| !node.is_removed()) {
+        for (&id, node) in self.nodes.iter().filter(|(_, node)| !node.is_removed()) {
             let Some(rack) = &node.record.location.rack else { continue };
             let (nodes, any_up) = racks.entry(rack).or_default();
-            (*nodes, *any_up) = (*nodes + 1, *any_up || node.live(now).is_some());
+            *nodes += 1;
+            *any_up |= node.live(assessment.now).is_some() || assessment.is_unknown(id);
         }
         let dark = racks.into_iter().filter(|&(_, (nodes, any_up))| nodes > 1 && !any_up);
         dark.map(|(rack, (nodes, _))| {
@@ -150,40 +157,67 @@ impl Cluster {
         })
     }
 
-    fn explain_node(&self, now: Time, id: NodeId, node: &Node) -> Option<String> {
+    /// For a node that [`is_troubled`].
+    fn explain_node(
+        &self,
+        assessment: &Assessment,
+        id: NodeId,
+        node: &Node,
+        obstacle: impl Fn(NodeId) -> Option<Obstacle>,
+    ) -> String {
         let replicas = plural(node.chunks.len(), "replica");
-        let Some(downtime) = self.downtime(now, node) else {
-            return if node.record.duty != Duty::Serve && !node.chunks.is_empty() {
-                Some(format!("Node {id} is draining, with {replicas} left."))
-            } else if node.lost() > 0 {
-                Some(format!(
-                    "Node {id} has a new disk, with {} left to rebuild.",
-                    plural(node.lost(), "replica")
-                ))
+        let Some(downtime) = self.downtime(assessment.now, node) else {
+            return if is_draining(node) {
+                format!("Node {id} is draining, with {replicas} left.")
+            } else if node.is_full(assessment.now) {
+                format!("Node {id} is full and turns writes away; {MAKE_ROOM}.")
             } else {
-                let full = node.live(now)?.report.full;
-                full.then(|| {
-                    format!("Node {id} is full and turns writes away; trim, delete volumes or add nodes.")
-                })
+                format!("Node {id} has a new disk, with {} left to rebuild.", plural(node.lost(), "replica"))
             };
         };
-        let down = format!("Node {id} has been down for {}", roughly(downtime));
-        let wait = self.policy.repair_wait.saturating_sub(downtime);
-        Some(if node.chunks.is_empty() {
+        let (time, wait) = (roughly(downtime), self.policy.repair_wait.saturating_sub(downtime));
+        let down = format!("Node {id} has been down for {time}");
+        if assessment.is_unknown(id) {
+            format!(
+                "Node {id} has not reported for {time} and may be running; check that it reaches the manager."
+            )
+        } else if node.chunks.is_empty() {
             format!("{down} and holds nothing; start it, or run `parvol node remove {id}`.")
-        } else if !self.can_spare(id, |other| other.live(now).is_some()) {
-            format!("{down}, and no other node can take its {replicas}; start it, or add a node.")
+        } else if let Some(obstacle) = obstacle(id) {
+            format!("{down}, and its {replicas} cannot be rebuilt: {obstacle}.")
         } else if wait.is_zero() || node.record.duty != Duty::Serve {
             format!("{down}; rebuilding its {replicas} elsewhere.")
         } else {
             format!("{down}; its {replicas} will be rebuilt elsewhere in {}.", roughly(wait))
+        }
+    }
+
+    /// The fullest nodes first. One that is full already is a problem instead.
+    fn space_warnings(&self, now: Time) -> Vec<String> {
+        let filling = self.nodes.iter().filter(|(_, node)| !node.is_removed() && !node.is_full(now));
+        let mut filling: Vec<_> =
+            filling.filter_map(|(id, node)| Some((Reverse(node.nearly_full_percent(now)?), id))).collect();
+        filling.sort();
+        abridge(filling.into_iter(), |(Reverse(percent), id)| {
+            format!(
+                "Node {id} has used {percent}% of its space; trim, delete volumes or add nodes before it is full."
+            )
         })
     }
 }
 
-fn abridge(mut sentences: impl Iterator<Item = String>) -> Vec<String> {
-    let mut kept: Vec<_> = sentences.by_ref().take(SENTENCES).collect();
-    match sentences.count() {
+fn is_draining(node: &Node) -> bool {
+    node.record.duty != Duty::Serve && !node.chunks.is_empty()
+}
+
+fn is_troubled(now: Time, node: &Node) -> bool {
+    node.live(now).is_none() || is_draining(node) || node.is_full(now) || node.lost() > 0
+}
+
+/// A sentence for each of the first few subjects, and one that counts the rest.
+fn abridge<T>(mut subjects: impl Iterator<Item = T>, sentence: impl Fn(T) -> String) -> Vec<String> {
+    let mut kept: Vec<_> = subjects.by_ref().take(SENTENCES).map(sentence).collect();
+    match subjects.count() {
         0 => {}
         more => kept.push(format!("... and {more} more of the kind.")),
     }

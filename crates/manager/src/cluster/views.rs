@@ -2,48 +2,51 @@
 
 use parvol_types::{ChunkId, NodeId, Time, VolumeId};
 
-use super::groups::health;
+use super::health::{Assessment, Fault};
 use super::nodes::Node;
 use super::records::Member;
 use super::{Cluster, Rejection};
-use crate::api::{ChunkView, Duty, Health, NodeState, NodeView, VolumeSummary, VolumeView};
+use crate::api::{ChunkView, Health, NodeView, VolumeSummary, VolumeView};
 
 impl Cluster {
     /// Every node that has not been removed.
     pub fn node_views(&self, now: Time) -> Vec<NodeView> {
+        let assessment = Assessment::new(self, now);
         let present = self.nodes.iter().filter(|(_, node)| !node.is_removed());
-        present.map(|(&id, node)| self.view_of(now, id, node)).collect()
+        present.map(|(&id, node)| self.view_of(&assessment, id, node)).collect()
     }
 
     /// One node, removed or not.
     pub fn node_view(&self, now: Time, id: NodeId) -> Result<NodeView, Rejection> {
-        Ok(self.view_of(now, id, self.node(id)?))
+        Ok(self.view_of(&Assessment::new(self, now), id, self.node(id)?))
     }
 
     /// Every volume, by name.
     pub fn volume_summaries(&self, now: Time) -> Vec<VolumeSummary> {
-        self.names.values().map(|&id| self.volume_summary(now, id)).collect()
+        let assessment = Assessment::new(self, now);
+        self.names.values().map(|&id| self.volume_summary(&assessment, id)).collect()
     }
 
     /// One volume and its chunks.
     pub fn volume_view(&self, now: Time, name: &str) -> Result<VolumeView, Rejection> {
-        let id = self.lookup(name)?;
+        let (id, assessment) = (self.lookup(name)?, Assessment::new(self, now));
         let chunks = self.chunks_of(id).map(|(chunk, record)| {
-            let serving = self.serving(now, chunk, record);
+            let (serving, fault) = assessment.chunk(chunk, record);
             ChunkView {
                 index: chunk.index,
+                health: fault.as_ref().map_or(Health::Ok, Fault::health),
                 leader: serving.map(|serving| serving.leader),
                 replicas: nodes_of(&record.target),
                 in_sync: nodes_of(serving.iter().flat_map(|serving| self.in_sync(record, serving.report))),
                 leaving: nodes_of(&record.leaving),
             }
         });
-        Ok(VolumeView { summary: self.volume_summary(now, id), chunks: chunks.collect() })
+        Ok(VolumeView { summary: self.volume_summary(&assessment, id), chunks: chunks.collect() })
     }
 
-    fn volume_summary(&self, now: Time, id: VolumeId) -> VolumeSummary {
+    fn volume_summary(&self, assessment: &Assessment, id: VolumeId) -> VolumeSummary {
         let record = &self.volumes[&id].record;
-        let healths = self.chunks_of(id).map(|(chunk, record)| health(self.serving(now, chunk, record)));
+        let findings = assessment.findings([id]);
         VolumeSummary {
             name: record.name.clone(),
             id,
@@ -51,11 +54,14 @@ impl Cluster {
             chunk_size: record.chunk_bytes,
             epoch: record.epoch,
             owner: record.owner.as_ref().map(|owner| owner.name.clone()),
-            health: healths.max().unwrap_or(Health::Ok),
+            gateway: self.gateway(assessment.now, id).map(|(state, _)| state),
+            health: findings.health(),
+            problems: self.explain(&findings),
         }
     }
 
-    fn view_of(&self, now: Time, id: NodeId, node: &Node) -> NodeView {
+    fn view_of(&self, assessment: &Assessment, id: NodeId, node: &Node) -> NodeView {
+        let now = assessment.now;
         let live = node.live(now);
         let reports = || live.iter().flat_map(|heard| heard.replicas.values());
         let leads = |chunk: ChunkId| {
@@ -64,7 +70,7 @@ impl Cluster {
         };
         NodeView {
             id,
-            state: node.state(now),
+            state: assessment.node_state(id, node),
             location: node.record.location.clone(),
             cell: node.record.cell,
             replicas: node.chunks.len(),
@@ -74,20 +80,8 @@ impl Cluster {
             used_bytes: node.heard.as_ref().map_or(0, |heard| heard.report.used_bytes),
             reserve: node.record.reserve,
             full: node.is_full(now),
+            nearly_full: node.nearly_full_percent(now).is_some(),
             counters: node.heard.as_ref().map(|heard| heard.report.counters).unwrap_or_default(),
-        }
-    }
-}
-
-impl Node {
-    pub fn state(&self, now: Time) -> NodeState {
-        match self.record.duty {
-            Duty::Leave if self.is_removed() => NodeState::Removed,
-            Duty::Leave => NodeState::Removing,
-            Duty::Drain if self.chunks.is_empty() => NodeState::Drained,
-            _ if self.live(now).is_none() => NodeState::Down,
-            Duty::Drain => NodeState::Draining,
-            Duty::Serve => NodeState::Up,
         }
     }
 }

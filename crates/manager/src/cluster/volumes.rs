@@ -3,6 +3,7 @@
 use parvol_types::limits::{
     MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB, MIN_CHUNK_BYTES, SECTOR_BYTES,
 };
+use parvol_types::text::printable;
 use parvol_types::{ChunkId, Epoch, Time, VolumeId};
 
 use super::placement::Placer;
@@ -12,7 +13,7 @@ use crate::api::{Attach, Create, Owner};
 impl Cluster {
     /// The volume with this name.
     pub fn lookup(&self, name: &str) -> Result<VolumeId, Rejection> {
-        self.names.get(name).copied().ok_or_else(|| Rejection::NoSuchVolume(name.to_owned()))
+        self.names.get(name).copied().ok_or_else(|| Rejection::NoSuchVolume(printable(name, MAX_NAME_BYTES)))
     }
 
     /// Makes a volume.
@@ -73,7 +74,7 @@ impl Cluster {
         let id = self.lookup(name)?;
         let record = &self.with_reported_owner(id);
         if request.owner.name.len() > 2 * MAX_NAME_BYTES {
-            return Err(Rejection::BadName);
+            return Err(Rejection::BadOwner);
         }
         self.check_confirmed(id)?;
         match &record.owner {

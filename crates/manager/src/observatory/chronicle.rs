@@ -7,7 +7,7 @@ use parvol_types::NodeId;
 use parvol_types::control::{NodeCounters, NodeReport};
 use parvol_types::limits::RECENT_EVENTS;
 
-use crate::api::{Event, Health, NodeState, Tone};
+use crate::api::{Event, GatewayState, Health, NodeState, Tone};
 use crate::cluster::{Glance, VolumeGlance, plural, roughly};
 
 /// How many nodes or volumes a sentence names.
@@ -79,8 +79,9 @@ impl Chronicle {
             Health::Degraded if was == Health::Ok => {
                 told.push((Tone::Bad, "The cluster is degraded.".into()))
             }
-            Health::Degraded => told.push((Tone::Good, "Every chunk serves again.".into())),
-            Health::Unavailable => told.push((Tone::Bad, "Some chunks have no leader.".into())),
+            Health::Degraded => told.push((Tone::Good, "Every volume is served again.".into())),
+            Health::Unknown => told.push((Tone::Bad, "The cluster's health is unknown.".into())),
+            Health::Unavailable => told.push((Tone::Bad, "Some I/O is not served.".into())),
         }
         told.into_iter().for_each(|(tone, text)| self.tell(unix_millis, tone, text));
     }
@@ -101,9 +102,12 @@ impl Chronicle {
             match (was, state) {
                 _ if was == Some(*state) => {}
                 (None | Some(NodeState::Removed), _) => say(Tone::Good, "joined"),
-                (Some(NodeState::Down), NodeState::Up | NodeState::Draining) => say(Tone::Good, "came back"),
+                (Some(NodeState::Down | NodeState::Unknown), NodeState::Up | NodeState::Draining) => {
+                    say(Tone::Good, "came back")
+                }
                 (_, NodeState::Up) => say(Tone::Plain, "went back to work"),
                 (_, NodeState::Down) => say(Tone::Bad, "went down"),
+                (_, NodeState::Unknown) => say(Tone::Bad, "stopped reporting"),
                 (_, NodeState::Draining) => say(Tone::Plain, "began to drain"),
                 (_, NodeState::Removing) => say(Tone::Plain, "began to leave"),
                 (_, NodeState::Drained) => say(Tone::Good, "finished draining"),
@@ -160,6 +164,17 @@ fn news_of_volumes(before: &Glance, glance: &Glance) -> News {
     }
     let gone = before.volumes.iter().filter(|(id, _)| !glance.volumes.contains_key(id));
     gone.for_each(|(_, volume)| say(volume, "was deleted".into()));
+    for (id, volume) in &glance.volumes {
+        let was = before.volumes.get(id).filter(|was| was.epoch == volume.epoch).and_then(|was| was.gateway);
+        let (tone, what) = match (was, volume.gateway) {
+            (was, is) if was == is => continue,
+            (_, Some(GatewayState::Stalled)) => (Tone::Bad, "stalled"),
+            (_, Some(GatewayState::Silent)) => (Tone::Bad, "stopped reporting"),
+            (Some(GatewayState::Stalled), Some(_)) => (Tone::Good, "resumed"),
+            _ => continue,
+        };
+        news.entry((tone, what.into())).or_default().push(volume.name.clone());
+    }
     news
 }
 

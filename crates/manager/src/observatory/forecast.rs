@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use parvol_types::Time;
 
-use crate::api::Repair;
+use crate::api::{Obstacle, Repair, Status};
 use crate::cluster::Backlog;
 
 /// How far back the pace is judged.
 const MEMORY: Duration = Duration::from_secs(30);
+/// How long the work may stand still before the forecast is withdrawn.
+const STANDSTILL: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct Forecast {
@@ -18,6 +20,36 @@ pub(super) struct Forecast {
     bytes_done: u64,
     /// The glances since, within the memory.
     recent: VecDeque<Pace>,
+    progress: Progress,
+}
+
+/// Tells copies that get closer to their end from those that stand still or keep starting again.
+#[derive(Default)]
+struct Progress {
+    /// The replicas waiting, those moved, and the chunks out of sync. It changes whenever a copy ends.
+    stage: (usize, usize, usize),
+    /// When the stage last changed, or the copies under way last had less left.
+    at: Time,
+    bytes_left: u64,
+    /// The most that those copies have had left in this stage, and what has been sent in it.
+    most_bytes_left: u64,
+    bytes_sent: u64,
+}
+
+impl Progress {
+    fn observe(&mut self, now: Time, stage: (usize, usize, usize), bytes_left: u64, bytes_sent: u64) {
+        if stage != self.stage {
+            *self = Self { stage, at: now, ..Self::default() };
+        } else {
+            self.bytes_sent = self.bytes_sent.saturating_add(bytes_sent);
+        }
+        // Sending twice what there was to send, with no copy ending, means that copies start again.
+        let repeats = self.bytes_sent > self.most_bytes_left.saturating_mul(2);
+        if bytes_left < self.bytes_left && !repeats {
+            self.at = now;
+        }
+        (self.bytes_left, self.most_bytes_left) = (bytes_left, self.most_bytes_left.max(bytes_left));
+    }
 }
 
 struct Pace {
@@ -32,18 +64,21 @@ impl Forecast {
         &mut self,
         now: Time,
         backlog: Backlog,
-        copy_bytes_left: u64,
+        status: &Status,
         bytes_per_second: u64,
     ) -> Option<(usize, Duration)> {
+        let copy_bytes_left = status.copy_bytes_left;
         if backlog.replicas == 0 && copy_bytes_left == 0 {
             let (since, before) = std::mem::replace(&mut self.rested, (now, backlog.moved));
             self.recent.clear();
-            self.bytes_done = 0;
+            (self.bytes_done, self.progress) = (0, Progress { at: now, ..Progress::default() });
             return (backlog.moved > before).then(|| (backlog.moved - before, now - since));
         }
         let elapsed = now - self.recent.back().map_or(self.rested.0, |pace| pace.at);
-        self.bytes_done =
-            self.bytes_done.saturating_add((bytes_per_second as f64 * elapsed.as_secs_f64()) as u64);
+        let bytes_sent = (bytes_per_second as f64 * elapsed.as_secs_f64()) as u64;
+        self.bytes_done = self.bytes_done.saturating_add(bytes_sent);
+        let stage = (backlog.replicas, backlog.moved, status.chunks.degraded);
+        self.progress.observe(now, stage, copy_bytes_left, bytes_sent);
         self.recent.retain(|pace| now - pace.at <= MEMORY);
         self.recent.push_back(Pace { at: now, moved: backlog.moved, bytes_per_second });
         None
@@ -65,13 +100,17 @@ impl Forecast {
             (now - first.at).as_secs_f64() * backlog.replicas as f64 / (backlog.moved - first.moved) as f64
         });
         let by_bytes = (bytes_per_second > 0).then(|| bytes_left as f64 / bytes_per_second as f64);
+        let stands_still = now - self.progress.at >= STANDSTILL;
+        let blocked = backlog.blocked.or(stands_still.then_some(Obstacle::NoProgress));
+        let seconds_left = by_bytes.or(by_count).filter(|_| blocked.is_none());
         Some(Repair {
             replicas_done: backlog.moved.saturating_sub(self.rested.1),
             replicas_left: backlog.replicas,
             bytes_done: self.bytes_done,
             bytes_left,
             bytes_per_second,
-            seconds_left: by_bytes.or(by_count).map(|seconds| seconds.ceil() as u64),
+            seconds_left: seconds_left.map(|seconds| seconds.ceil() as u64),
+            blocked,
         })
     }
 }

@@ -7,7 +7,6 @@ mod forecast;
 mod rates;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use parvol_types::limits::HISTORY_SECONDS;
 use parvol_types::meters::VolumeMeters;
@@ -16,15 +15,8 @@ use parvol_types::{NodeId, Time, VolumeId};
 use self::chronicle::Chronicle;
 use self::forecast::Forecast;
 use self::rates::{Flow, Gauge};
-use crate::api::{
-    GatewayReport, HEARTBEAT, NodeRow, NodeView, Overview, Sample, Status, VolumeRow, VolumeSummary,
-};
-use crate::cluster::{Backlog, Glance};
-
-/// A gateway that is silent for this long is taken to have no traffic.
-const SILENCE: Duration = HEARTBEAT.saturating_mul(4);
-/// A request that has waited this long is worth a sentence in the status.
-const STALL: Duration = Duration::from_secs(2);
+use crate::api::{GatewayReport, NodeRow, NodeView, Overview, Sample, Status, VolumeRow, VolumeSummary};
+use crate::cluster::{Backlog, GATEWAY_SILENCE, Glance};
 
 /// What one manager has seen in its tenure.
 #[derive(Default)]
@@ -58,7 +50,8 @@ impl Observatory {
 
     /// Takes in a glance, about once a second. The status need only be as new as the last change.
     pub fn observe(&mut self, now: Time, unix_millis: u64, glance: Glance, status: &Status) {
-        self.gateways.retain(|id, gateway| now - gateway.heard < SILENCE && glance.volumes.contains_key(id));
+        self.gateways
+            .retain(|id, gateway| now - gateway.heard < GATEWAY_SILENCE && glance.volumes.contains_key(id));
         for (&id, (_, report)) in &glance.nodes {
             let Some(report) = report else {
                 self.nodes.remove(&id);
@@ -85,26 +78,14 @@ impl Observatory {
             copy_bytes_per_second: copies.bytes_per_second,
         });
 
-        let finished =
-            self.forecast.observe(now, glance.backlog, status.copy_bytes_left, copies.bytes_per_second);
+        let finished = self.forecast.observe(now, glance.backlog, status, copies.bytes_per_second);
         self.chronicle.observe(unix_millis, &self.last, &glance, status.health, finished);
         self.last = glance;
     }
 
-    /// Adds what only watching can tell: how long repair will take, and which volumes are kept waiting.
+    /// Adds what only watching can tell: how long repair will take.
     pub fn annotate(&self, now: Time, backlog: Backlog, status: &mut Status) {
         status.repair = self.forecast.repair(now, backlog, status.copy_bytes_left);
-        let waits = self.gateway_meters().map(|(name, meters)| (meters.oldest_wait, name));
-        let stalled: Vec<_> = waits.filter(|(wait, _)| *wait >= STALL).collect();
-        if let Some((wait, name)) = stalled.iter().max() {
-            let others = match stalled.len() - 1 {
-                0 => String::new(),
-                more => format!(", and I/O waits on {more} more"),
-            };
-            status
-                .problems
-                .push(format!("A request to volume {name} has waited {}s{others}.", wait.as_secs()));
-        }
     }
 
     /// Each gateway's last report, by the name of its volume.

@@ -55,7 +55,9 @@ pub(super) fn keep(tenure: &Tenure) {
             continue;
         }
         let (now, stirs, glance) = tenure.read(|cluster, now| (now, cluster.stirs(), cluster.glance(now)));
-        let edition = (stirs, glance.nodes.values().filter(|(_, report)| report.is_some()).count());
+        let nodes = glance.nodes.values().map(|(state, report)| (*state, report.as_ref().map(|it| it.full)));
+        let gateways = glance.volumes.values().map(|volume| volume.gateway);
+        let edition = (stirs, Vec::from_iter(nodes), Vec::from_iter(gateways));
         let start = Instant::now();
         walked.take_if(|(known, _)| *known != edition && start >= walk_after);
         let (_, status) = walked.get_or_insert_with(|| {

@@ -18,6 +18,8 @@ pub const REPAIR_WAIT: Duration = Duration::from_secs(60);
 
 pub struct Node {
     pub up: bool,
+    /// Whether it serves its groups and cannot reach the manager.
+    pub cut_off: bool,
     pub suspect: bool,
     /// Whether it says that it is full whatever it holds.
     pub full: bool,
@@ -147,6 +149,7 @@ impl World {
         let (reporter, obeyed) = (Reporter::new(location.clone(), Incarnation(1)), Default::default());
         let node = Node {
             up: true,
+            cut_off: false,
             suspect: false,
             full: false,
             reserve_released: false,
@@ -233,7 +236,8 @@ impl World {
 
     /// Nodes obey and report, and the manager plans all that it can. Gives whether it changed anything.
     pub fn round(&mut self) -> bool {
-        let up: Vec<_> = self.nodes.iter().filter(|(_, node)| node.up).map(|(&id, _)| id).collect();
+        let up: Vec<_> =
+            self.nodes.iter().filter(|(_, node)| node.up && !node.cut_off).map(|(&id, _)| id).collect();
         up.iter().for_each(|&id| self.obey(id));
         let written: Vec<_> =
             self.groups.iter().filter(|(_, group)| group.data_bytes > 0).map(|(&chunk, _)| chunk).collect();
@@ -368,6 +372,8 @@ impl World {
         (beat.report.used_bytes, beat.report.room_bytes) = (node.used_bytes(), node.room_bytes());
         (beat.report.reserve_bytes, beat.report.full) = (node.reserve_bytes(), node.room_bytes() == 0);
         beat.report.version.revision = node.obeyed.1;
+        beat.report.reachable_peers =
+            self.nodes.iter().filter(|(_, node)| node.up).map(|(&id, _)| id).collect();
         for (&chunk, held) in &node.disk.replicas {
             let (reached, in_sync) = (&self.groups[&chunk].reached, self.in_sync(chunk));
             let leader =

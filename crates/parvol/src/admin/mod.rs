@@ -1,5 +1,6 @@
 //! The commands that ask a manager something and print its answer.
 
+mod detach;
 mod nodes;
 mod status;
 mod top;

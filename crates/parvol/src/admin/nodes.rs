@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use parvol_manager::api::{Duty, NodeState, Reserve};
+use parvol_manager::api::{Duty, NodeState, NodeView, Reserve};
 use parvol_types::NodeId;
 use serde_json::json;
 
@@ -16,15 +16,23 @@ use crate::size::Size;
 /// After this long without progress, the cluster's problems are shown.
 const STUCK: Duration = Duration::from_secs(15);
 
+/// A node's state, and whether it is short of space.
+pub fn state(node: &NodeView) -> String {
+    let space = match (node.full, node.nearly_full) {
+        (true, _) => ", full",
+        (false, true) => ", nearly full",
+        (false, false) => "",
+    };
+    word(node.state) + space + if node.reserve == Reserve::Released { ", reserve released" } else { "" }
+}
+
 impl Admin {
     pub fn list_nodes(&self) -> Result<()> {
         report(self.json, &self.managers.nodes()?, |nodes| {
             let rows = nodes.iter().map(|node| {
                 [
                     node.id.to_string(),
-                    word(node.state)
-                        + if node.full { ", full" } else { "" }
-                        + if node.reserve == Reserve::Released { ", reserve released" } else { "" },
+                    state(node),
                     node.location.address.to_string(),
                     node.location.host.clone(),
                     list(&node.location.rack),

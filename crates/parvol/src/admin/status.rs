@@ -8,7 +8,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use parvol_manager::api::{Health, Repair, Status};
 
 use super::{Admin, dashboard};
-use crate::output::{report, word};
+use crate::output::{report, with_sentences, word};
 use crate::size::Size;
 
 const POLL: Duration = Duration::from_millis(250);
@@ -67,6 +67,9 @@ pub fn forecast(repair: Repair) -> String {
     let [left, pace] = [repair.bytes_left, repair.bytes_per_second].map(|bytes| Size(bytes).roughly());
     // Nobody believes the seconds of an estimate of ten minutes.
     let rounded = |seconds: u64| if seconds < 600 { seconds.max(1) } else { seconds / 60 * 60 };
+    if let Some(obstacle) = repair.blocked {
+        return format!("blocked, because {obstacle}");
+    }
     match repair.seconds_left.map(|seconds| humantime::format_duration(Duration::from_secs(rounded(seconds))))
     {
         None => format!("{left} to copy, with no progress to judge the time by"),
@@ -78,21 +81,22 @@ pub fn forecast(repair: Repair) -> String {
 fn describe(status: &Status) -> String {
     let Status { chunks, nodes, .. } = status;
     let [used, capacity] = [status.used_bytes, status.capacity_bytes].map(|bytes| Size(bytes).roughly());
+    let unknown = |count| if count > 0 { format!(", {count} unknown") } else { String::new() };
     let mut lines = vec![
         format!("health     {}", word(status.health)),
-        format!("nodes      {} up, {} down", nodes.up, nodes.down),
+        format!("nodes      {} up, {} down{}", nodes.up, nodes.down, unknown(nodes.unknown)),
         format!("volumes    {}", status.volumes),
         format!(
-            "chunks     {}, of which {} degraded and {} leaderless",
-            chunks.total, chunks.degraded, chunks.leaderless
+            "chunks     {}, of which {} degraded, {} leaderless{}",
+            chunks.total,
+            chunks.degraded,
+            chunks.leaderless,
+            unknown(chunks.unknown)
         ),
         format!("space      {used} used of {capacity}"),
     ];
     lines.extend(status.repair.map(|repair| format!("repair     {}", progress(repair))));
     lines.push(format!("dashboard  {}", dashboard(status)));
-    if !status.problems.is_empty() {
-        lines.push(String::new());
-        lines.extend(status.problems.iter().cloned());
-    }
-    lines.join("\n")
+    let warnings = status.warnings.iter().map(|warning| format!("Warning: {warning}"));
+    with_sentences(lines.join("\n"), status.problems.iter().cloned().chain(warnings))
 }

@@ -7,7 +7,7 @@ use std::thread;
 use anyhow::Result;
 use parvol_manager::api::{HEARTBEAT, NodeRow, NodeState, Overview, Rate, VolumeRow};
 
-use super::{Admin, status};
+use super::{Admin, nodes, status};
 use crate::output::{report, table, word};
 use crate::size::Size;
 
@@ -45,7 +45,9 @@ fn screen(overview: &Overview, rows: usize) -> String {
     let traffic = |writes: &Rate, reads: &Rate| writes.per_second.saturating_add(reads.per_second);
     let (mut volumes, mut nodes) = (Vec::from_iter(&overview.volumes), Vec::from_iter(&overview.nodes));
     volumes.sort_by_key(|row| Reverse((row.volume.health, traffic(&row.writes, &row.reads))));
-    nodes.sort_by_key(|row| Reverse((row.node.state != NodeState::Up, traffic(&row.writes, &row.reads))));
+    nodes.sort_by_key(|row| {
+        Reverse((row.node.state != NodeState::Up, row.node.full, traffic(&row.writes, &row.reads)))
+    });
     volumes.truncate(rows.saturating_sub(nodes.len()).max(rows / 2));
     nodes.truncate(rows - volumes.len());
 
@@ -89,7 +91,7 @@ fn volume_cells(row: &VolumeRow) -> [String; 9] {
 fn node_cells(row: &NodeRow) -> [String; 9] {
     [
         row.node.id.to_string(),
-        word(row.node.state),
+        nodes::state(&row.node),
         row.writes.per_second.to_string(),
         time(row.writes.p99_micros),
         row.reads.per_second.to_string(),

@@ -5,11 +5,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use parvol_manager::api::{Create, Health, VolumeSummary, VolumeView};
+use parvol_manager::api::{Create, VolumeSummary, VolumeView};
 use serde_json::json;
 
 use super::Admin;
-use crate::output::{list, report, table, word};
+use crate::output::{list, report, table, with_sentences, word};
 use crate::size::Size;
 
 /// How long a command that makes chunks waits for them to elect their first leaders.
@@ -39,17 +39,22 @@ impl Admin {
     }
 
     pub fn list_volumes(&self) -> Result<()> {
-        report(self.json, &self.managers.volumes()?, |volumes| summaries(volumes))
+        report(self.json, &self.managers.volumes()?, |volumes| {
+            with_sentences(summaries(volumes), volumes.iter().filter_map(|it| it.problems.first().cloned()))
+        })
     }
 
     pub fn show(&self, name: &str) -> Result<()> {
         report(self.json, &self.managers.volume(name)?, |volume| {
             let rows = volume.chunks.iter().map(|chunk| {
                 let index = chunk.index.to_string();
-                [index, list(chunk.leader), list(&chunk.replicas), list(&chunk.in_sync), list(&chunk.leaving)]
+                let [replicas, in_sync, leaving] =
+                    [&chunk.replicas, &chunk.in_sync, &chunk.leaving].map(list);
+                [index, list(chunk.leader), replicas, in_sync, leaving, word(chunk.health)]
             });
-            let chunks = table(["CHUNK", "LEADER", "REPLICAS", "IN SYNC", "LEAVING"], rows);
-            format!("{}\n\n{chunks}", summaries(std::slice::from_ref(&volume.summary)))
+            let chunks = table(["CHUNK", "LEADER", "REPLICAS", "IN SYNC", "LEAVING", "HEALTH"], rows);
+            let summary = summaries(std::slice::from_ref(&volume.summary));
+            format!("{}\n\n{chunks}", with_sentences(summary, volume.summary.problems.clone()))
         })
     }
 
@@ -58,7 +63,7 @@ impl Admin {
         let deadline = Instant::now() + FIRST_ELECTIONS;
         loop {
             let volume = self.managers.volume(name)?;
-            if volume.summary.health != Health::Unavailable || Instant::now() >= deadline {
+            if volume.chunks.iter().all(|chunk| chunk.leader.is_some()) || Instant::now() >= deadline {
                 return Ok(volume);
             }
             thread::sleep(Duration::from_millis(10));

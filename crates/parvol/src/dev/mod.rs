@@ -116,7 +116,7 @@ impl Launcher {
             match (self.processes.check(name), known.map(|node| node.state)) {
                 (Err(failure), None) => return Err(failure),
                 (Err(failure), Some(_)) => failures.push(failure),
-                (Ok(()), None | Some(NodeState::Down)) => {
+                (Ok(()), None | Some(NodeState::Down | NodeState::Unknown)) => {
                     return Ok(Some(format!("{name} does not report; see {name}.log")));
                 }
                 (Ok(()), Some(_)) => {}
@@ -132,7 +132,8 @@ impl Launcher {
     fn await_leaders(&mut self) -> Result<()> {
         let (mut fewest, mut progressed) = (usize::MAX, Instant::now());
         self.until(NODE_START, |launcher| {
-            let leaderless = launcher.managers.status().map_or(usize::MAX, |status| status.chunks.leaderless);
+            let chunks = launcher.managers.status().map(|status| status.chunks);
+            let leaderless = chunks.map_or(usize::MAX, |chunks| chunks.leaderless + chunks.unknown);
             if leaderless < fewest {
                 (fewest, progressed) = (leaderless, Instant::now());
             }

@@ -20,6 +20,8 @@ pub enum News {
     Renewed(Credential, Box<Grant>),
     Deleted,
     Measure(SyncSender<GatewayReport>),
+    /// Check the health of the next chunk in turn, and of this one, which the manager cannot see.
+    CheckHealth(Option<u32>),
     Stop,
 }
 

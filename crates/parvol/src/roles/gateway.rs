@@ -62,6 +62,8 @@ struct Session<'a> {
     state: State,
     /// The chunks that the operator was last told of, and when to look again.
     awaited: (Vec<u32>, Time),
+    /// The chunk whose turn it last was for a health check.
+    checked_chunk: u32,
     stop_by: Option<Time>,
 }
 
@@ -134,6 +136,7 @@ pub fn serve(
             began: now(),
             state,
             awaited,
+            checked_chunk: 0,
             stop_by: None,
         }
         .serve()
@@ -205,7 +208,14 @@ impl Session<'_> {
             News::Deleted => bail!("volume {} has been deleted", self.options.name),
             News::Measure(reply) => {
                 let meters = self.gateway.volume().meters(now);
-                reply.send(GatewayReport { epoch: self.epoch, uptime: now - self.began, meters }).ok();
+                let (uptime, broken) = (now - self.began, matches!(self.state, State::Broken { .. }));
+                reply.send(GatewayReport { epoch: self.epoch, uptime, broken, meters }).ok();
+            }
+            News::CheckHealth(unseen_chunk) => {
+                let volume = self.gateway.volume_mut();
+                self.checked_chunk = (self.checked_chunk + 1) % volume.layout().chunks.len() as u32;
+                let chunks = unseen_chunk.into_iter().chain([self.checked_chunk]);
+                chunks.for_each(|chunk| volume.check_health(chunk));
             }
             News::Stop => {
                 self.reactor.net().stop_listening();

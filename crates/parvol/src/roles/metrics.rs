@@ -37,13 +37,15 @@ pub fn export(
     Ok(parvol_manager::server::export(listener, credential.cloned(), measure)?)
 }
 
-/// Reports for a gateway each second, until its event loop has gone. The next report makes up for a lost one.
+/// Reports for a gateway and has it check chunks each second, until its event loop has gone.
+/// The next report makes up for a lost one.
 pub fn report(mut managers: Managers, volume: VolumeId, mailbox: &Mailbox<News>) {
     while let Some(report) = ask::<_, GatewayReport>(mailbox, News::Measure) {
         if let Some(renewed) = managers.credential().and_then(Credential::renewed) {
             managers = managers.with_credential(Some(renewed));
         }
-        managers.report(volume, &report).ok();
+        let unseen_chunk = managers.report(volume, &report).ok().flatten();
+        mailbox.send(News::CheckHealth(unseen_chunk));
         thread::sleep(HEARTBEAT);
     }
 }

@@ -46,7 +46,10 @@ fn six_hundred_nodes_fit_on_one_screen_and_each_can_be_found() {
     browser.wait_for("#key", "21 down");
     browser.wait_for("#problems", "All 20 nodes of rack-8 are down");
     browser.wait_for("#events", "more went down.");
-    wait_until("every leader has reported", || fleet.managers.status().unwrap().chunks.leaderless < 400);
+    wait_until("every leader has reported", || {
+        let chunks = fleet.managers.status().unwrap().chunks;
+        chunks.leaderless + chunks.unknown < 400
+    });
     wait_until("latencies are plotted", || browser.count("#latency .trace") >= 3);
     assert_eq!((browser.count(".rack"), browser.count(".node")), (30, NODES.into()));
     assert!(browser.evaluate("document.querySelector('#racks').offsetHeight").as_u64() < Some(500));

@@ -93,8 +93,7 @@ impl Fleet {
         let owner = if number == 123 { MARKUP.into() } else { format!("process 812 on sql-{number:03}") };
         let request = Attach { owner: Owner { name: owner, token: number }, force: false };
         let attachment = self.managers.attach(&name, &request).unwrap();
-        let report =
-            GatewayReport { epoch: attachment.epoch, uptime: Duration::ZERO, meters: Default::default() };
+        let report = GatewayReport { epoch: attachment.epoch, ..GatewayReport::default() };
         (attachment.layout.volume, report)
     }
 

@@ -8,6 +8,7 @@ mod harness;
 mod browser;
 mod dashboard;
 mod fleet;
+mod health;
 mod prometheus;
 mod recipes;
 mod terminal;

@@ -5,8 +5,11 @@ import { bar, byId, bytes, clock, count, make, micros, roughly, whole } from "./
 import { linear, logarithmic, plot } from "./plot.js";
 
 const MOST_ROWS = 50;
-const STALL_MICROS = 2e6;
-const HEADLINES = { ok: "Healthy", degraded: "Degraded", unavailable: "Unavailable" };
+// From best to worst.
+const HEADLINES = { ok: "Healthy", degraded: "Degraded", unknown: "Unknown", unavailable: "Unavailable" };
+const OBSTACLES = {
+  no_majority: "no majority", no_eligible_node: "no eligible node", no_room: "no room", no_progress: "no progress",
+};
 
 const plots = [
   plot(byId("latency"), logarithmic, micros, {
@@ -30,31 +33,35 @@ let volumes = [];
 function showFigures({ status, history }) {
   const { nodes, chunks } = status;
   const { writes } = history.at(-1) ?? { writes: { per_second: 0, bytes_per_second: 0 } };
-  const ailing = [["leaderless", chunks.leaderless], ["degraded", chunks.degraded]].filter(([, many]) => many);
+  const counted = (counts, ...kinds) =>
+    kinds.filter(kind => counts[kind]).map(kind => `${whole(counts[kind])} ${kind}`).join(", ");
+  const [missing, ailing] = [counted(nodes, "down", "unknown"), counted(chunks, "leaderless", "unknown", "degraded")];
   const figures = [
     ["Write p99", micros(writes.p99_micros), `median ${micros(writes.p50_micros)}`],
     ["Writes a second", whole(writes.per_second), `${bytes(writes.bytes_per_second)}/s`],
-    ["Nodes up", `${nodes.up} of ${nodes.total}`, nodes.down ? `${nodes.down} down` : "none down", nodes.down && "degraded"],
-    ["Chunks in sync", whole(chunks.total - chunks.degraded - chunks.leaderless),
-      ailing.map(([what, many]) => `${whole(many)} ${what}`).join(", ") || "all of them", ailing.length && status.health],
+    ["Nodes up", `${nodes.up} of ${nodes.total}`, missing || "none down", missing && "degraded"],
+    ["Chunks in sync", whole(chunks.total - chunks.degraded - chunks.leaderless - chunks.unknown),
+      ailing || "all of them", ailing && status.health],
     ["Volumes", whole(status.volumes), `${volumes.filter(row => row.volume.owner).length} attached`],
-    ["Space used", bytes(status.used_bytes), `of ${bytes(status.capacity_bytes)}`],
+    ["Space used", bytes(status.used_bytes), `of ${bytes(status.capacity_bytes)}`, status.warnings.length && "warning"],
   ];
   byId("figures").replaceChildren(...figures.map(([name, value, note, tone]) =>
     make("div", `card ${tone || ""}`, make("div", "faint", name), make("strong", "", value), make("div", "faint", note))));
 }
 
-function showTrouble({ health, problems, repair }) {
-  byId("trouble").hidden = !problems.length && !repair;
-  byId("trouble").className = `card ${health}`;
-  byId("problems").replaceChildren(...problems.map(problem => make("li", "", problem)));
+function showTrouble({ health, problems, warnings, repair }) {
+  byId("trouble").hidden = !problems.length && !warnings.length && !repair;
+  byId("trouble").className = `card ${health == "ok" && warnings.length ? "warning" : health}`;
+  byId("problems").replaceChildren(
+    ...problems.map(problem => make("li", "", problem)), ...warnings.map(warning => make("li", "warning", warning)));
   byId("repair").replaceChildren(...(repair ? progress(repair) : []));
 }
 
-function progress({ replicas_done, replicas_left, bytes_done, bytes_left, bytes_per_second, seconds_left }) {
+function progress({ replicas_done, replicas_left, bytes_done, bytes_left, bytes_per_second, seconds_left, blocked }) {
   const total = replicas_done + replicas_left;
   const title = total ? `Repair: ${whole(replicas_done)} of ${whole(total)} replicas` : "Catching up";
-  const left = seconds_left == null ? "no progress to judge by" : `about ${roughly(seconds_left)} left`;
+  const left = blocked ? `blocked: ${OBSTACLES[blocked]}`
+    : seconds_left == null ? "no progress to judge by" : `about ${roughly(seconds_left)} left`;
   return [
     make("div", "spread", make("b", "", title), left),
     bar(bytes_done ? bytes_done / (bytes_done + bytes_left) : replicas_done / total),
@@ -64,16 +71,15 @@ function progress({ replicas_done, replicas_left, bytes_done, bytes_left, bytes_
 
 function showVolumes() {
   const sought = byId("find-volume").value.trim();
-  const isStalled = row => row.oldest_wait_micros >= STALL_MICROS;
-  const gravity = row => (isStalled(row) ? 3 : Object.keys(HEADLINES).indexOf(row.volume.health));
+  const gravity = row => Object.keys(HEADLINES).indexOf(row.volume.health);
   const traffic = row => row.writes.per_second + row.reads.per_second;
   const found = volumes.filter(({ volume }) => volume.name.includes(sought) || volume.owner?.includes(sought));
   found.sort((a, b) => gravity(b) - gravity(a) || traffic(b) - traffic(a));
   const rows = found.slice(0, MOST_ROWS).map(row => {
     const { volume, writes, reads } = row;
-    const health = isStalled(row)
-      ? make("span", "dot bad", `waiting ${micros(row.oldest_wait_micros)}`)
-      : make("span", `dot ${volume.health}`, volume.health);
+    const cause = volume.gateway && volume.gateway != "serving" ? make("span", "faint", ` (${volume.gateway})`) : "";
+    const health = make("span", `dot ${volume.health}`, volume.health, cause);
+    health.title = volume.problems.join("\n");
     const cells = [
       make("b", "", volume.name), health, make("span", "faint", volume.owner ?? "not attached"), bytes(volume.size),
       whole(writes.per_second), micros(writes.p99_micros), whole(reads.per_second), micros(reads.p99_micros),

@@ -11,7 +11,7 @@ const SHADES = {
   "copying": row => row.copy_bytes_per_second,
 };
 
-const stateOf = ({ node }) => (node.full && node.state == "up" ? "full" : node.state);
+const stateOf = ({ node }) => (node.state != "up" ? node.state : node.full ? "full" : node.nearly_full ? "nearly-full" : "up");
 const rackOf = ({ node }) => node.rack ?? "no rack";
 
 // The buttons outlive a refresh, so that none vanishes under the pointer or loses the focus.

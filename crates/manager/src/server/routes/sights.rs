@@ -81,7 +81,7 @@ async fn metrics(State(manager): State<Arc<Manager>>, Query(scope): Query<Scope>
         page.cluster = Some(ClusterFigures {
             status: describe(&manager, tenure),
             nodes: nodes.map(|(id, (state, _))| (id.to_string(), state)).collect(),
-            volumes: volumes.into_iter().map(|volume| (volume.name, volume.health)).collect(),
+            volumes: volumes.into_iter().map(|volume| (volume.name.clone(), volume)).collect(),
             decisions: lock(&tenure.watch.decisions).clone(),
             first_expiry: expiry.and_then(|at| at.duration_since(UNIX_EPOCH).ok()).map(|at| at.as_secs()),
         });

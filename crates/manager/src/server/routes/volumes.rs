@@ -83,7 +83,13 @@ async fn attach(
     let attach = move |tenure: &Tenure| {
         let mut attachment = tenure.decide(
             |cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.attach(&name, &request)),
-            |cluster, now| cluster.attachment(now, cluster.lookup(&name)?),
+            |cluster, now| {
+                let attachment = cluster.attachment(now, cluster.lookup(&name)?)?;
+                // The request is the new owner's first sign of life.
+                let report = GatewayReport { epoch: attachment.epoch, ..GatewayReport::default() };
+                cluster.hear_gateway(now, attachment.layout.volume, &report);
+                Ok(attachment)
+            },
         )?;
         let volume = VolumeKey { cluster: attachment.layout.cluster, volume: attachment.layout.volume };
         attachment.grant = grant(&manager, &caller, volume, attachment.epoch);
@@ -150,6 +156,8 @@ async fn layout(
 }
 
 /// Report an attachment's measurements, in postcard
+///
+/// The answer may name a chunk whose health the gateway should check.
 #[utoipa::path(post, path = "/v1/layouts/{volume}/report", tag = "gateways", params(("volume" = VolumeId, Path)),
     request_body(content_type = "application/octet-stream"),
     responses((status = OK, content_type = "application/octet-stream")))]
@@ -161,9 +169,9 @@ async fn report(
 ) -> Answer {
     caller.check_volume(active.0.seat.cluster, volume)?;
     let Some(report) = unpack::<GatewayReport>(&body) else { return Ok(garbled()) };
-    let (now, epoch) = active.0.read(|cluster, now| (now, cluster.latest_epoch(volume)));
-    if epoch == Some(report.epoch) {
+    let (now, is_owner) = active.0.update(|cluster, now| (now, cluster.hear_gateway(now, volume, &report)));
+    if is_owner {
         lock(&active.0.watch.observatory).hear(now, volume, report);
     }
-    pack(())
+    pack(active.0.read(|cluster, now| cluster.unseen_chunk(now, volume)))
 }

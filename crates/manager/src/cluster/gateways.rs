@@ -1,0 +1,101 @@
+//! What each volume's owner says of its I/O. Only the gateway knows whether requests are answered.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parvol_types::{Epoch, Time, VolumeId};
+
+use super::Cluster;
+use crate::api::{GatewayReport, GatewayState, HEARTBEAT};
+
+/// A gateway that has not reported for this long is silent.
+pub const GATEWAY_SILENCE: Duration = HEARTBEAT.saturating_mul(4);
+/// A request that has waited this long is slow. One that has been the oldest for this long is stalled:
+/// in a long queue that moves, the oldest request keeps changing.
+const STALL: Duration = Duration::from_secs(2);
+/// How long a failed request counts. It exceeds [`STALL`], so a client that keeps retrying a request
+/// that keeps timing out is at every moment either failing or slow.
+const FAILURE_COUNTS: Duration = Duration::from_secs(3);
+
+/// The reports of each volume's latest owner.
+#[derive(Debug, Default)]
+pub(super) struct Gateways(BTreeMap<VolumeId, Reported>);
+
+#[derive(Debug)]
+struct Reported {
+    epoch: Epoch,
+    at: Time,
+    broken: bool,
+    failures: u64,
+    failed_at: Option<Time>,
+    oldest_wait: Duration,
+    /// When the oldest request was made. This and the next are by the gateway's clock.
+    oldest_made: Duration,
+    /// When that request was first reported as the oldest.
+    oldest_since: Duration,
+    stalled: bool,
+}
+
+impl Gateways {
+    fn hear(&mut self, now: Time, volume: VolumeId, report: &GatewayReport) {
+        let GatewayReport { epoch, uptime, broken, ref meters } = *report;
+        let before = self.0.get(&volume).filter(|before| before.epoch == epoch);
+        let oldest_made = uptime.saturating_sub(meters.oldest_wait);
+        let unmoved = before.filter(|before| before.oldest_made == oldest_made);
+        let oldest_since = unmoved.map_or(uptime, |before| before.oldest_since);
+        let failed =
+            |before: &Reported| (meters.failures > before.failures).then_some(now).or(before.failed_at);
+        let reported = Reported {
+            epoch,
+            at: now,
+            broken,
+            failures: meters.failures,
+            failed_at: before.and_then(failed),
+            oldest_wait: meters.oldest_wait,
+            oldest_made,
+            oldest_since,
+            stalled: uptime.saturating_sub(oldest_since) >= STALL,
+        };
+        self.0.insert(volume, reported);
+    }
+
+    pub fn forget(&mut self, volume: VolumeId) {
+        self.0.remove(&volume);
+    }
+}
+
+impl Cluster {
+    /// Takes in a gateway's report, and gives whether it is from the volume's latest owner.
+    pub fn hear_gateway(&mut self, now: Time, volume: VolumeId, report: &GatewayReport) -> bool {
+        let is_latest = self.latest_epoch(volume) == Some(report.epoch);
+        if is_latest {
+            self.gateways.hear(now, volume, report);
+        }
+        is_latest
+    }
+
+    /// The state of the volume's owner, if it has one, and for how long it has been silent or its oldest
+    /// request has waited.
+    pub(super) fn gateway(&self, now: Time, volume: VolumeId) -> Option<(GatewayState, Duration)> {
+        let record = &self.volumes[&volume].record;
+        record.owner.as_ref()?;
+        let Some(last) = self.gateways.0.get(&volume).filter(|last| last.epoch == record.epoch) else {
+            return Some((GatewayState::Silent, now - self.started));
+        };
+        if now - last.at >= GATEWAY_SILENCE {
+            return Some((GatewayState::Silent, now - last.at));
+        }
+        let state = if last.broken {
+            GatewayState::Broken
+        } else if last.stalled {
+            GatewayState::Stalled
+        } else if last.failed_at.is_some_and(|at| now - at < FAILURE_COUNTS) {
+            GatewayState::Failing
+        } else if last.oldest_wait >= STALL {
+            GatewayState::Slow
+        } else {
+            GatewayState::Serving
+        };
+        Some((state, last.oldest_wait))
+    }
+}

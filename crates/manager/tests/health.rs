@@ -1,0 +1,167 @@
+//! C18: what each view says, for each combination of reports.
+
+mod world;
+
+use std::time::Duration;
+
+use parvol_manager::api::{Attach, GatewayReport, Health, NodeState, Obstacle, Owner};
+use parvol_manager::cluster::Rejection;
+use parvol_manager::metrics::Page;
+use parvol_types::NodeId;
+use parvol_types::limits::GIB;
+use parvol_types::meters::VolumeMeters;
+use serde_json::json;
+use world::{REPAIR_WAIT, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn with_volume(nodes: u32, chunks: u64) -> World {
+    let mut world = World::new(nodes);
+    world.create("db", chunks).unwrap();
+    world.settle();
+    world
+}
+
+fn attached(nodes: u32, chunks: u64) -> World {
+    let mut world = with_volume(nodes, chunks);
+    let request = Attach { owner: Owner { name: "sql-1".into(), token: 1 }, force: false };
+    world.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
+    report_for(&mut world, 1, |_| VolumeMeters::default());
+    world
+}
+
+/// The owner reports each second. `meters` is given how long it has done so.
+fn report_for(world: &mut World, seconds: u32, meters: impl Fn(Duration) -> VolumeMeters) {
+    let id = world.cluster.lookup("db").unwrap();
+    for second in 1..=seconds {
+        world.pass(SECOND);
+        let (epoch, uptime) = (world.cluster.latest_epoch(id).unwrap(), world.now - Default::default());
+        let report = GatewayReport { epoch, uptime, broken: false, meters: meters(second * SECOND) };
+        assert!(world.cluster.hear_gateway(world.now, id, &report));
+    }
+}
+
+fn waiting(oldest_wait: Duration) -> VolumeMeters {
+    VolumeMeters { oldest_wait, ..VolumeMeters::default() }
+}
+
+/// Every view must give this health, and the status these words.
+#[track_caller]
+fn assert_health(world: &World, health: Health, words: &str) {
+    let (status, volume) = (world.status(), world.cluster.volume_view(world.now, "db").unwrap().summary);
+    let listed = world.cluster.volume_summaries(world.now).remove(0);
+    assert_eq!([status.health, volume.health, listed.health], [health; 3], "{:?}", status.problems);
+    assert!(status.problems.concat().contains(words), "{:?}", status.problems);
+    assert!(
+        status.problems.starts_with(&volume.problems) && volume.problems.is_empty() == (health == Health::Ok)
+    );
+}
+
+#[test]
+fn a_request_that_makes_no_progress_is_a_stall_and_a_long_queue_that_moves_is_not() {
+    let mut world = attached(3, 2);
+    report_for(&mut world, 10, |_| waiting(5 * SECOND));
+    assert_health(&world, Health::Degraded, "is slow");
+    report_for(&mut world, 3, waiting);
+    assert_health(&world, Health::Unavailable, "Volume db is stalled: a request has waited 3s");
+    report_for(&mut world, 1, |_| VolumeMeters::default());
+    assert_health(&world, Health::Ok, "");
+}
+
+#[test]
+fn requests_that_time_out_are_not_ok() {
+    let mut world = attached(3, 2);
+    let failed = |_| VolumeMeters { failures: 1, ..VolumeMeters::default() };
+    report_for(&mut world, 3, failed);
+    assert_health(&world, Health::Degraded, "failed or timed out");
+    report_for(&mut world, 1, failed);
+    assert_health(&world, Health::Ok, "");
+}
+
+#[test]
+fn an_earlier_owner_does_not_speak_for_a_silent_one() {
+    let mut world = attached(3, 2);
+    let id = world.cluster.lookup("db").unwrap();
+    let earlier =
+        GatewayReport { epoch: world.cluster.latest_epoch(id).unwrap(), ..GatewayReport::default() };
+    let request = Attach { owner: Owner { name: "sql-2".into(), token: 2 }, force: true };
+    world.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
+    assert!(!world.cluster.hear_gateway(world.now, id, &earlier));
+    assert_health(&world, Health::Unknown, "The owner of volume db (sql-2) has not reported");
+}
+
+#[test]
+fn nodes_that_only_the_manager_misses_are_unknown_and_not_down() {
+    let mut world = with_volume(3, 3);
+    let state = |world: &World| world.cluster.node_view(world.now, NodeId(1)).unwrap().state;
+    for id in 1..=3 {
+        world.node(id).cut_off = true;
+        world.pass(5 * SECOND);
+        assert_health(&world, Health::Unknown, "unknown state");
+        let status = world.status();
+        assert_eq!((state(&world), status.nodes.down, status.chunks.leaderless), (NodeState::Unknown, 0, 0));
+    }
+    (world.node(2).cut_off, world.node(3).cut_off, world.node(1).up) = (false, false, false);
+    world.pass(SECOND);
+    assert_health(&world, Health::Degraded, "Node 1 has been down");
+    assert_eq!(state(&world), NodeState::Down);
+}
+
+#[test]
+fn only_the_gateway_can_tell_a_dead_majority_from_one_across_a_partition() {
+    let mut world = attached(6, 8);
+    let (id, last) = (world.cluster.lookup("db").unwrap(), world.chunks("db").remove(7).replicas);
+    assert_eq!(world.cluster.unseen_chunk(world.now, id), None);
+    (world.node(last[0].0).up, world.node(last[1].0).up) = (false, false);
+    report_for(&mut world, 5, |_| VolumeMeters::default());
+    assert_health(&world, Health::Unknown, "unknown state");
+    let unseen = world.cluster.unseen_chunk(world.now, id).unwrap();
+    assert_eq!(world.chunks("db")[unseen as usize].health, Health::Unknown);
+    report_for(&mut world, 3, waiting);
+    assert_health(&world, Health::Unavailable, "stalled without a majority");
+}
+
+#[test]
+fn a_repair_that_cannot_finish_says_why() {
+    let blocked = |world: &mut World, words: &str| {
+        world.pass(REPAIR_WAIT);
+        let problems = world.status().problems.concat();
+        assert!(problems.contains(words) && !problems.contains("elsewhere"), "{problems}");
+        world.cluster.backlog(world.now).blocked
+    };
+    let mut world = with_volume(3, 4);
+    world.node(1).up = false;
+    assert_eq!(blocked(&mut world, "no other node can take"), Some(Obstacle::NoEligibleNode));
+
+    let mut world = with_volume(4, 4);
+    (world.node(1).up, world.node(2).full) = (false, true);
+    assert_eq!(blocked(&mut world, "no room"), Some(Obstacle::NoRoom));
+
+    let mut world = with_volume(6, 1);
+    let replicas = world.chunks("db").remove(0).replicas;
+    (world.node(replicas[0].0).up, world.node(replicas[1].0).up) = (false, false);
+    assert_eq!(blocked(&mut world, "no majority"), Some(Obstacle::NoMajority));
+}
+
+#[test]
+fn names_are_escaped_as_they_are_decoded_and_bounded() {
+    let mut world = with_volume(3, 1);
+    let attach = |name: String| {
+        serde_json::from_value::<Attach>(json!({ "owner": { "name": name, "token": 1 }, "force": true }))
+            .unwrap()
+    };
+    world.decide(|cluster, _| cluster.attach("db", &attach("\x1b[2J\nok".into()))).unwrap();
+    assert_health(&world, Health::Unknown, r"(\u{1b}[2J\nok)");
+    assert_eq!(world.cluster.attach("db", &attach("\x1b".repeat(100))), Err(Rejection::BadOwner));
+
+    let mut beat = world::heartbeat(NodeId(9), world::location(9, None), GIB.into());
+    (beat.location.host, beat.location.rack) = ("a\rb".into(), Some("c\u{202e}d".into()));
+    beat = postcard::from_bytes(&postcard::to_stdvec(&beat).unwrap()).unwrap();
+    assert_eq!((&*beat.location.host, beat.location.rack.as_deref()), (r"a\rb", Some(r"c\u{202e}d")));
+
+    let missing = world.cluster.lookup(&"\x07".repeat(10_000)).unwrap_err().to_string();
+    assert!(missing.len() < 300 && !missing.contains('\x07'), "{missing}");
+    let page =
+        Page { gateways: vec![("a\"} 1\nb".into(), VolumeMeters::default())], ..Page::default() }.render();
+    assert!(page.contains(r#"{volume="a\"} 1\nb"} 0"#), "{page}");
+}
