@@ -73,9 +73,14 @@ fn requests_that_time_out_are_not_ok() {
     let mut world = attached(3, 2);
     let failed = |_| VolumeMeters { failures: 1, ..VolumeMeters::default() };
     report_for(&mut world, 3, failed);
-    assert_health(&world, Health::Degraded, "failed or timed out");
+    assert_health(&world, Health::Degraded, "or time out");
     report_for(&mut world, 1, failed);
     assert_health(&world, Health::Ok, "");
+    report_for(&mut world, 3, |time| VolumeMeters {
+        failures: 1 + time.as_secs(),
+        ..VolumeMeters::default()
+    });
+    assert_health(&world, Health::Unavailable, "keep failing");
 }
 
 #[test]

@@ -68,13 +68,13 @@ pub fn damaged_volume() -> Result<Tally> {
     Rig::run(&Plan::default(), Shape { chunks: 1, ..Shape::default() }, |rig| {
         let write = plant(rig)?;
         damage(rig, &[1, 2, 3], write)?;
-        let _read = rig.probe(Verb::Read, [0])?;
+        let read = rig.probe(Verb::Read, [0])?;
         expect_health("unavailable")?;
         // An overwrite would wait behind that read (C3), so a new owner makes it.
-        let mut old = rig.attach()?;
+        let _old = rig.attach()?;
         rig.wait_until_attached()?;
-        rig.probe(Verb::Write, [0])?.served()?;
-        old.iter_mut().try_for_each(|old| old.wait().map(drop))
+        ensure!(!read.ended()?[0].answer.is_success(), "C10: a page of which no copy is left was read");
+        rig.probe(Verb::Write, [0])?.served().map(drop)
     })
 }
 

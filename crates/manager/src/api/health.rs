@@ -25,9 +25,9 @@ pub enum Health {
 pub enum GatewayState {
     /// Its requests are answered.
     Serving,
-    /// They are answered, but take seconds.
+    /// They are answered, but take seconds, or one has just timed out.
     Slow,
-    /// Some have just failed or timed out.
+    /// They keep failing or timing out.
     Failing,
     /// It does not report: it has died, or cannot reach the manager.
     Silent,
@@ -42,9 +42,9 @@ impl GatewayState {
     pub fn health(self) -> Health {
         match self {
             Self::Serving => Health::Ok,
-            Self::Slow | Self::Failing => Health::Degraded,
+            Self::Slow => Health::Degraded,
             Self::Silent => Health::Unknown,
-            Self::Stalled | Self::Broken => Health::Unavailable,
+            Self::Failing | Self::Stalled | Self::Broken => Health::Unavailable,
         }
     }
 }

@@ -11,10 +11,11 @@ use crate::api::{GatewayReport, GatewayState, HEARTBEAT};
 /// A gateway that has not reported for this long is silent.
 pub const GATEWAY_SILENCE: Duration = HEARTBEAT.saturating_mul(4);
 /// A request that has waited this long is slow. One that has been the oldest for this long is stalled:
-/// in a long queue that moves, the oldest request keeps changing.
+/// in a long queue that moves, the oldest request keeps changing. Failures that go on for this long
+/// are more than one election explains.
 const STALL: Duration = Duration::from_secs(2);
 /// How long a failed request counts. It exceeds [`STALL`], so a client that keeps retrying a request
-/// that keeps timing out is at every moment either failing or slow.
+/// that keeps timing out is at every moment at least slow.
 const FAILURE_COUNTS: Duration = Duration::from_secs(3);
 
 /// The reports of each volume's latest owner.
@@ -27,13 +28,27 @@ struct Reported {
     at: Time,
     broken: bool,
     failures: u64,
-    failed_at: Option<Time>,
+    /// The first and the last report of the latest run of failures.
+    failed: Option<(Time, Time)>,
     oldest_wait: Duration,
     /// When the oldest request was made. This and the next are by the gateway's clock.
     oldest_made: Duration,
     /// When that request was first reported as the oldest.
     oldest_since: Duration,
     stalled: bool,
+}
+
+impl Reported {
+    /// The run of failures, if its last one still counts.
+    fn failing(&self, now: Time) -> Option<(Time, Time)> {
+        self.failed.filter(|&(_, last)| now - last < FAILURE_COUNTS)
+    }
+
+    /// The same, once a report has given this total.
+    fn failed_with(&self, now: Time, failures: u64) -> Option<(Time, Time)> {
+        let run = self.failing(now);
+        if failures > self.failures { Some((run.map_or(now, |(first, _)| first), now)) } else { run }
+    }
 }
 
 impl Gateways {
@@ -43,14 +58,12 @@ impl Gateways {
         let oldest_made = uptime.saturating_sub(meters.oldest_wait);
         let unmoved = before.filter(|before| before.oldest_made == oldest_made);
         let oldest_since = unmoved.map_or(uptime, |before| before.oldest_since);
-        let failed =
-            |before: &Reported| (meters.failures > before.failures).then_some(now).or(before.failed_at);
         let reported = Reported {
             epoch,
             at: now,
             broken,
             failures: meters.failures,
-            failed_at: before.and_then(failed),
+            failed: before.and_then(|before| before.failed_with(now, meters.failures)),
             oldest_wait: meters.oldest_wait,
             oldest_made,
             oldest_since,
@@ -89,9 +102,9 @@ impl Cluster {
             GatewayState::Broken
         } else if last.stalled {
             GatewayState::Stalled
-        } else if last.failed_at.is_some_and(|at| now - at < FAILURE_COUNTS) {
+        } else if last.failing(now).is_some_and(|(first, latest)| latest - first >= STALL) {
             GatewayState::Failing
-        } else if last.oldest_wait >= STALL {
+        } else if last.oldest_wait >= STALL || last.failing(now).is_some() {
             GatewayState::Slow
         } else {
             GatewayState::Serving

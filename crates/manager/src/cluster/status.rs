@@ -125,8 +125,8 @@ impl Cluster {
         let time = roughly(time);
         match state {
             GatewayState::Serving => format!("Volume {name} serves."),
-            GatewayState::Slow => format!("Volume {name} is slow: a request has waited {time}."),
-            GatewayState::Failing => format!("Requests to volume {name} have just failed or timed out."),
+            GatewayState::Slow => format!("Volume {name} is slow: requests wait for seconds, or time out."),
+            GatewayState::Failing => format!("Requests to volume {name} keep failing or timing out."),
             GatewayState::Silent => format!(
                 "The owner of volume {name} ({owner}) has not reported for {time}; if it is dead, take the volume \
                  over with --force, or run `parvol volume detach {name}`."
@@ -184,7 +184,7 @@ impl Cluster {
         } else if node.chunks.is_empty() {
             format!("{down} and holds nothing; start it, or run `parvol node remove {id}`.")
         } else if let Some(obstacle) = obstacle(id) {
-            format!("{down}, and its {replicas} cannot be rebuilt: {obstacle}.")
+            format!("{down}, and its {replicas} cannot all be rebuilt: {obstacle}.")
         } else if wait.is_zero() || node.record.duty != Duty::Serve {
             format!("{down}; rebuilding its {replicas} elsewhere.")
         } else {

@@ -40,7 +40,9 @@ impl Admin {
 
     pub fn list_volumes(&self) -> Result<()> {
         report(self.json, &self.managers.volumes()?, |volumes| {
-            with_sentences(summaries(volumes), volumes.iter().filter_map(|it| it.problems.first().cloned()))
+            let worst =
+                |volume: &VolumeSummary| Some(format!("{}: {}", volume.name, volume.problems.first()?));
+            with_sentences(summaries(volumes), volumes.iter().filter_map(worst))
         })
     }
 
