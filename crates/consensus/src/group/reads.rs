@@ -43,8 +43,8 @@ impl Group {
             return Err(Refusal::Invalid);
         }
         self.serving_leader()?;
-        if epoch < self.ledger.epoch {
-            return Err(Refusal::Fenced { by: self.ledger.epoch, certain: true });
+        if let Some(fenced) = self.fenced_read(epoch) {
+            return Err(fenced);
         }
         match &mut self.role {
             Role::Leader(leader) if epoch == self.ledger.epoch && !self.ledger.is_blocked(range) => {
@@ -52,6 +52,12 @@ impl Group {
             }
             _ => Err(Refusal::Busy),
         }
+    }
+
+    /// The refusal of a read, if this replica leads and the reader has been fenced.
+    pub fn fenced_read(&self, epoch: Epoch) -> Option<Refusal> {
+        let is_fenced = self.serving_leader().is_ok() && epoch < self.ledger.epoch;
+        is_fenced.then_some(Refusal::Fenced { by: self.ledger.epoch, certain: true })
     }
 
     pub(super) fn on_confirm(&mut self, from: ReplicaId, round: Round) {

@@ -172,7 +172,8 @@ impl Replica {
     }
 
     fn start_read(&mut self, host: &mut Host, epoch: Epoch, range: Range) -> Result<Started, Refusal> {
-        self.may_read(host, range)?;
+        // A fenced owner must not be left waiting for damaged blocks, which may never be repaired.
+        self.may_read(host, range).map_err(|refusal| self.group.fenced_read(epoch).unwrap_or(refusal))?;
         let round = self.group.read(epoch, range)?;
         host.last_awaited = host.now;
         Ok((round, Answer::Data, Some(self.read_blocks(host, range))))
