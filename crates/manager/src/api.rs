@@ -37,7 +37,7 @@ pub struct Location {
 
 /// A name that a node or a gateway chose is escaped as it is decoded, so no view, log or error can show
 /// it raw. The decision that stores it then refuses one that is too long.
-fn escaped<'de, D: Deserializer<'de>>(decoder: D) -> Result<String, D::Error> {
+pub(crate) fn escaped<'de, D: Deserializer<'de>>(decoder: D) -> Result<String, D::Error> {
     String::deserialize(decoder).map(|name| escape(&name))
 }
 

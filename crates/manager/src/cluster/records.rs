@@ -81,6 +81,8 @@ impl NodeRecord {
 /// A volume, without its chunks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeRecord {
+    /// Recovery reads it from the nodes.
+    #[serde(deserialize_with = "crate::api::escaped")]
     pub(super) name: String,
     pub(super) size_bytes: u64,
     pub(super) chunk_bytes: u64,

@@ -156,7 +156,9 @@ impl Cluster {
     pub(super) fn add_metadata_problem(&self, now: Time, status: &mut Status) {
         let Some(problem) = self.metadata_problem(now) else { return };
         status.problems.insert(0, problem);
-        status.health = status.health.max(Health::Degraded);
+        // Records that are known to be wrong prove neither that I/O is served nor that it is not (C18).
+        let is_wrong = self.check_metadata(now).is_err();
+        status.health = if is_wrong { Health::Unknown } else { status.health.max(Health::Degraded) };
     }
 
     fn metadata_problem(&self, now: Time) -> Option<String> {
