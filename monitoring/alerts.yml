@@ -87,7 +87,7 @@ groups:
           summary: "A repair cannot finish; `parvol status` says why."
 
       - alert: ParvolNodeFilling
-        expr: max by (node) (parvol_node_used_bytes / parvol_node_capacity_bytes) >= 0.8
+        expr: max by (node) (parvol_node_used_bytes / (parvol_node_used_bytes + parvol_node_room_bytes)) >= 0.8
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -95,8 +95,8 @@ groups:
 
       - alert: ParvolNodeFillingFast
         expr: >
-          max by (node) (parvol_node_used_bytes / parvol_node_capacity_bytes) > 0.5
-          and max by (node) (predict_linear(parvol_node_used_bytes[30m], 4 * 3600) / parvol_node_capacity_bytes) > 1
+          max by (node) (parvol_node_used_bytes / (parvol_node_used_bytes + parvol_node_room_bytes)) > 0.5
+          and max by (node) (predict_linear(parvol_node_room_bytes[30m], 4 * 3600)) < 0
         for: 10m
         labels: { severity: warning }
         annotations:

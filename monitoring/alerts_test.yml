@@ -89,7 +89,7 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'parvol_node_used_bytes{node="4"}', values: 600x60 602+2x60 }
-      - { series: 'parvol_node_capacity_bytes{node="4"}', values: 1000x121 }
+      - { series: 'parvol_node_room_bytes{node="4"}', values: 400x60 398-2x60 }
     alert_rule_test:
       - { alertname: ParvolNodeFillingFast, eval_time: 60m }
       - alertname: ParvolNodeFillingFast
@@ -199,7 +199,7 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'parvol_node_used_bytes{node="4"}', values: 79x15 84x15 }
-      - { series: 'parvol_node_capacity_bytes{node="4"}', values: 100x31 }
+      - { series: 'parvol_node_room_bytes{node="4"}', values: 21x15 16x15 }
     alert_rule_test:
       - { alertname: ParvolNodeFilling, eval_time: 15m }
       - alertname: ParvolNodeFilling

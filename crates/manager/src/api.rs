@@ -308,7 +308,7 @@ pub struct NodeView {
     pub reserve: Reserve,
     /// Whether it has no room for new writes.
     pub full: bool,
-    /// Whether it has used enough of its capacity for a warning.
+    /// Whether it has used enough of its space for a warning.
     pub nearly_full: bool,
     /// What it has done since it started.
     pub counters: NodeCounters,

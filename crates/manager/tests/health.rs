@@ -127,6 +127,17 @@ fn only_the_gateway_can_tell_a_dead_majority_from_one_across_a_partition() {
 }
 
 #[test]
+fn a_node_that_is_nearly_full_is_a_warning_and_one_that_is_full_is_not_ok() {
+    let mut world = with_volume(3, 1);
+    for (percent, warnings, health) in [(70, 0, Health::Ok), (14, 3, Health::Ok), (12, 0, Health::Degraded)] {
+        assert!(world.write("db", 0, percent * 40 * GIB));
+        world.settle();
+        assert_health(&world, health, "");
+        assert_eq!(world.status().warnings.len(), warnings);
+    }
+}
+
+#[test]
 fn a_repair_that_cannot_finish_says_why() {
     let blocked = |world: &mut World, words: &str| {
         world.pass(REPAIR_WAIT);
@@ -140,6 +151,12 @@ fn a_repair_that_cannot_finish_says_why() {
 
     let mut world = with_volume(4, 4);
     (world.node(1).up, world.node(2).full) = (false, true);
+    assert_eq!(blocked(&mut world, "no room"), Some(Obstacle::NoRoom));
+
+    // Each of the four nodes is 78% used, so no one is full and three cannot hold everything.
+    let mut world = with_volume(4, 4);
+    (0..4).for_each(|chunk| assert!(world.write("db", chunk, 1040 * GIB)));
+    world.node(1).up = false;
     assert_eq!(blocked(&mut world, "no room"), Some(Obstacle::NoRoom));
 
     let mut world = with_volume(6, 1);

@@ -13,12 +13,13 @@ use parvol_types::{ChunkId, NodeId, Time, VolumeId};
 use super::groups::Serving;
 use super::nodes::Node;
 use super::records::Member;
+use super::space::Space;
 use super::views::nodes_of;
 use super::{ChunkRecord, Cluster};
 use crate::api::{ChunkCounts, Duty, GatewayState, Health, NodeState};
 
 const MAJORITY: usize = REPLICAS / 2 + 1;
-/// From this share of its capacity on, a node is nearly full. `monitoring/alerts.yml` has the same figure.
+/// From this share of its space for writes on, a node is nearly full. `monitoring/alerts.yml` has the same figure.
 const NEARLY_FULL_PERCENT: u64 = 80;
 
 /// Why a chunk is not ok, the worst first.
@@ -223,10 +224,10 @@ impl Node {
         self.live(now).is_none() && self.record.farewell.is_none()
     }
 
-    /// How much of its capacity it uses, if it is up and that deserves a warning.
+    /// How much of its space for writes it uses, if it is up and that deserves a warning. This goes by its
+    /// room, so the warning comes before the node is full however large its reserve is.
     pub fn nearly_full_percent(&self, now: Time) -> Option<u64> {
-        let report = &self.live(now)?.report;
-        let percent = (u128::from(report.used_bytes) * 100).checked_div(report.capacity_bytes.into())?;
-        Some(percent.min(100) as u64).filter(|&percent| percent >= NEARLY_FULL_PERCENT)
+        let percent = (100.0 * Space::of(&self.live(now)?.report).fill()) as u64;
+        (percent >= NEARLY_FULL_PERCENT).then_some(percent)
     }
 }

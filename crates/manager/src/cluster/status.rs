@@ -1,6 +1,5 @@
 //! What is wrong with the cluster and what is being done about it, in plain words.
 
-use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,8 +10,7 @@ use parvol_types::{NodeId, Time, VolumeId};
 use super::Cluster;
 use super::health::{Affected, Assessment, Fault, Findings};
 use super::nodes::Node;
-use super::placement::Placer;
-use crate::api::{Duty, GatewayState, Health, NodeCounts, Obstacle, Status};
+use crate::api::{Duty, GatewayState, Health, NodeCounts, Status};
 
 /// How many sentences of one kind fit on a screen beside the others.
 const SENTENCES: usize = 4;
@@ -33,12 +31,9 @@ impl Cluster {
             problems
                 .push("No node reports. Either all are down, or the manager is cut off from them.".into());
         } else {
-            let placer = LazyCell::new(|| Placer::new(self, now));
-            let obstacle = |id| self.obstacle_to_replacing(now, &placer, id);
             problems.extend(abridge(self.dark_racks(&assessment), |sentence| sentence));
             let troubled = present().filter(|(_, node)| is_troubled(now, node));
-            problems
-                .extend(abridge(troubled, |(&id, node)| self.explain_node(&assessment, id, node, obstacle)));
+            problems.extend(abridge(troubled, |(&id, node)| self.explain_node(&assessment, id, node)));
         }
         problems.extend(self.explain_reserves());
         if total < REPLICAS {
@@ -158,13 +153,7 @@ impl Cluster {
     }
 
     /// For a node that [`is_troubled`].
-    fn explain_node(
-        &self,
-        assessment: &Assessment,
-        id: NodeId,
-        node: &Node,
-        obstacle: impl Fn(NodeId) -> Option<Obstacle>,
-    ) -> String {
+    fn explain_node(&self, assessment: &Assessment, id: NodeId, node: &Node) -> String {
         let replicas = plural(node.chunks.len(), "replica");
         let Some(downtime) = self.downtime(assessment.now, node) else {
             return if is_draining(node) {
@@ -183,7 +172,7 @@ impl Cluster {
             )
         } else if node.chunks.is_empty() {
             format!("{down} and holds nothing; start it, or run `parvol node remove {id}`.")
-        } else if let Some(obstacle) = obstacle(id) {
+        } else if let Some(obstacle) = self.obstacle_to_replacing(assessment.now, &[id]) {
             format!("{down}, and its {replicas} cannot all be rebuilt: {obstacle}.")
         } else if wait.is_zero() || node.record.duty != Duty::Serve {
             format!("{down}; rebuilding its {replicas} elsewhere.")
@@ -200,7 +189,7 @@ impl Cluster {
         filling.sort();
         abridge(filling.into_iter(), |(Reverse(percent), id)| {
             format!(
-                "Node {id} has used {percent}% of its space; trim, delete volumes or add nodes before it is full."
+                "Node {id} has used {percent}% of its space for writes; trim, delete volumes or add nodes before it is full."
             )
         })
     }
