@@ -49,7 +49,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Node {{ $labels.node }} turns writes away; trim, delete volumes or add nodes."
+          summary: "Node {{ $labels.node }} turns writes away; trim, delete volumes or add nodes. If a mount hangs, run `parvol node reserve release`."
 
       - alert: ParvolNoActiveManager
         expr: absent(max(parvol_manager_active) == 1)

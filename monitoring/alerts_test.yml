@@ -137,7 +137,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, node: "4" }
             exp_annotations:
-              summary: "Node 4 turns writes away; trim, delete volumes or add nodes."
+              summary: "Node 4 turns writes away; trim, delete volumes or add nodes. If a mount hangs, run `parvol node reserve release`."
 
   # One manager takes over from the other, and then both are gone.
   - interval: 1m

@@ -10,7 +10,7 @@ use parvol_types::{NodeId, Time, VolumeId};
 use super::Cluster;
 use super::health::{Affected, Assessment, Fault, Findings};
 use super::nodes::Node;
-use crate::api::{Duty, GatewayState, Health, NodeCounts, Status};
+use crate::api::{Duty, GatewayState, Health, NodeCounts, Reserve, Status};
 
 /// How many sentences of one kind fit on a screen beside the others.
 const SENTENCES: usize = 4;
@@ -159,7 +159,11 @@ impl Cluster {
             return if is_draining(node) {
                 format!("Node {id} is draining, with {replicas} left.")
             } else if node.is_full(assessment.now) {
-                format!("Node {id} is full and turns writes away; {MAKE_ROOM}.")
+                let reserve = match node.record.reserve {
+                    Reserve::Released => "",
+                    _ => " If a mount hangs, `parvol node reserve release` lets it write again.",
+                };
+                format!("Node {id} is full and turns writes away; {MAKE_ROOM}.{reserve}")
             } else {
                 format!("Node {id} has a new disk, with {} left to rebuild.", plural(node.lost(), "replica"))
             };
@@ -188,9 +192,7 @@ impl Cluster {
             filling.filter_map(|(id, node)| Some((Reverse(node.nearly_full_percent(now)?), id))).collect();
         filling.sort();
         abridge(filling.into_iter(), |(Reverse(percent), id)| {
-            format!(
-                "Node {id} has used {percent}% of its space for writes; trim, delete volumes or add nodes before it is full."
-            )
+            format!("Node {id} has used {percent}% of its space for writes; {MAKE_ROOM} before it is full.")
         })
     }
 }
