@@ -27,6 +27,8 @@ pub enum Fault {
     ReadUnconfirmed,
     /// A membership change does not wait for the last one.
     ChangeBeforeBarrier,
+    /// Two epochs with the same number count as one.
+    EpochIsItsNumber,
     /// A write gets a slot, and keeps it, although only the leader has room for it.
     AdmitWithoutRoom,
     /// A replica whose copy was cut short counts as complete.

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parvol_manager::api::{Attach, Create, Farewell, Heartbeat, Owner, Tag};
+use parvol_manager::api::{Attach, Attachment, Create, Farewell, Heartbeat, Owner, Tag};
 use parvol_manager::cluster::Policy;
 use parvol_manager::metadata::{Embedded, Entry, Etcd, Op, Store, StoreError, Transaction};
 use parvol_manager::remote::{CallError, Managers};
@@ -38,7 +38,10 @@ on_both_stores!(
     the_largest_transactions_and_long_scans_work,
     a_standby_takes_over_with_everything_that_was_decided,
     a_deposed_manager_can_neither_decide_nor_give_orders,
+    a_deposed_manager_gives_no_answer_that_stores_nothing,
     a_change_whose_answer_is_lost_happens_once,
+    a_record_that_is_damaged_missing_or_old_stops_the_manager,
+    a_mark_that_a_backup_brings_back_is_not_handed_out,
     marks_left_and_taken_all_at_once_are_each_handed_out_once,
 );
 
@@ -259,4 +262,120 @@ fn marks_left_and_taken_all_at_once_are_each_handed_out_once(store: Arc<dyn Stor
         assert_eq!(taken, [farewell]);
     };
     thread::scope(|scope| (1..=50).for_each(|id| drop(scope.spawn(move || stop_and_start(id)))));
+}
+
+fn a_deposed_manager_gives_no_answer_that_stores_nothing(store: Arc<dyn Store>) {
+    let link = Link::to(store.clone());
+    let (_first, first_address) = start(link.clone());
+    create(&reach(&[&first_address]), "db", 1).unwrap();
+    reach(&[&first_address]).attach("db", &takeover(1)).unwrap();
+    link.cut.store(true, Ordering::SeqCst);
+    let (_second, second_address) = start(store);
+    let active = reach(&[&second_address]);
+    obey_as_nodes(&active);
+    create(&active, "new", 1).unwrap();
+    let Attachment { epoch, layout, .. } = active.attach("db", &takeover(2)).unwrap();
+    let farewell = Farewell { disk: heartbeat(1).report.disk, incarnation: Incarnation(1), mark: vec![7] };
+    active.leave_farewell(NodeId(1), &farewell).unwrap();
+
+    let deposed = Managers::new(vec![first_address.clone()]);
+    let answers = [
+        ("no mark", deposed.take_farewell(NodeId(1)).err()),
+        ("still the owner", deposed.attach("db", &takeover(1)).err()),
+        ("released", deposed.release(layout.volume, epoch).err()),
+        ("no such volume", deposed.delete("new", false).err()),
+    ];
+    for (wrong, answer) in answers {
+        assert!(matches!(answer, Some(CallError::Unreachable(_))), "{wrong}: {answer:?}");
+    }
+    assert_eq!(reach(&[&first_address, &second_address]).take_farewell(NodeId(1)).unwrap(), Some(farewell));
+}
+
+fn back_up(store: &dyn Store) -> Vec<Entry> {
+    [store.scan("head").unwrap(), store.scan("state/").unwrap()].concat()
+}
+
+fn restore(store: &dyn Store, backup: &[Entry]) {
+    let commit = |ops| store.commit(&Transaction { guards: Vec::new(), ops }).unwrap().unwrap();
+    commit(vec![Op::Clear("head".into()), Op::Clear("state/".into()), Op::Put("other".into(), Vec::new())]);
+    commit(backup.iter().map(|entry| Op::Put(entry.key.clone(), entry.value.clone())).collect());
+}
+
+/// A manager that takes the seat at once, because it goes by the same name as the last.
+fn start_as_the_only_one(store: &Arc<dyn Store>) -> (Server, Managers) {
+    let (listener, address) = listen();
+    let server = Server::start(listener, "only".into(), store.clone(), Policy::default(), None).unwrap();
+    (server, reach(&[&address]))
+}
+
+fn a_record_that_is_damaged_missing_or_old_stops_the_manager(store: Arc<dyn Store>) {
+    let (server, managers) = start_as_the_only_one(&store);
+    create(&managers, "db", 1).unwrap();
+    let old = back_up(&*store);
+    managers.attach("db", &takeover(1)).unwrap();
+    drop(server);
+    let sound = back_up(&*store);
+    for at in 0..sound.len() {
+        let (mut flipped, mut missing, mut older) = (sound.clone(), sound.clone(), sound.clone());
+        *flipped[at].value.last_mut().unwrap() ^= 1;
+        missing.remove(at);
+        older[at] = old[at].clone();
+        for wrong in [flipped, missing, older].into_iter().filter(|wrong| *wrong != sound) {
+            restore(&*store, &wrong);
+            let (_server, managers) = start_as_the_only_one(&store);
+            let ping = || managers.with_patience(Duration::ZERO).ping().expect_err(&sound[at].key);
+            wait_until(|| ping().to_string().contains("the metadata is damaged"));
+        }
+    }
+    restore(&*store, &sound);
+    let (_server, managers) = start_as_the_only_one(&store);
+    assert_eq!(managers.volumes().unwrap().len(), 1);
+}
+
+fn a_mark_that_a_backup_brings_back_is_not_handed_out(store: Arc<dyn Store>) {
+    let (server, managers) = start_as_the_only_one(&store);
+    hear_from_nodes(&managers);
+    let farewell = Farewell { disk: heartbeat(1).report.disk, incarnation: Incarnation(1), mark: vec![7] };
+    managers.leave_farewell(NodeId(1), &farewell).unwrap();
+    let backup = back_up(&*store);
+    assert_eq!(managers.take_farewell(NodeId(1)).unwrap(), Some(farewell));
+    let mut beat = heartbeat(2);
+    beat.report.version = managers.orders(NodeId(2), Tag::default()).unwrap().unwrap().1.version;
+    drop(server);
+
+    restore(&*store, &backup);
+    let (server, managers) = start_as_the_only_one(&store);
+    managers.heartbeat(&beat).unwrap();
+    assert_eq!(managers.take_farewell(NodeId(1)).unwrap(), None);
+    drop(server);
+    // The next manager needs no node to tell it.
+    let (_server, managers) = start_as_the_only_one(&store);
+    assert!(matches!(managers.orders(NodeId(3), Tag::default()), Err(CallError::Rejected(_))));
+    assert_eq!(managers.take_farewell(NodeId(1)).unwrap(), None);
+}
+
+#[test]
+fn no_flipped_bit_in_the_file_changes_what_is_read() {
+    let dir = TempDir::new_in("/dev/shm").unwrap();
+    let (path, copy) = (dir.path().join("metadata"), dir.path().join("copy"));
+    let store = Embedded::open(&path).unwrap();
+    for value in 1..=3 {
+        store
+            .commit(&Transaction { guards: Vec::new(), ops: vec![Op::Put("key".into(), vec![value; 8])] })
+            .unwrap();
+    }
+    // The file as a crash leaves it, and as a clean stop does.
+    let crashed = std::fs::read(&path).unwrap();
+    drop(store);
+    for file in [crashed, std::fs::read(&path).unwrap()] {
+        for at in (0..file.len()).filter(|&at| at < 320 || file[at] != 0 && at % 4096 < 96) {
+            let mut damaged = file.clone();
+            damaged[at] ^= 1 << (at % 8);
+            std::fs::write(&copy, damaged).unwrap();
+            match Embedded::open(&copy) {
+                Ok(store) => assert_eq!(store.get("key").unwrap().unwrap().value, [3; 8], "byte {at}"),
+                Err(error) => assert!(error.0.contains("parvol manager recover"), "byte {at}: {error}"),
+            }
+        }
+    }
 }

@@ -3,10 +3,12 @@
 //! No request is ever in the network. Any that was once made may be put to any replica at any
 //! time, which covers retries, delays and duplicates alike.
 
+use std::collections::BTreeMap;
+
 use parvol_consensus::Asked;
 use parvol_types::limits::MAX_PREDECESSORS;
 use parvol_types::request::{BorderId, Command, Decision, Op, Outcome, Refusal};
-use parvol_types::{Epoch, Range, Seq};
+use parvol_types::{Epoch, Range, Seq, TimelineId};
 
 use crate::oracle::{Oracle, WriteId};
 use crate::{Promise, Sight, Sights, Violation};
@@ -58,8 +60,7 @@ struct Crossing {
 pub struct Owners {
     chunks: usize,
     chunk_bytes: u64,
-    /// By epoch, from 1.
-    owners: Vec<Owner>,
+    owners: BTreeMap<Epoch, Owner>,
     pub requests: Vec<Request>,
     /// The unanswered requests, each with what it touches in its chunk.
     open: Vec<(RequestId, Range)>,
@@ -79,11 +80,22 @@ impl Owner {
 
 impl Owners {
     pub fn new(chunks: usize, chunk_bytes: u64) -> Self {
-        Self { chunks, chunk_bytes, owners: vec![Owner::new(0)], requests: Vec::new(), open: Vec::new() }
+        Self {
+            chunks,
+            chunk_bytes,
+            owners: [(Epoch::new(1), Owner::new(0))].into(),
+            requests: Vec::new(),
+            open: Vec::new(),
+        }
     }
 
     pub fn latest(&self) -> Epoch {
-        Epoch::new(self.owners.len() as u64)
+        self.epochs().next_back().expect("there is a first owner")
+    }
+
+    /// Every owner's, in order.
+    pub fn epochs(&self) -> impl DoubleEndedIterator<Item = Epoch> {
+        self.owners.keys().copied()
     }
 
     pub fn unanswered(&self) -> impl ExactSizeIterator<Item = RequestId> {
@@ -92,20 +104,21 @@ impl Owners {
 
     /// Whether its takeover has returned.
     pub fn is_attached(&self, epoch: Epoch) -> bool {
-        let owner = &self.owners[epoch.number as usize - 1];
+        let owner = &self.owners[&epoch];
         owner.unfenced == 0 && owner.inherited.is_none()
     }
 
-    pub fn take_over(&mut self) {
-        self.owners.push(Owner::new(self.chunks));
+    /// A new owner gets its epoch from metadata that has forgotten this many attachments.
+    pub fn take_over(&mut self, forgotten: u64) {
+        let mut epoch = self.latest().next();
+        if forgotten > 0 {
+            let number = epoch.number.saturating_sub(forgotten).max(1);
+            epoch = Epoch { number, timeline: TimelineId(self.owners.len() as u64) };
+        }
+        self.owners.insert(epoch, Owner::new(self.chunks));
         for chunk in 0..self.chunks {
             self.open.push((self.requests.len(), Range::default()));
-            self.requests.push(Request {
-                epoch: self.latest(),
-                chunk,
-                command: None,
-                write: WriteId::default(),
-            });
+            self.requests.push(Request { epoch, chunk, command: None, write: WriteId::default() });
         }
     }
 
@@ -281,7 +294,7 @@ impl Owners {
     }
 
     fn owner(&mut self, epoch: Epoch) -> &mut Owner {
-        &mut self.owners[epoch.number as usize - 1]
+        self.owners.get_mut(&epoch).expect("it was issued")
     }
 }
 

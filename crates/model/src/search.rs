@@ -56,6 +56,8 @@ pub enum Deed {
     Issue(Epoch, Job),
     /// The next owner starts to attach.
     TakeOver,
+    /// See [`Step::TakeOverFromBackup`].
+    TakeOverFromBackup(u64),
     /// The manager wants this host replaced.
     Replace(HostId),
 }

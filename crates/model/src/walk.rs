@@ -63,7 +63,9 @@ const TROUBLE: &[(u32, Act)] = &[
     (10, |walk, at| if walk.world.hosts.len() < MAX_HOSTS { walk.step(Step::Replace(at)) } else { Ok(()) }),
     (10, |walk, at| walk.step(Step::Reinstate(at))),
     (10, |walk, at| walk.step(Step::Withdraw(at))),
-    (10, |walk, _| walk.step(Step::TakeOver)),
+    (10, |walk, at| {
+        walk.step([Step::TakeOverFromBackup(1 + at as u64 / 3), Step::TakeOver, Step::TakeOver][at % 3])
+    }),
 ];
 
 /// How a walk ended.
@@ -210,10 +212,8 @@ impl Walk {
 
     /// Mostly the latest owner.
     fn any_owner(&mut self) -> Epoch {
-        let latest = self.world.owners.latest().number;
-        Epoch::new(
-            latest.saturating_sub(*[0, 0, 0, 0, 0, 1, 1, 2].choose(&mut self.random).unwrap_or(&0)).max(1),
-        )
+        let back = *[0, 0, 0, 0, 0, 1, 1, 2].choose(&mut self.random).unwrap_or(&0);
+        self.world.owners.epochs().rev().take(back + 1).last().expect("there is a first owner")
     }
 
     fn on_packet(&mut self, step: fn(usize) -> Step) -> Result<(), Violation> {

@@ -112,6 +112,8 @@ pub enum Step {
     Reinstate(HostId),
     /// The next owner starts to attach.
     TakeOver,
+    /// The same with an epoch from metadata that has forgotten this many attachments.
+    TakeOverFromBackup(u64),
     /// An owner makes a job's first request, unless it has to wait.
     Issue(Epoch, Job),
     /// An owner cancels a write, unless it is answered.
@@ -252,7 +254,8 @@ impl World {
             Step::Shrink(at) => self.hosts[at].disk.shrink(),
             Step::Replace(at) => return self.replace(at),
             Step::Reinstate(at) => return self.reinstate(at),
-            Step::TakeOver => self.owners.take_over(),
+            Step::TakeOver => self.owners.take_over(0),
+            Step::TakeOverFromBackup(forgotten) => self.owners.take_over(forgotten),
             Step::Issue(epoch, job) => drop(self.owners.issue(epoch, job, &mut self.oracle)),
             Step::Cancel(id) => self.owners.cancel(id, &mut self.oracle),
             Step::Submit(id, at) | Step::SubmitUnheard(id, at) => {

@@ -96,3 +96,9 @@ fn a_second_membership_change_before_the_barrier() {
 fn a_write_that_only_the_leader_has_room_for() {
     search(Fault::AdmitWithoutRoom, "full", Promise::Live);
 }
+
+#[test]
+fn a_repeated_epoch_taken_for_the_same_owner() {
+    search(Fault::EpochIsItsNumber, "old-metadata", Promise::Fresh);
+    search(Fault::EpochIsItsNumber, "old-metadata", Promise::OneWriter);
+}

@@ -317,6 +317,7 @@ impl Simulation {
 
     pub(crate) fn replace_volume(&mut self, old: VolumeId) -> Option<()> {
         let chunks = *self.plan.volumes.choose(&mut self.rng)?;
+        self.control.attachment(self.now(), old)?;
         self.create_volume(chunks)?;
         self.delete(old);
         Some(())

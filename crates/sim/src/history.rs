@@ -116,6 +116,11 @@ impl History {
         self.owner = self.owner.max(epoch);
     }
 
+    /// Whether any takeover has returned.
+    pub fn was_owned(&self) -> bool {
+        self.owner != Epoch::default()
+    }
+
     /// The name that the next request's data must carry, if it is a write.
     pub fn next_write(&self) -> WriteId {
         WriteId(self.issued)

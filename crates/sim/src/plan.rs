@@ -11,7 +11,7 @@ use parvol_types::limits::{
 };
 use rand::{Rng as _, SeedableRng};
 
-use crate::{Capacity, Fault, Rng, Workload};
+use crate::{Capacity, Fault, MetadataMistake, Rng, Workload};
 
 /// The settings of one run.
 #[derive(Clone, Debug)]
@@ -52,6 +52,10 @@ pub struct Plan {
     pub faults_per_round: u32,
     /// The longest time between two of them.
     pub fault_gap: Duration,
+    /// Whether each storm is followed by old or lost metadata, and its recovery.
+    pub sets_metadata_back: bool,
+    /// Planted by a test.
+    pub metadata_mistake: Option<MetadataMistake>,
 }
 
 impl Plan {
@@ -96,6 +100,8 @@ impl Plan {
             rounds,
             faults_per_round: one_of(rng, [12, 40, 100]) / rounds,
             fault_gap: Duration::from_millis(one_of(rng, [10, 100, 400, 1500])),
+            sets_metadata_back: seed % 4 == 3,
+            metadata_mistake: None,
         };
         if seed >= 1_000_000_000_000 { plan.short_of_space(rng) } else { plan }
     }
@@ -153,6 +159,8 @@ impl Plan {
             rounds: 0,
             faults_per_round: 0,
             fault_gap: Duration::ZERO,
+            sets_metadata_back: false,
+            metadata_mistake: None,
         }
     }
 }

@@ -46,7 +46,7 @@ impl Simulation {
             machines: (1..=plan.nodes as u32).map(|id| Machine::new(NodeId(id), &world, &plan)).collect(),
             gateways: Vec::new(),
             histories: BTreeMap::new(),
-            control: Control::new(plan.policy),
+            control: Control::new(&plan),
             verification: None,
             broken: None,
             next_control: Time::default(),
@@ -205,8 +205,9 @@ impl Simulation {
     }
 
     pub(crate) fn create_volume(&mut self, chunks: u64) -> Option<()> {
-        let volume = VolumeId(self.histories.last_key_value().map_or(1, |(last, _)| last.0 + 1));
-        self.control.create(self.now(), volume, chunks, self.plan.workload.chunk_bytes)?;
+        let volume = self.control.create(self.now(), chunks, self.plan.workload.chunk_bytes)?;
+        // There are none, unless a planted mistake has repeated the id.
+        self.detach(volume);
         self.histories.insert(volume, History::new(volume, self.plan.workload.chunk_bytes));
         self.attach(volume, self.plan.io_timeout)
     }

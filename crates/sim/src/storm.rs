@@ -43,6 +43,7 @@ impl Simulation {
             let victim = damaged.unwrap_or_else(|| self.any_node());
             let mut storm = Storm { victim, is_written_off: false, is_lost: false, cures: BTreeMap::new() };
             self.inflict(Fault::BackUp, victim);
+            let metadata = self.control.backup();
             if self.plan.is_short_of_space() && self.rng.random() {
                 self.fill_volumes()?;
             }
@@ -61,6 +62,9 @@ impl Simulation {
             if self.broken.take().is_some() {
                 self.heal()?;
                 self.audit()?;
+            }
+            if self.plan.sets_metadata_back {
+                self.set_metadata_back(metadata)?;
             }
         }
         self.demand_space_back()

@@ -3,11 +3,11 @@
 use std::num::NonZero;
 use std::thread::available_parallelism;
 
-use parvol_sim::{Plan, run, soak};
+use parvol_sim::{Plan, Soak, Violation, run, soak};
 
 const SEEDS: u64 = 400;
 
-const MUST_REACH: [&str; 27] = [
+const MUST_REACH: &[&str] = &[
     "changes acknowledged",
     "reads checked",
     "block status checked",
@@ -26,6 +26,12 @@ const MUST_REACH: [&str; 27] = [
     "reports of a full disk",
     "power was lost during a start",
     "outages that were outlasted",
+    "metadata lost",
+    "metadata restored from a backup",
+    "metadata that fell back a commit",
+    "old metadata noticed",
+    "recoveries",
+    "recoveries with a silent node",
     "logged: cleared to vote again",
     "logged: an earlier owner's border write stands",
     "logged: an earlier owner's border write is aborted",
@@ -47,7 +53,7 @@ fn the_fixed_seeds_keep_every_promise() {
     if let Some(failed) = soak.failed.first() {
         panic!("{failed}");
     }
-    for what in MUST_REACH {
+    for &what in MUST_REACH {
         assert!(soak.reached.get(what).is_some_and(|&times| times > 0), "never reached: {what}");
     }
 }
@@ -76,5 +82,31 @@ fn mistakes_planted_in_the_protocol_are_caught() {
         });
         let soak = soak(plans, threads(), |soak| soak.failed.is_empty());
         println!("{mistake:?}: {}", soak.failed.first().unwrap_or_else(|| panic!("{mistake:?} was missed")));
+    }
+}
+
+/// Each must end in a wrong answer, and not merely in a stall.
+#[test]
+fn missing_defences_against_old_metadata_are_caught() {
+    use parvol_sim::MetadataMistake::{CountersOnly, NoComparison, UnconfirmedGrowth};
+
+    let wrong_data: fn(&Violation) -> bool =
+        |it| matches!(it, Violation::Missed { .. } | Violation::Premature { .. });
+    let wrong_size: fn(&Violation) -> bool = |it| it.to_string().contains("went back from");
+    for (mistake, is_harm) in
+        [(CountersOnly, wrong_data), (NoComparison, wrong_size), (UnconfirmedGrowth, wrong_size)]
+    {
+        let metadata_mistake = Some(mistake);
+        let plan = |seed| Plan {
+            sets_metadata_back: true,
+            metadata_mistake,
+            rounds: 1,
+            faults_per_round: 2,
+            ..Plan::draw(seed)
+        };
+        let harm =
+            |soak: &Soak| soak.failed.iter().find(|failed| is_harm(&failed.1)).map(ToString::to_string);
+        let soak = soak((0..3000).map(plan), threads(), |soak| harm(soak).is_none());
+        println!("{mistake:?}: {}", harm(&soak).unwrap_or_else(|| panic!("{mistake:?} was missed")));
     }
 }

@@ -24,6 +24,12 @@ impl Group {
             let known = self.ledger.decision.filter(|&(last, _)| last == border);
             return Ok(Admission::Answered(Outcome::Decided(known.map_or(Decision::Abort, |known| known.1))));
         }
+        if planted!(self.settings, EpochIsItsNumber)
+            && epoch.number == self.ledger.epoch.number
+            && let Some(fate) = self.ledger.recall(&Command { epoch: self.ledger.epoch, ..command.clone() })
+        {
+            return fate.map(Admission::Answered);
+        }
         let repeat = planted!(self.settings, ApplyDuplicate) && epoch == leader.epoch;
         if !repeat && let Some(fate) = self.ledger.recall(command) {
             return fate.map(Admission::Answered);
@@ -51,7 +57,9 @@ impl Group {
     /// Takes a new owner's fence.
     pub fn fence(&mut self, epoch: Epoch) -> Result<Admission, Refusal> {
         let leader = self.serving_leader()?;
-        if epoch < self.ledger.epoch {
+        if planted!(self.settings, EpochIsItsNumber) && epoch.number == self.ledger.epoch.number {
+            Ok(Admission::Answered(self.ledger.owned()))
+        } else if epoch < self.ledger.epoch {
             Err(Refusal::Fenced { by: self.ledger.epoch, certain: true })
         } else if epoch == self.ledger.epoch {
             Ok(Admission::Answered(self.ledger.owned()))

@@ -34,8 +34,8 @@ pub enum Rejection {
     )]
     Unconfirmed,
     #[error(
-        "the last recovery found no replica of the volume's chunk {0}; start the nodes that hold it and run \
-         `parvol manager recover` again, or delete the volume"
+        "the last recovery found no replica of the volume's chunk {0}; start the nodes that hold it, or if no node \
+         does, delete the volume or run `parvol manager recover --no-other-nodes`, which makes it again, empty"
     )]
     ChunkUnknown(u32),
     #[error("a volume named {0} exists already; choose another name")]

@@ -13,6 +13,7 @@ use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, MetadataVersion, NodeId, Time, TimelineId, VolumeId};
 
 use super::nodes::{DOWN_AFTER, WARM_UP};
+use super::records::Member;
 use super::timelines::Timeline;
 use super::{Change, ChunkRecord, Cluster, Rejection, Topic, VolumeRecord};
 use crate::api::{Attachment, Health, Status};
@@ -172,6 +173,21 @@ impl Cluster {
         if let Some(chunk) = self.volumes.keys().find_map(|&volume| self.unknown_chunks(volume).next()) {
             let name = &self.volumes[&chunk.volume].record.name;
             return Some(format!("Volume {name} is incomplete: {}.", Rejection::ChunkUnknown(chunk.index)));
+        }
+        let unmade = |&&chunk: &&ChunkId| {
+            let is_up = |member: &&Member| {
+                !self.is_lost(member) && self.nodes[&member.replica.node].live(now).is_some()
+            };
+            self.chunk(chunk).members().filter(is_up).any(|member| self.word_of(now, chunk, member).is_none())
+                && self.serving(now, chunk, self.chunk(chunk)).is_none()
+        };
+        if let Some(chunk) = self.staleness.unverified.iter().find(unmade) {
+            return Some(format!(
+                "Chunk {}/{} has had no leader since the recovery, and a node that should hold it does not. Start \
+                 every node. If the volume was deleted, delete it again; if it had just been made or grown, run \
+                 `parvol manager recover --no-other-nodes`.",
+                self.volumes[&chunk.volume].record.name, chunk.index
+            ));
         }
         let (node, _) = self.nodes.iter().find(|(_, node)| {
             node.live(now).is_some_and(|heard| heard.replicas.keys().any(|key| self.is_unknown(key.0.volume)))

@@ -2,7 +2,7 @@
 
 use parvol_consensus::{Ordering, Settings};
 use parvol_types::limits::SECTOR_BYTES;
-use parvol_types::{Epoch, Index, Term};
+use parvol_types::{Epoch, Index, Term, TimelineId};
 
 use super::{ANY, Budget, Deed, Search};
 use crate::{Job, Setup, Sight, Step, Violation, World, sectors};
@@ -37,6 +37,8 @@ pub fn quick() -> Vec<Search> {
         crashes("crashes", Budget { elections: 1, cuts: 1, delays: 1, crashes: 1, ..NONE }),
         strict("strict", Budget { elections: 2, cuts: 1, losses: 1, ..NONE }),
         owners("owners", Budget { elections: 2, cuts: 2, reads: 1, ..NONE }),
+        old_metadata("old-metadata", Budget { elections: 1, cuts: 2, reads: 1, ..NONE }),
+        old_metadata_at_a_border("old-metadata-border", Budget { cuts: 1, reads: 1, ..NONE }),
         checkpoints("checkpoints", Budget { elections: 1, cuts: 1, crashes: 1, interruptions: 1, ..NONE }),
         members("members", Budget { elections: 1, cuts: 3, losses: 1, ..NONE }),
         rollback("rollback", Budget { elections: 1, cuts: ANY, rollbacks: 1, reads: 1, ..NONE }),
@@ -120,6 +122,25 @@ fn strict(name: &'static str, budget: Budget) -> Search {
 fn owners(name: &'static str, budget: Budget) -> Search {
     let script = [write(1, 0, 1), Deed::TakeOver, write(1, 0, 2), write(2, 1, 1)];
     search(name, &script, budget, &[Sight::TakenOver, Sight::Refused, Sight::Read, Sight::Orphan])
+}
+
+/// The owner that follows the first, with the same number.
+const REPEATED: Epoch = Epoch { number: 1, timeline: TimelineId(1) };
+
+/// Old metadata repeats the number of an epoch whose owner goes on writing.
+fn old_metadata(name: &'static str, budget: Budget) -> Search {
+    let by_new_owner = Deed::Issue(REPEATED, Job::Write(sectors(1, 1)));
+    let script = [write(1, 0, 1), Deed::TakeOverFromBackup(1), write(1, 0, 2), by_new_owner];
+    search(name, &script, budget, &[Sight::TakenOver, Sight::Refused, Sight::Read])
+}
+
+/// Two takeovers race over two chunks and a write across their border. The later has the lower epoch.
+fn old_metadata_at_a_border(name: &'static str, budget: Budget) -> Search {
+    let script = [write(1, 1, 2), Deed::TakeOver, Deed::TakeOverFromBackup(2)];
+    let mut search =
+        search(name, &script, budget, &[Sight::BorderCommitted, Sight::BorderAborted, Sight::TakenOver]);
+    search.setup.chunks = 2;
+    search
 }
 
 /// Every entry is released as soon as it is applied.

@@ -131,7 +131,7 @@ impl Search {
                 prods.extend(world.leaders(chunk).map(|at| (Prod::Play(Some(at)), Some(chunk))));
             }
             Some(&Deed::Replace(at)) => prods.push((Prod::Play(None), Some(world.hosts[at].chunk))),
-            Some(Deed::TakeOver) => prods.push((Prod::Play(None), None)),
+            Some(Deed::TakeOver | Deed::TakeOverFromBackup(_)) => prods.push((Prod::Play(None), None)),
             None => {}
         }
         for (id, request) in world.owners.requests.iter().enumerate() {
@@ -190,8 +190,7 @@ impl Game {
         let Some(process) = &host.process else { return prods };
         let group = &process.group;
         if left.reads > 0 && group.is_serving() {
-            let owners =
-                (1..=world.owners.latest().number).map(Epoch::new).filter(|&it| world.owners.is_attached(it));
+            let owners = world.owners.epochs().filter(|&it| world.owners.is_attached(it));
             prods.extend(owners.map(|epoch| Prod::Read(epoch, at)));
         }
         if left.elections > 0 && !group.is_serving() {
@@ -277,6 +276,7 @@ impl Turn<'_> {
                 let step = match self.search.script[*played - 1] {
                     Deed::Issue(epoch, job) => Step::Issue(epoch, job),
                     Deed::TakeOver => Step::TakeOver,
+                    Deed::TakeOverFromBackup(forgotten) => Step::TakeOverFromBackup(forgotten),
                     Deed::Replace(at) => Step::Replace(at),
                 };
                 let id = world.owners.requests.len();

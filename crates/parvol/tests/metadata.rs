@@ -1,0 +1,240 @@
+//! Metadata that is damaged, old or lost, and `parvol manager recover` (C16).
+
+mod harness;
+
+use std::fs;
+
+use harness::{Cluster, Etcd, Signal, qemu_io, wait_until};
+use parvol_manager::metadata::{self, Op, Store, Transaction};
+use serde_json::Value;
+
+const SMALL: &str = "--size 64M --chunk-size 64M";
+
+impl Cluster {
+    fn back_up_metadata(&mut self) -> Vec<u8> {
+        self.signal("manager", Signal::TERM);
+        let backup = fs::read(self.path("manager.redb")).unwrap();
+        self.restart("manager");
+        self.wait_healthy();
+        backup
+    }
+
+    fn restore_metadata(&mut self, backup: &[u8]) {
+        self.signal("manager", Signal::KILL);
+        fs::write(self.path("manager.redb"), backup).unwrap();
+        self.restart("manager");
+    }
+
+    #[track_caller]
+    fn wait_for_problem(&self, words: &str) {
+        self.wait_for_status(words, |status| {
+            status["health"] != "ok" && status["problems"].to_string().contains(words)
+        });
+    }
+
+    /// Stops the manager if it runs, and starts it again afterwards.
+    #[track_caller]
+    fn recover(&mut self, arguments: &str) -> Value {
+        if self.pid("manager").is_some() {
+            self.signal("manager", Signal::TERM);
+        }
+        let found = self
+            .json(&format!("manager recover --config {} {arguments}", self.path("manager.toml").display()));
+        self.restart("manager");
+        found
+    }
+
+    fn fail_to_attach(&self, arguments: &str) -> String {
+        self.fail(&format!("attach {arguments} --socket {}", self.path("unused.sock").display()))
+    }
+
+    fn replicas(&self) -> u64 {
+        self.json("node list").as_array().unwrap().iter().map(|node| node["replicas"].as_u64().unwrap()).sum()
+    }
+}
+
+/// The new owner's first command has the number that the old owner's first had.
+#[track_caller]
+fn take_over_and_overwrite(cluster: &Cluster) {
+    let owner = cluster.attach("db", "--force");
+    qemu_io(&owner.uri, &["write -P 0x22 0 4k", "read -P 0x22 0 4k", "read -P 0x11 4k 4k"]);
+}
+
+#[test]
+fn a_flipped_bit_in_the_last_commit_does_not_repeat_an_epoch() {
+    let mut cluster = Cluster::start("");
+    cluster.run(&format!("volume create db {SMALL}"));
+    let mut owner = cluster.attach("db", "");
+    qemu_io(&owner.uri, &["write -P 0x11 0 4k", "write -P 0x11 4k 4k"]);
+    let name = cluster.json("volume show db")["owner"].as_str().unwrap().to_owned();
+    cluster.signal("manager", Signal::KILL);
+    owner.process.signal(Signal::KILL);
+    let mut file = fs::read(cluster.path("manager.redb")).unwrap();
+    let at = file.windows(name.len()).position(|bytes| bytes == name.as_bytes()).unwrap();
+    file[at] ^= 1;
+    fs::write(cluster.path("manager.redb"), &file).unwrap();
+
+    let run = format!("manager run --config {}", cluster.path("manager.toml").display());
+    let mut manager = harness::Process::spawn(&mut cluster.command(&run), cluster.path("damaged.log"));
+    assert!(!manager.wait().success());
+    assert!(manager.log().contains("damaged") && manager.log().contains("parvol manager recover"));
+    cluster.recover("");
+    assert!(cluster.path("manager.redb.before-recovery").exists());
+    take_over_and_overwrite(&cluster);
+}
+
+#[test]
+fn old_metadata_gives_out_no_epoch_and_leaves_the_owner_working() {
+    let mut cluster = Cluster::start("");
+    cluster.run(&format!("volume create db {SMALL}"));
+    let backup = cluster.back_up_metadata();
+    let owner = cluster.attach("db", "");
+    qemu_io(&owner.uri, &["write -P 0x11 0 4k", "write -P 0x11 4k 4k"]);
+    cluster.restore_metadata(&backup);
+
+    cluster.wait_for_problem("the metadata is older");
+    assert!(cluster.fail_to_attach("db --force").contains("parvol manager recover"));
+    assert!(cluster.fail("volume delete db --force --yes").contains("parvol manager recover"));
+    qemu_io(&owner.uri, &["write -P 0x33 8k 4k"]);
+    cluster.recover("");
+    cluster.wait_healthy();
+    qemu_io(&owner.uri, &["read -P 0x33 8k 4k"]);
+    assert!(cluster.fail_to_attach("db").contains("is attached by process"));
+    take_over_and_overwrite(&cluster);
+}
+
+#[test]
+fn an_epoch_that_only_the_logs_remember_is_not_repeated() {
+    let mut cluster = Cluster::start("");
+    cluster.run(&format!("volume create db {SMALL}"));
+    cluster.wait_healthy();
+    let restart_nodes = |cluster: &mut Cluster, from: &str, to: &str| {
+        for node in ["node-1", "node-2", "node-3"] {
+            let path = cluster.path(&format!("{node}.toml"));
+            cluster.signal(node, Signal::KILL);
+            fs::write(&path, fs::read_to_string(&path).unwrap().replace(from, to)).unwrap();
+            cluster.restart(node);
+        }
+    };
+    let elsewhere = "managers = [\"127.0.0.1:1\"] # [";
+    restart_nodes(&mut cluster, "managers = [", elsewhere);
+    let backup = fs::read(cluster.path("manager.redb")).unwrap();
+    let owner = cluster.attach("db", "");
+    qemu_io(&owner.uri, &["write -P 0x11 0 4k", "write -P 0x11 4k 4k"]);
+    drop(owner);
+    cluster.restore_metadata(&backup);
+    restart_nodes(&mut cluster, elsewhere, "managers = [");
+    cluster.wait_healthy();
+    take_over_and_overwrite(&cluster);
+    assert_eq!(cluster.json("volume show db")["epoch"]["number"], 2);
+}
+
+#[test]
+fn old_metadata_gives_a_new_volume_none_of_anothers_data() {
+    let mut cluster = Cluster::start("");
+    let backup = cluster.back_up_metadata();
+    cluster.run(&format!("volume create secret {SMALL}"));
+    qemu_io(&cluster.attach("secret", "").uri, &["write -P 2 0 1M"]);
+    cluster.restore_metadata(&backup);
+
+    cluster.wait_for_problem("the metadata is older");
+    assert!(cluster.fail(&format!("volume create new {SMALL}")).contains("parvol manager recover"));
+    cluster.recover("");
+    cluster.wait_healthy();
+    cluster.run(&format!("volume create new {SMALL}"));
+    qemu_io(&cluster.attach("new", "").uri, &["read -P 0 0 1M"]);
+    qemu_io(&cluster.attach("secret", "--force").uri, &["read -P 2 0 1M"]);
+}
+
+#[test]
+fn lost_metadata_is_rebuilt_over_tls_with_a_node_down() {
+    let mut cluster = Cluster::start("--tls --nodes 4");
+    cluster.run("volume create db --size 100M --chunk-size 64M");
+    cluster.run(&format!("volume create gone {SMALL}"));
+    cluster.run("volume resize db --size 300M");
+    let owner = cluster.attach("db", "");
+    qemu_io(&owner.uri, &["write -P 0x11 0 8k", "write -P 5 299M 1M"]);
+    cluster.wait_healthy();
+    let describe = |cluster: &Cluster| {
+        let volume = cluster.json("volume show db");
+        let members: Vec<_> =
+            volume["chunks"].as_array().unwrap().iter().map(|it| it["replicas"].clone()).collect();
+        (["id", "size", "chunk_size", "epoch", "owner"].map(|field| volume[field].clone()), members)
+    };
+    let before = describe(&cluster);
+    cluster.signal("node-4", Signal::KILL);
+    cluster.signal("manager", Signal::KILL);
+    fs::remove_file(cluster.path("manager.redb")).unwrap();
+    cluster.restart("manager");
+
+    cluster.wait_for_problem("the metadata is empty, but node");
+    assert!(cluster.fail("volume list").contains("parvol manager recover"));
+    let found = cluster.recover("--wait 5s");
+    assert_eq!(found["found"]["silent_nodes"], serde_json::json!([4]));
+    assert_eq!(describe(&cluster), before);
+    qemu_io(&owner.uri, &["read -P 5 299M 1M"]);
+    take_over_and_overwrite(&cluster);
+    cluster.run("volume delete gone --yes");
+    cluster.restart("node-4");
+    cluster.wait_healthy();
+    assert_eq!(cluster.replicas(), 15);
+    cluster.run("volume verify db");
+    assert_eq!(cluster.recover("")["rebuilt"], false);
+}
+
+#[test]
+fn a_volume_whose_nodes_all_missed_a_recovery_is_kept_for_the_next() {
+    let mut cluster = Cluster::start("--nodes 6");
+    cluster.run(&format!("volume create db {SMALL}"));
+    qemu_io(&cluster.attach("db", "").uri, &["write -P 0x11 0 8k"]);
+    cluster.wait_healthy();
+    let holders = cluster.json("volume show db")["chunks"][0]["replicas"].clone();
+    let holders: Vec<_> = holders.as_array().unwrap().iter().map(|id| format!("node-{id}")).collect();
+    holders.iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    cluster.signal("manager", Signal::KILL);
+    fs::remove_file(cluster.path("manager.redb")).unwrap();
+
+    assert_eq!(cluster.recover("")["found"]["volumes"], serde_json::json!([]));
+    holders.iter().for_each(|node| cluster.restart(node));
+    cluster.wait_for_problem("a volume that the last recovery did not find");
+    cluster.recover("");
+    take_over_and_overwrite(&cluster);
+}
+
+#[test]
+fn records_in_etcd_that_go_back_or_are_damaged_are_rebuilt() {
+    let etcd = Etcd::start(1);
+    let mut cluster = Cluster::start(&format!("--etcd {}", etcd.urls()));
+    let config = fs::read_to_string(cluster.path("manager.toml")).unwrap();
+    let prefix = config
+        .lines()
+        .find(|line| line.starts_with("etcd_prefix"))
+        .map_or("/parvol", |line| line.split('"').nth(1).unwrap());
+    let store = metadata::Etcd::new(&[etcd.urls()], prefix, None);
+    let put = |ops| store.commit(&Transaction { guards: Vec::new(), ops }).unwrap().unwrap();
+    cluster.run(&format!("volume create db {SMALL}"));
+    cluster.wait_healthy();
+    let backup = [store.scan("state/").unwrap(), store.scan("head").unwrap()].concat();
+    let owner = cluster.attach("db", "");
+    qemu_io(&owner.uri, &["write -P 0x11 0 8k"]);
+    cluster.run("volume resize db --size 128M");
+    wait_until("the owner has the new chunk", || harness::try_qemu_io(&owner.uri, &["write -P 5 127M 1M"]));
+
+    // The manager goes on running, and must find out with its next decision.
+    put(vec![Op::Clear("state/".into()), Op::Put("head".into(), Vec::new())]);
+    put(backup.into_iter().map(|entry| Op::Put(entry.key, entry.value)).collect());
+    cluster.fail(&format!("volume create new {SMALL}"));
+    cluster.wait_for_problem("the metadata is older");
+    cluster.recover("");
+    assert_eq!(cluster.json("volume show db")["size"], 128 << 20);
+
+    cluster.signal("manager", Signal::TERM);
+    let mut record = store.scan("state/volume/").unwrap().remove(0);
+    *record.value.last_mut().unwrap() ^= 1;
+    put(vec![Op::Put(record.key, record.value)]);
+    cluster.restart("manager");
+    assert!(cluster.fail("status").contains("parvol manager recover"));
+    cluster.recover("");
+    qemu_io(&owner.uri, &["read -P 5 127M 1M"]);
+    take_over_and_overwrite(&cluster);
+}
