@@ -347,6 +347,9 @@ pub enum ManagerCommand {
     Run,
     /// Rebuild lost, damaged or old metadata from the nodes, with every manager stopped
     Recover(Recover),
+    /// Open a metadata file and exit, as the other two commands do in a child process
+    #[command(hide = true)]
+    OpenFile { path: PathBuf },
 }
 
 #[derive(Debug, Args)]

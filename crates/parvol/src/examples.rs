@@ -49,6 +49,8 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("node reserve hold", &["parvol node reserve hold"]),
     ("node trust", &["parvol node trust 2 3"]),
     ("manager run", &["parvol manager run --config manager.toml"]),
+    ("manager recover", &["parvol manager recover --config manager.toml"]),
+    ("manager open-file", &["parvol manager open-file manager.redb"]),
     ("dashboard", &["parvol dashboard --port 8080"]),
     ("tls init", &["parvol tls init ca"]),
     (

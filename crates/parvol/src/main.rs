@@ -17,6 +17,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::CommandFactory;
+use parvol_manager::metadata::Embedded;
 
 use crate::admin::Admin;
 use crate::cli::{Cli, Command, ManagerCommand, NodeCommand, TlsCommand, VolumeCommand};
@@ -63,6 +64,7 @@ fn run(cli: &Cli) -> Result<()> {
         },
         Command::Manager(ManagerCommand::Run) => roles::manager::run(global),
         Command::Manager(ManagerCommand::Recover(options)) => roles::manager::recover(global, options),
+        Command::Manager(ManagerCommand::OpenFile { path }) => Ok(Embedded::open(path).map(drop)?),
         Command::Dashboard { port } => admin()?.dashboard(*port),
         Command::Tls(TlsCommand::Init { dir }) => security::init(global, dir),
         Command::Tls(TlsCommand::Issue(options)) => security::issue(global, options),

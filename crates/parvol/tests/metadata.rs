@@ -84,6 +84,26 @@ fn a_flipped_bit_in_the_last_commit_does_not_repeat_an_epoch() {
 }
 
 #[test]
+fn a_file_that_makes_redb_panic_is_refused_and_rebuilt() {
+    let mut cluster = Cluster::start("");
+    cluster.run(&format!("volume create db {SMALL}"));
+    qemu_io(&cluster.attach("db", "").uri, &["write -P 0x11 0 8k"]);
+    cluster.signal("manager", Signal::TERM);
+    let mut file = fs::read(cluster.path("manager.redb")).unwrap();
+    // The offsets at the head of every page.
+    file.chunks_mut(4096).skip(1).for_each(|page| page[4..12].fill(0xff));
+    fs::write(cluster.path("manager.redb"), &file).unwrap();
+    let copy = cluster.path("copy.redb");
+    fs::write(&copy, &file).unwrap();
+    assert!(std::panic::catch_unwind(|| metadata::Embedded::open(&copy)).is_err());
+
+    let run = format!("manager run --config {}", cluster.path("manager.toml").display());
+    assert!(cluster.fail(&run).contains("parvol manager recover"));
+    cluster.recover("");
+    take_over_and_overwrite(&cluster);
+}
+
+#[test]
 fn old_metadata_gives_out_no_epoch_and_leaves_the_owner_working() {
     let mut cluster = Cluster::start("");
     cluster.run(&format!("volume create db {SMALL}"));

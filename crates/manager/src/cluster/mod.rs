@@ -234,7 +234,8 @@ impl Cluster {
         self.moved += usize::from(!old.leaving.is_empty() && record.leaving.is_empty());
         self.unlink(id, &old);
         self.link(id, &record);
-        if old.unverified {
+        // Either may show that a replica of which the record knows nothing is finished with.
+        if old.unverified || !old.leaving.is_empty() && record.leaving.is_empty() {
             self.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|node| self.review(node, id));
         }
         self.news.insert(Topic::Layout(id.volume));

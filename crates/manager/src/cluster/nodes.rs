@@ -191,8 +191,8 @@ impl Cluster {
             self.review(id, chunk);
             stirred = true;
         }
-        if has_stored_more {
-            self.confirm_volumes();
+        if has_stored_more || stirred {
+            self.confirm_volumes(now);
         }
         self.stirs += u64::from(stirred);
         Heard::Current

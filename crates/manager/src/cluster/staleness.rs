@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
-use parvol_types::{ChunkId, MetadataVersion, NodeId, Time, TimelineId, VolumeId};
+use parvol_types::{ChunkId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, VolumeId};
 
 use super::nodes::{DOWN_AFTER, WARM_UP};
 use super::records::Member;
@@ -124,15 +124,23 @@ impl Cluster {
         self.volumes[&volume].record.clone().with_epochs(reports.map(|report| report.newest.epoch))
     }
 
-    /// Confirms the volumes that were waiting for a node to store a later version.
-    pub(super) fn confirm_volumes(&mut self) {
+    /// Confirms the volumes that were waiting for what a node has just reported.
+    pub(super) fn confirm_volumes(&mut self, now: Time) {
         let has_stored = |node: NodeId, revision: u64| {
             let stored = self.nodes[&node].heard.as_ref().map(|heard| heard.report.version);
             stored.is_some_and(|it| MetadataVersion { revision, ..self.version() }.is_within(it))
         };
         let is_confirmed = |&(volume, &revision): &(&VolumeId, &u64)| {
-            let members = self.volumes[volume].chunks[0].target.iter().filter(|member| !self.is_lost(member));
-            members.filter(|member| has_stored(member.replica.node, revision)).count() > REPLICAS / 2
+            let (chunk, record) = (ChunkId { volume: *volume, index: 0 }, &self.volumes[volume].chunks[0]);
+            let has_majority = |replicas: &[ReplicaId]| {
+                let members =
+                    record.members().filter(|it| replicas.contains(&it.replica) && !self.is_lost(it));
+                members.filter(|member| has_stored(member.replica.node, revision)).count() > REPLICAS / 2
+            };
+            // A new target alone would let old metadata pick a majority among nodes that know nothing.
+            let voters = || self.serving(now, chunk, record).and_then(|it| it.report.voters.get(..REPLICAS));
+            has_majority(&record.target().voters)
+                && (record.leaving.is_empty() || voters().is_some_and(has_majority))
         };
         let confirmed: Vec<_> =
             self.staleness.unconfirmed.iter().filter(is_confirmed).map(|it| *it.0).collect();

@@ -16,7 +16,8 @@ pub use self::etcd::Etcd;
 pub struct StoreError(pub String);
 
 impl StoreError {
-    fn damaged(what: impl std::fmt::Display) -> Self {
+    /// The metadata cannot be used, for this reason.
+    pub fn damaged(what: impl std::fmt::Display) -> Self {
         Self(format!("the metadata is damaged ({what}); stop every manager and run `parvol manager recover`"))
     }
 }

@@ -5,11 +5,12 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use parvol_manager::cluster::Findings;
-use parvol_manager::metadata::{Embedded, Etcd, Store};
+use parvol_manager::metadata::{Embedded, Etcd, Store, StoreError};
 use parvol_manager::server::{Recovery, Server};
 use parvol_tls::{Credential, Grant, Role};
 use serde_json::json;
@@ -64,7 +65,7 @@ pub fn run(global: &Global) -> Result<()> {
     let mut signals = process::stop_signals(global.supervised)?;
     let Setup { config, credential, address, place, listener, _pid_file } = Setup::new(global)?;
     let store: Arc<dyn Store> = match place {
-        Place::File(path) => Arc::new(Embedded::open(&path)?),
+        Place::File(path) => Arc::new(open_file(&path)?),
         Place::Etcd(etcd) => Arc::new(etcd),
     };
     let _server = Server::start(listener, address, store, config.policy(), credential)?;
@@ -77,7 +78,7 @@ pub fn recover(global: &Global, options: &Recover) -> Result<()> {
     let recovery = match &place {
         Place::Etcd(etcd) => Recovery::gather(listener, address, credential, Some(etcd), options.wait)?,
         Place::File(path) => {
-            let old = path.exists().then(|| Embedded::open(path).ok()).flatten();
+            let old = path.exists().then(|| open_file(path).ok()).flatten();
             Recovery::gather(listener, address, credential, old.as_ref().map(|old| old as _), options.wait)?
         }
     };
@@ -90,6 +91,16 @@ pub fn recover(global: &Global, options: &Recover) -> Result<()> {
         Place::File(path) => replace_file(path, |new| Ok(recovery.write(new, options.no_other_nodes)?))?,
     };
     report(global.json, &json!({ "rebuilt": true, "found": findings }), |_| describe(&findings))
+}
+
+/// redb reads a few pages before it verifies them, and can panic if they are damaged. So a child process
+/// opens the file first.
+fn open_file(path: &Path) -> Result<Embedded> {
+    let child = Command::new("/proc/self/exe").args(["manager", "open-file", "--"]).arg(path).output();
+    match child.context("cannot start a child process")?.status.code() {
+        Some(0 | 1) => Ok(Embedded::open(path)?),
+        _ => Err(StoreError::damaged(format_args!("{} cannot be read", path.display())).into()),
+    }
 }
 
 /// Writes a new file, and keeps the old one beside it.
