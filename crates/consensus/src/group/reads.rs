@@ -43,6 +43,9 @@ impl Group {
             return Err(Refusal::Invalid);
         }
         self.serving_leader()?;
+        let is_taken_for_owner =
+            planted!(self.settings, EpochIsItsNumber) && epoch.number == self.ledger.epoch.number;
+        let epoch = if is_taken_for_owner { self.ledger.epoch } else { epoch };
         if let Some(fenced) = self.fenced_read(epoch) {
             return Err(fenced);
         }

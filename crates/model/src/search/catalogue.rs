@@ -130,7 +130,7 @@ const REPEATED: Epoch = Epoch { number: 1, timeline: TimelineId(1) };
 /// Old metadata repeats the number of an epoch whose owner goes on writing.
 fn old_metadata(name: &'static str, budget: Budget) -> Search {
     let by_new_owner = Deed::Issue(REPEATED, Job::Write(sectors(1, 1)));
-    let script = [write(1, 0, 1), Deed::TakeOverFromBackup(1), write(1, 0, 2), by_new_owner];
+    let script = [write(1, 0, 1), Deed::TakeOverFromBackup(1), by_new_owner, write(1, 0, 2)];
     search(name, &script, budget, &[Sight::TakenOver, Sight::Refused, Sight::Read])
 }
 
