@@ -196,6 +196,8 @@ fn a_standby_takes_over_with_everything_that_was_decided(store: Arc<dyn Store>) 
     managers.delete("gone", false).unwrap();
     assert!(store.scan(&keys).unwrap().is_empty(), "the deleted volume leaked keys");
     obey_as_nodes(&managers);
+    let assigned = || managers.orders(NodeId(1), Tag::default()).unwrap().unwrap().1.assignments.len();
+    wait_until(|| assigned() as u64 == MAX_VOLUME_CHUNKS + 5);
     let attachment = managers.attach("db", &takeover(1)).unwrap();
     let (tag, before) = managers.orders(NodeId(1), Tag::default()).unwrap().unwrap();
 

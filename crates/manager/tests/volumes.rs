@@ -38,6 +38,8 @@ fn chunks_added_by_a_resize_begin_in_the_present_epoch() {
     attach(&mut world, "ann", false).unwrap();
     attach(&mut world, "bob", true).unwrap();
     world.decide(|cluster, now| cluster.resize(now, "db", 25 * GIB)).unwrap();
+    assert_eq!(world.cluster.orders(NodeId(1), 0).unwrap().assignments.len(), 1, "it is not confirmed yet");
+    world.settle();
     let orders = world.cluster.orders(NodeId(1), 0).unwrap();
     assert_eq!(orders.assignments.iter().map(|a| a.founding.epoch.number).collect::<Vec<_>>(), [0, 2, 2]);
     assert_eq!(

@@ -4,7 +4,7 @@ mod harness;
 
 use std::fs;
 
-use harness::{Cluster, Etcd, Signal, qemu_io, wait_until};
+use harness::{Attachment, Cluster, Etcd, Signal, qemu_io, wait_until};
 use parvol_manager::metadata::{self, Op, Store, Transaction};
 use serde_json::Value;
 
@@ -55,9 +55,10 @@ impl Cluster {
 
 /// The new owner's first command has the number that the old owner's first had.
 #[track_caller]
-fn take_over_and_overwrite(cluster: &Cluster) {
+fn take_over_and_overwrite(cluster: &Cluster) -> Attachment {
     let owner = cluster.attach("db", "--force");
     qemu_io(&owner.uri, &["write -P 0x22 0 4k", "read -P 0x22 0 4k", "read -P 0x11 4k 4k"]);
+    owner
 }
 
 #[test]
@@ -144,7 +145,7 @@ fn an_epoch_that_only_the_logs_remember_is_not_repeated() {
     drop(owner);
     cluster.restore_metadata(&backup);
     restart_nodes(&mut cluster, elsewhere, "managers = [");
-    cluster.wait_healthy();
+    cluster.wait_for_status("the nodes report", |status| status["nodes"]["up"] == 3);
     take_over_and_overwrite(&cluster);
     assert_eq!(cluster.json("volume show db")["epoch"]["number"], 2);
 }
@@ -154,7 +155,8 @@ fn old_metadata_gives_a_new_volume_none_of_anothers_data() {
     let mut cluster = Cluster::start("");
     let backup = cluster.back_up_metadata();
     cluster.run(&format!("volume create secret {SMALL}"));
-    qemu_io(&cluster.attach("secret", "").uri, &["write -P 2 0 1M"]);
+    let owner = cluster.attach("secret", "");
+    qemu_io(&owner.uri, &["write -P 2 0 1M"]);
     cluster.restore_metadata(&backup);
 
     cluster.wait_for_problem("the metadata is older");
@@ -193,7 +195,7 @@ fn lost_metadata_is_rebuilt_over_tls_with_a_node_down() {
     assert_eq!(found["found"]["silent_nodes"], serde_json::json!([4]));
     assert_eq!(describe(&cluster), before);
     qemu_io(&owner.uri, &["read -P 5 299M 1M"]);
-    take_over_and_overwrite(&cluster);
+    let _new_owner = take_over_and_overwrite(&cluster);
     cluster.run("volume delete gone --yes");
     cluster.restart("node-4");
     cluster.wait_healthy();

@@ -132,6 +132,7 @@ impl Simulation {
 
     /// Demands all that a healed cluster owes.
     pub fn audit(&mut self) -> Result<(), Violation> {
+        self.recover_for_unknown_volumes()?;
         self.demand_answers()?;
         if self.plan.is_short_of_space() && self.rng.random() {
             self.free_space()?;

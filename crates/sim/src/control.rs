@@ -98,9 +98,8 @@ impl Control {
     }
 
     /// Restarts the manager on metadata that is rebuilt from the nodes.
-    pub fn recover(&mut self, now: Time, survey: &Survey, is_complete: bool) {
-        let rebuilt =
-            survey.rebuild(self.timeline(1), self.cluster.as_ref(), is_complete).expect("nodes reported");
+    pub fn recover(&mut self, now: Time, survey: &Survey, old: Option<Cluster>, is_complete: bool) {
+        let rebuilt = survey.rebuild(self.timeline(1), old.as_ref(), is_complete).expect("nodes reported");
         self.restore(
             now,
             Some(Backup { cluster: rebuilt.cluster, commits: vec![(rebuilt.revision, rebuilt.changes)] }),

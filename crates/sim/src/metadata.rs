@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use parvol_manager::cluster::Survey;
+use parvol_manager::cluster::{Rejection, Survey};
 use parvol_types::NodeId;
 use parvol_types::control::NodeReport;
 use rand::Rng as _;
@@ -72,7 +72,9 @@ impl Simulation {
             self.act()?;
         }
         self.cure(Fault::TakeOverFromPaused, NodeId(1));
-        self.recover_until_current()?;
+        let silent =
+            self.rng.random_bool(0.5).then(|| NodeId(self.rng.random_range(1..=self.plan.nodes as u32)));
+        self.recover_until_current(silent)?;
         self.heal()?;
         self.audit()
     }
@@ -94,10 +96,18 @@ impl Simulation {
         Ok(())
     }
 
-    /// Does what `parvol status` and docs/operate.md tell the operator to do.
-    fn recover_until_current(&mut self) -> Result<(), Violation> {
-        let mut silent =
-            self.rng.random_bool(0.5).then(|| NodeId(self.rng.random_range(1..=self.plan.nodes as u32)));
+    /// A disk that goes back can bring back a volume whose deletion an earlier recovery lost.
+    pub(crate) fn recover_for_unknown_volumes(&mut self) -> Result<(), Violation> {
+        let (now, cluster) = (self.now(), self.control.cluster.as_ref().expect("the manager is up"));
+        let reports = self.machines.iter().filter_map(|machine| self.report(machine.id));
+        let mut volumes = reports.flat_map(|report| report.replicas).map(|replica| replica.chunk.volume);
+        let is_any_unknown =
+            volumes.any(|volume| cluster.attachment(now, volume) == Err(Rejection::VolumeUnknown));
+        if is_any_unknown && self.plan.sets_metadata_back { self.recover_until_current(None) } else { Ok(()) }
+    }
+
+    /// Does what `parvol status` and docs/operate.md tell the operator to do. The first recovery misses `silent`.
+    fn recover_until_current(&mut self, mut silent: Option<NodeId>) -> Result<(), Violation> {
         for _ in 0..=MOST_RECOVERIES {
             self.control.hidden = silent.into_iter().collect();
             self.run_for(REPORTING + 4 * self.plan.control_pause)?;
@@ -105,14 +115,23 @@ impl Simulation {
             let cluster = self.control.cluster.as_ref().expect("the manager is up");
             let problems = cluster.status(now, String::new()).problems;
             if let Some(advice) = problems.iter().find(|problem| problem.contains("manager recover")) {
+                let old = self.control.cluster.take();
+                self.run_for(REPORTING)?;
                 let mut survey = Survey::default();
                 for machine in self.machines.iter().filter(|machine| Some(machine.id) != silent) {
-                    let running = machine.running.as_ref().expect("every node was started");
+                    let Some(running) = &machine.running else { continue };
                     survey.insert(running.reporter.location().clone(), running.node.inventory());
                 }
                 count(if silent.is_some() { "recoveries with a silent node" } else { "recoveries" }, 1);
-                self.control.recover(now, &survey, silent.is_none() && advice.contains("--no-other-nodes"));
-            } else if silent.is_none() && self.control.has_heard_all(now, self.plan.nodes) {
+                self.control.recover(
+                    self.now(),
+                    &survey,
+                    old,
+                    silent.is_none() && advice.contains("--no-other-nodes"),
+                );
+            } else if silent.is_none()
+                && self.control.has_heard_all(now, self.plan.nodes - self.broken.iter().count())
+            {
                 return self.forget_unused_volumes();
             }
             if silent.take().is_some() {

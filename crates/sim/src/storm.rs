@@ -169,7 +169,9 @@ impl Simulation {
     fn has_obeyed(&mut self, but: NodeId) -> bool {
         let now = self.now();
         for gateway in &mut self.gateways {
-            gateway.follow(self.control.attachment(now, gateway.id).expect("the manager is up"));
+            if let Some(attachment) = self.control.layout(now, gateway.id) {
+                gateway.follow(attachment);
+            }
         }
         let mut nodes =
             self.machines.iter().filter(|machine| machine.id != but).map(|machine| &machine.running);

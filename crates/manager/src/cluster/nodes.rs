@@ -152,7 +152,6 @@ impl Cluster {
         let mut stirred = node.live(now).is_none() || !beat.gone.is_empty();
         let stopped = node.record.farewell.is_some();
         let mut synced_at = node.heard.as_ref().map_or(now, |heard| heard.synced_at);
-        let has_stored_more = node.heard.as_ref().is_none_or(|heard| heard.report.version != report.version);
         // Every node is sent every version before long, so that any one of them can expose old metadata.
         if report.version == present || report.cluster.is_none() {
             synced_at = now;
@@ -191,9 +190,7 @@ impl Cluster {
             self.review(id, chunk);
             stirred = true;
         }
-        if has_stored_more || stirred {
-            self.confirm_volumes(now);
-        }
+        self.confirm_volumes(now);
         self.stirs += u64::from(stirred);
         Heard::Current
     }

@@ -29,8 +29,9 @@ impl Cluster {
         {
             let record = self.chunk(chunk);
             let mine = record.members().find(|m| m.replica.node == id && m.disk == node.record.disk);
-            let Some(member) = mine.filter(|_| !record.unverified) else { continue };
             let volume = &self.volumes[&chunk.volume].record;
+            let is_withheld = record.unverified || chunk.index >= volume.assigned_chunks;
+            let Some(member) = mine.filter(|_| !is_withheld) else { continue };
             assignments.push(Assignment {
                 chunk,
                 chunk_bytes: volume.chunk_bytes,

@@ -86,6 +86,9 @@ pub struct VolumeRecord {
     pub(super) name: String,
     pub(super) size_bytes: u64,
     pub(super) chunk_bytes: u64,
+    /// How many of its chunks the nodes may make. Growth raises it only once the volume is confirmed, so
+    /// that old metadata cannot found a chunk a second time.
+    pub(super) assigned_chunks: u32,
     /// The latest owner's, or zero before the first.
     pub(super) epoch: Epoch,
     pub(super) owner: Option<Owner>,

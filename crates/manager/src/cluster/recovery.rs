@@ -211,6 +211,7 @@ fn volume_record(chunks: &Chunks) -> VolumeRecord {
     let mut record = latest.clone();
     let sizes = copies().map(|copy| copy.size_bytes);
     record.size_bytes = sizes.fold(0, u64::max).min(MAX_VOLUME_CHUNKS * record.chunk_bytes);
+    record.assigned_chunks = copies().map(|copy| copy.assigned_chunks).fold(0, u32::max);
     record.with_epochs(found().map(|found| found.report.newest.epoch))
 }
 

@@ -36,9 +36,9 @@ impl Cluster {
     /// The next steps of repair, at most one transaction's worth. Ask again once they are applied, after
     /// each report with news, and now and then.
     pub fn repair(&self, now: Time) -> Vec<Change> {
-        let verified = self.verifications(now);
-        if !verified.is_empty() {
-            return verified;
+        let released = self.release_assignments(now);
+        if !released.is_empty() {
+            return released;
         }
         let finished: Vec<_> = self.finished_moves(now).take(TRANSACTION_OPS).collect();
         let needs = self.needs(now);
@@ -77,7 +77,7 @@ impl Cluster {
 
     fn need(&self, now: Time, chunk: ChunkId) -> Option<Need<'_>> {
         let record = self.chunk(chunk);
-        let serving = self.serving(now, chunk, record)?;
+        let serving = self.serving(now, chunk, record).filter(|_| self.may_retarget(chunk))?;
         let follows = |member: &Member| self.in_sync(record, serving.report).any(|other| other == member);
         // A node that the leader still hears is only cut off from this manager.
         let gone = |member: &&Member| {

@@ -55,7 +55,7 @@ impl Cluster {
         foreign.map_or(Ok(()), |(node, _)| Err(Rejection::EmptyMetadata(node)))
     }
 
-    /// Fails until the volume is confirmed.
+    /// Fails until the volume is confirmed and all its chunks are assigned.
     ///
     /// A gateway learns of growth only once this holds, and a manager that has just loaded the metadata
     /// needs it again. The two majorities share a node, so no gateway is given a size that has gone back.
@@ -63,7 +63,11 @@ impl Cluster {
         if let Some(chunk) = self.unknown_chunks(volume).next() {
             return Err(Rejection::ChunkUnknown(chunk.index));
         }
-        match self.staleness.unconfirmed.contains_key(&volume) {
+        let is_growing = self
+            .volumes
+            .get(&volume)
+            .is_some_and(|it| (it.record.assigned_chunks as usize) < it.chunks.len());
+        match is_growing || self.staleness.unconfirmed.contains_key(&volume) {
             true => Err(Rejection::Unconfirmed),
             false => Ok(()),
         }
@@ -109,6 +113,7 @@ impl Cluster {
         let leader = replica.leading.as_ref().filter(|_| record.unverified);
         replica.newest.volume_bytes > volume.record.size_bytes
             || replica.newest.generation > record.generation
+            || replica.replica.serial > record.last_serial()
             || record.is_unknown()
             || leader.is_some_and(|it| !record.explains(it.generation, it.voters.iter().chain(&it.learners)))
     }
@@ -124,7 +129,7 @@ impl Cluster {
         self.volumes[&volume].record.clone().with_epochs(reports.map(|report| report.newest.epoch))
     }
 
-    /// Confirms the volumes that were waiting for what a node has just reported.
+    /// Confirms the volumes that are ready for it. Nearly always none is waiting.
     pub(super) fn confirm_volumes(&mut self, now: Time) {
         let has_stored = |node: NodeId, revision: u64| {
             let stored = self.nodes[&node].heard.as_ref().map(|heard| heard.report.version);
@@ -137,28 +142,46 @@ impl Cluster {
                     record.members().filter(|it| replicas.contains(&it.replica) && !self.is_lost(it));
                 members.filter(|member| has_stored(member.replica.node, revision)).count() > REPLICAS / 2
             };
-            // A new target alone would let old metadata pick a majority among nodes that know nothing.
-            let voters = || self.serving(now, chunk, record).and_then(|it| it.report.voters.get(..REPLICAS));
-            has_majority(&record.target().voters)
-                && (record.leaving.is_empty() || voters().is_some_and(has_majority))
+            if record.leaving.is_empty() {
+                return has_majority(&record.target().voters);
+            }
+            // During a move both the voters and the target count, unless the target waits for a silent node.
+            let voters = self.serving(now, chunk, record).and_then(|it| it.report.voters.get(..REPLICAS));
+            let is_stuck = self.is_lost(record.newest())
+                || self.nodes[&record.newest().replica.node].live(now).is_none();
+            voters.is_some_and(has_majority) && (is_stuck || has_majority(&record.target().voters))
         };
         let confirmed: Vec<_> =
             self.staleness.unconfirmed.iter().filter(is_confirmed).map(|it| *it.0).collect();
         for volume in confirmed {
             self.staleness.unconfirmed.remove(&volume);
             self.news.insert(Topic::Layout(volume));
+            self.stirs += 1;
         }
     }
 
-    /// Marks as verified the rebuilt records that their groups' leaders agree with.
-    pub(super) fn verifications(&self, now: Time) -> Vec<Change> {
+    /// The chunk that confirms a volume stays where it is until it has. Otherwise old metadata could move it
+    /// to nodes that know no better.
+    pub(super) fn may_retarget(&self, chunk: ChunkId) -> bool {
+        chunk.index > 0 || !self.staleness.unconfirmed.contains_key(&chunk.volume)
+    }
+
+    /// Ends the withholding of chunks from the nodes' orders: those that growth added, once their volume is
+    /// confirmed, and those that were rebuilt, once their leaders agree with their records.
+    pub(super) fn release_assignments(&self, now: Time) -> Vec<Change> {
         let verify = |&chunk: &ChunkId| {
             let record = self.chunk(chunk);
             let leader = self.serving(now, chunk, record)?.report;
             let agrees = record.explains(leader.generation, leader.voters.iter().chain(&leader.learners));
             agrees.then(|| Change::Chunk(chunk, ChunkRecord { unverified: false, ..record.clone() }))
         };
-        self.staleness.unverified.iter().filter_map(verify).take(TRANSACTION_OPS).collect()
+        let grown = self.volumes.iter().filter_map(|(&id, volume)| {
+            let assigned_chunks = volume.chunks.len() as u32;
+            let is_due = volume.record.assigned_chunks < assigned_chunks
+                && !self.staleness.unconfirmed.contains_key(&id);
+            is_due.then(|| Change::Volume(id, VolumeRecord { assigned_chunks, ..volume.record.clone() }))
+        });
+        grown.chain(self.staleness.unverified.iter().filter_map(verify)).take(TRANSACTION_OPS).collect()
     }
 
     /// Puts what is wrong with the metadata first in the status.

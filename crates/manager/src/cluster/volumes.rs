@@ -31,6 +31,7 @@ impl Cluster {
             name,
             size_bytes: size,
             chunk_bytes: chunk_size,
+            assigned_chunks: size.div_ceil(chunk_size).min(MAX_VOLUME_CHUNKS) as u32,
             epoch: Epoch::default(),
             owner: None,
             token,

@@ -240,7 +240,8 @@ impl Balancer<'_> {
 
     /// The group of a chunk that serves and is otherwise left alone, while the transaction has room.
     fn serving_at_rest(&self, chunk: ChunkId, record: &ChunkRecord) -> Option<Serving<'_>> {
-        let is_free = !self.moves.contains_key(&chunk) && record.leaving.is_empty();
+        let is_free =
+            !self.moves.contains_key(&chunk) && record.leaving.is_empty() && self.cluster.may_retarget(chunk);
         (is_free && self.moves.len() < TRANSACTION_OPS)
             .then(|| self.cluster.serving(self.now, chunk, record))?
     }
