@@ -35,6 +35,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [pings.md](pings.md): when nodes ping each other, and what else a lightly loaded node should not do.
 - [one-active-manager.md](one-active-manager.md): one manager acts, and every change is one transaction.
 - [tls.md](tls.md): mutual TLS below the seam, grants that nodes check alone, and what they cost.
+- [health.md](health.md): one assessment of chunks and gateways decides every view of health.
 - [measuring.md](measuring.md): metrics are taken on the event loop and travel in the reports that exist.
 
 ## Finding out whether it is right

@@ -64,3 +64,14 @@ These were changed along with the design, before they were run. No one else has 
 - **`forget_witness`** in the process tests deletes every witness of the node, since it can now have several.
 - **`two_bad_copies_of_the_checkpoint_or_the_superblock_are_refused`** expects the new error for the superblocks, and the old one for the checkpoint.
 - **`a_foreign_a_shortened_and_a_newer_file_are_refused_and_left_alone`** uses version 200 as the newer one, because 2 is now ours.
+
+## Changed with C18
+
+These have yet to be checked by an independent review.
+
+| Test | The change | Why |
+|---|---|---|
+| `manager`: `the_forecast_counts_replicas_that_wait_and_is_withdrawn_when_copies_stop` | what is left to copy now falls as bytes are sent; the forecast must go after 15 s without progress, not 40 | It held what was left constant while bytes flowed, and demanded a forecast. That is a copy that never ends. It still demands exact times. |
+| `faults`: `wait_until_whole`, the scale trial's lost rack; `parvol`: the dashboard of 600 nodes | an unknown node counts as down, and an unknown chunk as leaderless | They had not failed. Unknown was split from those states, and they would have become looser. |
+| `alerts_test.yml`: `ParvolNodeFilling`, `ParvolRepairStuck` | quiet at 79% and firing at 84%, not 80% and 90%; a new summary | The rules changed. |
+| `faults`: `health-of-damaged-volume` | waits for the old owner's read to be refused, not for its process to exit | Its first form was wrong: a fenced gateway stays for as long as a client is connected ([health.md](health.md)). |

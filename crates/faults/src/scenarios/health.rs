@@ -63,12 +63,15 @@ pub fn cut_off_gateway() -> Result<Tally> {
     })
 }
 
-/// Every chunk has a leader and three replicas in sync, and a read waits for ever.
+/// Every node is well, and a read waits for ever.
 pub fn damaged_volume() -> Result<Tally> {
     Rig::run(&Plan::default(), Shape { chunks: 1, ..Shape::default() }, |rig| {
         let write = plant(rig)?;
         damage(rig, &[1, 2, 3], write)?;
         let read = rig.probe(Verb::Read, [0])?;
+        // Leaders give way to each other meanwhile, which alone would make the volume unavailable at times.
+        let names_the_stall = || Ok(admin::status()?.problems.concat().contains("Volume db is stalled"));
+        wait_for("C18: the status names the stall", names_the_stall)?;
         expect_health("unavailable")?;
         // An overwrite would wait behind that read (C3), so a new owner makes it.
         let _old = rig.attach()?;
