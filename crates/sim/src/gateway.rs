@@ -116,8 +116,7 @@ impl Gateway {
             return Some("its takeover".into());
         }
         if self.in_flight.is_empty() && !self.volume.is_idle() {
-            let mut chunks = (0..self.size_bytes()).step_by(self.workload.chunk_bytes as usize);
-            return (!chunks.any(may_stall)).then(|| "requests that have timed out".into());
+            return Some("the cancellation of writes that nobody waits for".into());
         }
         let unexcused = self.in_flight.iter().find(|&(id, request)| {
             let InFlight { range, is_write, is_read, .. } = *request;
