@@ -26,6 +26,8 @@ pub enum Packet {
     Piece(Stream, usize, Piece),
     /// The receiver of a copy asks for this piece, or for no more.
     Next(Stream, Option<usize>),
+    /// The receiver of a copy has no room for the last piece.
+    NoRoom(Stream),
 }
 
 /// What a host believes of the way to another, rightly or not.
@@ -226,6 +228,7 @@ impl Host {
             }
             Packet::Piece(stream, n, piece) => process.on_piece(&mut self.disk, from, stream, n, piece, out),
             Packet::Next(stream, n) => process.on_next(&self.disk, from, stream, n, out),
+            Packet::NoRoom(stream) => process.pause_copies(Some((from, stream))),
         }
     }
 
@@ -279,10 +282,13 @@ impl Host {
         self.forgetful &= self.disk.durable.state.suspect;
         if let Some(process) = &mut self.process {
             while process.poll(&mut self.disk, out) {}
-            if self.disk.room() <= HEADROOM && process.group.can_compact() {
+            // An incomplete replica's log may be all that can bring an absent voter up to date.
+            let least_room = if process.group.is_incomplete() { 0 } else { HEADROOM };
+            if self.disk.room() <= least_room && process.group.can_compact() {
                 process.group.compact();
                 while process.poll(&mut self.disk, out) {}
             }
+            process.cut_copies_short(out);
         }
     }
 }

@@ -53,6 +53,8 @@ sights! {
     BorderCommitted: "a new owner finds a border write committed",
     BorderAborted: "a new owner aborts a border write",
     FullLoad: "64 writes are in flight",
+    CutShort: "a copy is cut short",
+    Completed: "a later copy completes an incomplete replica",
     NoRoom: "a write is refused for lack of room",
 }
 

@@ -187,6 +187,9 @@ impl Walk {
         if self.world.setup.is_short_of_space() && self.random.random() {
             acts.push((10, |walk, at| walk.step(Step::Shrink(at))));
         }
+        if self.world.setup.is_short_of_space() && self.random.random() {
+            acts.push((2_000, |walk, at| walk.step(Step::PauseCopies(at))));
+        }
         let weights = WeightedIndex::new(acts.iter().map(|act| act.0)).expect("work has weight");
         for _ in 0..self.random.random_range(1_000..30_000) {
             let at = self.any_host();

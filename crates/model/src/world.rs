@@ -88,6 +88,8 @@ pub enum Step {
     Shrink(HostId),
     /// The first changes its mind about the way to the second.
     Link(HostId, HostId, Link),
+    /// It takes the receivers of its copies to have no room, rightly or not.
+    PauseCopies(HostId),
     /// Its copies fail.
     BreakCopies(HostId),
     /// It stops, and what has not landed is lost.
@@ -294,6 +296,7 @@ impl World {
             Step::Link(at, to, link) => {
                 self.on_process(at, |process| process.links.set(replica(to).node, link))
             }
+            Step::PauseCopies(at) => self.on_process(at, |process| process.pause_copies(None)),
             Step::BreakCopies(at) => self.on_process(at, Process::break_copies),
             Step::Scrub(at) => {
                 let disk = self.hosts[at].disk.live.clone();

@@ -102,3 +102,8 @@ fn a_repeated_epoch_taken_for_the_same_owner() {
     search(Fault::EpochIsItsNumber, "old-metadata", Promise::Fresh);
     search(Fault::EpochIsItsNumber, "old-metadata", Promise::OneWriter);
 }
+
+#[test]
+fn a_replica_that_serves_without_all_its_blocks() {
+    search(Fault::IncompleteServes, "incomplete", Promise::Fresh);
+}

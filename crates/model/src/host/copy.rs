@@ -23,6 +23,8 @@ pub enum Piece {
     Begin,
     Block(usize, Block),
     End(Box<Checkpoint>, WriteId),
+    /// Like `End`, but after any piece.
+    CutShort(Box<Checkpoint>, WriteId),
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -31,6 +33,15 @@ pub(super) struct Outgoing {
     stream: Stream,
     checkpoint: Checkpoint,
     intent_payload: WriteId,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    Sending,
+    /// The receiver is said to have no room.
+    Paused,
+    CutShort,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -57,6 +68,31 @@ impl Process {
         self.group.abandon_copy();
     }
 
+    /// Whether it sends a copy that is not paused.
+    pub fn may_pause_copies(&self) -> bool {
+        self.outgoing.iter().any(|copy| copy.stage == Stage::Sending)
+    }
+
+    /// Takes the receiver of one copy, or of all, to have no room.
+    pub fn pause_copies(&mut self, only: Option<(ReplicaId, Stream)>) {
+        for copy in &mut self.outgoing {
+            if copy.stage == Stage::Sending && only.is_none_or(|only| only == (copy.to, copy.stream)) {
+                copy.stage = Stage::Paused;
+            }
+        }
+    }
+
+    /// Ends the copies that the group cannot wait for.
+    pub(super) fn cut_copies_short(&mut self, out: &mut Outbox) {
+        for copy in self.outgoing.iter_mut().filter(|copy| copy.stage != Stage::CutShort) {
+            if self.group.must_cut_copy_short(copy.to, copy.stage == Stage::Paused, &self.links) {
+                copy.stage = Stage::CutShort;
+                let piece = Piece::CutShort(Box::new(copy.checkpoint.clone()), copy.intent_payload);
+                out.events.push(Event::Send(copy.to, Packet::Piece(copy.stream, 0, piece)));
+            }
+        }
+    }
+
     pub(super) fn start_copy(&mut self, disk: &Disk, to: ReplicaId, since: Index, out: &mut Outbox) {
         let checkpoint = self.group.checkpoint();
         let mut intent_payload = WriteId::default();
@@ -67,7 +103,7 @@ impl Process {
             }
         }
         let stream = Stream { term: self.group.term(), since, through: checkpoint.index };
-        self.outgoing.push(Outgoing { to, stream, checkpoint, intent_payload });
+        self.outgoing.push(Outgoing { to, stream, checkpoint, intent_payload, stage: Stage::Sending });
         out.events.push(Event::Send(to, Packet::Piece(stream, 0, Piece::Begin)));
     }
 
@@ -111,8 +147,18 @@ impl Process {
         let next = match piece {
             Piece::Begin if self.group.begin_copy(from, stream.term, stream.since, stream.through) => Some(1),
             Piece::Block(..) | Piece::End(..) if !expected => return,
-            // The copy hangs until it is broken off.
-            Piece::Block(place, block) if !fits(disk, place, block) => return,
+            // The copy waits until it is cut short or broken off.
+            Piece::Block(place, block) if !fits(disk, place, block) => {
+                return out.events.push(Event::Send(from, Packet::NoRoom(stream)));
+            }
+            Piece::CutShort(checkpoint, payload) => {
+                if self.incoming.take_if(|incoming| incoming.stream == stream).is_some() {
+                    self.arrived.extend(checkpoint.ledger.intent.map(|intent| (intent.entry, payload)));
+                    let taken = self.group.cut_copy_short(*checkpoint);
+                    out.sights.note(Sight::CutShort, taken);
+                }
+                None
+            }
             Piece::Block(place, block) if self.group.is_receiving_copy() => {
                 out.sights.note(Sight::FuzzyCopy, block.stamp > stream.through);
                 disk.write(Change::Put(sectors((place % disk.live.blocks.len()) as u64, 1), block));
@@ -121,7 +167,9 @@ impl Process {
             Piece::End(checkpoint, payload) => {
                 let intent = checkpoint.ledger.intent;
                 self.arrived.extend(intent.map(|intent| (intent.entry, payload)));
+                let was_incomplete = self.group.is_incomplete();
                 let taken = self.group.finish_copy(*checkpoint);
+                out.sights.note(Sight::Completed, taken && was_incomplete);
                 out.sights.note(Sight::Copied, taken);
                 out.sights.note(Sight::CopiedIntent, taken && intent.is_some());
                 None

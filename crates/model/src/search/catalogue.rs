@@ -45,7 +45,8 @@ pub fn quick() -> Vec<Search> {
         promotion("promotion", Budget { elections: 1, cuts: 1, losses: 1, delays: 1, ..NONE }),
         damage("damage", Budget { elections: 2, cuts: 2, damages: 1, ..NONE }),
         border("border", Budget { elections: 1, cuts: 2, ..NONE }),
-        full("full", Budget { elections: 1, cuts: 1, ..NONE }),
+        full("full", Budget { elections: 2, cuts: 2, losses: 1, ..NONE }),
+        incomplete("incomplete", Budget { elections: 2, cuts: 2, losses: 1, reads: 1, ..NONE }),
         any_writes("any-order-writes", 2, Budget { duplicates: 1, ..NONE }),
         any_merge("any-order-merge", Budget { elections: 1, duplicates: 1, ..NONE }),
     ]
@@ -183,6 +184,14 @@ fn full(name: &'static str, budget: Budget) -> Search {
     let mut search = search(name, &script, budget, &[Sight::NoRoom, Sight::HandedOver]);
     search.setup.settings.chunk_bytes = 4 * SECTOR_BYTES;
     search.setup.capacities = [None, Some(1), Some(2), None, None];
+    search
+}
+
+/// One follower has room for only the first of two writes, so the group may need it while it is behind.
+fn incomplete(name: &'static str, budget: Budget) -> Search {
+    let mut search =
+        search(name, &[WRITES[0], WRITES[1], Deed::TakeOver], budget, &[Sight::CutShort, Sight::Read]);
+    search.setup.capacities[2] = Some(1);
     search
 }
 

@@ -50,6 +50,7 @@ pub enum Prod {
     Read(Epoch, HostId),
     Stand(HostId, Term),
     Timeout(HostId),
+    PauseCopies(HostId),
     /// With one bit for each queued change that lands first.
     Crash(HostId, u64),
     Backup(HostId),
@@ -203,6 +204,9 @@ impl Game {
         if left.timeouts > 0 && matches!(group.timer(&process.links), Some(Timer::Lead | Timer::Rest)) {
             prods.push(Prod::Timeout(at));
         }
+        if world.setup.is_short_of_space() && process.may_pause_copies() {
+            prods.push(Prod::PauseCopies(at));
+        }
         if left.crashes > 0 {
             let appends: u64 = disk.unsynced().filter(|&n| !disk.is_ordered(n)).map(bit).sum();
             for ordered in disk.unsynced().filter(|&n| disk.is_ordered(n)).map(bit).chain([0]) {
@@ -289,6 +293,7 @@ impl Turn<'_> {
             Prod::Read(epoch, at) => (Some(&mut left.reads), vec![Step::Read(epoch, whole, at)]),
             Prod::Stand(at, term) => (Some(&mut left.elections), vec![Step::Stand(at, term)]),
             Prod::Timeout(at) => (Some(&mut left.timeouts), vec![Step::Timeout(at)]),
+            Prod::PauseCopies(at) => (None, vec![Step::PauseCopies(at)]),
             Prod::Crash(at, landed) => {
                 let lands = (0..64).rev().filter(|n| landed >> n & 1 == 1).map(|n| Step::Land(at, n));
                 let restart = [Step::Crash(at), Step::Start(at), Step::Announce(at)];
