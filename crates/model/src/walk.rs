@@ -167,7 +167,13 @@ impl Walk {
     pub fn run(mut self) -> Walked {
         let violation = self.wander().and_then(|()| self.world.heal()).err();
         if self.verbose {
-            (0..self.world.hosts.len()).for_each(|at| println!("host {at}: {:?}", self.world.group(at)));
+            (0..self.world.hosts.len()).for_each(|at| {
+                println!(
+                    "host {at} with room for {}: {:?}",
+                    self.world.hosts[at].disk.room(),
+                    self.world.group(at)
+                )
+            });
         }
         let requests = self.world.owners.requests.len();
         Walked { seed: self.seed, sights: self.world.sights, requests, violation }
