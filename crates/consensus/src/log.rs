@@ -148,6 +148,13 @@ impl Log {
         true
     }
 
+    /// An applied entry counts as stored even if it is damaged, since its blocks can be mended.
+    pub fn note_applied(&mut self, id: EntryId) {
+        if self.is_damaged(id) {
+            self.mark(id, Health::Stored);
+        }
+    }
+
     /// Has the entries that were applied past a hole applied again.
     pub fn rewind(&mut self) {
         self.applied = Marks::through(self.applied.prefix());

@@ -55,6 +55,7 @@ sights! {
     FullLoad: "64 writes are in flight",
     CutShort: "a copy is cut short",
     Completed: "a later copy completes an incomplete replica",
+    Limit: "a group stalls for good at a limit of C11",
     NoRoom: "a write is refused for lack of room",
 }
 

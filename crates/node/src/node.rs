@@ -22,7 +22,7 @@ use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::saved::{self, SavedNode, SavedReplica};
 use crate::scrub::Scrub;
-use crate::space::is_out_of_headroom;
+use crate::space::{is_out_of_headroom, spare_bytes};
 use crate::{Config, PeerMessage, StoreOptions};
 
 /// How soon after any work the node looks at its space and its report.
@@ -248,6 +248,11 @@ impl Node {
     /// How many of its groups wait for something. An idle node has none.
     pub fn busy_groups(&self) -> usize {
         self.replicas.iter().filter(|replica| replica.is_busy()).count()
+    }
+
+    /// The room that is left for short trims and for entries that a chunk cannot go on without.
+    pub fn spare_bytes(&self) -> u64 {
+        spare_bytes(&self.host.store)
     }
 
     /// The state of one group, for finding out why it is stuck.

@@ -191,6 +191,6 @@ fn headroom_bytes(store: &Store) -> u64 {
 
 /// The room for a [`Demand::Headroom`]. It is not set aside for anyone, so leaders that use it at the
 /// same moment can overdraw it. The last quarter of the headroom absorbs that.
-fn spare_bytes(store: &Store) -> u64 {
+pub(crate) fn spare_bytes(store: &Store) -> u64 {
     store.room_bytes().saturating_sub(headroom_bytes(store) / 4)
 }

@@ -122,12 +122,17 @@ impl Simulation {
         if self.run_until(TRUST_AFTER, |simulation| simulation.is_whole())? {
             return Ok(());
         }
+        self.vouch_for_all_but(Some(victim));
+        Ok(())
+    }
+
+    pub(crate) fn vouch_for_all_but(&mut self, victim: Option<NodeId>) {
         let now = self.now();
-        for machine in self.machines.iter().filter(|machine| machine.id != victim && machine.is_doubted) {
+        for machine in self.machines.iter().filter(|machine| Some(machine.id) != victim && machine.is_doubted)
+        {
             count("disks that the operator vouched for", 1);
             self.control.decide(|cluster| cluster.trust(now, machine.id));
         }
-        Ok(())
     }
 
     /// Demands all that a healed cluster owes.
@@ -143,7 +148,9 @@ impl Simulation {
         self.free_space()?;
         // The manager may meanwhile move a replica to a node that has no room for it.
         while let Err(violation) = self.demand_convergence() {
-            if !matches!(violation, Violation::Stuck { .. }) || self.occupancy().excess_bytes.is_empty() {
+            if !matches!(violation, Violation::Stuck { .. })
+                || self.occupancy_after_repair().excess_bytes.is_empty()
+            {
                 return Err(violation);
             }
             count("moves to a node without room", 1);

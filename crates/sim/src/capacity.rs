@@ -83,6 +83,21 @@ impl Occupancy {
 
 impl Simulation {
     pub(crate) fn occupancy(&self) -> Occupancy {
+        self.occupancy_with(self.holders())
+    }
+
+    /// The same if every node had to take the replicas of one that is lost.
+    pub(crate) fn occupancy_after_repair(&self) -> Occupancy {
+        let mut holders = self.holders();
+        for nodes in
+            holders.values_mut().filter(|nodes| self.broken.is_some_and(|lost| nodes.contains(&lost)))
+        {
+            nodes.extend(self.machines.iter().map(|machine| machine.id));
+        }
+        self.occupancy_with(holders)
+    }
+
+    fn holders(&self) -> BTreeMap<ChunkId, BTreeSet<NodeId>> {
         let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
         for (chunk, group) in self.groups() {
             holders.entry(chunk).or_default().extend(group.iter().map(|report| report.replica.node));
@@ -93,7 +108,10 @@ impl Simulation {
                 holders.entry(ChunkId { volume: gateway.id, index }).or_default().extend(nodes);
             }
         }
+        holders
+    }
 
+    fn occupancy_with(&self, holders: BTreeMap<ChunkId, BTreeSet<NodeId>>) -> Occupancy {
         // An overwrite needs room for the old data and the new at once.
         let waiting = self.gateways.iter().flat_map(|gateway| gateway.waiting_writes());
         let longest_bytes = waiting.map(|range| range.len).max().unwrap_or(0);

@@ -57,7 +57,7 @@ impl Simulation {
     /// Trims or deletes until every node has room, and little more. Stalled writes must then go through.
     pub(crate) fn free_space(&mut self) -> Result<(), Violation> {
         while self.plan.is_short_of_space() {
-            let (occupancy, chunk_bytes) = (self.occupancy(), self.plan.workload.chunk_bytes);
+            let (occupancy, chunk_bytes) = (self.occupancy_after_repair(), self.plan.workload.chunk_bytes);
             let Some((node, &excess_bytes)) = occupancy.excess_bytes.first_key_value() else { break };
             let mut pieces = Vec::new();
             for volume in self.volumes() {

@@ -17,6 +17,8 @@ use crate::{Capacity, Fault, Simulation, Violation};
 
 /// Requests count as stalled once none has been answered for this long.
 const STALL: Duration = Duration::from_millis(700);
+/// How many steps the operator takes at the limits of C11 before one stall counts as a failure.
+const MOST_RELIEFS: u32 = 6;
 
 impl Simulation {
     /// Runs until every request is answered, except those that C11 lets stall. Those stay in flight,
@@ -28,7 +30,7 @@ impl Simulation {
         act_as("audit", 0);
         tracing::trace!(awaited, "waits");
         let answers = |simulation: &Self| simulation.gateways.iter().map(|it| it.answers).sum::<u64>();
-        let mut progress_at = self.now();
+        let (mut progress_at, mut reliefs) = (self.now(), 0);
         loop {
             let before = answers(self);
             if self.run_until(STALL, |simulation| simulation.is_idle())? {
@@ -47,7 +49,11 @@ impl Simulation {
                     return Ok(());
                 }
             } else if self.now() - progress_at >= PATIENCE {
-                return Err(self.stuck(awaited));
+                reliefs += 1;
+                if reliefs > MOST_RELIEFS || !self.relieve_exhaustion()? {
+                    return Err(self.stuck(awaited));
+                }
+                progress_at = self.now();
             }
         }
     }

@@ -106,6 +106,10 @@ impl Gateway {
         self.in_flight.values().filter(|request| request.is_write).map(|request| request.range)
     }
 
+    pub fn waiting_trims(&self) -> impl Iterator<Item = Range> {
+        self.in_flight.values().filter(|it| !it.is_write && !it.is_read).map(|request| request.range)
+    }
+
     /// The first thing that it waits for although it neither is a write to a chunk that `may_stall`,
     /// nor has to wait behind one.
     pub fn first_unexcused(&self, may_stall: impl Fn(ChunkId) -> bool) -> Option<String> {

@@ -10,6 +10,7 @@
 mod audit;
 mod capacity;
 mod control;
+mod exhaustion;
 mod fault;
 mod filling;
 mod full;

@@ -31,6 +31,9 @@ pub struct Simulation {
     pub(crate) verification: Option<Verification>,
     /// The node that a lasting fault keeps from taking part, while answers are demanded of the others.
     pub(crate) broken: Option<NodeId>,
+    pub(crate) is_broken_for_good: bool,
+    /// The one node that may have lost data in this round. Nobody vouches for its disk.
+    pub(crate) victim: Option<NodeId>,
     next_control: Time,
     hosts: u16,
     fingerprint: DefaultHasher,
@@ -49,6 +52,8 @@ impl Simulation {
             control: Control::new(&plan),
             verification: None,
             broken: None,
+            is_broken_for_good: false,
+            victim: None,
             next_control: Time::default(),
             hosts: 0,
             fingerprint: DefaultHasher::new(),

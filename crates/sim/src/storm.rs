@@ -31,6 +31,7 @@ struct Storm {
     /// The victim's replicas are gone for good, which may happen once between two audits.
     is_written_off: bool,
     is_lost: bool,
+    has_lost_data: bool,
     cures: BTreeMap<(Time, u32), (Fault, NodeId)>,
 }
 
@@ -41,7 +42,13 @@ impl Simulation {
             // No audit finds all damage, so only one disk ever has any.
             let damaged = self.machines.iter().find(|machine| machine.is_damaged).map(|machine| machine.id);
             let victim = damaged.unwrap_or_else(|| self.any_node());
-            let mut storm = Storm { victim, is_written_off: false, is_lost: false, cures: BTreeMap::new() };
+            let mut storm = Storm {
+                victim,
+                is_written_off: false,
+                is_lost: false,
+                has_lost_data: false,
+                cures: BTreeMap::new(),
+            };
             self.inflict(Fault::BackUp, victim);
             let metadata = self.control.backup();
             if self.plan.is_short_of_space() && self.rng.random() {
@@ -49,7 +56,8 @@ impl Simulation {
             }
             self.rage(&mut storm)?;
             self.heal_all_but(Some(victim))?;
-            self.broken = Some(victim);
+            (self.broken, self.is_broken_for_good) = (Some(victim), storm.is_lost);
+            self.victim = (storm.has_lost_data || self.machine(victim).is_damaged).then_some(victim);
             self.outlast(&storm)?;
             self.broken = storm.is_lost.then_some(victim);
             self.heal_all_but(self.broken)?;
@@ -95,6 +103,7 @@ impl Simulation {
             }
             if self.admits(storm, fault, node) {
                 self.inflict(fault, node);
+                storm.has_lost_data |= matches!(fault, Fault::Wipe | Fault::Lose | Fault::RollBack);
                 let lasts = one_of(&mut self.rng, [20, 500, 500, 2500, 9000]);
                 let ends = self.now() + Duration::from_millis(self.rng.random_range(0..lasts));
                 storm.cures.extend((fault != Fault::Lose).then_some(((ends, number), (fault, node))));

@@ -35,6 +35,7 @@ impl Group {
                     self.effects.extend(self.ledger.answer(&entry.action));
                 }
                 self.unsaved_bytes += entry.payload_bytes();
+                log.note_applied(entry.id);
             } else if !log.accepted.lineage.skips(index) || log.applied.prefix().next() != index {
                 continue;
             }

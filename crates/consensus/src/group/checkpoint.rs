@@ -3,7 +3,7 @@
 use parvol_types::Index;
 
 use super::{Group, Role};
-use crate::{Checkpoint, Effect, State};
+use crate::{Checkpoint, Demand, Effect, State};
 
 impl Group {
     /// The state at the applied prefix. Blocks that are read after this call go with it.
@@ -14,6 +14,12 @@ impl Group {
     /// The payload of the entries that it holds.
     pub fn retained_bytes(&self) -> u64 {
         self.log.payload_bytes()
+    }
+
+    /// The room that a replica needs to store the entries that this one has yet to apply.
+    pub fn unapplied_bytes(&self) -> u64 {
+        let demands = self.log.after(self.log.applied.prefix()).filter_map(|entry| entry.action.demand());
+        demands.map(Demand::bytes).sum()
     }
 
     /// Releases every applied entry, for a host that is short of space or memory. A follower that
@@ -52,6 +58,8 @@ impl Group {
         let bound = || self.log.base_within(self.settings.retain_entries, self.settings.retain_bytes);
         let unneeded = match &self.role {
             // It cannot send a copy, so only its log could bring an absent voter up to date.
+            // A write that it holds may have no other copy but the leader's, and is kept past the bounds.
+            _ if self.is_incomplete() && self.log.payload_bytes() > 0 => Index(0),
             _ if self.is_incomplete() => bound(),
             Role::Leader(leader) => {
                 let everywhere = leader.followers.iter().map(|peer| peer.stored.prefix()).min();

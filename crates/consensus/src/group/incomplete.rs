@@ -95,9 +95,14 @@ impl Group {
     /// Whether this leader is incomplete, and has no follower that its log alone could make its successor.
     pub(super) fn lacks_a_successor(&self, links: &impl Links) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
+        let is_behind =
+            |peer: &Progress| peer.heard && (peer.stored.prefix() < self.log.base || peer.is_full);
+        // A suspect is cleared only when every other voter has joined, which may take a copy.
+        let is_any_behind = leader.voters().any(is_behind);
         let is_hopeless = |peer: &Progress| {
-            let is_behind = peer.stored.prefix() < self.log.base || peer.is_full;
-            !links.is_up(peer.id.node) || peer.heard && (is_behind || peer.incomplete_after.is_some())
+            !links.is_up(peer.id.node)
+                || is_behind(peer)
+                || peer.heard && (peer.incomplete_after.is_some() || peer.suspect && is_any_behind)
         };
         self.is_incomplete() && leader.voters().all(is_hopeless)
     }

@@ -1,5 +1,6 @@
 //! C11: what a group owes while its hosts are full, once the faults have ended. No disk is enlarged.
 
+use parvol_consensus::Group;
 use parvol_types::Range;
 use parvol_types::limits::{REPLICAS, SECTOR_BYTES};
 
@@ -49,6 +50,35 @@ impl World {
             self.run_until(Self::unrest)?;
         }
         Ok(())
+    }
+
+    /// Whether a group has no leader because it needs a host that has no room for the writes that were
+    /// in flight. It needs that host if another is a suspect, if two of four voters are full, or if
+    /// damage keeps the followers from electing one of themselves.
+    pub(super) fn lacks_headroom(&self, chunk: usize) -> bool {
+        let hosts = self.hosts_of(chunk);
+        let groups = || hosts.iter().filter_map(|&at| self.group(at));
+        let in_flight = groups().map(|group| payloads_in(group.unapplied_bytes())).max().unwrap_or(0);
+        let full = || hosts.iter().copied().filter(|&at| self.hosts[at].disk.room() < in_flight);
+        let is_suspect = |at| self.group(at).is_some_and(Group::is_suspect);
+        let is_damaged = |at: HostId| self.hosts[at].disk.live.records.values().any(|record| record.damaged);
+        let has_four_voters = groups().any(|group| group.latest_members().voters.len() > REPLICAS);
+        full().any(|full| hosts.iter().any(|&at| at != full && is_suspect(at)))
+            || full().count() > 1 && (has_four_voters || full().any(is_damaged))
+    }
+
+    /// Whether a group without a leader is at one of the limits of C11 that `docs/guarantees.md` states:
+    /// it lacks headroom, or a disk was rolled back while the only other current log is an incomplete replica's.
+    pub(super) fn is_at_a_limit(&self) -> bool {
+        (0..self.setup.chunks).filter(|&chunk| self.leaders(chunk).count() == 0).any(|chunk| {
+            let hosts = self.hosts_of(chunk);
+            let groups = || hosts.iter().filter_map(|&at| self.group(at));
+            let complete =
+                groups().filter(|group| !group.is_incomplete()).map(|group| group.applied().prefix()).max();
+            let is_ahead = |group: &Group| Some(group.applied().prefix()) > complete;
+            self.lacks_headroom(chunk)
+                || hosts.iter().any(|&at| self.hosts[at].forgetful) && groups().any(is_ahead)
+        })
     }
 
     /// The first thing that is missing although it needs no room on a host of finite capacity.

@@ -28,7 +28,13 @@ impl World {
             }
         }
         if self.setup.is_short_of_space() {
-            self.serve_while_full()?;
+            let served = self.serve_while_full();
+            // No disk is ever enlarged, so a walk that reaches a limit of C11 ends there.
+            if served.as_ref().is_err_and(|it| it.promise == Promise::Live) && self.is_at_a_limit() {
+                self.sights.note(crate::Sight::Limit, true);
+                return Ok(());
+            }
+            served?;
         }
         self.run_until(Self::unrest)?;
         for chunk in 0..self.setup.chunks {
@@ -130,11 +136,12 @@ impl World {
     }
 
     /// One stall is right: the voters' only copy of an entry is damaged, and a suspect might have had another.
-    /// Then the operator vouches for the disks that are in fact current.
+    /// So is one at the limit of C11. Then the operator vouches for the disks that are in fact current.
     fn call_operator(&mut self) -> Result<(), Violation> {
         for chunk in 0..self.setup.chunks {
             let hosts = self.hosts_of(chunk);
-            if self.leaders(chunk).count() == 0 && hosts.iter().any(|&at| self.is_beyond_repair(at)) {
+            let is_excused = self.lacks_headroom(chunk) || hosts.iter().any(|&at| self.is_beyond_repair(at));
+            if self.leaders(chunk).count() == 0 && is_excused {
                 for at in hosts {
                     if !self.hosts[at].forgetful {
                         self.on_process(at, |process| process.group.trust())?;

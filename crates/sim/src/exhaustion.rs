@@ -1,0 +1,100 @@
+//! The limits of C11 that `docs/guarantees.md` states, and what the operator does at each.
+//!
+//! They all come down to a node whose headroom is too small. A stall is put down to one only after it
+//! has lasted as long as any other may, and only if the limit's exact condition holds.
+
+use parvol_types::limits::{EXTENT_BYTES, KIB};
+use parvol_types::{ChunkId, NodeId, VolumeId};
+
+use crate::recorder::count;
+use crate::{Simulation, Violation};
+
+/// A node with less spare room than this has used up its headroom.
+const LEAST_SPARE_BYTES: u64 = 16 * KIB;
+
+impl Simulation {
+    /// Takes the operator's next step if a stall is at a limit. Returns whether there was one.
+    pub(crate) fn relieve_exhaustion(&mut self) -> Result<bool, Violation> {
+        let blocked = self.blocked_volume();
+        if blocked.is_none() && !self.is_short_trim_refused() {
+            return Ok(false);
+        }
+        if self.broken.is_some() && !self.is_broken_for_good {
+            count("limit of C11: the broken node had to return", 1);
+            self.broken = None;
+            return self.heal().map(|()| true);
+        }
+        self.cure(crate::Fault::StopManager, NodeId(1));
+        let Some(volume) = blocked else {
+            count("limit of C11: short trims found no headroom", 1);
+            self.replace_owners();
+            return Ok(true);
+        };
+        if self.has_suspect_to_vouch_for(volume) {
+            count("limit of C11: the operator had to vouch for disks", 1);
+            self.vouch_for_all_but(self.victim);
+        } else {
+            count("limit of C11: a volume was blocked until a node is enlarged", 1);
+            self.delete_blocked(volume);
+        }
+        Ok(true)
+    }
+
+    /// A volume with a chunk that needs a full replica, because another cannot vote, while the full one
+    /// has no room for the entries that were in flight.
+    fn blocked_volume(&self) -> Option<VolumeId> {
+        let occupancy = self.occupancy();
+        let is_blocked = |chunk: ChunkId, holders: &[NodeId]| {
+            let groups = || holders.iter().filter_map(|&node| self.group(node, chunk));
+            let in_flight_bytes = groups().map(|group| group.unapplied_bytes()).max().unwrap_or(0);
+            let cannot_vote = |node| {
+                self.broken == Some(node) || self.group(node, chunk).is_none_or(|group| group.is_suspect())
+            };
+            holders.iter().any(|&full| {
+                !occupancy.has_room(full)
+                    && self.spare_bytes(full).is_some_and(|spare| spare < in_flight_bytes + LEAST_SPARE_BYTES)
+                    && holders.iter().any(|&other| other != full && cannot_vote(other))
+            })
+        };
+        let mut chunks =
+            occupancy.holders.iter().filter(|(chunk, _)| self.histories.contains_key(&chunk.volume));
+        let blocked =
+            chunks.find(|(chunk, holders)| is_blocked(**chunk, &Vec::from_iter(holders.iter().copied())));
+        blocked.map(|(chunk, _)| chunk.volume)
+    }
+
+    /// Whether a short trim waits at a chunk that has a replica without headroom.
+    fn is_short_trim_refused(&self) -> bool {
+        let occupancy = self.occupancy();
+        self.gateways.iter().any(|gateway| {
+            let chunk_bytes = self.plan.workload.chunk_bytes;
+            let parts = gateway.waiting_trims().flat_map(|trim| {
+                let border = trim.offset.next_multiple_of(chunk_bytes).clamp(trim.offset, trim.end());
+                [(trim.offset, border - trim.offset), (border, trim.end() - border)]
+            });
+            parts.filter(|&(_, len)| (1..EXTENT_BYTES).contains(&len)).any(|(offset, _)| {
+                let chunk = ChunkId { volume: gateway.id, index: (offset / chunk_bytes) as u32 };
+                occupancy.holders.get(&chunk).into_iter().flatten().any(|&node| {
+                    !occupancy.has_room(node)
+                        && self.spare_bytes(node).is_some_and(|it| it < LEAST_SPARE_BYTES)
+                })
+            })
+        })
+    }
+
+    fn has_suspect_to_vouch_for(&self, volume: VolumeId) -> bool {
+        let mut replicas = self.groups().into_values().flatten();
+        replicas.any(|it| it.chunk.volume == volume && it.suspect && Some(it.replica.node) != self.victim)
+    }
+
+    /// A run never enlarges a node, so it gives the volume up. Deletion must work all the same.
+    fn delete_blocked(&mut self, volume: VolumeId) {
+        if self.replace_volume(volume).is_none() {
+            self.delete(volume);
+        }
+    }
+
+    fn spare_bytes(&self, node: NodeId) -> Option<u64> {
+        Some(self.machines[node.0 as usize - 1].running.as_ref()?.node.spare_bytes())
+    }
+}
