@@ -3,8 +3,8 @@
 //! Every step is checked against the promises, so each `?` is an assertion.
 
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};
-use parvol_model::{Envelope, Link, Packet, Setup, Sight, Step, Violation, World, sectors};
-use parvol_types::{EntryId, Index, Range, Term};
+use parvol_model::{Envelope, Job, Link, Packet, Setup, Sight, Step, Violation, World, sectors};
+use parvol_types::{EntryId, Epoch, Index, Range, Term};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -259,4 +259,63 @@ fn an_abandoned_copy_does_not_undo_an_entry_that_was_applied_past_a_hole() -> Re
     world.heal()?;
     assert_eq!(world.blocks(C), [1, 3]);
     Ok(())
+}
+
+#[test]
+fn a_leader_that_has_applied_a_damaged_entry_still_counts_itself() -> Result<(), Violation> {
+    // In strict order only a prefix commits, so a slot that the leader does not count blocks all later ones.
+    let settings = Settings::new(Q.end(), Ordering::Strict);
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities: [None; 5] });
+    world.elect(A, 1, &[A, B, C])?;
+    // B stores slot 1 and does not hear that it is committed. A and C apply it. B's copy rots.
+    world.write(A, P)?;
+    world.drain()?;
+    world.step(Step::Timeout(A))?;
+    world.step(Step::Timeout(A))?;
+    world.run_among(&[A, C])?;
+    world.step(Step::Rot(B, EntryId { index: Index(1), term: Term(1) }))?;
+    world.step(Step::Scrub(B))?;
+    world.run_among(&[B])?;
+
+    world.step(Step::Crash(A))?;
+    world.step(Step::Stand(B, Term(2)))?;
+    world.run_if(|envelope| envelope.to != A && !matches!(envelope.body(), Some(Body::Supply(_))))?;
+    assert!(serves(&world, B));
+    let write = world.write(B, Q)?;
+    world.run_among(&[B, C])?;
+    assert!(world.is_answered(write));
+    world.heal()
+}
+
+#[test]
+fn an_incomplete_leader_gives_way_when_no_suspect_can_be_cleared_without_a_copy() -> Result<(), Violation> {
+    let settings = Settings::new(Q.end(), Ordering::Parallel);
+    let capacities = [None, None, Some(1), None, None];
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
+    world.elect(A, 1, &[A, B, C])?;
+    for page in [P, Q] {
+        world.write(A, page)?;
+        world.drain()?;
+    }
+    // Without B, a trim needs C, which becomes incomplete. C then releases the entry, which B lacks.
+    world.step(Step::Link(A, B, Link::Down))?;
+    world.step(Step::Issue(Epoch::new(1), Job::Zero(P)))?;
+    world.step(Step::Submit(2, A))?;
+    world.run_among(&[A, C])?;
+    assert!(world.is_answered(2) && world.group(C).unwrap().is_incomplete());
+    for step in [Step::BreakCopies(A), Step::Timeout(A), Step::Timeout(A), Step::Compact(C)] {
+        world.step(step)?;
+        world.run_if(|envelope| envelope.to != B && envelope.body().is_some())?;
+    }
+
+    for at in [A, B, C] {
+        world.step(Step::Crash(at))?;
+        world.step(Step::StartSuspect(at))?;
+    }
+    world.elect(C, 2, &[A, B, C])?;
+    assert_eq!(world.group(C).unwrap().leader(), Some(world.group(C).unwrap().id()));
+    world.step(Step::Timeout(C))?;
+    world.drain()?;
+    assert!(serves(&world, A));
+    world.heal()
 }

@@ -281,10 +281,11 @@ impl Simulation {
             let state = machine.running.as_ref().map(|running| {
                 let (report, busy) = (running.node.report(), running.node.busy_groups());
                 format!(
-                    "{busy} busy groups, {} of {} bytes, full: {}, should have room: {}",
+                    "{busy} busy groups, {} of {} bytes, full: {}, spare: {}, should have room: {}",
                     report.used_bytes,
                     report.capacity_bytes,
                     report.full,
+                    running.node.spare_bytes(),
                     occupancy.has_room(machine.id)
                 )
             });

@@ -48,7 +48,10 @@ impl Simulation {
             let groups = || holders.iter().filter_map(|&node| self.group(node, chunk));
             let in_flight_bytes = groups().map(|group| group.unapplied_bytes()).max().unwrap_or(0);
             let cannot_vote = |node| {
-                self.broken == Some(node) || self.group(node, chunk).is_none_or(|group| group.is_suspect())
+                self.broken == Some(node)
+                    || self.group(node, chunk).is_none_or(|group| {
+                        group.is_suspect() || !group.latest_members().has_voter(group.id())
+                    })
             };
             holders.iter().any(|&full| {
                 !occupancy.has_room(full)

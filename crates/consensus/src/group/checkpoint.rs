@@ -58,8 +58,6 @@ impl Group {
         let bound = || self.log.base_within(self.settings.retain_entries, self.settings.retain_bytes);
         let unneeded = match &self.role {
             // It cannot send a copy, so only its log could bring an absent voter up to date.
-            // A write that it holds may have no other copy but the leader's, and is kept past the bounds.
-            _ if self.is_incomplete() && self.log.payload_bytes() > 0 => Index(0),
             _ if self.is_incomplete() => bound(),
             Role::Leader(leader) => {
                 let everywhere = leader.followers.iter().map(|peer| peer.stored.prefix()).min();

@@ -102,7 +102,8 @@ impl Group {
         let is_hopeless = |peer: &Progress| {
             !links.is_up(peer.id.node)
                 || is_behind(peer)
-                || peer.heard && (peer.incomplete_after.is_some() || peer.suspect && is_any_behind)
+                || peer.heard
+                    && (peer.incomplete_after.is_some() || (peer.suspect || self.suspect) && is_any_behind)
         };
         self.is_incomplete() && leader.voters().all(is_hopeless)
     }

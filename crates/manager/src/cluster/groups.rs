@@ -45,7 +45,29 @@ impl Cluster {
         let claim = claims.filter(|claim| claim.leading.is_some()).max_by_key(|claim| claim.term)?;
         let report = claim.leading.as_ref()?;
         let in_sync = self.in_sync(record, report).count();
-        (2 * in_sync > report.voters.len()).then_some(Serving { leader: claim.replica.node, report, in_sync })
+        let behind = record.members().filter(|member| {
+            report.voters.contains(&member.replica)
+                && !report.in_sync.contains(&member.replica)
+                && self.votes_although_full(now, chunk, member, claim)
+        });
+        let has_majority = 2 * (in_sync + behind.count()) > report.voters.len();
+        has_majority.then_some(Serving { leader: claim.replica.node, report, in_sync })
+    }
+
+    /// A voter that is behind because it is full still helps its leader to commit all but writes,
+    /// including the change of members that replaces a lost replica.
+    fn votes_although_full(
+        &self,
+        now: Time,
+        chunk: ChunkId,
+        member: &Member,
+        leader: &ReplicaReport,
+    ) -> bool {
+        let node = member.replica.node;
+        let heard = self.nodes[&leader.replica.node].live(now);
+        self.nodes[&node].is_full(now)
+            && heard.is_some_and(|heard| heard.report.reachable_peers.contains(&node))
+            && self.word_of(now, chunk, member).is_some_and(|own| own.term == leader.term && !own.suspect)
     }
 
     pub(super) fn in_sync<'a>(

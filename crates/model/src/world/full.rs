@@ -5,6 +5,7 @@ use parvol_types::Range;
 use parvol_types::limits::{REPLICAS, SECTOR_BYTES};
 
 use super::{HostId, Step, World};
+use crate::disk::HEADROOM;
 use crate::host::payloads_in;
 use crate::{Job, Violation};
 
@@ -52,7 +53,7 @@ impl World {
         Ok(())
     }
 
-    /// Whether a group has no leader because it needs a host that has no room for the writes that were
+    /// Whether a group may be stalled because it needs a host that has no room for the writes that were
     /// in flight. It needs that host if another is a suspect, if two of four voters are full, or if
     /// damage keeps the followers from electing one of themselves.
     pub(super) fn lacks_headroom(&self, chunk: usize) -> bool {
@@ -63,14 +64,21 @@ impl World {
         let is_suspect = |at| self.group(at).is_some_and(Group::is_suspect);
         let is_damaged = |at: HostId| self.hosts[at].disk.live.records.values().any(|record| record.damaged);
         let has_four_voters = groups().any(|group| group.latest_members().voters.len() > REPLICAS);
-        full().any(|full| hosts.iter().any(|&at| at != full && is_suspect(at)))
+        // No second copy is cut short, nor that of a host that may hold the only other copy of a write.
+        let cannot_be_cut_short = |at: HostId| {
+            let holds_a_write = self.group(at).is_some_and(|group| group.unapplied_bytes() > 0);
+            self.hosts[at].disk.room() <= HEADROOM
+                && (holds_a_write || groups().any(|it| it.is_incomplete() && it.id() != self.hosts[at].id))
+        };
+        let mut unusable = full().chain(hosts.iter().copied().filter(|&at| cannot_be_cut_short(at)));
+        unusable.any(|unusable| hosts.iter().any(|&at| at != unusable && is_suspect(at)))
             || full().count() > 1 && (has_four_voters || full().any(is_damaged))
     }
 
-    /// Whether a group without a leader is at one of the limits of C11 that `docs/guarantees.md` states:
+    /// Whether a group is at one of the limits of C11 that `docs/guarantees.md` states:
     /// it lacks headroom, or a disk was rolled back while the only other current log is an incomplete replica's.
     pub(super) fn is_at_a_limit(&self) -> bool {
-        (0..self.setup.chunks).filter(|&chunk| self.leaders(chunk).count() == 0).any(|chunk| {
+        (0..self.setup.chunks).any(|chunk| {
             let hosts = self.hosts_of(chunk);
             let groups = || hosts.iter().filter_map(|&at| self.group(at));
             let complete =
@@ -94,7 +102,9 @@ impl World {
             };
             let members = &self.group(leader)?.ledger().members;
             let mut joining = self.targets[chunk].voters.iter().filter(|&&id| !members.has_voter(id));
-            let fits = !joining.any(|id| is_finite(&(id.node.0 as usize)));
+            // A group rightly keeps a voter whose removal would leave one complete replica.
+            let ample = self.targets[chunk].voters.iter().filter(|id| !is_finite(&(id.node.0 as usize)));
+            let fits = !joining.any(|id| is_finite(&(id.node.0 as usize))) && ample.count() > REPLICAS / 2;
             (fits && !self.is_on_target(leader))
                 .then(|| format!("chunk {chunk} is off target while it is full"))
         })

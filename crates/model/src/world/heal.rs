@@ -140,8 +140,9 @@ impl World {
     fn call_operator(&mut self) -> Result<(), Violation> {
         for chunk in 0..self.setup.chunks {
             let hosts = self.hosts_of(chunk);
-            let is_excused = self.lacks_headroom(chunk) || hosts.iter().any(|&at| self.is_beyond_repair(at));
-            if self.leaders(chunk).count() == 0 && is_excused {
+            let is_damaged =
+                self.leaders(chunk).count() == 0 && hosts.iter().any(|&at| self.is_beyond_repair(at));
+            if is_damaged || self.lacks_headroom(chunk) {
                 for at in hosts {
                     if !self.hosts[at].forgetful {
                         self.on_process(at, |process| process.group.trust())?;
