@@ -73,6 +73,7 @@ soak: ## New seeds for the simulator, on all cores                   SEEDS=1000
 prove: ## The model check's deep searches and long walks
 	cargo run --release --package parvol-model --example prove --locked
 	cargo run --release --package parvol-model --example walk --locked 0 100000
+	cargo run --release --package parvol-model --example walk --locked 1000000000 1000020000
 
 ##@ Measure it
 .PHONY: bench bench-databases failover scale need-databases

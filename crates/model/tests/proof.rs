@@ -1,7 +1,7 @@
 //! The model check and the random walks, at the size that every change can afford.
 
 use parvol_model::search::quick;
-use parvol_model::walk::walk_all;
+use parvol_model::walk::{SHORT_OF_SPACE, walk_all};
 use parvol_model::{Sight, threads};
 
 #[test]
@@ -15,12 +15,13 @@ fn no_run_within_the_bounds_breaks_a_promise() {
 
 #[test]
 fn no_random_walk_breaks_a_promise() {
-    let walks = walk_all(0..3_000, threads(), |_| {}, |walk| walk.violation.is_some());
+    let walk = |seeds| walk_all(seeds, threads(), |_| {}, |walk| walk.violation.is_some());
+    let walks = [walk(0..3_000), walk(SHORT_OF_SPACE..SHORT_OF_SPACE + 1_000)].concat();
     for walk in &walks {
         let replay = format!("cargo run --package parvol-model --example walk {}", walk.seed);
         assert_eq!(walk.violation, None, "`{replay}` prints every step");
     }
-    for &sight in Sight::ALL.iter().filter(|&&sight| sight != Sight::NoRoom) {
+    for &sight in Sight::ALL {
         assert!(walks.iter().any(|walk| walk.sights.contains(sight)), "never reached: {}", sight.text());
     }
 }

@@ -297,22 +297,25 @@ fn an_incomplete_leader_gives_way_when_no_suspect_can_be_cleared_without_a_copy(
         world.write(A, page)?;
         world.drain()?;
     }
-    // Without B, a trim needs C, which becomes incomplete. C then releases the entry, which B lacks.
+    // Without B, two trims need C, which becomes incomplete. C then releases the first, which B lacks.
     world.step(Step::Link(A, B, Link::Down))?;
     world.step(Step::Issue(Epoch::new(1), Job::Zero(P)))?;
     world.step(Step::Submit(2, A))?;
     world.run_among(&[A, C])?;
     assert!(world.is_answered(2) && world.group(C).unwrap().is_incomplete());
-    for step in [Step::BreakCopies(A), Step::Timeout(A), Step::Timeout(A), Step::Compact(C)] {
-        world.step(step)?;
-        world.run_if(|envelope| envelope.to != B && envelope.body().is_some())?;
-    }
+    world.step(Step::Issue(Epoch::new(1), Job::Zero(P)))?;
+    world.step(Step::Submit(3, A))?;
+    world.run_among(&[A, C])?;
+    world.step(Step::Compact(C))?;
+    // Entering a term makes that durable.
+    world.step(Step::Stand(C, Term(2)))?;
+    world.run_among(&[C])?;
 
     for at in [A, B, C] {
         world.step(Step::Crash(at))?;
         world.step(Step::StartSuspect(at))?;
     }
-    world.elect(C, 2, &[A, B, C])?;
+    world.elect(C, 3, &[A, B, C])?;
     assert_eq!(world.group(C).unwrap().leader(), Some(world.group(C).unwrap().id()));
     world.step(Step::Timeout(C))?;
     world.drain()?;
