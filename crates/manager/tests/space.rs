@@ -188,10 +188,12 @@ fn data_leaves_a_cell_that_is_nearly_full_for_one_that_is_not() {
     assert_racks_differ(&world);
 }
 
-/// Writes to random chunks, most often to the first ones, until the nodes that are up hold this
+/// Writes to random chunks, most often to those on the first nodes, until the nodes that are up hold this
 /// fraction of what they can. The manager gets one round for each hundredth. No write may stall.
 fn fill_unevenly(world: &mut World, random: &mut StdRng, fraction: f64) {
-    let chunks = world.chunks("db").len();
+    let mut order = world.chunks("db");
+    order.sort_by_key(|chunk| chunk.replicas.clone());
+    let chunks = order.len();
     let usable: u64 =
         world.nodes.values().filter(|node| node.up).map(|node| node.used_bytes() + node.room_bytes()).sum();
     let (mut written, goal) = (vec![0; chunks], (usable as f64 * fraction / 3.0) as u64);
@@ -204,7 +206,7 @@ fn fill_unevenly(world: &mut World, random: &mut StdRng, fraction: f64) {
             }
         };
         written[index] += step;
-        assert!(world.write("db", index as u32, step), "a write stalled at {total} of {goal} bytes");
+        assert!(world.write("db", order[index].index, step), "a write stalled at {total} of {goal} bytes");
         if total % (usable / 300) < step {
             world.round();
         }

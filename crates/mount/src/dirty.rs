@@ -33,14 +33,21 @@ impl DirtyLimit {
         // The kernel refuses a limit above the one that it has for all devices, which then suffices.
         if fs::write(self.settings.join("max_bytes"), self.bytes.to_string()).is_ok() {
             fs::write(self.settings.join("strict_limit"), "1").ok();
+        } else {
+            // A mount that was killed may have left a lower one.
+            self.restore_defaults();
+        }
+    }
+
+    fn restore_defaults(&self) {
+        for (name, value) in DEFAULTS {
+            fs::write(self.settings.join(name), value).ok();
         }
     }
 }
 
 impl Drop for DirtyLimit {
     fn drop(&mut self) {
-        for (name, value) in DEFAULTS {
-            fs::write(self.settings.join(name), value).ok();
-        }
+        self.restore_defaults();
     }
 }
