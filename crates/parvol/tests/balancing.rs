@@ -4,7 +4,7 @@ mod harness;
 
 use std::cmp::Reverse;
 
-use harness::{Attachment, Cluster, qemu_io};
+use harness::{Attachment, Cluster, qemu_io, wait_until};
 use serde_json::Value;
 
 fn chunks(cluster: &Cluster) -> Vec<Value> {
@@ -30,7 +30,7 @@ fn sweep(attachment: &Attachment, verb: &str, chunks: &[Value], pieces: u64) {
 /// Every chunk has three equal copies of what was written, and no node is full.
 #[track_caller]
 fn assert_relieved(cluster: &Cluster, attachment: &Attachment, chunks: &[Value], pieces: u64) {
-    harness::wait_until("no node is full", || {
+    wait_until("no node is full", || {
         cluster.json("node list").as_array().unwrap().iter().all(|node| node["full"] == false)
     });
     cluster.wait_healthy();

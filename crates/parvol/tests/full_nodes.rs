@@ -4,8 +4,6 @@
 mod clients;
 mod harness;
 
-use std::fs;
-
 use clients::program;
 use harness::{Attachment, Cluster, LIMIT, Process, Signal, qemu_io, succeed, wait_until};
 use serde_json::Value;
@@ -17,19 +15,7 @@ const READ_EARLY_DATA: &str = "read -P 42 0 64k";
 
 /// A cluster whose nodes have these capacities. Only the first three may be given replicas.
 fn start(capacities_mib: &[u64]) -> Cluster {
-    let least = capacities_mib.iter().min().unwrap();
-    let mut cluster = Cluster::start(&format!("--nodes {} --node-capacity {least}M", capacities_mib.len()));
-    cluster.stop();
-    for (id, capacity) in (1..).zip(capacities_mib) {
-        let path = cluster.path(&format!("node-{id}.toml"));
-        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
-        config["capacity"] = format!("{capacity}M").into();
-        fs::write(path, config.to_string()).unwrap();
-    }
-    cluster.start_again("");
-    for (id, capacity) in (1..).zip(capacities_mib) {
-        wait_until("the node has its capacity", || node(&cluster, id)["capacity_bytes"] == capacity * MIB);
-    }
+    let cluster = Cluster::with_capacities(capacities_mib);
     (4..=capacities_mib.len()).for_each(|id| drop(cluster.run(&format!("node drain {id}"))));
     cluster
 }

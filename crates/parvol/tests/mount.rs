@@ -221,9 +221,11 @@ fn a_mount_that_filled_the_cluster_is_freed_by_releasing_the_reserve() {
     let all_nodes = |field: &str, value: Value| {
         cluster.json("node list").as_array().unwrap().iter().all(|node| node[field] == value)
     };
+    // These are not `Process`es: after a failure they would not end until the mount has been killed.
     let finish = |command: &mut Command| {
-        let mut process = Process::spawn(command, cluster.path("tools.log"));
-        assert!(process.wait().success(), "{}", process.log());
+        let mut child = command.spawn().unwrap();
+        wait_until(&format!("{command:?} ends"), || child.try_wait().unwrap().is_some());
+        assert!(child.wait().unwrap().success());
     };
     // The second time shows that the reserve has come back.
     for _ in 0..2 {
@@ -231,17 +233,18 @@ fn a_mount_that_filled_the_cluster_is_freed_by_releasing_the_reserve() {
             (mount.point.join("junk"), mount.process.log().matches("I/O is stalled").count());
         let mut dd = Command::new("dd");
         dd.args(["if=/dev/urandom", "bs=1M", "count=1500"]).arg(format!("of={}", junk.display()));
-        let mut writer = Process::spawn(&mut dd, cluster.path("dd.log"));
+        let mut writer = dd.spawn().unwrap();
         wait_until("the writes stall", || {
             mount.process.log().matches("I/O is stalled").count() > stalls && all_nodes("full", true.into())
         });
 
-        writer.signal(Signal::KILL);
+        writer.kill().unwrap();
         cluster.run("node reserve release");
         assert!(all_nodes("reserve", "released".into()));
         finish(Command::new("rm").arg(&junk));
         finish(Command::new("sync").arg("-f").arg(&mount.point));
         finish(as_root("fstrim").arg(&mount.point));
+        writer.wait().unwrap();
         wait_until("the reserves are held again", || all_nodes("reserve", "held".into()));
         mount.save("later", &data).unwrap();
     }
