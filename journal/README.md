@@ -32,6 +32,8 @@ Figures here date from their decision, and many from a busy machine. [The docume
 
 ## Running a cluster
 - [placement.md](placement.md): replicas are placed within cells of at most 32 nodes.
+- [balancing-by-bytes.md](balancing-by-bytes.md): replicas move off nodes that fill up, without fighting the balance of their numbers.
+- [way-out-of-a-full-cluster.md](way-out-of-a-full-cluster.md): a reserve to release, and a limit on a mount's dirty data.
 - [pings.md](pings.md): when nodes ping each other, and what else a lightly loaded node should not do.
 - [one-active-manager.md](one-active-manager.md): one manager acts, and every change is one transaction.
 - [tls.md](tls.md): mutual TLS below the seam, grants that nodes check alone, and what they cost.

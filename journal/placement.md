@@ -32,8 +32,8 @@ must then be a common peer of both survivors, and there is none: repair either b
 copyset's 31 chunks to a single node.
 
 Replicas are counted, not weighed. Volumes are thin, so a chunk's size says little, and by size a volume of
-64 MiB chunks would land on the same three nodes. A node that is in fact full gets no more, but nothing moves
-off it by itself.
+64 MiB chunks would land on the same three nodes. At first nothing moved off a full node;
+[balancing-by-bytes.md](balancing-by-bytes.md) changed that.
 
 ## Evenness
 How far the fullest node lies above the mean, in the same model (`tests/placement.rs`):
