@@ -75,3 +75,11 @@ These have yet to be checked by an independent review.
 | `faults`: `wait_until_whole`, the scale trial's lost rack; `parvol`: the dashboard of 600 nodes | an unknown node counts as down, and an unknown chunk as leaderless | They had not failed. Unknown was split from those states, and they would have become looser. |
 | `alerts_test.yml`: `ParvolNodeFilling`, `ParvolRepairStuck` | quiet at 79% and firing at 84%, not 80% and 90%; a new summary | The rules changed. |
 | `faults`: `health-of-damaged-volume` | waits for the old owner's read to be refused, not for its process to exit | Its first form was wrong: a fenced gateway stays for as long as a client is connected ([health.md](health.md)). |
+
+## Changed with balancing by bytes
+Both were new, and failed before they were first committed. No one else has checked them yet.
+- **`replicas_leave_a_node_well_before_it_is_full_and_return_after_a_trim`** first demanded even numbers of replicas while one node
+  was far fuller than the rest. The rule that gave that made a chunk move back and forth, and was removed. The test now demands that the
+  node is given no empty replicas, and even numbers once the data is trimmed.
+- **`any_run_of_faults_on_full_nodes_ends_whole_once_there_is_room`** failed the model's check that no removed member is named again.
+  The manager cannot promise that on a stale report, and real groups refuse such a member. In this test alone the model now refuses it too.
