@@ -78,14 +78,14 @@ prove: ## The model check's deep searches and long walks
 ##@ Measure it
 .PHONY: bench bench-databases failover scale need-databases
 
+# docs/performance.md has the command for each figure.
 # Beside Ceph, with a plot: make bench ARGS="--ceph --save target/all.json", then ARGS="--draw target/all.json"
 # Slow replicas and lost packets: make bench ARGS="--blocking --size 512M"
-bench: ## Against a local disk; without ARGS, the next too            ARGS="--rounds 5 --seconds 30 steady"
-	scripts/need ethtool fio iproute2 libnbd-bin nftables util-linux
+bench: ## The headline run, against a local disk and the floor        ARGS="--full", or ARGS="--help"
+	scripts/need ethtool fio iproute2 libnbd-bin mount nftables util-linux
 	$(if $(filter --ceph,$(ARGS)),scripts/need python3 && scripts/unpack ceph ceph-common ceph-mon ceph-osd)
 	$(RELEASE) --package parvol-bench
 	exec target/release/parvol-bench $(ARGS)
-	$(if $(ARGS),,$(MAKE) bench-databases)
 
 bench-databases: need-databases ## PostgreSQL and MariaDB against a local disk                 ARGS="--engine mariadb --rounds 5"
 	exec target/release/parvol-databases bench $(ARGS)

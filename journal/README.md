@@ -29,6 +29,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [polling.md](polling.md): when an event loop spins, yields and sleeps.
 - [hot-path.md](hot-path.md): short transfers go first, and bulk in rations.
 - [head-of-line-blocking.md](head-of-line-blocking.md): keeping a lost packet or a slow replica away from log appends.
+- [floor.md](floor.md): the reference that `make bench` compares a volume with, and how a run is ordered.
 - [one-round-trip.md](one-round-trip.md): writing to all three replicas from the gateway, and why two round trips stay.
 
 ## Running a cluster

@@ -1,13 +1,16 @@
 //! A three-node cluster with one volume attached, started as a user would.
 
 use std::fs;
-use std::path::PathBuf;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use parvol_testbed::{Dev, Process, wait_until};
+use parvol_testbed::{Dev, Process, run, wait_until};
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 
+use crate::device::LoopDevice;
 use crate::options::Options;
 
 const VOLUME: &str = "bench";
@@ -42,6 +45,7 @@ pub struct Cluster {
     // Stopped in this order.
     gateway: Process,
     dev: Dev,
+    _devices: Vec<LoopDevice>,
 }
 
 impl Cluster {
@@ -55,6 +59,9 @@ impl Cluster {
         fs::create_dir(&scratch)?;
         let (capacity, tls) = (options.node_capacity(), if tls { "--tls" } else { "" });
         let arguments = format!("--node-capacity={capacity} --ordering={} {tls}", options.ordering);
+        let on_devices = (1..=3).filter(|_| options.devices);
+        let devices = on_devices.map(|node| put_on_device(node, capacity, &binary, &data, &scratch));
+        let _devices = devices.collect::<Result<_>>()?;
         let dev = Dev::start(binary, &arguments, data, &scratch)?;
         dev.ask(&format!(
             "volume create {VOLUME} --size={} --chunk-size={}",
@@ -65,13 +72,29 @@ impl Cluster {
             (dev.command(&format!("attach {VOLUME} --socket")), scratch.join("nbd.sock"));
         let mut gateway = Process::start(attach.arg(&socket), &scratch.join("attach.log"))?.with_grace();
         gateway.await_that("the volume is attached", |_| socket.exists())?;
-        Ok(Self { uri: format!("nbd+unix:///{VOLUME}?socket={}", socket.display()), scratch, gateway, dev })
+        Ok(Self {
+            uri: format!("nbd+unix:///{VOLUME}?socket={}", socket.display()),
+            scratch,
+            gateway,
+            dev,
+            _devices,
+        })
     }
 
     /// In seconds. An error if a process has died, since two nodes would flatter the figures.
     pub fn cpu(&self) -> Result<Cpu> {
         let nodes = (1..=3).map(|node| cpu_seconds(self.dev.pid(node)?));
         Ok(Cpu { nodes: nodes.sum::<Result<_>>()?, gateway: Some(cpu_seconds(self.gateway.pid())?) })
+    }
+
+    /// What a node has sent to its disk, as the mean of the three. The kernel counts it, so it is the same
+    /// measure for every version of parvol. It leaves out what a file system adds.
+    pub fn written_bytes(&self) -> Option<f64> {
+        let of_node = |node| {
+            let counters = fs::read_to_string(format!("/proc/{}/io", self.dev.pid(node).ok()?)).ok()?;
+            counters.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse::<f64>().ok()
+        };
+        Some((1..=3).map(of_node).sum::<Option<f64>>()? / 3.0)
     }
 
     /// That of the first chunk.
@@ -100,6 +123,29 @@ impl Cluster {
     pub fn compare_replicas(&self) -> Result<()> {
         self.dev.verify(VOLUME)
     }
+}
+
+/// Formats a device for a node, and writes the node's configuration, which `parvol dev` then keeps.
+fn put_on_device(node: u32, capacity: u64, binary: &Path, data: &Path, scratch: &Path) -> Result<LoopDevice> {
+    fs::create_dir_all(data)?;
+    let device = LoopDevice::create(&data.join(format!("node-{node}.image")), capacity)?;
+    let (config, listen) =
+        (data.join(format!("node-{node}.toml")), TcpListener::bind("127.0.0.1:0")?.local_addr()?);
+    let (path, witnesses) = (&device.path, scratch.join("witnesses"));
+    let text = format!(
+        r#"id = {node}
+listen = "{listen}"
+managers = []
+data = {path:?}
+capacity = "{capacity}"
+host = "node-{node}"
+witness_dir = {witnesses:?}
+pid_file = "node-{node}.pid"
+"#
+    );
+    fs::write(&config, text)?;
+    run(Command::new(binary).args(["node", "format", "--force", "--config"]).arg(config))?;
+    Ok(device)
 }
 
 /// The processor time that a process has used, polling included.

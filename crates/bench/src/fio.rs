@@ -12,6 +12,7 @@ use serde_json::Value;
 use crate::report::Figures;
 use crate::target::Target;
 use crate::verify::Issued;
+use crate::windows::Windows;
 use crate::workload::{Job, Stream};
 
 /// Every 4 KiB written is new random data under a header that names its place and its write, and
@@ -19,35 +20,73 @@ use crate::workload::{Job, Stream};
 const COMMON: &str = "--thread --output-format=json --eta=never --randrepeat=0 --verify=crc32c \
                       --verify_interval=4k --verify_state_save=0 --verify_fatal=1";
 
+/// The slowest target that is not taken to hang.
+const LEAST_BYTES_PER_SECOND: u64 = 10 << 20;
+
+#[derive(Clone, Copy)]
+pub enum Length {
+    Seconds(u64),
+    Bytes(u64),
+}
+
+#[derive(Clone, Copy)]
 pub struct Fio<'a> {
     pub scratch: &'a Path,
     pub size_bytes: u64,
-    pub seconds: u64,
+    pub length: Length,
+    /// Names its logs. They last until the next run with the same label.
+    pub label: &'static str,
+    /// If a run holds two windows of this length or more, log appends are also reported by window.
+    pub window_seconds: Option<u64>,
 }
 
-impl Fio<'_> {
+impl<'a> Fio<'a> {
+    pub fn new(scratch: &'a Path, size_bytes: u64, seconds: u64) -> Self {
+        Self { scratch, size_bytes, length: Length::Seconds(seconds), label: "run", window_seconds: None }
+    }
+
+    pub fn lasting(self, length: Length) -> Self {
+        Self { length, ..self }
+    }
+
     /// Writes everything once, since first writes to a file are far slower than a database's overwrites.
     pub fn fill(&self, target: &Target) -> Result<()> {
         let job =
             format!("--name=fill --rw=write --bs=1M --iodepth=8 --do_verify=0 --size={}", self.size_bytes);
-        // At worst 10 MiB a second.
-        self.invoke(target, &job, self.size_bytes / (10 << 20)).map(drop)
+        self.invoke(target, &job, self.size_bytes / LEAST_BYTES_PER_SECOND).map(drop)
     }
 
     pub fn run(&self, target: &Target, jobs: &[Job]) -> Result<Vec<Figures>> {
-        // First writes last until there is no unwritten page left: at worst 10 MiB a second.
-        let (mut arguments, seconds) = match jobs[0].stream {
-            Stream::First => (String::new(), self.size_bytes / (10 << 20)),
-            _ => (format!("--time_based --runtime={}", self.seconds), self.seconds),
-        };
+        // First writes last until there is no unwritten page left.
+        let is_first = jobs[0].stream == Stream::First;
+        let (mut arguments, seconds) =
+            match if is_first { Length::Bytes(self.size_bytes) } else { self.length } {
+                Length::Bytes(bytes) => (format!("--io_size={bytes}"), bytes / LEAST_BYTES_PER_SECOND),
+                Length::Seconds(seconds) => (format!("--time_based --runtime={seconds}"), seconds),
+            };
+        let window =
+            self.window_seconds.filter(|window| jobs[0].stream == Stream::Log && seconds / window >= 2);
         for &job in jobs {
             // fio would append to it.
             let _ = fs::remove_file(self.log(job.stream));
             arguments += &self.describe(job);
+            if window.is_some() && job.stream == Stream::Log {
+                // fio pauses a job to enlarge its log, so it gets room for all entries at once.
+                let entries = seconds * u64::from(job.per_second.unwrap_or(20_000)) + 1000;
+                let prefix = self.scratch.join("waits");
+                arguments += &format!(" --write_lat_log={} --log_entries={entries}", prefix.display());
+            }
         }
         let output = self.invoke(target, &arguments, seconds)?;
         let figures = jobs.iter().enumerate().map(|(at, &job)| figures(job, &output["jobs"][at]));
-        figures.collect::<Option<_>>().context("fio completed nothing, or its report has an unknown form")
+        let mut figures: Vec<_> = figures
+            .collect::<Option<_>>()
+            .context("fio completed nothing, or its report has an unknown form")?;
+        if let Some(window) = window {
+            let log = fs::read_to_string(self.scratch.join("waits_clat.1.log"))?;
+            figures[0].windows = Some(Windows::from_log(&log, window, seconds / window)?);
+        }
+        Ok(figures)
     }
 
     /// The writes of the last run, as fio logged them.
@@ -60,19 +99,19 @@ impl Fio<'_> {
     }
 
     fn log(&self, stream: Stream) -> PathBuf {
-        self.scratch.join(format!("{stream}.iolog"))
+        self.scratch.join(format!("{}-{stream}.iolog", self.label))
     }
 
     fn describe(&self, Job { stream, depth, per_second }: Job) -> String {
         let (pages, log) = (self.size_bytes / 4 * 3, self.size_bytes / 4);
-        let mut text = format!(" --name={stream} --iodepth={depth} ");
+        let mut text = format!(" --name={stream} --iodepth={depth} --bs={} ", stream.request_bytes());
         text += &match stream {
-            Stream::Log => format!("--rw=write --bs=4k --offset={pages} --size={log}"),
-            Stream::Pages => format!("--rw=randwrite --bs=16k --size={pages} --random_distribution=zipf:0.9"),
+            Stream::Log => format!("--rw=write --offset={pages} --size={log}"),
+            Stream::Pages => format!("--rw=randwrite --size={pages} --random_distribution=zipf:0.9"),
             // With its map fio would write every page once in each pass, which is kind to a cleaner.
-            Stream::Uniform => format!("--rw=randwrite --bs=16k --size={pages} --norandommap"),
-            Stream::First => format!("--rw=randwrite --bs=16k --size={} --fallocate=none", self.size_bytes),
-            Stream::Reads => format!("--rw=randread --bs=16k --size={pages}"),
+            Stream::Uniform => format!("--rw=randwrite --size={pages} --norandommap"),
+            Stream::First => format!("--rw=randwrite --size={} --fallocate=none", self.size_bytes),
+            Stream::Reads => format!("--rw=randread --size={pages}"),
         };
         if stream != Stream::Reads {
             text += &format!(" --do_verify=0 --write_iolog={}", self.log(stream).display());
@@ -112,5 +151,6 @@ fn figures(job: Job, report: &Value) -> Option<Figures> {
         p99_us: percentile("99.000000")?,
         p999_us: percentile("99.900000")?,
         max_us: micros(&side["clat_ns"]["max"])?,
+        windows: None,
     })
 }

@@ -4,23 +4,45 @@ use std::path::PathBuf;
 
 use clap::Parser;
 
+use crate::target::{PARVOL, TLS, numbered};
 use crate::workload::Workload;
 
-/// Runs database workloads through fio on a three-node volume and on a local file, in turn
+/// Runs database workloads through fio on a local file, the floor and a three-node volume, in turn
+///
+/// The floor makes three synced copies over TCP and does nothing else. The defaults are the headline run.
 #[derive(Clone, Debug, Parser)]
 pub struct Options {
     /// Which workloads
-    #[arg(default_values = ["commit", "steady", "busy", "pages", "read"])]
+    #[arg(default_values = ["steady", "pages"])]
     pub workloads: Vec<Workload>,
     /// A directory on the disk to measure; what is put there is removed afterwards
     #[arg(long, default_value = "target")]
     pub dir: PathBuf,
     /// How often each workload runs on each target
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 5, default_value_if("is_wanted", "true", "3"), value_parser = clap::value_parser!(u32).range(1..))]
     pub rounds: u32,
     /// How long each run lasts
-    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, default_value_t = 10, default_value_if("is_wanted", "true", "5"), value_parser = clap::value_parser!(u64).range(1..))]
     pub seconds: u64,
+    /// Seconds of unmeasured load on a volume just before each run that overwrites pages
+    #[arg(long, default_value_t = 15, value_name = "SECONDS")]
+    pub ramp: u64,
+    /// A run of twice this many seconds or more also reports the log's p99 in its worst and median window
+    #[arg(long, default_value_t = 10, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
+    pub window: u64,
+    /// How much of a volume is overwritten before the first round, or 0: by uniform if that is among the
+    /// workloads, and otherwise by pages [default: three times --size]
+    #[arg(long, value_parser = size_or_zero, value_name = "SIZE")]
+    age: Option<u64>,
+    /// Also run each workload on a new volume on new nodes, in each round, and compare with the aged one
+    #[arg(long)]
+    pub new: bool,
+    /// Put each node on a raw block device: a loop device with direct I/O in --dir. Takes root or sudo
+    #[arg(long)]
+    pub devices: bool,
+    /// Leave out the local file and the floor
+    #[arg(long)]
+    pub volume_only: bool,
     /// The size of the volume and of the file: three quarters for pages, the rest for the log
     #[arg(long, default_value = "4G", value_parser = size)]
     pub size: u64,
@@ -45,8 +67,7 @@ pub struct Options {
     /// Also measure Ceph RBD, with three OSDs of --size plus 4 GiB each
     #[arg(long, conflicts_with = "is_wanted")]
     pub ceph: bool,
-    /// Make live bytes 80% of each node, and first overwrite three times its capacity: with uniform
-    /// if that is among the workloads, and otherwise with pages
+    /// Make the volume 80% of each node's capacity, instead of half
     #[arg(long, conflicts_with_all = ["node_capacity", "is_wanted"])]
     pub full: bool,
     /// Print a line for each workload and target; its range is that of the figure that --draw shows
@@ -58,6 +79,9 @@ pub struct Options {
     /// Measure nothing: plot a file from --save, --json or --brief, as the same name with .svg
     #[arg(long, value_name = "FILE", exclusive = true)]
     pub draw: Option<PathBuf>,
+    /// Measure nothing: serve the floor at this socket until killed, with its files in --dir
+    #[arg(long, value_name = "SOCKET", hide = true)]
+    pub serve_floor: Option<PathBuf>,
     /// Print every run's figures as JSON
     #[arg(long)]
     pub json: bool,
@@ -65,15 +89,35 @@ pub struct Options {
     pub blocking: crate::blocking::Settings,
 }
 
+/// One way to run parvol.
+pub struct Build {
+    pub name: String,
+    pub binary: PathBuf,
+    pub tls: bool,
+}
+
 impl Options {
     pub fn node_capacity(&self) -> u64 {
         self.node_capacity.unwrap_or(if self.full { self.size / 4 * 5 } else { 2 * self.size })
     }
 
-    /// What scatters a full node's free space before the rounds.
-    pub fn ageing(&self) -> Option<Workload> {
-        let is_uniform = self.workloads.contains(&Workload::Uniform);
-        self.full.then_some(if is_uniform { Workload::Uniform } else { Workload::Pages })
+    pub fn age(&self) -> u64 {
+        self.age.unwrap_or(3 * self.size)
+    }
+
+    /// What scatters a node's free space before the rounds.
+    pub fn ageing(&self) -> Workload {
+        if self.workloads.contains(&Workload::Uniform) { Workload::Uniform } else { Workload::Pages }
+    }
+
+    pub fn builds(&self) -> Vec<Build> {
+        let mut builds = Vec::new();
+        for (name, binary) in numbered(PARVOL, self.binaries()) {
+            let with_tls =
+                self.tls.then(|| Build { name: format!("{name}{TLS}"), binary: binary.clone(), tls: true });
+            builds.extend([Build { name, binary, tls: false }].into_iter().chain(with_tls));
+        }
+        builds
     }
 
     pub fn binaries(&self) -> Vec<PathBuf> {
@@ -91,11 +135,19 @@ impl Options {
             let (chunk, capacity) = (chunk_size >> 20, self.node_capacity() >> 20);
             text += &format!("; chunks of {chunk} MiB, nodes of {capacity} MiB, {ordering} ordering");
         }
-        if let Some(workload) = self.ageing() {
-            text += &format!("; 80% full, aged by {workload}");
+        if self.devices {
+            text += ", on loop devices";
+        }
+        if !self.blocking.is_wanted {
+            text +=
+                &format!("; aged with {} MiB of {}, ramp {} s", self.age() >> 20, self.ageing(), self.ramp);
         }
         text
     }
+}
+
+fn size_or_zero(text: &str) -> Result<u64, &'static str> {
+    if text == "0" { Ok(0) } else { size(text) }
 }
 
 fn size(text: &str) -> Result<u64, &'static str> {

@@ -10,7 +10,7 @@ use plotters::style::text_anchor::{HPos, Pos, VPos};
 
 use crate::report::{DELIVERED, Spread};
 use crate::summary::{Headline, Line, Summary};
-use crate::target::{CEPH, LOCAL};
+use crate::target::{CEPH, FLOOR, LOCAL, PARVOL};
 use crate::workload::Workload;
 
 const FONT: &str = "sans-serif";
@@ -81,8 +81,9 @@ fn panel(area: &DrawingArea<SVGBackend, Shift>, workload: Workload, lines: &[&Li
 fn colour(target: &str) -> RGBColor {
     match target {
         LOCAL => RGBColor(160, 160, 160),
+        FLOOR => RGBColor(100, 100, 100),
         CEPH => RGBColor(230, 159, 0),
-        _ if target.starts_with("parvol") => RGBColor(60, 150, 210),
+        _ if target.starts_with(PARVOL) => RGBColor(60, 150, 210),
         _ => RGBColor(0, 158, 115),
     }
 }

@@ -7,7 +7,8 @@ use comfy_table::{CellAlignment, Table, presets};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cpu;
-use crate::target::{CEPH, LOCAL};
+use crate::target::{CEPH, FLOOR, LOCAL, NEW, PARVOL, TLS};
+use crate::windows::Windows;
 use crate::workload::{Stream, Workload};
 
 /// A target that takes less of the offered rate has an easier job, so its waits do not count.
@@ -24,6 +25,7 @@ pub struct Figures {
     pub p99_us: f64,
     pub p999_us: f64,
     pub max_us: f64,
+    pub windows: Option<Windows>,
 }
 
 /// One workload on one target, once.
@@ -35,9 +37,25 @@ pub struct Run {
     pub streams: Vec<Figures>,
     /// For each request of any stream.
     pub cpu_us: Option<Cpu>,
+    /// The bytes that a node wrote to its disk for each byte that it was given to store.
+    pub write_amplification: Option<f64>,
+    /// Whether the run began although the disk had not calmed down.
+    #[serde(default)]
+    pub disk_was_slow: bool,
 }
 
 impl Run {
+    pub fn new(workload: Workload, target: &str, streams: Vec<Figures>) -> Self {
+        Self {
+            workload,
+            target: target.into(),
+            streams,
+            cpu_us: None,
+            write_amplification: None,
+            disk_was_slow: false,
+        }
+    }
+
     /// Of all streams together.
     pub fn per_second(&self) -> f64 {
         self.streams.iter().map(|it| it.per_second).sum()
@@ -56,7 +74,7 @@ impl fmt::Display for Run {
         let rate = self.per_second();
         write!(
             f,
-            "{:7} {:8} {rate:6.0}/s, {stream} p50 {p50_us:.0} us, p99 {p99_us:.0} us",
+            "{:7} {:10} {rate:6.0}/s, {stream} p50 {p50_us:.0} us, p99 {p99_us:.0} us",
             self.workload, self.target
         )
     }
@@ -74,10 +92,14 @@ type Value = Box<dyn Fn(&Run) -> Option<f64>>;
 struct Row {
     label: String,
     value: Value,
+    decimals: usize,
+    has_ratios: bool,
 }
 
 fn rows(workload: Workload) -> Vec<Row> {
-    let row = |label, value| Row { label, value };
+    let row = |label, value| Row { label, value, decimals: 0, has_ratios: true };
+    let quotient =
+        |label: &str, decimals, value| Row { label: label.into(), value, decimals, has_ratios: false };
     let jobs = workload.jobs();
     let first = jobs[0].stream;
     let mut rows = vec![
@@ -92,6 +114,20 @@ fn rows(workload: Workload) -> Vec<Row> {
             Box::new(move |run| Some(run.streams[at].per_second)),
         ));
     }
+    if jobs[0].per_second.is_some() {
+        // Rounded down, so that a near miss of the offered rate never reads as a hit.
+        rows.push(quotient("delivered, %", 1, Box::new(|run| Some((run.delivered() * 1e3).floor() / 10.0))));
+    }
+    let of_windows = |value: fn(&Windows) -> f64| -> Value {
+        Box::new(move |run| run.streams[0].windows.as_ref().map(value))
+    };
+    rows.extend([
+        row("median window's p99, us".into(), of_windows(|it| it.median_p99_us)),
+        row("worst window's p99, us".into(), of_windows(|it| it.worst_p99_us)),
+        quotient("worst over median window", 2, of_windows(|it| it.worst_p99_us / it.median_p99_us)),
+        row("slowest window, per second".into(), of_windows(|it| it.least_per_second)),
+        quotient("disk bytes per byte stored", 2, Box::new(|run| run.write_amplification)),
+    ]);
     rows.push(row("nodes' CPU each, us".into(), Box::new(|run| Some(run.cpu_us?.nodes))));
     rows.push(row("gateway's CPU each, us".into(), Box::new(|run| run.cpu_us?.gateway)));
     rows
@@ -114,11 +150,20 @@ impl Spread {
 }
 
 impl Report {
-    /// The local file, then the others by name.
+    /// The local file and the floor, then the others by name.
     pub fn targets(&self) -> Vec<&str> {
-        let others: BTreeSet<_> =
-            self.runs.iter().map(|run| &*run.target).filter(|&it| it != LOCAL).collect();
-        [LOCAL].into_iter().chain(others).collect()
+        let key = |target| (target != LOCAL, target != FLOOR, target);
+        let sorted: BTreeSet<_> = self.runs.iter().map(|run| key(run.target.as_str())).collect();
+        sorted.into_iter().map(|(.., target)| target).collect()
+    }
+
+    /// What a target's ratios are to: the local file, the floor, and the cluster that it is a variant of.
+    fn references(&self, target: &str) -> Vec<&str> {
+        let first = format!("{PARVOL}-1");
+        let variant_of = target.strip_suffix(NEW).or(target.strip_suffix(TLS));
+        let variant_of = variant_of.or(target.starts_with(PARVOL).then_some(&first));
+        let earlier = self.targets().into_iter().take_while(|&other| other != target);
+        earlier.filter(|&other| other == LOCAL || other == FLOOR || Some(other) == variant_of).collect()
     }
 
     pub fn runs(&self, workload: Workload, target: &str) -> impl Iterator<Item = &Run> {
@@ -131,17 +176,18 @@ impl Report {
 
     fn cells(&self, workload: Workload, row: &Row, target: &str) -> Vec<String> {
         let spread = |target| Spread::of(self.runs(workload, target).filter_map(&row.value));
-        let show = |Spread { least, median, most }| format!("{median:.0} ({least:.0}-{most:.0})");
-        let mut cells = vec![spread(target).map(show).unwrap_or_default()];
-        if target != LOCAL {
-            let short =
-                [target, LOCAL].iter().any(|target| self.shortfalls(workload, target).next().is_some());
-            let ratio = spread(target).zip(spread(LOCAL)).map(|(ours, local)| ours.median / local.median);
-            cells.push(
-                ratio.map(|ratio| format!("{ratio:.2}{}", if short { "!" } else { "" })).unwrap_or_default(),
-            );
-        }
-        cells
+        let decimals = row.decimals;
+        let show = |Spread { least, median, most }| match self.runs(workload, target).count() {
+            1 => format!("{median:.decimals$}"),
+            _ => format!("{median:.decimals$} ({least:.decimals$}-{most:.decimals$})"),
+        };
+        let ratio = |reference| {
+            let (ours, theirs) = spread(target).zip(spread(reference)).filter(|_| row.has_ratios)?;
+            let short = [target, reference].iter().any(|it| self.shortfalls(workload, it).next().is_some());
+            Some(format!("{:.2}{}", ours.median / theirs.median, if short { "!" } else { "" }))
+        };
+        let ratios = self.references(target).into_iter().map(ratio);
+        [spread(target).map(show)].into_iter().chain(ratios).map(Option::unwrap_or_default).collect()
     }
 }
 
@@ -152,8 +198,12 @@ impl fmt::Display for Report {
         let targets = || all.iter().copied();
 
         let mut table = Table::new();
-        let header = targets().skip(1).flat_map(|target| [target, "x local"]);
-        table.load_style(presets::ASCII_MARKDOWN).set_header(["", "", LOCAL].into_iter().chain(header));
+        let mut header = vec![String::new(); 2];
+        for target in targets() {
+            header.push(target.into());
+            header.extend(self.references(target).iter().map(|reference| format!("x {reference}")));
+        }
+        table.load_style(presets::ASCII_MARKDOWN).set_header(header);
         for &workload in &workloads {
             for row in rows(workload) {
                 let cells: Vec<_> = targets().flat_map(|target| self.cells(workload, &row, target)).collect();
@@ -163,7 +213,7 @@ impl fmt::Display for Report {
             }
         }
         table.column_iter_mut().skip(2).for_each(|column| column.set_cell_alignment(CellAlignment::Right));
-        writeln!(f, "\nMedians (and ranges) of {}.\n\n{table}\n", self.settings)?;
+        writeln!(f, "\nMedians (lowest-highest round) of {}.\n\n{table}\n", self.settings)?;
 
         for (workload, target) in workloads.iter().flat_map(|&it| targets().map(move |target| (it, target))) {
             if let Some(worst) = self.shortfalls(workload, target).reduce(f64::min) {
@@ -171,6 +221,9 @@ impl fmt::Display for Report {
                 let what = format!("missed the offered rate in {rounds} rounds, down to {percent:.1}% of it");
                 writeln!(f, "! {workload}: {target} {what}, so these waits do not count.")?;
             }
+        }
+        for Run { workload, target, .. } in self.runs.iter().filter(|run| run.disk_was_slow) {
+            writeln!(f, "! {workload}: a round on {target} began before the disk had calmed down.")?;
         }
         for target in targets() {
             let rate = |workload| Spread::of(self.runs(workload, target).map(Run::per_second));

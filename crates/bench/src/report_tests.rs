@@ -11,9 +11,10 @@ fn steady(target: &str, p99_us: f64, pages_per_second: f64) -> Run {
         p99_us,
         p999_us: 1.0,
         max_us: 1.0,
+        windows: None,
     };
     let streams = vec![figures(Stream::Log, 1000, 1000.0), figures(Stream::Pages, 12_000, pages_per_second)];
-    Run { workload: Workload::Steady, target: target.into(), streams, cpu_us: None }
+    Run::new(Workload::Steady, target, streams)
 }
 
 fn p99_cells(worst_pages_per_second: f64) -> Vec<String> {
@@ -37,6 +38,23 @@ fn a_row_has_medians_ranges_and_their_ratio() {
 #[test]
 fn one_round_short_of_the_page_rate_disqualifies_the_logs_ratio() {
     assert_eq!(p99_cells(11_700.0)[2], "2.50!");
+}
+
+#[test]
+fn a_volume_is_compared_with_the_floor_and_a_new_one_with_the_aged_one() {
+    let row = |targets: &[(&str, f64)]| {
+        let runs = targets.iter().map(|&(target, p99_us)| steady(target, p99_us, 12_000.0)).collect();
+        let text = Report { settings: String::new(), durable: true, runs }.to_string();
+        let line = text.lines().find(|line| line.contains("log p99,")).unwrap();
+        line.split('|')
+            .skip(3)
+            .filter_map(|cell| cell.split_whitespace().next())
+            .collect::<Vec<_>>()
+            .join(" ")
+    };
+    assert_eq!(row(&[("parvol", 600.0), (FLOOR, 200.0), (LOCAL, 100.0)]), "100 200 2.00 600 6.00 3.00");
+    assert_eq!(row(&[("parvol", 600.0), ("parvol-new", 900.0)]), "600 900 1.50");
+    assert_eq!(row(&[("parvol-1", 600.0), ("parvol-2", 300.0)]), "600 300 0.50");
 }
 
 #[test]

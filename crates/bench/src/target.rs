@@ -7,12 +7,19 @@ use anyhow::{Result, ensure};
 
 use crate::ceph::Ceph;
 use crate::cluster::{Cluster, Cpu};
-use crate::options::Options;
+use crate::floor::Floor;
+use crate::options::{Build, Options};
 use crate::verify::{Contents, Issued};
 
-/// The target that every ratio is to.
+/// The two targets that every ratio is to.
 pub const LOCAL: &str = "local";
+pub const FLOOR: &str = "floor";
+pub const PARVOL: &str = "parvol";
 pub const CEPH: &str = "ceph";
+/// Ends the name of a cluster with TLS.
+pub const TLS: &str = "-tls";
+/// Ends the name of a cluster that was started for one run.
+pub const NEW: &str = "-new";
 
 pub struct Target {
     pub name: String,
@@ -23,6 +30,8 @@ pub struct Target {
 enum Kind {
     /// It promises no order among overlapping writes, so what it holds is not checked.
     Local,
+    /// It cannot be read.
+    Floor(Floor),
     Export {
         uri: String,
         contents: Contents,
@@ -35,9 +44,15 @@ enum Kind {
 }
 
 impl Target {
-    /// The local file, a cluster of each binary, each export, and Ceph.
+    /// The local file, the floor, a cluster of each binary, each export, and Ceph.
     pub fn all(options: &Options, data: &Path, scratch: &Path, durable: bool) -> Result<Vec<Self>> {
         let mut targets = Self::own(options, data, scratch, durable)?;
+        if !options.volume_only {
+            eprintln!("starting the {FLOOR}");
+            let floor = Floor::start(options.size, &data.join(FLOOR), scratch)?;
+            let fio_arguments = nbd_arguments(&floor.uri);
+            targets.insert(1, Self { name: FLOOR.into(), fio_arguments, kind: Kind::Floor(floor) });
+        }
         targets.extend(
             numbered("export", options.uri.clone())
                 .map(|(name, uri)| Self::export(name, uri, options.size, None)),
@@ -53,16 +68,24 @@ impl Target {
 
     /// The local file and a cluster of each binary, none of them written yet.
     pub fn own(options: &Options, data: &Path, scratch: &Path, durable: bool) -> Result<Vec<Self>> {
-        let mut targets = vec![Self::local(&data.join(LOCAL), durable)];
-        for (name, binary) in numbered("parvol", options.binaries()) {
-            let with_tls = options.tls.then(|| (format!("{name}-tls"), true));
-            for (name, tls) in [(name, false)].into_iter().chain(with_tls) {
-                let cluster =
-                    Cluster::start(options, binary.clone(), tls, data.join(&name), scratch.join(&name))?;
-                targets.push(Self::export(name, cluster.uri.clone(), options.size, Some(cluster)));
-            }
+        let local = (!options.volume_only).then(|| Ok(Self::local(&data.join(LOCAL), durable)));
+        let clusters = options.builds().into_iter().map(|build| Self::parvol(options, build, data, scratch));
+        local.into_iter().chain(clusters).collect()
+    }
+
+    pub fn parvol(options: &Options, build: Build, data: &Path, scratch: &Path) -> Result<Self> {
+        let Build { name, binary, tls } = build;
+        let cluster = Cluster::start(options, binary, tls, data.join(&name), scratch.join(&name))?;
+        Ok(Self::export(name, cluster.uri.clone(), options.size, Some(cluster)))
+    }
+
+    /// For a new volume that is measured without being filled.
+    pub fn unfilled(mut self) -> Self {
+        self.name += NEW;
+        if let Kind::Export { contents, .. } = &mut self.kind {
+            contents.expect_zeroes();
         }
-        Ok(targets)
+        self
     }
 
     fn local(file: &Path, durable: bool) -> Self {
@@ -77,12 +100,21 @@ impl Target {
     }
 
     pub fn export(name: String, uri: String, size_bytes: u64, cluster: Option<Cluster>) -> Self {
-        let fio_arguments = vec!["--ioengine=nbd".into(), format!("--uri={uri}")];
+        let fio_arguments = nbd_arguments(&uri);
         Self {
             name,
             fio_arguments,
             kind: Kind::Export { uri, contents: Contents::unknown(size_bytes), cluster },
         }
+    }
+
+    pub fn is_readable(&self) -> bool {
+        !matches!(self.kind, Kind::Floor(_))
+    }
+
+    /// Whether it manages space, so that its history affects its speed.
+    pub fn is_volume(&self) -> bool {
+        !matches!(self.kind, Kind::Local | Kind::Floor(_))
     }
 
     pub fn fio_environment(&self) -> Option<(&str, PathBuf)> {
@@ -98,6 +130,7 @@ impl Target {
     pub fn check(&mut self, issued: &Issued) -> Result<()> {
         match &mut self.kind {
             Kind::Local => Ok(()),
+            Kind::Floor(floor) => floor.ensure_running(),
             Kind::Export { uri, contents, .. } => {
                 contents.check(Command::new("nbdcopy").args(["--request-size=4194304", uri, "-"]), issued)
             }
@@ -115,13 +148,22 @@ impl Target {
         }
     }
 
+    /// See [`Cluster::written_bytes`].
+    pub fn written_bytes(&self) -> Option<f64> {
+        self.cluster()?.written_bytes()
+    }
+
     pub fn compare_replicas(&self) -> Result<()> {
         self.cluster().map_or(Ok(()), Cluster::compare_replicas)
     }
 }
 
+fn nbd_arguments(uri: &str) -> Vec<String> {
+    vec!["--ioengine=nbd".into(), format!("--uri={uri}")]
+}
+
 /// Names things, with numbers if there are several.
-fn numbered<T>(name: &str, things: Vec<T>) -> impl Iterator<Item = (String, T)> {
+pub fn numbered<T>(name: &str, things: Vec<T>) -> impl Iterator<Item = (String, T)> {
     let alone = things.len() == 1;
     (1..).map(move |number| if alone { name.into() } else { format!("{name}-{number}") }).zip(things)
 }

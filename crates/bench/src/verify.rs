@@ -47,6 +47,11 @@ impl Issued {
         }
         Ok(())
     }
+
+    pub fn followed_by(mut self, later: Self) -> Self {
+        self.0.extend(later.0);
+        self
+    }
 }
 
 /// Tells one write's data from another's: its seed and its checksum.
@@ -57,11 +62,18 @@ type Fingerprint = (u64, u32);
 pub struct Contents {
     blocks: Vec<Option<Fingerprint>>,
     is_ordered: bool,
+    /// Whether a block that was never written must hold zeroes.
+    began_blank: bool,
 }
 
 impl Contents {
     pub fn unknown(size_bytes: u64) -> Self {
-        Self { blocks: vec![None; size_bytes as usize / BLOCK_BYTES], is_ordered: true }
+        Self { blocks: vec![None; size_bytes as usize / BLOCK_BYTES], is_ordered: true, began_blank: false }
+    }
+
+    /// For a new volume that is not filled first.
+    pub fn expect_zeroes(&mut self) {
+        self.began_blank = true;
     }
 
     /// For a device that promises no order among overlapping writes: any write of the run may have won.
@@ -79,6 +91,10 @@ impl Contents {
         let mut block = [0; BLOCK_BYTES];
         for (offset, known) in (0..).step_by(BLOCK_BYTES).zip(&mut self.blocks) {
             stream.read_exact(&mut block).context("cannot read the data back")?;
+            if self.began_blank && known.is_none() && !issued.0.contains_key(&offset) {
+                ensure!(block == [0; BLOCK_BYTES], "WRONG DATA at byte {offset}: it was never written");
+                continue;
+            }
             let found = check_block(&block, offset, *known, issued.0.get(&offset).copied(), self.is_ordered);
             *known = Some(found.with_context(|| format!("WRONG DATA at byte {offset}"))?);
         }

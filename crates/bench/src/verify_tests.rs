@@ -62,3 +62,15 @@ fn without_order_any_write_of_the_run_may_win_but_not_an_older_one() {
     assert_eq!(verdict_after(&mut contents, &data, Some(&overtaken)), "right");
     assert!(verdict_after(&mut contents, &data, Some(&log)).contains("earlier run"));
 }
+
+#[test]
+fn a_new_volume_holds_zeroes_where_it_was_not_written_and_nowhere_else() {
+    let ((data, log), zeroes) = (written(), vec![0; 256 << 10]);
+    let mut blank = Contents::unknown(256 << 10);
+    blank.expect_zeroes();
+    assert_eq!(verdict_after(&mut blank, &zeroes, None), "right");
+    assert!(verdict_after(&mut blank.clone(), &data, None).contains("never written"));
+    assert!(verdict_after(&mut blank.clone(), &zeroes, Some(&log)).contains("did not write"));
+    assert_eq!(verdict_after(&mut blank, &data, Some(&log)), "right");
+    assert!(verdict_after(&mut blank, &zeroes, None).contains("did not write"));
+}

@@ -43,7 +43,18 @@ pub struct Job {
     pub per_second: Option<u32>,
 }
 
+impl Stream {
+    pub fn request_bytes(self) -> u64 {
+        if self == Self::Log { 4 << 10 } else { 16 << 10 }
+    }
+}
+
 impl Workload {
+    /// Whether it overwrites pages, and so is faster while a store has space that it freed when idle.
+    pub fn has_ramp(self) -> bool {
+        matches!(self, Self::Steady | Self::Busy | Self::Pages | Self::Uniform)
+    }
+
     pub fn jobs(self) -> Vec<Job> {
         let job = |stream, depth, per_second| Job { stream, depth, per_second };
         let paced =

@@ -17,7 +17,7 @@ use self::condition::Condition;
 pub use self::network::isolate;
 use self::results::{Case, Results};
 use self::subject::Subject;
-use crate::fio::Fio;
+use crate::fio::{Fio, Length};
 use crate::options::Options;
 use crate::workload::Workload;
 
@@ -29,7 +29,7 @@ const FULL_DEPTH: u32 = 64;
 #[command(next_help_heading = "Head-of-line blocking")]
 pub struct Settings {
     /// Instead, run steady with slow replicas and lost packets, with parallel and with strict ordering
-    #[arg(long = "blocking", conflicts_with_all = ["workloads", "ordering", "uri"])]
+    #[arg(long = "blocking", conflicts_with_all = ["workloads", "ordering", "uri", "age", "ramp", "new", "devices"])]
     pub is_wanted: bool,
     /// What goes wrong [default: each in turn]
     #[arg(long, value_delimiter = ',', requires = "is_wanted")]
@@ -49,11 +49,12 @@ pub fn bench(options: &Options, data: &Path, fio: &Fio, durable: bool) -> Result
     ensure!(options.size <= options.chunk_size, "a node is the leader only if the volume is one chunk");
     network::prepare()?;
     let settings = &options.blocking;
-    let sweep = Fio { seconds: settings.sweep_seconds.unwrap_or(fio.seconds), ..*fio };
+    let sweep_seconds = settings.sweep_seconds.unwrap_or(options.seconds);
+    let sweep = fio.lasting(Length::Seconds(sweep_seconds));
     let start = |ordering| Subject::start(options, ordering, data, fio, durable);
     let mut subjects = ORDERINGS.into_iter().map(start).collect::<Result<Vec<_>>>()?;
 
-    let mut results = Results::new(options, sweep.seconds, durable);
+    let mut results = Results::new(options, sweep_seconds, durable);
     for round in 1..=options.rounds {
         for condition in Condition::among(&settings.conditions) {
             subjects.iter_mut().try_for_each(|subject| subject.arrange(condition))?;

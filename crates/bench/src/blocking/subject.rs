@@ -14,7 +14,7 @@ use super::network;
 use super::results::{Case, Trial};
 use super::slow_disk::SlowDisk;
 use crate::cluster::Cluster;
-use crate::fio::Fio;
+use crate::fio::{Fio, Length};
 use crate::options::Options;
 use crate::report::Run;
 use crate::target::Target;
@@ -49,7 +49,7 @@ impl Subject {
         fio.fill(&target)?;
         target.check(&Issued::default())?;
         let pages = Workload::Pages.jobs();
-        Fio { seconds: WARM_UP_SECONDS, ..*fio }.run(&target, &pages)?;
+        fio.lasting(Length::Seconds(WARM_UP_SECONDS)).run(&target, &pages)?;
         target.check(&fio.issued(&pages)?)?;
         let leader = cluster.group()?.leader.context("the volume has no leader")?;
         let follower = leader % 3 + 1;
@@ -92,7 +92,7 @@ impl Subject {
         };
         ensure!(self.cluster.group()?.leader == Some(self.leader), "the leader changed during the run");
         self.target.check(&fio.issued(&jobs)?)?;
-        let run = Run { workload: case.workload, target: self.ordering().into(), streams, cpu_us: None };
+        let run = Run::new(case.workload, self.ordering(), streams);
         Ok(Trial { case, run, packets, delayed })
     }
 

@@ -1,0 +1,68 @@
+use std::sync::atomic::Ordering::Relaxed;
+
+use parvol_testbed::wait_until;
+
+use super::link::Cookie;
+use super::*;
+
+/// An NBD write whose cookie and data are all `name`.
+fn write(name: u8, len: u32) -> Vec<u8> {
+    let header = [&[0, 0, 0, 0, 0, 0, 0, 1][..], &[name; 8], &[0; 8], &len.to_be_bytes()];
+    [header.concat(), vec![name; len as usize]].concat()
+}
+
+fn log_file() -> tempfile::NamedTempFile {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    crate::direct::write_file(file.path(), file_bytes(1 << 20)).unwrap();
+    file
+}
+
+fn next_cookies(link: &mut Link) -> Vec<Cookie> {
+    let mut cookies = Vec::new();
+    wait_until("an acknowledgment comes", || {
+        cookies.extend(link.receive_cookies()?);
+        Ok(!cookies.is_empty())
+    })
+    .unwrap();
+    cookies
+}
+
+#[test]
+fn the_leader_acknowledges_a_write_at_its_second_copy_and_only_then() {
+    let (file, small_writes) = (log_file(), AtomicUsize::new(0));
+    thread::scope(|scope| {
+        let [(mut gateway, upstream), (first, to_first), (second, to_second)] =
+            std::array::from_fn(|_| Link::tcp_pair().unwrap());
+        let (path, small_writes) = (file.path(), &small_writes);
+        scope.spawn(move || node::run(upstream, vec![to_first, to_second], Log::open(path, small_writes)?));
+
+        gateway.send(&[write(1, 4096), write(2, 4096)].concat()).unwrap();
+        first.send(&[2; 8]).unwrap();
+        assert_eq!(next_cookies(&mut gateway), [[2; 8]]);
+        second.send([[2; 8], [1; 8]].as_flattened()).unwrap();
+        assert_eq!(next_cookies(&mut gateway), [[1; 8]]);
+    });
+}
+
+#[test]
+fn pages_wait_for_a_small_write_and_are_then_written_in_sequence() {
+    let (file, small_writes) = (log_file(), AtomicUsize::new(1));
+    let (mut log, (leader, mut link)) =
+        (Log::open(file.path(), &small_writes).unwrap(), Link::tcp_pair().unwrap());
+    let pages = [write(1, 16 << 10), write(2, 16 << 10)].concat();
+    leader.send(&pages).unwrap();
+    wait_until("both pages arrive", || {
+        link.receive()?;
+        Ok(link.write_at(0)?.is_some() && link.write_at(pages.len() / 2)?.is_some())
+    })
+    .unwrap();
+    log.write_from(&mut link).unwrap();
+    assert!(link.write_at(0).unwrap().is_some(), "the pages were taken");
+
+    small_writes.store(0, Relaxed);
+    log.write_from(&mut link).unwrap();
+    let mut synced = Vec::new();
+    wait_until("they are synced", || log.collect_synced(&mut synced).map(|()| !synced.is_empty())).unwrap();
+    assert_eq!(synced, [[1; 8], [2; 8]]);
+    assert!(fs::read(file.path()).unwrap().starts_with(&pages));
+}
