@@ -4,7 +4,7 @@ mod world;
 
 use std::time::Duration;
 
-use parvol_manager::api::{Attach, Create, Health, Owner};
+use parvol_manager::api::{Attach, Create, Duty, Health, Owner};
 use parvol_manager::cluster::Rejection;
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, MIB};
 use parvol_types::{Epoch, NodeId, VolumeId};
@@ -109,4 +109,24 @@ fn bad_requests_are_rejected() {
         let request = Create { name: name.into(), size, chunk_size, token: 0 };
         assert_eq!(world.cluster.create(world.now, &request), Err(rejection));
     }
+}
+
+#[test]
+fn a_growth_that_one_node_has_stored_is_not_used_and_pins_the_first_chunk() {
+    let mut world = World::new(4);
+    world.create("db", 1).unwrap();
+    world.settle();
+    let (id, before) = (world.cluster.lookup("db").unwrap(), world.chunks("db")[0].replicas.clone());
+    world.decide(|cluster, now| cluster.resize(now, "db", 20 * GIB)).unwrap();
+    world.decide(|cluster, _| cluster.set_duty(before[0], Duty::Drain)).unwrap();
+    let mut beat = world.heartbeat(before[1]);
+    beat.report.version = world.cluster.version();
+    world.cluster.hear(world.now, beat);
+
+    assert_eq!(attach(&mut world, "ann", true), Err(Rejection::Unconfirmed));
+    assert_eq!(world.cluster.confirmed_attachment(world.now, id), Err(Rejection::Unconfirmed));
+    assert_eq!(world.cluster.repair(world.now), []);
+    world.settle();
+    assert!(attach(&mut world, "ann", true).is_ok());
+    assert_ne!(world.chunks("db")[0].replicas, before);
 }

@@ -76,6 +76,8 @@ impl Simulation {
             self.rng.random_bool(0.5).then(|| NodeId(self.rng.random_range(1..=self.plan.nodes as u32)));
         self.recover_until_current(silent)?;
         self.heal()?;
+        // A disk that the storm damaged may have failed to start again, while another lost its mark.
+        self.recover(self.machines.iter().find(|machine| machine.is_damaged).map(|machine| machine.id))?;
         self.audit()
     }
 
