@@ -38,6 +38,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [way-out-of-a-full-cluster.md](way-out-of-a-full-cluster.md): a reserve to release, and a limit on a mount's dirty data.
 - [pings.md](pings.md): when nodes ping each other, and what else a lightly loaded node should not do.
 - [one-active-manager.md](one-active-manager.md): one manager acts, and every change is one transaction.
+- [old-metadata.md](old-metadata.md): random identities, versions that the nodes check, and rebuilding the metadata from them.
 - [tls.md](tls.md): mutual TLS below the seam, grants that nodes check alone, and what they cost.
 - [health.md](health.md): one assessment of chunks and gateways decides every view of health.
 - [measuring.md](measuring.md): metrics are taken on the event loop and travel in the reports that exist.

@@ -83,3 +83,13 @@ Both were new, and failed before they were first committed. No one else has chec
   node is given no empty replicas, and even numbers once the data is trimmed.
 - **`any_run_of_faults_on_full_nodes_ends_whole_once_there_is_room`** failed the model's check that no removed member is named again.
   The manager cannot promise that on a stale report, and real groups refuse such a member. In this test alone the model now refuses it too.
+
+## Changed with random identities and the confirmation of volumes
+No one else has checked these yet. [old-metadata.md](old-metadata.md) has the design.
+- **Two tests in `parvol/tests/security`** (`an_owner_cannot_invent_an_epoch_or_touch_another_volume` and
+  `an_owner_that_asks_for_much_and_reads_nothing_is_sent_little`) failed because they assumed that the first epoch is 1. They now use
+  the granted epoch, and the first also tries its number in another timeline.
+- **`manager/tests/stores.rs`** compares epochs by number, and its nodes report their orders as stored before an attach.
+  **`chunks_added_by_a_resize_begin_in_the_present_epoch`** lets the growth be confirmed before it looks at the orders.
+- **The simulator's audit** waits up to its usual 60 s for an attach, where it demanded one at once. Before an outage without a
+  manager, gateways are given only a layout that the manager would send them; they were given a growth that was not yet confirmed.

@@ -21,6 +21,10 @@ pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// How long a manager holds a long poll that has no news.
 pub const LONG_POLL: Duration = Duration::from_secs(5);
 
+/// A response header: the manager cannot reach its metadata, so it may have been deposed without knowing.
+/// The caller should try the other managers first next time.
+pub const CUT_OFF: &str = "parvol-cut-off";
+
 /// Where a node is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Location {

@@ -15,8 +15,9 @@ use serde::de::DeserializeOwned;
 use ureq::http::{Method, Request, Response, StatusCode, header};
 
 use crate::api::{
-    Attach, Attachment, Create, Duty, Edition, Failure, Farewell, GatewayReport, Heard, Heartbeat, LONG_POLL,
-    Location, NodeView, Overview, Owner, Release, Reserve, Resize, Status, Tag, VolumeSummary, VolumeView,
+    Attach, Attachment, CUT_OFF, Create, Duty, Edition, Failure, Farewell, GatewayReport, Heard, Heartbeat,
+    LONG_POLL, Location, NodeView, Overview, Owner, Release, Reserve, Resize, Status, Tag, VolumeSummary,
+    VolumeView,
 };
 use crate::cluster::check_name;
 use crate::https;
@@ -269,7 +270,8 @@ impl Managers {
                         excuses.push(format!("{address}: {}", error.to_string().trim_start_matches("io: ")))
                     }
                     Ok(response) => {
-                        self.active.store(turn, Ordering::Relaxed);
+                        let next = turn + usize::from(response.headers().contains_key(CUT_OFF));
+                        self.active.store(next % count, Ordering::Relaxed);
                         if response.status() != StatusCode::TOO_EARLY || Instant::now() >= deadline {
                             return Ok(response);
                         }

@@ -39,6 +39,7 @@ on_both_stores!(
     a_standby_takes_over_with_everything_that_was_decided,
     a_deposed_manager_can_neither_decide_nor_give_orders,
     a_deposed_manager_gives_no_answer_that_stores_nothing,
+    nodes_leave_a_manager_that_is_cut_off_from_its_store,
     a_change_whose_answer_is_lost_happens_once,
     a_record_that_is_damaged_missing_or_old_stops_the_manager,
     a_mark_that_a_backup_brings_back_is_not_handed_out,
@@ -291,6 +292,19 @@ fn a_deposed_manager_gives_no_answer_that_stores_nothing(store: Arc<dyn Store>) 
         assert!(matches!(answer, Some(CallError::Unreachable(_))), "{wrong}: {answer:?}");
     }
     assert_eq!(reach(&[&first_address, &second_address]).take_farewell(NodeId(1)).unwrap(), Some(farewell));
+}
+
+fn nodes_leave_a_manager_that_is_cut_off_from_its_store(store: Arc<dyn Store>) {
+    let link = Link::to(store.clone());
+    let (_first, first_address) = start(link.clone());
+    hear_from_nodes(&reach(&[&first_address]));
+    link.cut.store(true, Ordering::SeqCst);
+    let (_second, second_address) = start(store);
+    let nodes = reach(&[&first_address, &second_address]);
+    wait_until(|| {
+        hear_from_nodes(&nodes);
+        reach(&[&second_address]).status().unwrap().nodes.up == 3
+    });
 }
 
 fn back_up(store: &dyn Store) -> Vec<Entry> {

@@ -44,6 +44,8 @@ struct Manager {
     crowd: Arc<door::Crowd>,
     /// Its tenure, or why it has none.
     state: Mutex<Result<Arc<Tenure>, String>>,
+    /// Whether its last look at the seat failed.
+    is_cut_off: AtomicBool,
     stopping: AtomicBool,
 }
 
@@ -64,6 +66,7 @@ impl Server {
             credential,
             crowd: Arc::default(),
             state,
+            is_cut_off: AtomicBool::new(false),
             stopping: AtomicBool::new(false),
         });
         let on_loopback = listener.local_addr()?.ip().to_canonical().is_loopback();
@@ -117,6 +120,12 @@ impl Manager {
         }
     }
 
+    fn may_hold(&self, seat: Seat) -> bool {
+        let held = seat.defend(&*self.store);
+        self.is_cut_off.store(held.is_err(), Ordering::SeqCst);
+        held.unwrap_or(true)
+    }
+
     /// Serves for as long as this manager can hold the seat, and then says why it does not.
     fn take_a_turn(&self) -> Result<String, StoreError> {
         let seat = match Seat::seek(&*self.store, &self.address, self.credential.as_ref())? {
@@ -133,10 +142,7 @@ impl Manager {
                 scope.spawn(move || planner.plan(&nudged));
                 scope.spawn(|| watch::keep(&tenure));
                 // With the store out of reach it goes on describing the cluster, which needs no store.
-                while !self.stopping.load(Ordering::SeqCst)
-                    && !tenure.has_ended()
-                    && seat.defend(&*self.store).unwrap_or(true)
-                {
+                while !self.stopping.load(Ordering::SeqCst) && !tenure.has_ended() && self.may_hold(seat) {
                     thread::sleep(VIGIL);
                 }
                 tenure.end();

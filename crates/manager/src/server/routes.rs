@@ -7,10 +7,11 @@ mod sights;
 mod volumes;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use axum::extract::{DefaultBodyLimit, FromRequestParts};
+use axum::extract::{DefaultBodyLimit, FromRequestParts, State};
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router, middleware};
@@ -26,7 +27,7 @@ use utoipa_axum::routes;
 use super::Manager;
 use super::access::{keep_out_web_pages, keep_to_roles};
 use super::tenure::{Denial, Tenure, deposed};
-use crate::api::{Failure, LONG_POLL, Tag};
+use crate::api::{CUT_OFF, Failure, LONG_POLL, Tag};
 use crate::cluster::{Change, Cluster, Rejection, Topic};
 use crate::metrics::{self, Page};
 
@@ -62,7 +63,15 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         .route_layer(middleware::from_fn(keep_to_roles))
         .layer(DefaultBodyLimit::max(MAX_API_REQUEST_BYTES))
         .layer(middleware::from_fn_with_state(on_loopback, keep_out_web_pages))
+        .layer(middleware::map_response_with_state(manager.clone(), mark_if_cut_off))
         .with_state(manager)
+}
+
+async fn mark_if_cut_off(State(manager): State<Arc<Manager>>, mut response: Response) -> Response {
+    if manager.is_cut_off.load(Ordering::SeqCst) {
+        response.headers_mut().insert(CUT_OFF, HeaderValue::from_static("true"));
+    }
+    response
 }
 
 /// Every operation fails in the same way.

@@ -1,0 +1,63 @@
+# Old, damaged and lost metadata
+
+## The problem
+Epochs and volume ids were counters in the managers' metadata. An independent review showed three failures on real processes.
+One flipped bit made redb fall back a commit, an epoch was issued twice, and the new owner's writes were acknowledged as duplicates
+of the old owner's. A restored backup did the same. After another restore a new volume got an old id, and read that volume's data.
+[docs/metadata.md](../docs/metadata.md) describes what replaced this.
+
+## Identities
+| Option | Outcome |
+|---|---|
+| A random attachment id beside the epoch, checked for equality | Not built. Two owners with one number could each hold some chunks, so the protocol would need a new rule for ties. |
+| A random id as the low part of the epoch | **Chosen.** Epochs stay unique and ordered, so the protocol did not change. An epoch is 8 bytes larger. |
+
+The random part is the id of the manager's timeline, and not a draw for each attachment. One timeline never repeats a number, so
+that is enough, and the manager's decisions stay deterministic for the simulator. Volume ids are counted from the same id. It has 52
+bits, so that ids stay exact in JSON parsers that use floating point.
+
+## Noticing old metadata
+| Option | Outcome |
+|---|---|
+| Nodes remember the highest revision | Not built. Restored metadata goes on counting, and passes that revision. |
+| Wait for every node before acting | Not built. Among 600 nodes some are always down. |
+| Nodes remember a timeline and a revision, and refuse what does not include it | **Chosen.** It needs no waiting, and costs each node about one small synced write a second while the metadata changes. |
+
+That protects what nodes do. It does not protect what a gateway is told before any node that knows better has reported, which is why
+a volume must also be confirmed by the nodes of its first chunk.
+
+## What went wrong on the way
+- **A later epoch in a replica stopped the manager at first.** The simulator's fuzz test failed at seed 0: without TLS, one client that
+  invents an epoch then stops the control plane for everyone. The manager now takes that epoch as the volume's, with an unknown owner.
+- **Checksums in the records were not enough for redb.** With its default commit, a flip in byte 65 of a crashed file returned the
+  previous value without an error. Two-phase commits end that. Other flips make redb 5.0.1 panic before it verifies anything, and a
+  release build aborts, so a child process opens the file first.
+- **Old metadata could choose its own majority** (3 of the first 5,200 seeds). It moved chunk 0 to a node that knew nothing, confirmed
+  the volume there, and gave out a smaller size. Chunk 0 now stays in place until its volume is confirmed.
+- **A chunk was founded twice** (2 seeds): one node had obeyed a growth that was then lost, and the volume grew again onto other nodes.
+  New chunks are now withheld until the growth is confirmed.
+- **Replicas that never joined were left behind** after a recovery (2 seeds), because their serials were given out again or not at all.
+- **Nodes stayed with a manager that was cut off from etcd**, since it answered their heartbeats. Confirmation would have made that block
+  every attach at the new manager. Found by reading; such a manager now marks its answers, and callers move on.
+
+## Evidence that the checks can fail
+A quarter of the simulator's seeds follow each storm with metadata that is restored, falls back a commit or is lost, while some nodes
+cannot reach the manager. With one defence switched off, in seeds 0 to 299 of short plans:
+
+| Switched off | Seeds that failed | Of those, with the wrong answer that the test demands |
+|---|---|---|
+| Random timelines and the comparison of versions, as before this work | 113 | 36 read wrong data |
+| The comparison of versions | 48 | 17 gave a gateway a smaller size |
+| Confirmation before a gateway is told of growth | 4 | 4 gave a gateway a smaller size |
+
+With the defences on, 3,000 seeds of that quarter passed (every fourth from 1,005,471), which is 80 virtual hours.
+
+The model has no manager, so there old metadata is a takeover whose epoch repeats a number. With epochs compared by number alone,
+the search `old-metadata` finds a stale read and a fenced owner that is let read.
+
+## What remains
+- A volume that grew in the moment before the metadata was lost has chunks that no node made. A recovery cannot tell that from nodes that
+  are silent, so it needs the operator's `--no-other-nodes`.
+- The argument for confirmation assumes that the two majorities are of the same three nodes, or that a change between them shows in a
+  log. A backup taken in the middle of a move of chunk 0, whose new node was silent, is outside it. No seed has found that.
+- A recovery has not been measured on hundreds of nodes.
