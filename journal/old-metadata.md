@@ -29,6 +29,8 @@ a volume must also be confirmed by the nodes of its first chunk.
 ## What went wrong on the way
 - **A later epoch in a replica stopped the manager at first.** The simulator's fuzz test failed at seed 0: without TLS, one client that
   invents an epoch then stops the control plane for everyone. The manager now takes that epoch as the volume's, with an unknown owner.
+- **Replicas first reported only the epoch that they had applied.** Just after a restart that is an earlier one, so a test on real
+  processes saw a number repeated. That is safe, but the new owner may be the one that is fenced. They now report fences in their logs too.
 - **Checksums in the records were not enough for redb.** With its default commit, a flip in byte 65 of a crashed file returned the
   previous value without an error. Two-phase commits end that. Other flips make redb 5.0.1 panic before it verifies anything, and a
   release build aborts, so a child process opens the file first.

@@ -54,6 +54,15 @@ impl Group {
         Ok(Admission::Appended(id))
     }
 
+    /// The latest epoch that this replica has a fence for, whether or not that is applied.
+    pub fn latest_epoch(&self) -> Epoch {
+        let fences = self.log.after(self.log.applied.prefix()).filter_map(|entry| match entry.action {
+            Action::Fence(epoch) => Some(epoch),
+            _ => None,
+        });
+        fences.fold(self.ledger.epoch, Epoch::max)
+    }
+
     /// Takes a new owner's fence.
     pub fn fence(&mut self, epoch: Epoch) -> Result<Admission, Refusal> {
         let leader = self.serving_leader()?;

@@ -149,7 +149,7 @@ impl Replica {
 
 fn newest(group: &Group, target: Option<&Target>, metadata: &MetadataCopy) -> Newest {
     Newest {
-        epoch: group.ledger().epoch,
+        epoch: group.latest_epoch(),
         generation: group.latest_members().generation.max(target.map_or(0, |target| target.generation)),
         volume_bytes: metadata.volume_bytes,
     }
