@@ -81,6 +81,12 @@ fn requests_that_time_out_are_not_ok() {
         ..VolumeMeters::default()
     });
     assert_health(&world, Health::Unavailable, "keep failing");
+    report_for(&mut world, 5, |time| {
+        let mut meters = VolumeMeters { failures: 10 + time.as_secs(), ..VolumeMeters::default() };
+        (0..time.as_secs()).for_each(|_| meters.writes.record(SECOND / 100));
+        meters
+    });
+    assert_health(&world, Health::Degraded, "or time out");
 }
 
 #[test]

@@ -25,9 +25,9 @@ pub enum Health {
 pub enum GatewayState {
     /// Its requests are answered.
     Serving,
-    /// They are answered, but take seconds, or one has just timed out.
+    /// They are answered, but take seconds, or some have just timed out.
     Slow,
-    /// They keep failing or timing out.
+    /// They keep failing or timing out, and no write succeeds.
     Failing,
     /// It does not report: it has died, or cannot reach the manager.
     Silent,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use parvol_types::meters::VolumeMeters;
 use parvol_types::{Epoch, Time, VolumeId};
 
 use super::Cluster;
@@ -11,8 +12,8 @@ use crate::api::{GatewayReport, GatewayState, HEARTBEAT};
 /// A gateway that has not reported for this long is silent.
 pub const GATEWAY_SILENCE: Duration = HEARTBEAT.saturating_mul(4);
 /// A request that has waited this long is slow. One that has been the oldest for this long is stalled:
-/// in a long queue that moves, the oldest request keeps changing. Failures that go on for this long
-/// are more than one election explains.
+/// in a long queue that moves, the oldest request keeps changing. Failures that go on for this long,
+/// with no write succeeding, are more than an election or a busy machine explains.
 const STALL: Duration = Duration::from_secs(2);
 /// How long a failed request counts. It exceeds [`STALL`], so a client that keeps retrying a request
 /// that keeps timing out is at every moment at least slow.
@@ -28,7 +29,8 @@ struct Reported {
     at: Time,
     broken: bool,
     failures: u64,
-    /// The first and the last report of the latest run of failures.
+    writes: u64,
+    /// The first and the last report of the latest run of failures. A write that succeeds restarts the run.
     failed: Option<(Time, Time)>,
     oldest_wait: Duration,
     /// When the oldest request was made. This and the next are by the gateway's clock.
@@ -44,10 +46,12 @@ impl Reported {
         self.failed.filter(|&(_, last)| now - last < FAILURE_COUNTS)
     }
 
-    /// The same, once a report has given this total.
-    fn failed_with(&self, now: Time, failures: u64) -> Option<(Time, Time)> {
+    /// The same, once a report has given these totals.
+    fn failed_with(&self, now: Time, meters: &VolumeMeters) -> Option<(Time, Time)> {
         let run = self.failing(now);
-        if failures > self.failures { Some((run.map_or(now, |(first, _)| first), now)) } else { run }
+        let last = if meters.failures > self.failures { now } else { run?.1 };
+        let unbroken = run.filter(|_| meters.writes.count() == self.writes);
+        Some((unbroken.map_or(last, |(first, _)| first), last))
     }
 }
 
@@ -63,7 +67,8 @@ impl Gateways {
             at: now,
             broken,
             failures: meters.failures,
-            failed: before.and_then(|before| before.failed_with(now, meters.failures)),
+            writes: meters.writes.count(),
+            failed: before.and_then(|before| before.failed_with(now, meters)),
             oldest_wait: meters.oldest_wait,
             oldest_made,
             oldest_since,
