@@ -81,12 +81,17 @@ fn requests_that_time_out_are_not_ok() {
         ..VolumeMeters::default()
     });
     assert_health(&world, Health::Unavailable, "keep failing");
-    report_for(&mut world, 5, |time| {
-        let mut meters = VolumeMeters { failures: 10 + time.as_secs(), ..VolumeMeters::default() };
-        (0..time.as_secs()).for_each(|_| meters.writes.record(SECOND / 100));
-        meters
-    });
-    assert_health(&world, Health::Degraded, "or time out");
+
+    // Among requests that succeed, a failure every other second is no ill health, and one every second is.
+    for (every, health) in [(2, Health::Ok), (1, Health::Degraded)] {
+        let mut world = attached(3, 2);
+        report_for(&mut world, 8, |time| {
+            let mut meters = VolumeMeters { failures: time.as_secs() / every, ..VolumeMeters::default() };
+            (0..10 * time.as_secs()).for_each(|_| meters.writes.record(SECOND / 100));
+            meters
+        });
+        assert_health(&world, health, "");
+    }
 }
 
 #[test]

@@ -18,6 +18,9 @@ const STALL: Duration = Duration::from_secs(2);
 /// How long a failed request counts. It exceeds [`STALL`], so a client that keeps retrying a request
 /// that keeps timing out is at every moment at least slow.
 const FAILURE_COUNTS: Duration = Duration::from_secs(3);
+/// While most requests succeed, failures count only if this many reports in a row have some. With a short
+/// I/O timeout, any pause of the machine fails a few.
+const FAILING_REPORTS: u32 = 4;
 
 /// The reports of each volume's latest owner.
 #[derive(Debug, Default)]
@@ -30,6 +33,9 @@ struct Reported {
     broken: bool,
     failures: u64,
     writes: u64,
+    successes: u64,
+    /// How many reports in a row, up to this one, have had new failures.
+    failing_reports: u32,
     /// The first and the last report of the latest run of failures. A write that succeeds restarts the run.
     failed: Option<(Time, Time)>,
     oldest_wait: Duration,
@@ -46,13 +52,24 @@ impl Reported {
         self.failed.filter(|&(_, last)| now - last < FAILURE_COUNTS)
     }
 
-    /// The same, once a report has given these totals.
+    fn failing_reports_with(&self, meters: &VolumeMeters) -> u32 {
+        if meters.failures > self.failures { self.failing_reports.saturating_add(1) } else { 0 }
+    }
+
+    /// The run of failures, once a report has given these totals.
     fn failed_with(&self, now: Time, meters: &VolumeMeters) -> Option<(Time, Time)> {
         let run = self.failing(now);
-        let last = if meters.failures > self.failures { now } else { run?.1 };
+        let failures = meters.failures.saturating_sub(self.failures);
+        let most_failed = failures > 0 && failures >= successes(meters).saturating_sub(self.successes);
+        let counts = most_failed || self.failing_reports_with(meters) >= FAILING_REPORTS;
+        let last = if counts { now } else { run?.1 };
         let unbroken = run.filter(|_| meters.writes.count() == self.writes);
         Some((unbroken.map_or(last, |(first, _)| first), last))
     }
+}
+
+fn successes(meters: &VolumeMeters) -> u64 {
+    meters.writes.count().saturating_add(meters.reads.count())
 }
 
 impl Gateways {
@@ -68,6 +85,8 @@ impl Gateways {
             broken,
             failures: meters.failures,
             writes: meters.writes.count(),
+            successes: successes(meters),
+            failing_reports: before.map_or(0, |before| before.failing_reports_with(meters)),
             failed: before.and_then(|before| before.failed_with(now, meters)),
             oldest_wait: meters.oldest_wait,
             oldest_made,
