@@ -48,8 +48,8 @@ the cut-off gateway all fail on the old code, and the old `volume list` printed 
 - The same scenario's check for "unavailable" passed on the old code, because leaders that cannot repair a block give way to each other
   and leave the chunk leaderless at times. It now also demands that the status names the stalled volume.
 - At first any failed request made a volume degraded for 3 s. With a timeout of 300 ms on a busy machine, a round of random faults then
-  waited up to 36 s to settle, and 333 of its roughly 355 polls that found health not ok had only that reason. Among requests that mostly
-  succeed, failures now count only if four reports in a row have some.
+  waited up to 36 s to settle, and in a shorter round 333 of the 357 polls that found the cluster unsettled had only that reason. Among requests that mostly
+  succeed, failures now count only if four reports in a row have some. That shorter round then took 100 s, not 139 s, on a machine that was busier.
 
 ## Limits
 
