@@ -93,3 +93,12 @@ No one else has checked these yet. [old-metadata.md](old-metadata.md) has the de
   **`chunks_added_by_a_resize_begin_in_the_present_epoch`** lets the growth be confirmed before it looks at the orders.
 - **The simulator's audit** waits up to its usual 60 s for an attach, where it demanded one at once. Before an outage without a
   manager, gateways are given only a layout that the manager would send them; they were given a growth that was not yet confirmed.
+
+## An incomplete replica no longer releases entries
+The model's scenario of an incomplete leader that gives way made a follower fall behind that leader's log by having the leader release an
+entry. It cannot any more, so the follower is now rolled back instead. The scenario's demands are the same.
+
+## Two more cases of the stated limits of C11
+The simulator excuses a stall only at a limit that the guarantees state. Two seeds stalled at such a limit in a form that it did not
+recognise: the absent voter had been wiped while its node held the replacement, and a long trim waited for an incomplete replica that had no
+room to keep it. It now recognises both, under the same conditions on spare room as before.

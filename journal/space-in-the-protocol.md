@@ -43,9 +43,28 @@ majority that holds the whole log, so the chunk could not even be read, although
 | Record the missing ranges in the store as damage | Exact, but up to 80,000 ranges for a chunk, to be written on a full disk. |
 | **One saved slot: "my blocks may lack what came after this"** | Chosen. The replica's blocks are then unusable as a whole until a copy finishes. |
 
-That has a price. If the last complete replica that is up is destroyed while the other is behind the incomplete one's log, nobody
-can serve. Three rules make that narrow: an incomplete replica keeps its log, it never counts for a new write, and a follower that
-holds the last write is never made incomplete.
+The danger is that the last complete replica that is up is destroyed while the other is behind the incomplete one's log. Three rules
+answer it: an incomplete replica releases nothing, it never counts for a new write, and a follower that holds every write is never
+made incomplete. One case is left: the absent replica crashed with a hole that only the other two had filled, the full one was within a
+window of it, and the leader's disk is then destroyed.
+
+## What an independent review found
+It found no wrong answer, and nine faults in the first version, eight of them with a test. Its search of odd writes and kills on nodes of
+8 to 64 MiB stalled a read or a trim, with one node down, in about one seed in five. After these changes the variant with small writes did so in 2 of 240.
+
+| Finding | Change |
+|---|---|
+| The writes in flight did not fit the full follower when another node died. | They are kept within its spare room. |
+| Nor did a prepared cross-chunk write. | A copy that is cut short leaves the intent's payload out. |
+| A paused copy asked for the room that it had once lacked, although the piece was an overwrite or had been trimmed (two findings). | The probe describes the next piece. |
+| Each trim restarted an incomplete replica's copy. | The log runs beside the copy. |
+| An incomplete replica released entries that the absent one needed. | It releases none, and trims wait instead. |
+| A follower that lacked one entry got neither the log nor a checkpoint. | A follower that is being copied can also be sent the log. |
+| Large overwrites on equal nodes ran on two copies, since one refusal started a copy. | Writes wait four timeouts for the follower, and a full leader keeps the entries that are on their way. |
+| A copy that waited behind others held up a fence. | It starts at once. |
+
+Two of its tests still stall, and now assert that: one write that is larger than the full follower's spare room, and more trims than an
+incomplete replica has room to keep. Ending the first would mean answering for a write that only one disk is known to hold.
 
 ## Trims
 A trim added metadata in three ways, and each needed its own answer, because a long trim must never be refused.

@@ -155,6 +155,18 @@ impl Log {
         }
     }
 
+    /// How far, up to `most`, it has stored slots that the offered lineage fills as the accepted one does.
+    pub fn shared_prefix(&self, most: Index) -> Index {
+        let mut prefix = self.applied.prefix();
+        while let Some(offered) = &self.offered
+            && (offered.lineage.base()..most.min(self.accepted.stored.prefix())).contains(&prefix)
+            && offered.lineage.entry_at(prefix.next()) == self.accepted.lineage.entry_at(prefix.next())
+        {
+            prefix = prefix.next();
+        }
+        prefix
+    }
+
     /// Has the entries that were applied past a hole applied again.
     pub fn rewind(&mut self) {
         self.applied = Marks::through(self.applied.prefix());

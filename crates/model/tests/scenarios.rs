@@ -293,11 +293,12 @@ fn an_incomplete_leader_gives_way_when_no_suspect_can_be_cleared_without_a_copy(
     let capacities = [None, None, Some(1), None, None];
     let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
     world.elect(A, 1, &[A, B, C])?;
+    world.step(Step::Backup(B))?;
     for page in [P, Q] {
         world.write(A, page)?;
         world.drain()?;
     }
-    // Without B, two trims need C, which becomes incomplete. C then releases the first, which B lacks.
+    // Without B, two trims need C, which becomes incomplete. B then goes back to before C's checkpoint.
     world.step(Step::Link(A, B, Link::Down))?;
     world.step(Step::Issue(Epoch::new(1), Job::Zero(P)))?;
     world.step(Step::Submit(2, A))?;
@@ -306,7 +307,7 @@ fn an_incomplete_leader_gives_way_when_no_suspect_can_be_cleared_without_a_copy(
     world.step(Step::Issue(Epoch::new(1), Job::Zero(P)))?;
     world.step(Step::Submit(3, A))?;
     world.run_among(&[A, C])?;
-    world.step(Step::Compact(C))?;
+    world.step(Step::Restore(B))?;
     // Entering a term makes that durable.
     world.step(Step::Stand(C, Term(2)))?;
     world.run_among(&[C])?;

@@ -96,11 +96,11 @@ pub enum CopyMessage {
     Got(u64),
     /// There was no room for the piece with this range and this much payload, or for a probe or an end.
     NoRoom(Range, u64),
-    /// From the leader, after `NoRoom`: would this much payload fit now? `Got` says yes.
-    Probe(u64),
+    /// From the leader, after `NoRoom`: would this piece fit now? `Got` says yes. It has no payload.
+    Probe(Piece),
     /// From the leader: that was all. The payload is that of the checkpoint's intent.
     End(Box<Checkpoint>),
-    /// From the leader: like `End`, but blocks are missing. The group cannot wait for them.
+    /// From the leader: like `End`, but blocks are missing, and so is the intent's payload.
     CutShort(Box<Checkpoint>),
     /// The checkpoint is taken.
     Done,
@@ -117,6 +117,12 @@ pub struct Piece {
     pub written: Vec<Range>,
     /// No later slot has touched the range.
     pub stamp: Index,
+}
+
+impl Piece {
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.written.iter().map(|part| part.len).sum()
+    }
 }
 
 /// The repair of damaged blocks.

@@ -22,7 +22,7 @@ use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::saved::{self, SavedNode, SavedReplica};
 use crate::scrub::Scrub;
-use crate::space::{is_out_of_headroom, spare_bytes};
+use crate::space::spare_bytes;
 use crate::{Config, PeerMessage, StoreOptions};
 
 /// How soon after any work the node looks at its space and its report.
@@ -285,19 +285,17 @@ impl Node {
         }
         net.flush();
 
-        if is_full {
-            // An incomplete replica's log may be all that can bring an absent voter up to date.
-            let is_out_of_headroom = is_out_of_headroom(&self.host.store);
-            let may_compact = |replica: &Replica| is_out_of_headroom || !replica.group().is_incomplete();
-            self.replicas
-                .touch_where(|replica| replica.can_compact() && may_compact(replica), Replica::compact);
+        if is_full || self.host.space.is_contended(self.host.now) {
+            let turn = &mut Turn { host: &mut self.host, net };
+            self.replicas.touch_where(Replica::can_compact, |replica| replica.make_room(turn));
         } else if retained_bytes > NODE_RETAIN_BYTES.min(self.host.store.capacity_bytes() / 4) {
-            let greatest =
-                self.replicas.iter().max_by_key(|replica| replica.retained_bytes()).map(Replica::chunk);
-            self.replicas.touch_where(
-                |replica| Some(replica.chunk()) == greatest && replica.can_compact(),
-                Replica::compact,
-            );
+            let greatest = self
+                .replicas
+                .iter()
+                .filter(|replica| replica.can_compact())
+                .max_by_key(|replica| replica.retained_bytes())
+                .map(Replica::chunk);
+            self.replicas.touch_where(|replica| Some(replica.chunk()) == greatest, Replica::compact);
         }
     }
 }

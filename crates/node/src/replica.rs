@@ -214,13 +214,13 @@ impl Replica {
                 self.on_copy_begin(turn, from, id, term, through)
             }
             Talk::Copy(id, CopyMessage::Trim(ranges)) => self.on_trim(turn, from, id, &ranges),
-            Talk::Copy(id, CopyMessage::Probe(bytes)) => self.on_probe(turn, from, id, bytes),
+            Talk::Copy(id, CopyMessage::Probe(piece)) => self.on_probe(turn, from, id, &piece),
             Talk::Copy(id, CopyMessage::Piece(piece)) => self.on_piece(turn, from, id, &piece, &payload),
             Talk::Copy(id, CopyMessage::End(checkpoint)) => {
-                self.on_copy_end(turn, from, id, *checkpoint, &payload, Group::finish_copy)
+                self.on_copy_end(turn, from, id, *checkpoint, &payload)
             }
             Talk::Copy(id, CopyMessage::CutShort(checkpoint)) => {
-                self.on_copy_end(turn, from, id, *checkpoint, &payload, Group::cut_copy_short)
+                self.on_copy_cut_short(turn, from, id, *checkpoint)
             }
             Talk::Copy(id, reply) => self.on_copy_reply(turn.host, from, id, &reply),
             Talk::Mend(id, message) => self.on_mend_message(turn, from, id, &message, payload),
@@ -349,6 +349,10 @@ impl Replica {
 
     pub fn can_compact(&self) -> bool {
         self.group.can_compact()
+    }
+
+    pub fn make_room(&mut self, turn: &mut Turn) {
+        self.group.make_room(&turn.links(self.chunk));
     }
 
     pub fn compact(&mut self) {

@@ -180,11 +180,6 @@ pub(crate) fn has_room_for_replica(store: &Store) -> bool {
     store.room_bytes() > headroom_bytes(store) / 2
 }
 
-/// Whether not even a short trim fits.
-pub(crate) fn is_out_of_headroom(store: &Store) -> bool {
-    spare_bytes(store) < space_for_entry(0)
-}
-
 fn headroom_bytes(store: &Store) -> u64 {
     (store.capacity_bytes() / HEADROOM_DIVISOR).min(HEADROOM_BYTES)
 }

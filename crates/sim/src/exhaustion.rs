@@ -4,7 +4,7 @@
 //! has lasted as long as any other may, and only if the limit's exact condition holds.
 
 use parvol_types::limits::{EXTENT_BYTES, KIB};
-use parvol_types::{ChunkId, NodeId, VolumeId};
+use parvol_types::{ChunkId, NodeId, ReplicaId, VolumeId};
 
 use crate::recorder::count;
 use crate::{Simulation, Violation};
@@ -53,10 +53,14 @@ impl Simulation {
                         group.is_suspect() || !group.latest_members().has_voter(group.id())
                     })
             };
+            let is_gone =
+                |voter: &ReplicaId| self.group(voter.node, chunk).is_none_or(|group| group.id() != *voter);
+            let has_lost_a_voter =
+                groups().any(|group| group.is_leader() && group.latest_members().voters.iter().any(is_gone));
             holders.iter().any(|&full| {
                 !occupancy.has_room(full)
                     && self.spare_bytes(full).is_some_and(|spare| spare < in_flight_bytes + LEAST_SPARE_BYTES)
-                    && holders.iter().any(|&other| other != full && cannot_vote(other))
+                    && (has_lost_a_voter || holders.iter().any(|&other| other != full && cannot_vote(other)))
             })
         };
         let mut chunks =
@@ -66,7 +70,8 @@ impl Simulation {
         blocked.map(|(chunk, _)| chunk.volume)
     }
 
-    /// Whether a short trim waits at a chunk that has a replica without headroom.
+    /// Whether a trim waits at a chunk that has a replica without headroom. A long one does so only if
+    /// that replica is incomplete.
     fn is_short_trim_refused(&self) -> bool {
         let occupancy = self.occupancy();
         self.gateways.iter().any(|gateway| {
@@ -75,10 +80,12 @@ impl Simulation {
                 let border = trim.offset.next_multiple_of(chunk_bytes).clamp(trim.offset, trim.end());
                 [(trim.offset, border - trim.offset), (border, trim.end() - border)]
             });
-            parts.filter(|&(_, len)| (1..EXTENT_BYTES).contains(&len)).any(|(offset, _)| {
+            parts.filter(|&(_, len)| len > 0).any(|(offset, len)| {
                 let chunk = ChunkId { volume: gateway.id, index: (offset / chunk_bytes) as u32 };
                 occupancy.holders.get(&chunk).into_iter().flatten().any(|&node| {
                     !occupancy.has_room(node)
+                        && (len < EXTENT_BYTES
+                            || self.group(node, chunk).is_some_and(|it| it.is_incomplete()))
                         && self.spare_bytes(node).is_some_and(|it| it < LEAST_SPARE_BYTES)
                 })
             })

@@ -46,6 +46,9 @@ impl Group {
             return Err(Refusal::Busy);
         }
         let action = Action::Command(seq, op);
+        if matches!(op, Op::Zero(_)) && self.has_outrun_incomplete_voter(links) {
+            return Err(Refusal::Busy);
+        }
         if let Some(demand) = action.demand() {
             self.check_room(demand, links)?;
         }

@@ -3,16 +3,22 @@
 use parvol_types::Index;
 
 use super::{Group, Role};
-use crate::{Entry, Marks, Stage};
+use crate::{Effect, Entry, Marks, Stage};
 
 impl Group {
     /// An entry waits only for earlier slots, so one pass in slot order applies all that can be.
     pub(super) fn apply(&mut self) {
+        let shared;
         let (committed, leading) = match &self.role {
             Role::Leader(leader) => (&leader.committed, true),
             // A notice speaks of its own term's lineage. And a copy must not be overwritten.
             Role::Follower(follower) if self.stage() == Stage::Joined && follower.copy.is_none() => {
                 (&follower.committed, false)
+            }
+            // Entries that it could not apply until it had joined might take the room that it needs to join.
+            Role::Follower(follower) if follower.copy.is_none() => {
+                shared = Marks::through(self.log.shared_prefix(follower.committed.prefix()));
+                (&shared, false)
             }
             Role::Follower(_) | Role::Candidate(_) => return,
         };
@@ -30,7 +36,11 @@ impl Group {
                 if !ready || !leading && log.is_damaged(entry.id) {
                     continue;
                 }
-                self.effects.extend(self.ledger.apply(entry));
+                // The copy that completes a replica brings all written blocks. Trims free room for it.
+                let is_needless = |effect: &Effect| {
+                    self.incomplete_after.is_some() && matches!(effect, Effect::Store { .. })
+                };
+                self.effects.extend(self.ledger.apply(entry).filter(|effect| !is_needless(effect)));
                 if leading {
                     self.effects.extend(self.ledger.answer(&entry.action));
                 }

@@ -3,7 +3,7 @@
 use parvol_types::Index;
 
 use super::{Group, Role};
-use crate::{Checkpoint, Demand, Effect, State};
+use crate::{Checkpoint, Demand, Effect, Links, State};
 
 impl Group {
     /// The state at the applied prefix. Blocks that are read after this call go with it.
@@ -22,8 +22,8 @@ impl Group {
         demands.map(Demand::bytes).sum()
     }
 
-    /// Releases every applied entry, for a host that is short of space or memory. A follower that
-    /// needed one gets a copy instead.
+    /// Releases every applied entry, for a host that is short of memory. A follower that needed one
+    /// gets a copy instead.
     pub fn compact(&mut self) {
         if self.can_compact() {
             self.checkpoint_and_release(self.log.applied.prefix());
@@ -32,7 +32,19 @@ impl Group {
 
     /// Whether it holds any entry that [`compact`](Self::compact) would release.
     pub fn can_compact(&self) -> bool {
-        self.log.base < self.log.applied.prefix()
+        self.log.base < self.log.applied.prefix() && !self.is_incomplete()
+    }
+
+    /// Like [`compact`](Self::compact), for a host that is short of space. It keeps the entries that
+    /// are on their way to a follower.
+    pub fn make_room(&mut self, links: &impl Links) {
+        let followers = if let Role::Leader(leader) = &self.role { &leader.followers[..] } else { &[] };
+        let served =
+            followers.iter().filter(|peer| peer.is_within_log(self.log.base, links) && !peer.copying);
+        let through = served.map(|peer| peer.stored.prefix()).fold(self.log.applied.prefix(), Index::min);
+        if self.can_compact() && self.log.base < through {
+            self.checkpoint_and_release(through);
+        }
     }
 
     pub(super) fn checkpoint_if_due(&mut self) {
@@ -55,13 +67,13 @@ impl Group {
 
     /// Entries are kept until every member has them, within bounds: a laggard must not pin the log.
     fn releasable(&self) -> Index {
-        let bound = || self.log.base_within(self.settings.retain_entries, self.settings.retain_bytes);
         let unneeded = match &self.role {
             // It cannot send a copy, so only its log could bring an absent voter up to date.
-            _ if self.is_incomplete() => bound(),
+            _ if self.is_incomplete() => Index(0),
             Role::Leader(leader) => {
                 let everywhere = leader.followers.iter().map(|peer| peer.stored.prefix()).min();
-                everywhere.unwrap_or_default().max(bound())
+                let bound = self.log.base_within(self.settings.retain_entries, self.settings.retain_bytes);
+                everywhere.unwrap_or_default().max(bound)
             }
             Role::Follower(follower) => follower.leader_base,
             Role::Candidate(_) => Index(0),

@@ -67,7 +67,7 @@ impl Group {
         (self.ledger, self.incomplete_after) = (checkpoint.ledger, incomplete_after);
         (self.log.applied, self.log.base) = (Marks::through(checkpoint.index), checkpoint.index);
         self.log.review();
-        if let Some(intent) = self.ledger.intent {
+        if let Some(intent) = self.ledger.intent.filter(|_| incomplete_after.is_none()) {
             self.append(intent.to_entry());
         }
         self.save(true);

@@ -6,16 +6,30 @@
 //! checkpoint without the remaining blocks, as if they had been copied and then damaged.
 //!
 //! Its blocks are never read, and no write is admitted on the strength of its room. If it is elected
-//! it only seals the term and hands over. A finished copy makes it complete again.
+//! it only seals the term and hands over. It releases no entry, since nothing else could bring the
+//! absent voter up to date should the leader be lost. A finished copy makes it complete again.
 
+use parvol_types::limits::space_for_entry;
 use parvol_types::{Index, ReplicaId};
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role};
 use crate::log::Log;
-use crate::{Checkpoint, Links, Stage};
+use crate::{Checkpoint, Demand, Ledger, Links, Room, Stage};
+
+/// An incomplete replica keeps this many entries even without room, so that some trims can free it.
+const LEAST_KEPT_ENTRIES: u64 = 64;
+/// The most that it keeps, which bounds its memory.
+const MOST_KEPT_ENTRIES: u64 = 1 << 16;
 
 impl Leader {
+    /// A follower that holds every write may be the only other complete replica, and so may any
+    /// follower once another is incomplete.
+    pub(super) fn may_become_incomplete(&self, peer: &Progress, ledger: &Ledger) -> bool {
+        peer.stored.prefix() < ledger.last_write
+            && self.voters().all(|other| other.incomplete_after.is_none())
+    }
+
     /// Whether a majority that can hold the whole log needs this follower.
     fn depends_on(&self, id: ReplicaId, is_suspect: bool, log: &Log, links: &impl Links) -> bool {
         let can_finish = |other| self.progress(other).map_or(!is_suspect, |peer| peer.can_finish(log, links));
@@ -42,23 +56,29 @@ impl Group {
         self.incomplete_after.is_some()
     }
 
-    /// Whether the copy to a follower should end without its remaining blocks, by
-    /// [`cut_copy_short`](Self::cut_copy_short). `is_paused` says that the follower has no room for them.
-    pub fn must_cut_copy_short(&self, to: ReplicaId, is_paused: bool, links: &impl Links) -> bool {
+    /// Whether the group can get no further until the copy to this follower has ended.
+    pub fn waits_for_copy(&self, to: ReplicaId, links: &impl Links) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
-        // One that holds the last write may be the only other complete replica. Its copy is mostly trims.
-        let is_dispensable = |peer: &Progress| {
-            !peer.stored.contains(self.ledger.last_write)
-                && leader.voters().all(|other| other.incomplete_after.is_none())
-        };
         leader.progress(to).is_some_and(|peer| {
-            (peer.incomplete_after.is_some() || is_paused && is_dispensable(peer))
+            let is_beyond_log = peer.is_full || peer.stored.prefix() < self.log.base;
+            is_beyond_log
+                && peer.stored.prefix() < self.log.applied.prefix()
                 && leader.waits_for(peer, &self.log)
                 && leader.depends_on(to, self.suspect, &self.log, links)
         })
     }
 
-    /// Like [`finish_copy`](Self::finish_copy), although blocks are missing.
+    /// Whether the copy to a follower should end without its remaining blocks, by
+    /// [`cut_copy_short`](Self::cut_copy_short). `is_paused` says that the follower has no room for them.
+    pub fn must_cut_copy_short(&self, to: ReplicaId, is_paused: bool, links: &impl Links) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let may_cut = |peer: &Progress| {
+            peer.incomplete_after.is_some() || is_paused && leader.may_become_incomplete(peer, &self.ledger)
+        };
+        leader.progress(to).is_some_and(may_cut) && self.waits_for_copy(to, links)
+    }
+
+    /// Like [`finish_copy`](Self::finish_copy), although blocks are missing, and so is any intent's payload.
     pub fn cut_copy_short(&mut self, checkpoint: Checkpoint) -> bool {
         let holds_the_log =
             self.stage() == Stage::Joined && self.log.accepted.stored.prefix() >= checkpoint.index;
@@ -71,16 +91,17 @@ impl Group {
         self.take_checkpoint(checkpoint, incomplete_after)
     }
 
-    /// The incomplete followers that should be sent their blocks now. A copy keeps the log from a
-    /// follower, so one that the group depends on is sent it only while the group is idle.
-    pub(super) fn followers_to_complete(&self, links: &impl Links) -> Vec<ReplicaId> {
-        let Ok(leader) = self.serving_leader() else { return Vec::new() };
-        let is_due = |peer: &&Progress| {
-            let is_idle = leader.last_at_timeout == leader.last && !leader.waits_for(peer, &self.log);
-            is_idle || !leader.depends_on(peer.id, self.suspect, &self.log, links)
-        };
-        let incomplete = leader.followers.iter().filter(|peer| peer.incomplete_after.is_some());
-        incomplete.filter(is_due).map(|peer| peer.id).collect()
+    /// Whether the group depends on an incomplete voter that cannot keep another trim in its log.
+    pub(super) fn has_outrun_incomplete_voter(&self, links: &mut impl Links) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        leader.voters().filter(|peer| peer.incomplete_after.is_some()).any(|peer| {
+            let kept = peer.stored.last().0.saturating_sub(peer.base.0);
+            kept > LEAST_KEPT_ENTRIES
+                && peer.is_within_log(self.log.base, links)
+                && leader.depends_on(peer.id, self.suspect, &self.log, links)
+                && (kept > MOST_KEPT_ENTRIES
+                    || links.room(peer.id.node, Demand::Headroom(space_for_entry(0))) != Room::Yes)
+        })
     }
 
     pub(super) fn hand_over_if_incomplete(&mut self, links: &impl Links) {

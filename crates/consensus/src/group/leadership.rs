@@ -53,6 +53,8 @@ pub(super) struct Progress {
     pub reserved: Index,
     /// Whether its node has refused room for the next one.
     pub is_full: bool,
+    /// The timeouts that it has spent full since it last had room for a write.
+    pub full_timeouts: u8,
     /// Entries through this slot have been sent.
     pub sent: Index,
     /// The first slot that was sent and not stored at the last timeout, and for how many it has been.
@@ -72,12 +74,12 @@ impl Progress {
 
     /// Whether it counts, follows the log and has all its blocks.
     pub fn is_in_sync(&self, links: &impl Links, base: Index) -> bool {
-        self.counts() && self.takes_log(base, links) && !self.is_full && self.incomplete_after.is_none()
+        self.counts() && self.is_within_log(base, links) && !self.is_short_of_room()
     }
 
-    /// Whether it is being sent the log, as opposed to a copy or nothing.
-    pub fn takes_log(&self, base: Index, links: &impl Links) -> bool {
-        self.heard && !self.copying && self.stored.prefix() >= base && links.is_up(self.id.node)
+    /// Whether it is in touch, and the log has all that it lacks.
+    pub fn is_within_log(&self, base: Index, links: &impl Links) -> bool {
+        self.heard && self.stored.prefix() >= base && links.is_up(self.id.node)
     }
 
     /// Whether it is known to count, and to have every entry through this slot.
@@ -177,13 +179,16 @@ impl Group {
     pub(super) fn leader_timer(&self, leader: &Leader, links: &impl Links) -> Option<Timer> {
         let reachable = || leader.followers.iter().filter(|peer| links.is_up(peer.id.node));
         let lacks = |peer: &Progress| !peer.holds(leader.last) || peer.incomplete_after.is_some();
-        let owes = |peer: &Progress| !peer.copying && lacks(peer) || leader.awaits_confirmation(peer);
+        let is_sent_log = |peer: &Progress| !peer.copying || peer.stored.prefix() < peer.reserved;
+        let owes = |peer: &Progress| is_sent_log(peer) && lacks(peer) || leader.awaits_confirmation(peer);
         if leader.transfer.is_some() || self.is_incomplete() || reachable().any(owes) {
             return Some(Timer::Lead);
         }
         let is_untidy = self.can_checkpoint() || reachable().any(|peer| !self.is_settled(leader, peer));
-        // Repair waits for a change of members to be applied everywhere.
-        is_untidy.then_some(if leader.members.index > self.log.base { Timer::Lead } else { Timer::Rest })
+        // Repair waits for a change of members to be applied everywhere. And what a successor does not
+        // know to be committed, a follower without room would have to store.
+        let is_pressing = leader.members.index > self.log.base || reachable().any(Progress::is_short_of_room);
+        is_untidy.then_some(if is_pressing { Timer::Lead } else { Timer::Rest })
     }
 
     /// Whether a follower has nothing left to learn.
@@ -218,6 +223,9 @@ impl Group {
             }
             if links.is_drained(peer.id.node) {
                 peer.resend_if_stuck(self.settings.patience);
+            }
+            if peer.is_full && !peer.has_stayed_full(self.settings.patience) {
+                peer.full_timeouts += 1;
             }
             if let Some(clearing) = &mut peer.clearing {
                 clearing.told = false;

@@ -10,7 +10,6 @@ use crate::{Ack, Action, Body, Effect, Entry, Links, Marks, Notice, Ordering, St
 impl Group {
     /// Sends each follower what it lacks. New entries and catch-up from the log are one thing.
     pub(super) fn replicate(&mut self, links: &mut impl Links) {
-        let to_complete = self.followers_to_complete(links);
         let Role::Leader(leader) = &mut self.role else { return };
         let (log, term) = (&self.log, self.term);
         let notice = || Notice { committed: leader.committed.clone(), base: log.base };
@@ -32,20 +31,22 @@ impl Group {
                 };
                 self.effects.push(send(term, peer.id, body));
             }
-            if !peer.heard || peer.stage == Stage::Unaware || peer.copying {
+            if !peer.heard || peer.stage == Stage::Unaware {
                 continue;
             }
             // A later entry may trim what a full follower has no room for. A copy carries the trims first.
-            let is_stuck = peer.is_full && peer.stored.prefix() < log.applied.prefix();
-            if peer.stored.prefix() < log.base || is_stuck || to_complete.contains(&peer.id) {
-                if self.incomplete_after.is_some() {
-                    continue;
-                }
+            let is_stuck =
+                peer.has_stayed_full(self.settings.patience) && peer.stored.prefix() < log.applied.prefix();
+            let is_behind = peer.stored.prefix() < log.base;
+            let needs_copy = is_behind || is_stuck || peer.incomplete_after.is_some() && leader.serving;
+            if needs_copy && !peer.copying && self.incomplete_after.is_none() {
                 // It applies and releases what it holds first, so that the copy does not store that twice.
-                self.effects.extend(is_stuck.then(|| send(term, peer.id, Body::Settle(notice()))));
-                (peer.copying, peer.reserved) = (true, Index(0));
+                self.effects.push(send(term, peer.id, Body::Settle(notice())));
+                (peer.copying, peer.reserved) = (true, if is_behind { Index(0) } else { peer.reserved });
                 self.effects
                     .push(Effect::Copy { to: peer.id, since: peer.incomplete_after.unwrap_or(peer.applied) });
+            }
+            if is_behind {
                 continue;
             }
             while let Some(index) = log.accepted.known.next_not_in(&peer.stored, peer.sent)
@@ -164,7 +165,7 @@ impl Progress {
     pub(super) fn resend_if_stuck(&mut self, patience: u8) {
         let hole = self.stored.prefix().next();
         let waited = self.stuck.filter(|&(stuck, _)| stuck == hole).map_or(0, |(_, waited)| waited + 1);
-        self.stuck = (hole <= self.sent && !self.copying).then_some((hole, waited));
+        self.stuck = (hole <= self.sent).then_some((hole, waited));
         if self.stuck.is_some() && waited >= patience {
             // It may have lost the room that it reserved, for instance to its file system.
             (self.asked, self.reserved, self.sent, self.stuck) = (false, Index(0), Index(0), None);

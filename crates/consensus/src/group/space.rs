@@ -4,30 +4,45 @@
 //! store would therefore block all of them, and with them every means of freeing space.
 //!
 //! Each follower has room reserved for a *prefix* of the log, and is sent nothing beyond that prefix.
-//! So a full follower lacks only a suffix, and never holds entries behind a hole that it cannot fill.
+//! So two full followers never take turns and leave each other with holes that neither can fill.
 //! None of this affects safety: a reservation that is not honoured is a lost message.
 
+use parvol_types::limits::MAX_COUNTER;
 use parvol_types::request::Refusal;
 use parvol_types::{Index, NodeId, ReplicaId};
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role};
 use crate::log::Log;
-use crate::{Demand, Links, Room};
+use crate::{Demand, Links, Room, Stage};
+
+/// A follower that could be made incomplete is caught up from its headroom only if that takes less
+/// than this fraction of it. What it stores there stays, and the next failure needs the rest.
+const CATCH_UP_DIVISOR: u64 = 8;
 
 impl Progress {
     /// Whether it will come to hold the whole log, and then count.
     pub(super) fn can_finish(&self, log: &Log, links: &impl Links) -> bool {
-        self.takes_log(log.base, links)
+        self.is_within_log(log.base, links)
             && !self.suspect
             && log.accepted.known.next_not_in(&self.stored, self.reserved).is_none()
+    }
+
+    /// Whether it may have no room for what the others have stored.
+    pub(super) fn is_short_of_room(&self) -> bool {
+        self.is_full || self.copying || self.incomplete_after.is_some()
+    }
+
+    /// Whether its node has refused it room for so long that the group goes on without it.
+    pub(super) fn has_stayed_full(&self, patience: u8) -> bool {
+        self.is_full && self.full_timeouts > patience
     }
 
     /// Whether a new entry with this demand could commit with its help, if its node has the room.
     fn could_store(&self, demand: Demand, log: &Log, links: &impl Links) -> bool {
         let follows = self.counts() && self.can_finish(log, links);
         match demand {
-            Demand::Write(_) => follows && self.incomplete_after.is_none(),
+            Demand::Write(_) => follows && !self.is_short_of_room(),
             // A copy that has no room to finish is cut short once an entry waits for it.
             Demand::Headroom(_) => follows || self.copying && !self.suspect && links.is_up(self.id.node),
         }
@@ -46,33 +61,52 @@ impl Progress {
             .map(|index| (index, log.at(index).and_then(|entry| entry.action.demand())))
     }
 
+    /// The last entry that it lacks and has no room reserved for, and the room for all of those.
+    fn unreserved(&self, log: &Log, window: u64) -> (Index, u64) {
+        let add = |(_, bytes), (index, demand): (Index, Option<Demand>)| {
+            (index, bytes + demand.map_or(0, Demand::bytes))
+        };
+        self.lacks(log, self.reserved, window).fold((self.reserved, 0), add)
+    }
+
     /// Reserves room for what it lacks, in slot order, as far as its node allows.
     fn reserve(&mut self, log: &Log, window: u64, links: &mut impl Links) -> Room {
-        let (node, mut room, mut reserved) = (self.id.node, Room::Yes, self.reserved);
+        let (node, mut reserved, mut full_timeouts) = (self.id.node, self.reserved, self.full_timeouts);
+        // Until it has joined it can apply and release nothing, so a part would only take up room.
+        if self.stage != Stage::Joined && reserved == Index(0) {
+            let bytes = self.unreserved(log, MAX_COUNTER).1;
+            let room = if bytes == 0 { Room::Yes } else { links.room(node, Demand::Write(bytes)) };
+            if room != Room::Yes {
+                return room;
+            }
+        }
+        let mut room = Room::Yes;
         for (index, demand) in self.lacks(log, reserved, window) {
             room = match demand {
-                Some(Demand::Write(_)) if self.incomplete_after.is_some() => Room::No,
+                // It has only to keep up with the log when the group depends on it.
+                _ if self.incomplete_after.is_some() => Room::No,
                 Some(demand) => take_room(links, node, demand),
                 None => Room::Yes,
             };
             if room != Room::Yes {
                 break;
             }
+            if let Some(Demand::Write(_)) = demand {
+                full_timeouts = 0;
+            }
             reserved = index;
         }
-        self.reserved = reserved;
+        (self.reserved, self.full_timeouts) = (reserved, full_timeouts);
         room
     }
 
-    /// Reserves its node's headroom for all that it lacks, or for none of it: a part would use up
-    /// the headroom and unblock nothing.
-    fn reserve_headroom(&mut self, log: &Log, window: u64, links: &mut impl Links) -> Room {
-        let add = |(_, bytes), (index, demand): (Index, Option<Demand>)| {
-            (index, bytes + demand.map_or(0, Demand::bytes))
-        };
-        let (last, bytes) = self.lacks(log, self.reserved, window).fold((self.reserved, 0), add);
-        let room = take_room(links, self.id.node, Demand::Headroom(bytes));
+    /// Reserves its node's headroom for all that it lacks, if there is `times` as much, or else for
+    /// none of it: a part would use up the headroom and unblock nothing.
+    fn reserve_headroom(&mut self, log: &Log, window: u64, times: u64, links: &mut impl Links) -> Room {
+        let (last, bytes) = self.unreserved(log, window);
+        let room = links.room(self.id.node, Demand::Headroom(times * bytes));
         if room == Room::Yes {
+            links.take_room(self.id.node, Demand::Headroom(bytes));
             self.reserved = last;
         }
         room
@@ -112,13 +146,32 @@ impl Group {
             }
         }
         let is_majority = leader.members.majority(|id| id == self.me || able.contains(&id));
-        if own == Room::Yes && (is_majority || planted!(self.settings, AdmitWithoutRoom)) {
+        if own == Room::Yes && planted!(self.settings, AdmitWithoutRoom) {
             return Ok(());
+        }
+        if own == Room::Yes && is_majority {
+            let is_write = matches!(demand, Demand::Write(_));
+            let must_wait = is_write && leader.voters().any(|peer| self.must_wait_for(peer, demand, links));
+            return if must_wait { Err(Refusal::Busy) } else { Ok(()) };
         }
         if own == Room::No && leader.members.majority(|id| able.contains(&id)) {
             self.transfer(able[0]);
         }
         Err(Refusal::Busy)
+    }
+
+    /// Whether a write that a majority has room for waits all the same, because this voter has none.
+    fn must_wait_for(&self, peer: &Progress, write: Demand, links: &mut impl Links) -> bool {
+        if !peer.is_short_of_room() || !peer.heard || !links.is_up(peer.id.node) {
+            return false;
+        }
+        // Room often comes back as soon as the follower has released its log.
+        if !peer.copying && peer.incomplete_after.is_none() && !peer.has_stayed_full(self.settings.patience) {
+            return true;
+        }
+        // If another voter fails, this one must store the writes in flight before anything can follow.
+        let bytes = self.unapplied_bytes();
+        bytes > 0 && links.room(peer.id.node, Demand::Headroom(bytes + write.bytes())) != Room::Yes
     }
 
     /// Extends each follower's reservation, and notes which followers are full.
@@ -127,20 +180,33 @@ impl Group {
         let (log, window) = (&self.log, self.settings.window);
         let mut is_any_short = false;
         for peer in &mut leader.followers {
-            let room =
-                if peer.takes_log(log.base, links) { peer.reserve(log, window, links) } else { Room::Yes };
-            (peer.is_full, is_any_short) = (room == Room::No, is_any_short || room != Room::Yes);
+            let takes_log = peer.is_within_log(log.base, links) && !peer.copying;
+            let room = if takes_log { peer.reserve(log, window, links) } else { Room::Yes };
+            // Credit that comes too slowly would cost it a copy just as surely.
+            let is_starved = || peer.unreserved(log, window).1 > self.settings.retain_bytes / 4;
+            peer.is_full = room == Room::No || room == Room::Pending && is_starved();
+            is_any_short |= room != Room::Yes || peer.copying;
         }
         // The majority that had room has failed, or it was another leader's.
         for at in 0..leader.followers.len() {
             let peer = &leader.followers[at];
             if is_any_short
                 && leader.members.has_voter(peer.id)
-                && peer.takes_log(log.base, links)
+                && peer.is_within_log(log.base, links)
                 && !leader.can_finish(self.suspect, log, links)
             {
+                let lacks_applied = peer.stored.prefix() < log.applied.prefix();
+                let may_cut = lacks_applied && leader.may_become_incomplete(peer, &self.ledger);
+                let times = if may_cut { CATCH_UP_DIVISOR } else { 1 };
+                // Two others have stored a later write, so a new checkpoint may replace its log.
+                let needs_checkpoint = lacks_applied
+                    && peer.incomplete_after.is_some()
+                    && peer.stored.prefix() < self.ledger.last_write;
                 let peer = &mut leader.followers[at];
-                peer.is_full = peer.reserve_headroom(log, window, links) == Room::No;
+                // The group cannot go on without it, so there is no point in waiting to copy.
+                peer.full_timeouts = u8::MAX;
+                peer.is_full =
+                    needs_checkpoint || peer.reserve_headroom(log, window, times, links) == Room::No;
             }
         }
     }

@@ -29,9 +29,7 @@ impl Group {
                 peer.id == to
                     && peer.heard
                     && peer.counts()
-                    && !peer.copying
-                    && !peer.is_full
-                    && peer.incomplete_after.is_none()
+                    && !peer.is_short_of_room()
                     && peer.stored.reaches(leader.last, self.settings.window)
             })
         {

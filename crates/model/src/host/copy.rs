@@ -24,7 +24,7 @@ pub enum Piece {
     Block(usize, Block),
     End(Box<Checkpoint>, WriteId),
     /// Like `End`, but after any piece.
-    CutShort(Box<Checkpoint>, WriteId),
+    CutShort(Box<Checkpoint>),
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -87,7 +87,7 @@ impl Process {
         for copy in self.outgoing.iter_mut().filter(|copy| copy.stage != Stage::CutShort) {
             if self.group.must_cut_copy_short(copy.to, copy.stage == Stage::Paused, &self.links) {
                 copy.stage = Stage::CutShort;
-                let piece = Piece::CutShort(Box::new(copy.checkpoint.clone()), copy.intent_payload);
+                let piece = Piece::CutShort(Box::new(copy.checkpoint.clone()));
                 out.events.push(Event::Send(copy.to, Packet::Piece(copy.stream, 0, piece)));
             }
         }
@@ -151,9 +151,8 @@ impl Process {
             Piece::Block(place, block) if !fits(disk, place, block) => {
                 return out.events.push(Event::Send(from, Packet::NoRoom(stream)));
             }
-            Piece::CutShort(checkpoint, payload) => {
+            Piece::CutShort(checkpoint) => {
                 if self.incoming.take_if(|incoming| incoming.stream == stream).is_some() {
-                    self.arrived.extend(checkpoint.ledger.intent.map(|intent| (intent.entry, payload)));
                     let taken = self.group.cut_copy_short(*checkpoint);
                     out.sights.note(Sight::CutShort, taken);
                 }

@@ -1,7 +1,7 @@
 //! The follower's side of a streamed copy.
 
-use parvol_consensus::{Checkpoint, Group};
-use parvol_types::limits::{MAX_COUNTER, MAX_REQUEST_BYTES, space_for_entry, space_for_trim};
+use parvol_consensus::Checkpoint;
+use parvol_types::limits::{MAX_COUNTER, space_for_entry, space_for_trim};
 use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
 use parvol_wire::Payload;
 
@@ -59,11 +59,11 @@ impl Replica {
         self.reply_to_copy(turn, from, id, CopyMessage::Got(0));
     }
 
-    pub(super) fn on_probe(&mut self, turn: &mut Turn, from: ReplicaId, id: u64, bytes: u64) {
+    pub(super) fn on_probe(&mut self, turn: &mut Turn, from: ReplicaId, id: u64, piece: &Piece) {
         let host = &mut *turn.host;
-        let reply = if bytes > MAX_REQUEST_BYTES || !self.expects(host, from, id) {
+        let reply = if !self.is_well_formed(piece) || !self.expects(host, from, id) {
             CopyMessage::Refused
-        } else if host.space.has_room_for_copy(&host.store, space_for_entry(bytes), false, host.now) {
+        } else if self.has_room_for(host, piece) {
             CopyMessage::Got(0)
         } else {
             CopyMessage::NoRoom(Range::default(), 0)
@@ -81,7 +81,10 @@ impl Replica {
     ) {
         // Effects of earlier events come first, as they would have on any other disk.
         self.store_payload(turn, &Payload::EMPTY);
-        let reply = if !self.expects(turn.host, from, id) || !self.is_well_formed(piece, payload) {
+        let reply = if !self.expects(turn.host, from, id)
+            || !self.is_well_formed(piece)
+            || piece.written_bytes() != payload.len() as u64
+        {
             CopyMessage::Refused
         } else if self.has_room_for(turn.host, piece) && self.install(turn.host, piece, payload) {
             CopyMessage::Got(payload.len() as u64)
@@ -98,7 +101,6 @@ impl Replica {
         id: u64,
         checkpoint: Checkpoint,
         intent: &Payload,
-        end: fn(&mut Group, Checkpoint) -> bool,
     ) {
         let bytes = intent.len() as u64;
         let is_expected = self.expects(turn.host, from, id)
@@ -106,8 +108,20 @@ impl Replica {
         if is_expected && !turn.host.store.has_room(bytes) {
             return self.reply_to_copy(turn, from, id, CopyMessage::NoRoom(Range::default(), bytes));
         }
-        let taken = is_expected && end(&mut self.group, checkpoint);
+        let taken = is_expected && self.group.finish_copy(checkpoint);
         self.store_payload(turn, intent);
+        self.reply_to_copy(turn, from, id, if taken { CopyMessage::Done } else { CopyMessage::Refused });
+    }
+
+    pub(super) fn on_copy_cut_short(
+        &mut self,
+        turn: &mut Turn,
+        from: ReplicaId,
+        id: u64,
+        checkpoint: Checkpoint,
+    ) {
+        let taken = self.expects(turn.host, from, id) && self.group.cut_copy_short(checkpoint);
+        self.store_payload(turn, &Payload::EMPTY);
         self.reply_to_copy(turn, from, id, if taken { CopyMessage::Done } else { CopyMessage::Refused });
     }
 
@@ -117,13 +131,12 @@ impl Replica {
             && self.group.is_receiving_copy()
     }
 
-    fn is_well_formed(&self, piece: &Piece, payload: &Payload) -> bool {
+    fn is_well_formed(&self, piece: &Piece) -> bool {
         let fits = |part: &Range| part.is_sectors_within(self.chunk_bytes) && piece.range.covers(*part);
         piece.range.is_sectors_within(self.chunk_bytes)
             && piece.stamp.0 <= MAX_COUNTER
             && piece.written.iter().all(fits)
             && piece.written.is_sorted_by(|a, b| a.end() <= b.offset)
-            && piece.written.iter().map(|part| part.len).sum::<u64>() == payload.len() as u64
     }
 
     fn has_room_for(&self, host: &mut Host, piece: &Piece) -> bool {

@@ -76,8 +76,6 @@ struct Pass {
 
 #[derive(Clone, Copy)]
 struct Pause {
-    /// The payload that did not fit.
-    bytes: u64,
     /// Absent while a probe is unanswered.
     probe_at: Option<Time>,
     /// Whether room was still lacking when it was asked for again.
@@ -94,9 +92,8 @@ enum Step {
     Sending,
     /// It sends nothing more, and ends without the remaining blocks.
     CuttingShort,
-    Ending {
-        is_whole: bool,
-    },
+    CutShort,
+    Ending,
     Over {
         done: bool,
     },
@@ -186,7 +183,11 @@ impl Replica {
                 Stage::Queued if !turn.host.peers.is_up(copy.to.node) => {
                     (copy.stage, copy.due, copy.changed) = (Stage::Failed, now, None);
                 }
-                Stage::Queued if turn.host.pace.has_vacancy() || copy.changed.is_some() => {
+                Stage::Queued
+                    if turn.host.pace.has_vacancy()
+                        || copy.changed.is_some()
+                        || self.group.waits_for_copy(copy.to, &turn.links(self.chunk)) =>
+                {
                     self.begin_pass(turn, copy)
                 }
                 Stage::Queued => copy.due = now + QUEUE_RETRY,
@@ -284,28 +285,34 @@ impl Replica {
         if let Some(pause) = pass.pause
             && pass.probe_at().is_some_and(|due| due <= turn.host.now)
         {
-            (pass.pause, pass.pieces_in_flight) = (Some(Pause { probe_at: None, ..pause }), 1);
-            self.send(
-                turn,
-                to,
-                Lane::Repair,
-                Talk::Copy(pass.id, CopyMessage::Probe(pause.bytes)),
-                &Payload::EMPTY,
-            );
+            self.probe(turn, to, pass, pause);
         }
         while self.next_piece_at(turn.host, pass).is_some_and(|due| due <= turn.host.now) {
             self.start_piece(turn, to, pass);
         }
-        let has_sent_all = pass.step == Step::Sending && pass.todo.bytes() == 0 && pass.pause.is_none();
-        if (has_sent_all || pass.step == Step::CuttingShort)
-            && pass.pieces_in_flight == 0
-            && let Some(intent) = &pass.intent
-        {
-            pass.step = Step::Ending { is_whole: has_sent_all };
-            let end = if has_sent_all { CopyMessage::End } else { CopyMessage::CutShort };
-            let end = end(Box::new(pass.checkpoint.clone()));
-            self.send(turn, to, Lane::Repair, Talk::Copy(pass.id, end), intent);
+        let checkpoint = || Box::new(pass.checkpoint.clone());
+        let (step, end, payload) = match (pass.step, &pass.intent) {
+            _ if pass.pieces_in_flight > 0 || pass.pause.is_some() => return,
+            (Step::Sending, Some(intent)) if pass.todo.bytes() == 0 => {
+                (Step::Ending, CopyMessage::End(checkpoint()), intent)
+            }
+            (Step::CuttingShort, _) => (Step::CutShort, CopyMessage::CutShort(checkpoint()), &Payload::EMPTY),
+            _ => return,
+        };
+        self.send(turn, to, Lane::Repair, Talk::Copy(pass.id, end), payload);
+        pass.step = step;
+    }
+
+    /// Asks whether the next piece would fit, as it is now: it may have been trimmed meanwhile.
+    fn probe(&mut self, turn: &mut Turn, to: ReplicaId, pass: &mut Pass, pause: Pause) {
+        if pass.todo.bytes() == 0 {
+            // Only the intent is left, and the end asks about that.
+            pass.pause = None;
+            return;
         }
+        let piece = self.describe(turn.host, &mut pass.todo, REPAIR_PIECE_BYTES);
+        (pass.pause, pass.pieces_in_flight) = (Some(Pause { probe_at: None, ..pause }), 1);
+        self.send(turn, to, Lane::Repair, Talk::Copy(pass.id, CopyMessage::Probe(piece)), &Payload::EMPTY);
     }
 
     /// Sends the ranges of zeroes among the first blocks that have yet to be searched.
@@ -358,7 +365,7 @@ impl Replica {
                 &Payload::EMPTY,
             );
         }
-        let bytes = written_bytes(&piece);
+        let bytes = piece.written_bytes();
         pass.bytes_in_flight += bytes;
         if pass.is_first {
             host.pace.pay(host.now, bytes, host.config.copy_bytes_per_second);
@@ -391,7 +398,7 @@ impl Replica {
     pub(super) fn on_piece_read(&mut self, turn: &mut Turn, id: u64, piece: Piece, bytes: Option<Bytes>) {
         let Some((to, _, pass)) = self.find_pass(id) else { return };
         let Some(bytes) = bytes else {
-            pass.land(written_bytes(&piece));
+            pass.land(piece.written_bytes());
             return pass.todo.insert(piece.range);
         };
         let part = |part: &Range| {
@@ -438,29 +445,28 @@ impl Replica {
             }
             (&CopyMessage::Got(bytes), Step::Sending) => {
                 pass.land(bytes);
-                if let Some(pause) = pass.pause.take_if(|pause| pause.probe_at.is_none()) {
+                if pass.pause.take_if(|pause| pause.probe_at.is_none()).is_some() {
                     if host.pace.has_vacancy() {
                         pass.set_active(&mut host.pace, true);
                     } else {
                         let probe_at = Some(host.now + PROBE_AFTER);
-                        pass.pause = Some(Pause { probe_at, is_lasting: false, ..pause });
+                        pass.pause = Some(Pause { probe_at, is_lasting: false });
                     }
                 }
             }
-            (&CopyMessage::NoRoom(range, bytes), Step::Sending | Step::Ending { is_whole: true })
+            (&CopyMessage::NoRoom(range, bytes), Step::Sending | Step::Ending)
                 if range.end() <= chunk_bytes =>
             {
                 pass.land(bytes);
                 pass.todo.insert(range);
                 pass.set_active(&mut host.pace, false);
-                let bytes = bytes.max(pass.pause.map_or(0, |pause| pause.bytes));
                 let (probe_at, is_lasting) = (Some(host.now + PROBE_AFTER), range.len == 0);
-                (pass.step, pass.pause) = (Step::Sending, Some(Pause { bytes, probe_at, is_lasting }));
+                (pass.step, pass.pause) = (Step::Sending, Some(Pause { probe_at, is_lasting }));
             }
             (&CopyMessage::Got(bytes) | &CopyMessage::NoRoom(_, bytes), Step::CuttingShort) => {
                 pass.land(bytes)
             }
-            (CopyMessage::Done, Step::Ending { .. }) => pass.step = Step::Over { done: true },
+            (CopyMessage::Done, Step::Ending | Step::CutShort) => pass.step = Step::Over { done: true },
             _ => pass.step = Step::Over { done: false },
         }
     }
@@ -481,8 +487,4 @@ impl Replica {
             |copy: &Outgoing| if let Stage::Passing(pass) = &copy.stage { pass.todo.bytes() } else { 0 };
         self.copies.iter().map(left).sum()
     }
-}
-
-fn written_bytes(piece: &Piece) -> u64 {
-    piece.written.iter().map(|part| part.len).sum()
 }

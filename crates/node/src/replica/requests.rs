@@ -227,7 +227,8 @@ impl Requests {
         let host = &mut *turn.host;
         if host.now < request.client.asked_at + PARK
             && self.parked.len() < REPLICA_REQUESTS
-            && host.held_bytes < NODE_HELD_BYTES
+            // Writes that wait for disk space must leave memory for reads.
+            && host.held_bytes < NODE_HELD_BYTES / if request.payload.is_empty() { 1 } else { 2 }
         {
             host.held_bytes += request.payload.len() as u64;
             self.parked.push_back(request);

@@ -1,6 +1,7 @@
 //! Each way in which a node comes back or is mended, and that it takes the cheapest. Times are virtual.
 
 mod cluster;
+mod full_and_failed;
 mod space;
 
 use std::time::Duration;

@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, PAGE};
 
 const PAGES_PER_MIB: u64 = MIB / PAGE;
 
-fn pages(mib: std::ops::Range<u64>) -> std::ops::Range<u64> {
+pub fn pages(mib: std::ops::Range<u64>) -> std::ops::Range<u64> {
     mib.start * PAGES_PER_MIB..mib.end * PAGES_PER_MIB
 }
 
@@ -148,4 +148,17 @@ fn short_trims_that_split_extents_never_stop_a_full_node() {
     cluster.trim(pages(0..64));
     cluster.write(pages(0..4));
     cluster.check();
+}
+
+#[test]
+fn large_overwrites_on_nodes_that_are_nearly_full_need_no_copy() {
+    let mut cluster = Cluster::with_capacities(2, [128, 128, 128]);
+    let write =
+        |n: u64| Request::Write { offset: n * 7 % 106 * MIB, data: vec![n as u8; MIB as usize].into() };
+    (0..8).for_each(|n| cluster.submit(write(n)));
+    for n in 8..500 {
+        assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Done));
+        cluster.submit(write(n));
+    }
+    assert_eq!((0..3).map(|at| cluster.counters(at).copy_bytes).sum::<u64>(), 0);
 }

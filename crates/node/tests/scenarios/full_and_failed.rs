@@ -1,0 +1,169 @@
+//! One replica is full and behind, and another fails (C11).
+
+use parvol_client::{Reply, Request};
+use parvol_types::limits::{MIB, RETAIN_ENTRIES};
+use parvol_types::{ChunkId, Range, VolumeId};
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::space::pages;
+
+fn group(cluster: &Cluster, at: usize, index: u32) -> &parvol_consensus::Group {
+    cluster.machines[at].running.as_ref().unwrap().0.group(ChunkId { volume: VolumeId(1), index }).unwrap()
+}
+
+fn idle(cluster: &mut Cluster, seconds: u32) {
+    cluster.run_within(seconds * SECOND, |_| false);
+}
+
+fn with_a_full_follower(chunks: u32) -> Cluster {
+    let mut cluster = Cluster::with_capacities(chunks, [256, 256, 32]);
+    cluster.write(pages(0..40));
+    idle(&mut cluster, 1);
+    assert!(cluster.report(2).full);
+    cluster
+}
+
+#[track_caller]
+fn answers(cluster: &mut Cluster, request: Request, what: &str) {
+    cluster.submit(request);
+    assert!(cluster.reply_within(60 * SECOND).is_some(), "{what} got no answer in 60 s");
+}
+
+fn write(mib: u64, bytes: u64) -> Request {
+    Request::Write { offset: mib * MIB, data: vec![1; bytes as usize].into() }
+}
+
+#[test]
+fn a_follower_dies_with_writes_in_flight_beside_a_full_one() {
+    let mut cluster = with_a_full_follower(1);
+    cluster.machines[1].is_paused = true;
+    (0..4).for_each(|n| cluster.submit(write(44 + n, MIB)));
+    idle(&mut cluster, 1);
+    cluster.kill(1);
+    cluster.take_over();
+    answers(&mut cluster, Request::Zero(Range::new(0, 64 * MIB)), "a takeover and a trim of everything");
+}
+
+#[test]
+fn a_lost_follower_is_replaced_with_writes_in_flight_beside_a_full_one() {
+    let mut cluster = with_a_full_follower(1);
+    cluster.machines[1].is_paused = true;
+    (0..4).for_each(|n| cluster.submit(write(44 + n, MIB)));
+    idle(&mut cluster, 1);
+    cluster.kill(1);
+    cluster.wipe(1);
+    cluster.machines[1].is_paused = false;
+    cluster.boot(1);
+    assert!(cluster.reply_within(60 * SECOND).is_some(), "the replacement never joined");
+}
+
+#[test]
+fn the_leader_dies_amid_writes_beside_a_full_follower() {
+    let mut cluster = with_a_full_follower(1);
+    (0..16).for_each(|n| cluster.submit(write(44 + n, MIB / 2)));
+    (0..8).for_each(|_| assert_eq!(cluster.reply_within(60 * SECOND), Some(Reply::Done)));
+    cluster.kill(0);
+    cluster.take_over();
+    cluster.read_back();
+}
+
+/// The new leader cannot tell whether the write was acknowledged, and may not answer for it alone (C1).
+#[test]
+fn an_undecided_write_that_the_full_follower_cannot_store_stalls_the_chunk_until_a_node_returns() {
+    let mut cluster = with_a_full_follower(1);
+    answers(&mut cluster, write(44, 2 * MIB), "the write");
+    cluster.kill(0);
+    cluster.submit(Request::Read(Range::new(44 * MIB, 2 * MIB)));
+    assert_eq!(cluster.reply_within(10 * SECOND), None);
+    cluster.boot(0);
+    assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Data(vec![1; 2 * MIB as usize].into())));
+}
+
+#[test]
+fn a_follower_dies_during_a_border_write_beside_a_full_one() {
+    let mut cluster = with_a_full_follower(2);
+    cluster.submit(write(60, 4 * MIB + 512));
+    cluster.run_until(|cluster| group(cluster, 0, 0).ledger().intent.is_some());
+    cluster.kill(1);
+    cluster.take_over();
+    answers(&mut cluster, Request::Read(Range::new(0, PAGE)), "a takeover and a read");
+}
+
+#[test]
+fn a_majority_serves_after_many_trims_on_an_incomplete_replica() {
+    let mut cluster = Cluster::with_capacities(1, [256, 256, 48]);
+    cluster.write(pages(0..56));
+    idle(&mut cluster, 1);
+    cluster.kill(1);
+    // They go on until the incomplete replica has no room to keep another.
+    let is_answered = |_: &u64| {
+        cluster.submit(Request::Zero(Range::new(60 * MIB, PAGE)));
+        cluster.reply_within(10 * SECOND).is_some()
+    };
+    assert!((0..RETAIN_ENTRIES + 2000).take_while(is_answered).count() > 1000);
+    idle(&mut cluster, 2);
+    assert!(group(&cluster, 2, 0).is_incomplete());
+    cluster.boot(1);
+    cluster.kill(0);
+    cluster.take_over();
+    cluster.read_back();
+}
+
+#[test]
+fn occasional_trims_do_not_keep_an_incomplete_replica_with_room_from_completing() {
+    let mut cluster = Cluster::with_capacities(2, [256, 256, 64]);
+    cluster.write(pages(64..124));
+    cluster.write(pages(0..40));
+    idle(&mut cluster, 1);
+    cluster.kill(1);
+    cluster.take_over();
+    answers(&mut cluster, Request::Read(Range::new(0, PAGE)), "a read");
+    assert!(group(&cluster, 2, 0).is_incomplete());
+    // At this rate the 40 MiB take 4 s, as 10 GiB take minutes at the default.
+    cluster.config.copy_bytes_per_second = 10 * MIB;
+    cluster.kill(0);
+    cluster.boot(0);
+    cluster.trim(pages(64..124));
+    cluster.submit(write(50, PAGE));
+    let sent_bytes = cluster.counters(0).copy_bytes;
+    for _ in 0..60 {
+        cluster.submit(Request::Zero(Range::new(60 * MIB, PAGE)));
+        for _ in 0..10 {
+            cluster.submit(Request::Read(Range::new(0, PAGE)));
+            cluster.run_within(SECOND / 10, |_| false);
+        }
+    }
+    let sent_mib = (cluster.counters(0).copy_bytes - sent_bytes) / MIB;
+    assert!(!group(&cluster, 2, 0).is_incomplete(), "still incomplete after {sent_mib} MiB were copied");
+}
+
+#[test]
+fn a_paused_copy_finishes_when_all_that_it_lacks_is_trimmed() {
+    let mut cluster = with_a_full_follower(2);
+    cluster.write(pages(64..68));
+    idle(&mut cluster, 2);
+    cluster.trim(pages(64..128));
+    idle(&mut cluster, 60);
+    assert_eq!(cluster.report(0).replicas[1].leading.as_ref().unwrap().in_sync.len(), 3);
+}
+
+#[test]
+fn a_full_follower_that_missed_only_trims_keeps_the_chunk_available() {
+    let mut cluster = Cluster::with_capacities(2, [256, 256, 32]);
+    cluster.write(pages(0..20));
+    cluster.settle();
+    cluster.write(pages(64..100));
+    idle(&mut cluster, 2);
+    cluster.kill(2);
+    for n in 0..RETAIN_ENTRIES + 2000 {
+        let page = n % 20 * MIB / PAGE;
+        cluster.trim(page..page + 1);
+    }
+    idle(&mut cluster, 2);
+    cluster.boot(2);
+    idle(&mut cluster, 10);
+    cluster.kill(1);
+    cluster.take_over();
+    answers(&mut cluster, Request::Read(Range::new(0, PAGE)), "a takeover and a read");
+}
