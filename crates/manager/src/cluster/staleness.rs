@@ -131,16 +131,24 @@ impl Cluster {
 
     /// Confirms the volumes that are ready for it. Nearly always none is waiting.
     pub(super) fn confirm_volumes(&mut self, now: Time) {
-        let has_stored = |node: NodeId, revision: u64| {
-            let stored = self.nodes[&node].heard.as_ref().map(|heard| heard.report.version);
-            stored.is_some_and(|it| MetadataVersion { revision, ..self.version() }.is_within(it))
+        let has_stored = |chunk: ChunkId, member: &Member, revision: u64| {
+            let Some(heard) = &self.nodes[&member.replica.node].heard else { return false };
+            if heard.report.version.timeline == self.timelines.current() {
+                return heard.report.version.revision >= revision;
+            }
+            // It may wait seconds for orders from a manager that has gone, so what that one told it counts.
+            let size_bytes = self.volumes[&chunk.volume].record.size_bytes;
+            heard
+                .replicas
+                .get(&(chunk, member.replica))
+                .is_some_and(|it| it.newest.volume_bytes == size_bytes)
         };
         let is_confirmed = |&(volume, &revision): &(&VolumeId, &u64)| {
             let (chunk, record) = (ChunkId { volume: *volume, index: 0 }, &self.volumes[volume].chunks[0]);
             let has_majority = |replicas: &[ReplicaId]| {
                 let members =
                     record.members().filter(|it| replicas.contains(&it.replica) && !self.is_lost(it));
-                members.filter(|member| has_stored(member.replica.node, revision)).count() > REPLICAS / 2
+                members.filter(|member| has_stored(chunk, member, revision)).count() > REPLICAS / 2
             };
             if record.leaving.is_empty() {
                 return has_majority(&record.target().voters);
