@@ -7,7 +7,7 @@ use parvol_types::limits::{EXTENT_BYTES, KIB};
 use parvol_types::{ChunkId, NodeId, ReplicaId, VolumeId};
 
 use crate::recorder::count;
-use crate::{Simulation, Violation};
+use crate::{Fault, Simulation, Violation};
 
 /// A node with less spare room than this has used up its headroom.
 const LEAST_SPARE_BYTES: u64 = 16 * KIB;
@@ -24,7 +24,8 @@ impl Simulation {
             self.broken = None;
             return self.heal().map(|()| true);
         }
-        self.cure(crate::Fault::StopManager, NodeId(1));
+        self.cure(Fault::StopManager, NodeId(1));
+        self.demand_manager()?;
         let Some(volume) = blocked else {
             count("limit of C11: short trims found no headroom", 1);
             self.replace_owners();
@@ -47,20 +48,16 @@ impl Simulation {
         let is_blocked = |chunk: ChunkId, holders: &[NodeId]| {
             let groups = || holders.iter().filter_map(|&node| self.group(node, chunk));
             let in_flight_bytes = groups().map(|group| group.unapplied_bytes()).max().unwrap_or(0);
-            let cannot_vote = |node| {
-                self.broken == Some(node)
-                    || self.group(node, chunk).is_none_or(|group| {
-                        group.is_suspect() || !group.latest_members().has_voter(group.id())
-                    })
+            let can_vote = |voter: &ReplicaId| {
+                self.broken != Some(voter.node)
+                    && self.group(voter.node, chunk).is_some_and(|it| it.id() == *voter && !it.is_suspect())
             };
-            let is_gone =
-                |voter: &ReplicaId| self.group(voter.node, chunk).is_none_or(|group| group.id() != *voter);
-            let has_lost_a_voter =
-                groups().any(|group| group.is_leader() && group.latest_members().voters.iter().any(is_gone));
+            let members = groups().map(|group| group.latest_members()).max_by_key(|members| members.index);
+            let voters = || members.into_iter().flat_map(|members| &members.voters);
             holders.iter().any(|&full| {
                 !occupancy.has_room(full)
                     && self.spare_bytes(full).is_some_and(|spare| spare < in_flight_bytes + LEAST_SPARE_BYTES)
-                    && (has_lost_a_voter || holders.iter().any(|&other| other != full && cannot_vote(other)))
+                    && voters().any(|voter| voter.node != full && !can_vote(voter))
             })
         };
         let mut chunks =

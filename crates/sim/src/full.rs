@@ -60,6 +60,7 @@ impl Simulation {
 
     /// With every fault healed and no space freed yet, all but writes must work.
     pub(crate) fn demand_service_while_full(&mut self) -> Result<(), Violation> {
+        self.demand_manager()?;
         self.demand_answers()?;
         self.fill_volumes()?;
         self.count_if_full("writes to fill the volumes", 1);
@@ -85,6 +86,11 @@ impl Simulation {
             self.fill_volumes()?;
         }
         Ok(())
+    }
+
+    /// A manager that has just started decides nothing until it has heard from the nodes.
+    pub(crate) fn demand_manager(&mut self) -> Result<(), Violation> {
+        self.demand("the manager", |simulation| simulation.control.decide(|_| Ok(Vec::new())).is_some())
     }
 
     /// Reads a sector at each end of every chunk, and in its middle, which no write can be waiting for.

@@ -103,7 +103,7 @@ impl Plan {
             sets_metadata_back: seed % 4 == 3,
             metadata_mistake: None,
         };
-        if rng.random_ratio(1, 3) && seed >= 1_000_000_000_000 { plan.short_of_space(rng) } else { plan }
+        if rng.random_ratio(1, 3) { plan.short_of_space(rng) } else { plan }
     }
 
     /// Makes some nodes small, and the arenas large enough to fill them.
