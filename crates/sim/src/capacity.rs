@@ -97,7 +97,7 @@ impl Simulation {
         self.occupancy_with(holders)
     }
 
-    fn holders(&self) -> BTreeMap<ChunkId, BTreeSet<NodeId>> {
+    pub(crate) fn holders(&self) -> BTreeMap<ChunkId, BTreeSet<NodeId>> {
         let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
         for (chunk, group) in self.groups() {
             holders.entry(chunk).or_default().extend(group.iter().map(|report| report.replica.node));

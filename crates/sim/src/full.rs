@@ -101,7 +101,7 @@ impl Simulation {
         self.demand_answers_to(awaited)
     }
 
-    /// Drains a node. Each of its replicas must move if a node with ample space can take it.
+    /// Drains a node. One of its replicas that a node with ample space can take must move.
     fn demand_drain(&mut self) -> Result<(), Violation> {
         let holders = self.occupancy().holders;
         let nodes = holders.values().flatten().copied().filter(|&node| self.report(node).is_some());
@@ -116,7 +116,13 @@ impl Simulation {
         let Some(chunk) = movable.map(|(&chunk, _)| chunk).choose(&mut self.rng) else { return Ok(()) };
         self.count_if_full_among("drains", Some(chunk), 1);
         self.inflict(Fault::Drain, drained);
-        self.demand("a drain", |simulation| simulation.group(drained, chunk).is_none())?;
+        self.demand("a drain", |simulation| {
+            // Balancing may first give the last ample node to one of the chunk's other replicas.
+            let holders = &simulation.holders()[&chunk];
+            let has_nowhere_to_go =
+                holders.len() == REPLICAS && ample.iter().all(|node| holders.contains(node));
+            simulation.group(drained, chunk).is_none() || has_nowhere_to_go
+        })?;
         self.cure(Fault::Drain, drained);
         Ok(())
     }

@@ -86,9 +86,16 @@ fn a_seed_replays_exactly_on_any_thread() {
 fn mistakes_planted_in_the_protocol_are_caught() {
     use parvol_consensus::Fault::*;
 
-    for mistake in
-        [IgnoreLookBehind, AckBeforeSync, SkipCheckpointed, ApplyDuplicate, RetryOverSuccessor, SuspectVotes]
-    {
+    for mistake in [
+        IgnoreLookBehind,
+        AckBeforeSync,
+        SkipCheckpointed,
+        ApplyDuplicate,
+        RetryOverSuccessor,
+        SuspectVotes,
+        AdmitWithoutRoom,
+        IncompleteServes,
+    ] {
         let plans = (0..1500).map(Plan::draw).map(|mut plan| {
             plan.node.group.planted = Some(mistake);
             plan
