@@ -47,6 +47,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [model-check.md](model-check.md): searches and walks over the consensus code, and what they missed.
 - [protocol-review.md](protocol-review.md): what an independent reading of the protocol found.
 - [simulator.md](simulator.md): a whole cluster under one seed, and its bugs.
+- [finite-space.md](finite-space.md): nodes that fill up in the simulator and the model, and which stalls a checker may excuse.
 - [fault-tests.md](fault-tests.md): real faults on real processes, the judge of their histories, and the counts.
 - [separate-machines.md](separate-machines.md): the cluster on thirty machines.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.

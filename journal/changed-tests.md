@@ -102,3 +102,13 @@ entry. It cannot any more, so the follower is now rolled back instead. The scena
 The simulator excuses a stall only at a limit that the guarantees state. Two seeds stalled at such a limit in a form that it did not
 recognise: the absent voter had been wiped while its node held the replacement, and a long trim waited for an incomplete replica that had no
 room to keep it. It now recognises both, under the same conditions on spare room as before.
+## Changed with finite space
+These have yet to be judged by someone else.
+
+| Test | The change | Why |
+|---|---|---|
+| `sim`: small nodes | Three seeds in eight had small nodes, which were enlarged at the first healing. A third now have small nodes that stay small, with workloads that fill them | The enlarging hid every stall that lasts ([finite-space.md](finite-space.md)) |
+| `sim`: `demand_answers`, in those seeds only | excuses a write whose majority has no room, and what overlaps it | C11 and C3 allow exactly these. The two scenarios with small nodes still demand every answer |
+| `sim`: `exhaustion.rs`; `model`: `lacks_headroom`, `is_at_a_limit` | added after seeds and walks had stalled | They let the operator act, or a walk end, at the stated limits of C11. These stalls are real. Each use is counted |
+| `sim`: convergence with a lost node; the drain | space is first freed for the lost node's replicas; a drain may end with no ample node left | The first versions demanded a copy for which no node had room |
+| `model`: a change of members while full | is demanded only if two of the target have ample space | A group rightly keeps a voter whose removal would leave one complete replica |
