@@ -28,7 +28,7 @@ impl Simulation {
         self.demand_manager()?;
         let Some(volume) = blocked else {
             count("limit of C11: short trims found no headroom", 1);
-            self.replace_owners();
+            self.replace_owners()?;
             return Ok(true);
         };
         if self.has_suspect_to_vouch_for(volume) {

@@ -71,7 +71,7 @@ impl Simulation {
             let stalled = self.waiting_writes();
             match pieces.first() {
                 // All that is left to trim overlaps a stalled write, and would wait behind it (C3).
-                None => self.replace_owners(),
+                None => self.replace_owners()?,
                 Some(&(volume, _)) if self.rng.random_ratio(1, 8) => {
                     self.count_if_full("deletions", 1);
                     self.replace_volume(volume).expect("the manager is up and a node has room");
@@ -100,11 +100,12 @@ impl Simulation {
     }
 
     /// Ends every gateway, and with them their stalled writes. Each volume gets a new owner.
-    pub(crate) fn replace_owners(&mut self) {
+    pub(crate) fn replace_owners(&mut self) -> Result<(), Violation> {
         for volume in self.volumes() {
             self.detach(volume);
-            self.attach(volume, None).expect("the manager is up");
+            self.demand("an attachment", |simulation| simulation.attach(volume, None).is_some())?;
         }
+        Ok(())
     }
 
     /// Restarts a node that is full, if there is one.

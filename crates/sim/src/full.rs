@@ -81,7 +81,7 @@ impl Simulation {
         self.demand_drain()?;
         if self.rng.random() {
             self.count_if_full("takeovers", 1);
-            self.replace_owners();
+            self.replace_owners()?;
             self.demand_reads("a takeover and its reads")?;
             self.fill_volumes()?;
         }
