@@ -282,10 +282,8 @@ impl Host {
         self.forgetful &= self.disk.durable.state.suspect;
         if let Some(process) = &mut self.process {
             while process.poll(&mut self.disk, out) {}
-            // An incomplete replica's log may be all that can bring an absent voter up to date.
-            let least_room = if process.group.is_incomplete() { 0 } else { HEADROOM };
-            if self.disk.room() <= least_room && process.group.can_compact() {
-                process.group.compact();
+            if self.disk.room() <= HEADROOM && process.group.can_compact() {
+                process.group.make_room(&process.links);
                 while process.poll(&mut self.disk, out) {}
             }
             process.cut_copies_short(out);

@@ -323,3 +323,32 @@ fn an_incomplete_leader_gives_way_when_no_suspect_can_be_cleared_without_a_copy(
     assert!(serves(&world, A));
     world.heal()
 }
+
+#[test]
+fn an_incomplete_replica_is_sent_the_entries_around_a_write_that_was_applied_past_a_hole()
+-> Result<(), Violation> {
+    let settings = Settings::new(Q.end(), Ordering::Parallel);
+    let capacities = [None, None, Some(9), None, None];
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
+    world.elect(A, 1, &[A, B, C])?;
+    // C misses slot 1, which A releases. B misses slot 2, so A applies slot 3 past a hole.
+    world.write(A, P)?;
+    world.run_among(&[A, B])?;
+    world.step(Step::Compact(A))?;
+    let in_hole = world.write(A, P)?;
+    let past_hole = world.write(A, Q)?;
+    world.run_if(|envelope| envelope.body().is_some() && envelope.to != C && !carries(envelope, 2))?;
+    assert!(world.is_answered(past_hole) && !world.is_answered(in_hole));
+
+    // B dies while the copy to C is paused. C has room for both slots.
+    world.step(Step::Crash(B))?;
+    world.step(Step::Link(A, B, Link::Down))?;
+    world.step(Step::BreakCopies(A))?;
+    world.step(Step::Timeout(A))?;
+    let copy = world.run_if(|envelope| envelope.body().is_some())?;
+    world.step(Step::PauseCopies(A))?;
+    copy.into_iter().for_each(|envelope| world.post(envelope));
+    world.run_if(|envelope| envelope.to != B && !matches!(envelope.packet, Packet::Next(_, Some(_))))?;
+    assert!(world.sights().contains(Sight::CutShort) && world.is_answered(in_hole));
+    world.heal()
+}
