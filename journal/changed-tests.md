@@ -102,6 +102,7 @@ entry. It cannot any more, so the follower is now rolled back instead. The scena
 The simulator excuses a stall only at a limit that the guarantees state. Two seeds stalled at such a limit in a form that it did not
 recognise: the absent voter had been wiped while its node held the replacement, and a long trim waited for an incomplete replica that had no
 room to keep it. It now recognises both, under the same conditions on spare room as before.
+
 ## Changed with finite space
 These have yet to be judged by someone else.
 

@@ -362,3 +362,16 @@ fn figures() {
         assert_eq!(world.status().health, Health::Ok);
     }
 }
+
+#[test]
+fn a_replica_that_missed_a_trim_does_not_make_its_chunk_look_too_large_to_repair() {
+    let mut world = with_nodes(&[100; 3], 1);
+    write_each(&mut world, &[0], 40 * GIB);
+    let untrimmed = world.node(3).disk.clone();
+    world.trim("db", 0);
+    (world.node(3).disk, world.node(3).suspect) = (untrimmed, true);
+    world.add(4, location(4, None), 20 * GIB);
+    world.decide(|cluster, _| cluster.set_duty(NodeId(3), Duty::Drain)).unwrap();
+    world.pass(REPAIR_WAIT);
+    assert_eq!(chunks_on(&world, 4), [0]);
+}

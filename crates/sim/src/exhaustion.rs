@@ -1,6 +1,6 @@
 //! The limits of C11 that `docs/guarantees.md` states, and what the operator does at each.
 //!
-//! They all come down to a node whose headroom is too small. A stall is put down to one only after it
+//! At each, a chunk needs a full replica that cannot stand in. A stall is put down to one only after it
 //! has lasted as long as any other may, and only if the limit's exact condition holds.
 
 use parvol_types::limits::{EXTENT_BYTES, KIB};
@@ -42,7 +42,7 @@ impl Simulation {
     }
 
     /// A volume with a chunk that needs a full replica, because another cannot vote, while the full one
-    /// has no room for the entries that were in flight.
+    /// has no room for the entries that were in flight, or is behind while another is already incomplete.
     fn blocked_volume(&self) -> Option<VolumeId> {
         let occupancy = self.occupancy();
         let is_blocked = |chunk: ChunkId, holders: &[NodeId]| {
@@ -54,9 +54,15 @@ impl Simulation {
             };
             let members = groups().map(|group| group.latest_members()).max_by_key(|members| members.index);
             let voters = || members.into_iter().flat_map(|members| &members.voters);
+            let is_second_behind = |node| {
+                self.group(node, chunk).is_some_and(|it| it.is_receiving_copy() && !it.is_incomplete())
+                    && groups().any(|group| group.is_incomplete())
+            };
             holders.iter().any(|&full| {
+                let lacks_headroom =
+                    self.spare_bytes(full).is_some_and(|spare| spare < in_flight_bytes + LEAST_SPARE_BYTES);
                 !occupancy.has_room(full)
-                    && self.spare_bytes(full).is_some_and(|spare| spare < in_flight_bytes + LEAST_SPARE_BYTES)
+                    && (lacks_headroom || is_second_behind(full))
                     && voters().any(|voter| voter.node != full && !can_vote(voter))
             })
         };

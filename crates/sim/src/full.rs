@@ -29,7 +29,8 @@ impl Simulation {
         }
         act_as("audit", 0);
         tracing::trace!(awaited, "waits");
-        let answers = |simulation: &Self| simulation.gateways.iter().map(|it| it.answers).sum::<u64>();
+        let answers =
+            |simulation: &Self| simulation.gateways.iter().map(Gateway::requests_ended).sum::<u64>();
         let (mut progress_at, mut reliefs) = (self.now(), 0);
         loop {
             let before = answers(self);

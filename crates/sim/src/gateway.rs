@@ -27,8 +27,6 @@ pub(crate) struct Gateway {
     pub script: VecDeque<Request>,
     /// Writes that go after the script. Their data names them, so it is made when they are issued.
     pub writes: VecDeque<Range>,
-    /// How many requests have ended.
-    pub answers: u64,
     pub has_io_timeout: bool,
     volume: Volume,
     net: VirtNet,
@@ -39,6 +37,7 @@ pub(crate) struct Gateway {
     in_flight: BTreeMap<RequestId, InFlight>,
     /// How many of those are stalled for lack of space, and so do not count towards the workload's depth.
     stalled: usize,
+    submitted: u64,
 }
 
 struct InFlight {
@@ -64,7 +63,7 @@ impl Gateway {
             appetite: 0,
             script: VecDeque::new(),
             writes: VecDeque::new(),
-            answers: 0,
+            submitted: 0,
             has_io_timeout: io_timeout.is_some(),
             volume: Volume::attach(layout, epoch, Options { io_timeout })
                 .expect("the manager's layouts are sound"),
@@ -95,6 +94,11 @@ impl Gateway {
 
     pub fn layout(&self) -> &Layout {
         self.volume.layout()
+    }
+
+    /// How many requests have ended, including those that their client gave up.
+    pub fn requests_ended(&self) -> u64 {
+        self.submitted - self.volume.meters(self.process.clock(Time::default())).in_flight
     }
 
     /// The ranges of the requests in flight.
@@ -204,6 +208,7 @@ impl Gateway {
                 is_write: matches!(request, Request::Write { .. }),
                 is_read: matches!(request, Request::Read(_) | Request::Extents(_)),
             };
+            self.submitted += 1;
             match self.volume.submit(clock, request) {
                 Ok(id) => drop(self.in_flight.insert(id, in_flight)),
                 Err(failure) => history.answer(turn, &Err(failure))?,
@@ -217,7 +222,7 @@ impl Gateway {
         }
         while let Some(completion) = self.volume.poll() {
             let turn = self.in_flight.remove(&completion.id).expect("a request ends once").turn;
-            (self.answers, self.stalled) = (self.answers + 1, self.stalled.min(self.in_flight.len()));
+            self.stalled = self.stalled.min(self.in_flight.len());
             tracing::trace!(%turn, outcome = outcome(&completion.result), "answered");
             count(outcome(&completion.result), 1);
             history.answer(turn, &completion.result)?;

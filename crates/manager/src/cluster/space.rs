@@ -96,9 +96,12 @@ impl Cluster {
         self.word_of(now, chunk, member).map_or(0, |report| report.data_bytes)
     }
 
-    /// The size of a complete replica of the chunk.
+    /// The size of a complete replica of the chunk: the leader's, since one that missed a trim holds more.
     pub(super) fn data_bytes(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> u64 {
-        record.members().map(|member| self.held_bytes(now, chunk, member)).max().unwrap_or(0)
+        let reports = record.members().filter_map(|member| self.word_of(now, chunk, member));
+        let leader = reports.filter(|report| report.leading.is_some()).max_by_key(|report| report.term);
+        let largest = || record.members().map(|member| self.held_bytes(now, chunk, member)).max();
+        leader.map(|leader| leader.data_bytes).or_else(largest).unwrap_or(0)
     }
 
     /// What a member's replica lacks of a complete one.
