@@ -352,3 +352,26 @@ fn an_incomplete_replica_is_sent_the_entries_around_a_write_that_was_applied_pas
     assert!(world.sights().contains(Sight::CutShort) && world.is_answered(in_hole));
     world.heal()
 }
+
+#[test]
+fn short_trims_that_have_their_slots_commit_although_the_headroom_is_gone() -> Result<(), Violation> {
+    let settings = Settings::new(Q.end(), Ordering::Parallel);
+    let capacities = [None, None, Some(1), None, None];
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
+    world.elect(A, 1, &[A, B, C])?;
+    for page in [P, Q] {
+        world.write(A, page)?;
+        world.drain()?;
+    }
+    // Together the trims ask for more than C has. B never stores them, and then C is needed.
+    let trims = 2..14;
+    for id in trims.clone() {
+        world.step(Step::Issue(Epoch::new(1), Job::Zero(P)))?;
+        world.step(Step::Submit(id, A))?;
+    }
+    world.run_among(&[A])?;
+    world.step(Step::Link(A, B, Link::Down))?;
+    world.run_among(&[A, C])?;
+    assert!(trims.clone().all(|id| world.is_answered(id)));
+    world.heal()
+}

@@ -103,8 +103,14 @@ impl Progress {
     /// Reserves its node's headroom for all that it lacks, if there is `times` as much, or else for
     /// none of it: a part would use up the headroom and unblock nothing.
     fn reserve_headroom(&mut self, log: &Log, window: u64, times: u64, links: &mut impl Links) -> Room {
+        // Short trims that wait to commit go without. They were admitted against headroom that others
+        // have used since, the window bounds them, and a fence may be waiting behind them.
+        let waiting = self.lacks(log, self.reserved.max(log.applied.prefix()), window);
+        let trims = waiting.filter_map(|(_, demand)| demand.filter(|it| matches!(it, Demand::Headroom(_))));
         let (last, bytes) = self.unreserved(log, window);
-        let room = links.room(self.id.node, Demand::Headroom(times * bytes));
+        let bytes = bytes - trims.map(Demand::bytes).sum::<u64>();
+        let room =
+            if bytes == 0 { Room::Yes } else { links.room(self.id.node, Demand::Headroom(times * bytes)) };
         if room == Room::Yes {
             links.take_room(self.id.node, Demand::Headroom(bytes));
             self.reserved = last;
