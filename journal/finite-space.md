@@ -55,12 +55,19 @@ replica that was behind. With incomplete replicas, 20 of 312 failed. These were 
 | An incomplete leader kept the lead although no suspect could be cleared without a copy, which it cannot send. | seeds, walks | `an_incomplete_leader_gives_way_…` |
 | A leader that had applied a damaged entry never counted itself in a prefix again, so one absent follower stalled it. This needs no full disk, and is old. | walks | `a_leader_that_has_applied_a_damaged_entry_…` |
 | A new replica was sent the old log until it was full, and could then neither apply those entries nor take a copy. | seeds | seeds |
+| An incomplete replica was never sent the entries around a write that had been applied past a hole. | seeds, walks | `an_incomplete_replica_is_sent_the_entries_…` |
+| Short trims had their slots when the headroom ran out, and a takeover waited behind them with all nodes up. | seeds | `short_trims_that_have_their_slots_…` |
+| The manager sized a chunk by a replica that had missed a trim, and found no node with room to repair it. | seeds | `a_replica_that_missed_a_trim_…` |
 
 The other failures were limits of the design: a chunk needs a full replica, because another is down or a suspect, and that
-replica has no headroom for the writes in flight. After a stall has lasted the full 60 s, and only if that condition holds, the
+replica has no headroom for the writes in flight or for more trims, or a second full replica is behind too. After a stall has lasted the full 60 s, and only if that condition holds, the
 simulated operator brings the broken node back, vouches for the disks, or deletes the volume. Each step is counted.
 
-FINAL
+With these mended, the 515 of seeds 0 to 1,499 that are short of space pass. They reached a limit nine times, and six
+of those cost the volume. With a full majority they made 284 takeovers, 546 restarts and 578,325 scattered trims. In all, 21,613
+stalled writes went through once space was freed. Only two drains met a full replica, because balancing has usually
+moved it by then. These are the seeds that the bugs were found with, so new ones may well find more.
+Of 20,000 walks none fails, and 563 end at a limit.
 
 ## Wrong guesses
 - 20,000 trims inside the data of 64 MiB chunks killed no node of the old code in 105 seeds. It took chunks of 10 and

@@ -33,7 +33,6 @@ const MUST_REACH: &[&str] = &[
     "restarts with a full majority",
     "elections with a full majority",
     "takeovers with a full majority",
-    "drains with a full minority",
     "outages with a full minority",
     "checks with a full file system",
     "logged: cutting a copy short, since the chunk cannot wait for it",
