@@ -42,6 +42,15 @@ a volume must also be confirmed by the nodes of its first chunk.
 - **Nodes stayed with a manager that was cut off from etcd**, since it answered their heartbeats. Confirmation would have made that block
   every attach at the new manager. Found by reading; such a manager now marks its answers, and callers move on.
 
+An independent review on real processes then found four more, each now a test in `parvol/tests/metadata.rs`:
+
+- **A deleted volume got its name back.** The name went to the volume with more replicas, and all three nodes had missed the deletion.
+  A volume now records the revision at which it was made, and the later one has the name.
+- **A clean-shutdown mark outlived its node's start**, and an image then lost an acknowledged write. A recovery that changed nothing, and
+  a manager on mislaid metadata, had both answered "no mark". The first now removes the mark, and the second does not answer.
+- **A volume whose nodes had missed a recovery stalled**, because their orders listed no peers. They now keep the peers that they have.
+- **A chunk that was not found was reported as three replaced disks**, and old metadata still gave each volume a health in the metrics.
+
 ## Evidence that the checks can fail
 A quarter of the simulator's seeds follow each storm with metadata that is restored, falls back a commit or is lost, while some nodes
 cannot reach the manager. With one defence switched off, in seeds 0 to 299 of short plans:

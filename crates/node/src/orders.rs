@@ -1,5 +1,7 @@
 //! The node's side of the control plane: it obeys orders and writes reports.
 
+use std::collections::BTreeMap;
+
 use parvol_consensus::State;
 use parvol_types::control::{Assignment, Inventory, NodeReport, Orders};
 use parvol_types::limits::{MAX_CHUNK_BYTES, MAX_RECORD_BYTES};
@@ -35,7 +37,9 @@ impl Node {
         }
 
         let id = self.host.config.id;
-        let peers = orders.peers.into_iter().filter(|peer| peer.node != id).collect();
+        let kept = self.saved.iter().filter(|_| orders.keep_peers).flat_map(|saved| &saved.peers);
+        let peers: BTreeMap<_, _> = kept.chain(&orders.peers).map(|&peer| (peer.node, peer)).collect();
+        let peers = peers.into_values().filter(|peer| peer.node != id).collect();
         let record =
             Some(orders.record).filter(|record| record.len() <= MAX_RECORD_BYTES).unwrap_or_default();
         let saved = SavedNode { id, cluster: orders.cluster, peers, version: orders.version, record };

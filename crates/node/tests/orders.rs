@@ -2,14 +2,14 @@
 
 use parvol_io::virt::{DriveConfig, VirtWitness, World};
 use parvol_node::{Config, Disobeyed, Node, Ordering, StoreOptions};
-use parvol_types::control::Orders;
+use parvol_types::control::{NodeAddress, Orders};
 use parvol_types::limits::MIB;
 use parvol_types::{ClusterId, MetadataVersion, NodeId, TimelineId};
 
-fn obey(node: &mut Node, version: (u64, u64), ancestor: (u64, u64)) -> Result<(), Disobeyed> {
+fn orders(node: &Node, version: (u64, u64), ancestor: (u64, u64)) -> Orders {
     let [version, ancestor] = [version, ancestor]
         .map(|(timeline, revision)| MetadataVersion { timeline: TimelineId(timeline), revision });
-    node.obey(Orders {
+    Orders {
         cluster: ClusterId(1),
         disk: node.report().disk,
         version,
@@ -20,7 +20,12 @@ fn obey(node: &mut Node, version: (u64, u64), ancestor: (u64, u64)) -> Result<()
         peers: Vec::new(),
         trusted: None,
         reserve_released: false,
-    })
+        keep_peers: false,
+    }
+}
+
+fn obey(node: &mut Node, version: (u64, u64), ancestor: (u64, u64)) -> Result<(), Disobeyed> {
+    node.obey(orders(node, version, ancestor))
 }
 
 #[test]
@@ -42,4 +47,17 @@ fn orders_from_metadata_that_lacks_an_obeyed_decision_are_refused_also_after_a_r
     assert_eq!(obey(&mut node, (8, 500), (7, 9)), Err(Disobeyed::Stale));
     assert_eq!(obey(&mut node, (9, 11), (7, 10)), Ok(()));
     assert_eq!(obey(&mut node, (7, 10), (0, 0)), Err(Disobeyed::Stale));
+}
+
+#[test]
+fn a_node_keeps_the_peers_that_its_orders_leave_out_only_if_told_to() {
+    let world = World::new(1);
+    let (drive, config) = (world.drive(DriveConfig::default()), Config::new(NodeId(1), Ordering::Parallel));
+    let options = StoreOptions { initial_bytes: 8 * MIB, ..StoreOptions::new(64 * MIB, 1) };
+    let mut node = Node::open(config, drive.open(), VirtWitness::default(), options, world.now()).unwrap();
+    let peer = |id| NodeAddress { node: NodeId(id), address: ([10, 0, 0, id as u8], 1).into() };
+    for (id, keep_peers, expected) in [(2, false, vec![2]), (3, true, vec![2, 3]), (4, false, vec![4])] {
+        node.obey(Orders { peers: vec![peer(id)], keep_peers, ..orders(&node, (7, 1), (0, 0)) }).unwrap();
+        assert_eq!(node.inventory().peers, expected.into_iter().map(peer).collect::<Vec<_>>());
+    }
 }

@@ -3,9 +3,13 @@
 mod harness;
 
 use std::fs;
+use std::time::Duration;
 
 use harness::{Attachment, Cluster, Etcd, Signal, qemu_io, wait_until};
+use parvol_manager::api::{Health, Tag};
 use parvol_manager::metadata::{self, Op, Store, Transaction};
+use parvol_manager::remote::{CallError, Managers};
+use parvol_types::NodeId;
 use serde_json::Value;
 
 const SMALL: &str = "--size 64M --chunk-size 64M";
@@ -46,6 +50,22 @@ impl Cluster {
 
     fn fail_to_attach(&self, arguments: &str) -> String {
         self.fail(&format!("attach {arguments} --socket {}", self.path("unused.sock").display()))
+    }
+
+    fn lose_metadata(&self) {
+        self.signal("manager", Signal::KILL);
+        fs::remove_file(self.path("manager.redb")).unwrap();
+    }
+
+    /// The nodes of one chunk of the volume `db`.
+    fn holders(&self, chunk: usize) -> Vec<String> {
+        let ids = &self.json("volume show db")["chunks"][chunk]["replicas"];
+        ids.as_array().unwrap().iter().map(|id| format!("node-{id}")).collect()
+    }
+
+    fn managers(&self) -> Managers {
+        let config = fs::read_to_string(self.path("client.toml")).unwrap();
+        Managers::new(vec![config.split('"').nth(1).unwrap().into()]).with_patience(Duration::from_secs(60))
     }
 
     fn replicas(&self) -> u64 {
@@ -210,8 +230,7 @@ fn a_volume_whose_nodes_all_missed_a_recovery_is_kept_for_the_next() {
     cluster.run(&format!("volume create db {SMALL}"));
     qemu_io(&cluster.attach("db", "").uri, &["write -P 0x11 0 8k"]);
     cluster.wait_healthy();
-    let holders = cluster.json("volume show db")["chunks"][0]["replicas"].clone();
-    let holders: Vec<_> = holders.as_array().unwrap().iter().map(|id| format!("node-{id}")).collect();
+    let holders = cluster.holders(0);
     holders.iter().for_each(|node| cluster.signal(node, Signal::KILL));
     cluster.signal("manager", Signal::KILL);
     fs::remove_file(cluster.path("manager.redb")).unwrap();
@@ -259,4 +278,118 @@ fn records_in_etcd_that_go_back_or_are_damaged_are_rebuilt() {
     cluster.recover("");
     qemu_io(&owner.uri, &["read -P 5 127M 1M"]);
     take_over_and_overwrite(&cluster);
+}
+
+#[test]
+fn a_deleted_volume_that_a_recovery_finds_does_not_get_its_name_back() {
+    let mut cluster = Cluster::start("--nodes 6");
+    cluster.run(&format!("volume create db {SMALL}"));
+    qemu_io(&cluster.attach("db", "").uri, &["write -P 1 0 8k"]);
+    let holders = cluster.holders(0);
+    holders.iter().for_each(|node| cluster.signal(node, Signal::TERM));
+    cluster.run("volume delete db --force --yes");
+    cluster.run(&format!("volume create db {SMALL}"));
+    qemu_io(&cluster.attach("db", "").uri, &["write -P 2 0 8k"]);
+    cluster.lose_metadata();
+    holders.iter().for_each(|node| cluster.restart(node));
+
+    let found = cluster.recover("");
+    qemu_io(&cluster.attach("db", "--force").uri, &["read -P 2 0 8k"]);
+    assert_eq!(found["found"]["renamed_volumes"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn an_attached_volume_whose_nodes_missed_a_recovery_goes_on_working() {
+    let mut cluster = Cluster::start("--nodes 6");
+    cluster.run(&format!("volume create db {SMALL}"));
+    let owner = cluster.attach("db", "");
+    let holders = cluster.holders(0);
+    cluster.lose_metadata();
+    holders.iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    cluster.recover("");
+    holders.iter().for_each(|node| cluster.restart(node));
+    cluster.wait_for_status("the nodes report", |status| status["nodes"]["up"] == 6);
+
+    let holder = NodeId(holders[0].trim_start_matches("node-").parse().unwrap());
+    let (_, orders) = cluster.managers().orders(holder, Tag::default()).unwrap().unwrap();
+    assert!(orders.peers.is_empty() && orders.keep_peers);
+    qemu_io(&owner.uri, &["write -P 1 0 8k", "read -P 1 0 8k"]);
+}
+
+#[test]
+fn a_chunk_that_a_recovery_did_not_find_is_not_blamed_on_other_disks() {
+    let mut cluster = Cluster::start("--nodes 6");
+    cluster.run("volume create db --size 128M --chunk-size 64M");
+    cluster.wait_healthy();
+    let holders = cluster.holders(1);
+    cluster.lose_metadata();
+    holders.iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    cluster.recover("--wait 5s");
+
+    cluster.wait_for_problem("Chunk db/1 is on no node that reported");
+    let status = cluster.json("status");
+    assert!(!status["problems"].to_string().contains("disk") && status["repair"].is_null(), "{status}");
+}
+
+#[test]
+fn old_metadata_calls_every_volume_unknown() {
+    let mut cluster = Cluster::start("");
+    cluster.run(&format!("volume create db {SMALL}"));
+    let backup = cluster.back_up_metadata();
+    cluster.restore_metadata(&backup);
+    cluster.wait_for_problem("the metadata is older");
+    assert_eq!(cluster.json("status")["chunks"]["unknown"], 1);
+    let overview = cluster.managers().overview().unwrap();
+    assert_eq!(overview.volumes[0].volume.health, Health::Unknown);
+}
+
+#[test]
+fn a_node_that_starts_during_a_needless_recovery_leaves_no_mark_behind() {
+    let mut cluster = Cluster::start("");
+    cluster.run(&format!("volume create db {SMALL}"));
+    cluster.wait_healthy();
+    cluster.signal("node-2", Signal::TERM);
+    cluster.signal("manager", Signal::TERM);
+    cluster.restart("node-2");
+    let found = cluster.json(&format!("manager recover --config {}", cluster.path("manager.toml").display()));
+    assert_eq!(found["rebuilt"], false);
+    cluster.signal("node-2", Signal::KILL);
+    cluster.restart("manager");
+    assert_eq!(cluster.managers().take_farewell(NodeId(2)).unwrap(), None);
+}
+
+#[test]
+fn empty_metadata_does_not_tell_a_node_that_it_left_no_mark() {
+    let mut cluster = Cluster::start("");
+    cluster.run(&format!("volume create db {SMALL}"));
+    qemu_io(&cluster.attach("db", "").uri, &["write -P 0x11 0 8k"]);
+    let nodes = ["node-1", "node-2", "node-3"];
+    nodes.iter().for_each(|node| cluster.signal(node, Signal::TERM));
+    cluster.lose_metadata();
+    cluster.restart("manager");
+    assert!(matches!(cluster.managers().take_farewell(NodeId(2)), Err(CallError::Rejected(_))));
+
+    nodes.iter().for_each(|node| cluster.restart(node));
+    cluster.wait_for_problem("the metadata is empty, but node");
+    cluster.recover("");
+    take_over_and_overwrite(&cluster);
+}
+
+#[test]
+fn detach_spares_a_running_owner_that_a_new_manager_has_not_heard_yet() {
+    let mut cluster = Cluster::start("");
+    cluster.run(&format!("volume create db {SMALL}"));
+    let mut owner = cluster.attach("db", "");
+    owner.process.signal(Signal::STOP);
+    cluster.signal("manager", Signal::KILL);
+    cluster.restart("manager");
+    cluster.wait_for_problem("has not reported");
+    let mut detach =
+        harness::Process::spawn(&mut cluster.command("volume detach db"), cluster.path("detach.log"));
+    wait_until("detach has had its first look", || {
+        detach.log().contains("does not report") || !detach.is_running()
+    });
+    owner.process.signal(Signal::CONT);
+    assert!(!detach.wait().success());
+    qemu_io(&owner.uri, &["write -P 1 0 4k"]);
 }

@@ -59,6 +59,8 @@ pub struct Orders {
     pub removals: Vec<(ChunkId, ReplicaId)>,
     /// Every node that shares a group with this one.
     pub peers: Vec<NodeAddress>,
+    /// Whether the node also keeps the peers that it has, because it may hold a volume that the metadata lacks.
+    pub keep_peers: bool,
     /// The operator vouches that the disk was current when it drew this.
     pub trusted: Option<TrustId>,
     /// Whether clients' writes may use the reserve: the part of the capacity that the node otherwise

@@ -25,6 +25,8 @@ const NEARLY_FULL_PERCENT: u64 = 80;
 /// Why a chunk is not ok, the worst first.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Fault {
+    /// The last recovery found no replica of it.
+    NotFound,
     /// A majority's disks were replaced.
     Lost(Vec<NodeId>),
     /// A majority is up, but not a majority that may vote (C9).
@@ -149,6 +151,7 @@ impl<'a> Assessment<'a> {
         let reports = record.members().map(|member| cluster.nodes[&member.replica.node].live(now));
         let fault = match serving {
             None if self.may_serve_unseen(chunk, record) => Some(Fault::Unseen),
+            None if record.is_unknown() => Some(Fault::NotFound),
             None => Some(self.stall(chunk, record)),
             Some(serving) if serving.in_sync < REPLICAS => Some(Fault::OutOfSync),
             Some(_) => reports
@@ -214,7 +217,8 @@ impl Cluster {
 
     fn has_silent_majority(&self, now: Time, record: &ChunkRecord) -> bool {
         let is_silent = |m: &&Member| !self.is_lost(m) && self.nodes[&m.replica.node].is_silent(now);
-        record.members().filter(is_silent).count() >= MAJORITY
+        // The members of a chunk that a recovery did not find are among the nodes that did not report to it.
+        record.is_unknown() || record.members().filter(is_silent).count() >= MAJORITY
     }
 }
 

@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use parvol_types::{ChunkId, ClusterId, NodeId, Time, VolumeId};
 
-pub(crate) use self::gateways::GATEWAY_SILENCE;
+pub use self::gateways::GATEWAY_SILENCE;
 use self::gateways::Gateways;
 pub use self::glance::{Backlog, Glance, VolumeGlance};
 use self::nodes::Node;
@@ -261,7 +261,7 @@ impl Cluster {
             for peer in record.peers_of(member) {
                 *node.peers.entry(peer).or_default() += 1;
             }
-            if record.target.contains(member) {
+            if record.target.contains(member) && !record.is_unknown() {
                 *node.targeted.entry(member.disk).or_default() += 1;
             }
             node.preferred += usize::from(member.replica == record.preferred_leader);
@@ -284,7 +284,7 @@ impl Cluster {
                 let shared = node.peers.remove(&peer).expect("it was linked") - 1;
                 node.peers.extend((shared > 0).then_some((peer, shared)));
             }
-            if record.target.contains(member) {
+            if record.target.contains(member) && !record.is_unknown() {
                 *node.targeted.entry(member.disk).or_default() -= 1;
             }
             node.preferred -= usize::from(member.replica == record.preferred_leader);

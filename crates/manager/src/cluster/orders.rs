@@ -53,6 +53,8 @@ impl Cluster {
             assignments,
             removals,
             peers: self.addresses(node.peers.keys().copied()),
+            keep_peers: self.timelines.recovered_at().is_some()
+                && node.heard.as_ref().is_none_or(|heard| self.holds_unknown_volume(heard)),
             trusted: node.record.trusted,
             reserve_released: node.record.reserve == Reserve::Released,
         })

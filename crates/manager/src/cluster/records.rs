@@ -94,6 +94,8 @@ pub struct VolumeRecord {
     pub(super) owner: Option<Owner>,
     /// Of the request that made it.
     pub(super) token: u64,
+    /// The metadata's revision when it was made. Of two volumes with one name, the later one has it.
+    pub(super) created: u64,
 }
 
 impl VolumeRecord {

@@ -54,6 +54,8 @@ pub struct Findings {
     pub volumes: Vec<String>,
     /// The volumes with a chunk of which no replica was found.
     pub incomplete_volumes: Vec<String>,
+    /// The new names of the volumes whose names a later volume has.
+    pub renamed_volumes: Vec<String>,
 }
 
 /// One replica, with its copy of the records.
@@ -110,16 +112,16 @@ impl Survey {
             silent_nodes: self.silent_nodes(),
             ..Findings::default()
         };
-        // A node that missed a deletion brings back a volume whose name may have been used again. It has
-        // fewer replicas of each chunk than the later volume, which therefore keeps the name.
-        let mut volumes: Vec<_> = volumes.into_iter().collect();
-        volumes.sort_by_key(|(_, chunks)| Reverse(chunks.values().map(Vec::len).max()));
+        // A node that missed a deletion brings back a volume whose name may have been used again.
+        let mut volumes: Vec<_> =
+            volumes.into_iter().map(|(id, chunks)| (id, volume_record(&chunks), chunks)).collect();
+        volumes.sort_by_key(|(_, record, _)| Reverse(record.created));
         let mut names = BTreeSet::new();
-        for (volume, chunks) in volumes {
-            let mut record = volume_record(&chunks);
+        for (volume, mut record, chunks) in volumes {
             if !names.insert(record.name.clone()) {
                 let stem: String = record.name.chars().take(MAX_NAME_BYTES - 21).collect();
                 record.name = format!("{stem}.{volume}");
+                findings.renamed_volumes.push(record.name.clone());
             }
             let records = chunk_records(&record, &chunks, &nodes, is_complete);
             findings.volumes.push(record.name.clone());

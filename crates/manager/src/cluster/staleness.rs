@@ -12,11 +12,11 @@ use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, VolumeId};
 
-use super::nodes::{DOWN_AFTER, WARM_UP};
+use super::nodes::{DOWN_AFTER, Hearing, WARM_UP};
 use super::records::Member;
 use super::timelines::Timeline;
 use super::{Change, ChunkRecord, Cluster, Rejection, Topic, VolumeRecord};
-use crate::api::{Attachment, Health, Status};
+use crate::api::{Attachment, ChunkCounts, Health, Status};
 
 /// What the manager has learnt of whether its metadata is current.
 #[derive(Debug, Default)]
@@ -50,8 +50,7 @@ impl Cluster {
         if let Some(node) = self.staleness.outdated {
             return Err(Rejection::Outdated(node));
         }
-        let is_empty = self.volumes.is_empty() && self.deleted.is_empty();
-        let foreign = self.staleness.foreign.filter(|&(_, at)| is_empty && now - at < DOWN_AFTER);
+        let foreign = self.staleness.foreign.filter(|&(_, at)| self.is_empty() && now - at < DOWN_AFTER);
         foreign.map_or(Ok(()), |(node, _)| Err(Rejection::EmptyMetadata(node)))
     }
 
@@ -84,6 +83,20 @@ impl Cluster {
     pub fn note_foreign(&mut self, now: Time, node: NodeId) {
         let last = self.staleness.foreign.replace((node, now));
         self.stirs += u64::from(last.is_none_or(|(_, at)| now - at >= DOWN_AFTER));
+    }
+
+    /// Fails if a node asks empty metadata for its clean-shutdown mark. The metadata that has the mark may
+    /// only be mislaid, and must forget it before the node runs.
+    pub fn check_knows_of_mark(&mut self, now: Time, id: NodeId) -> Result<(), Rejection> {
+        if self.is_empty() && !self.nodes.contains_key(&id) && self.timelines.recovered_at().is_none() {
+            self.note_foreign(now, id);
+            return Err(Rejection::EmptyMetadata(id));
+        }
+        Ok(())
+    }
+
+    fn is_empty(&self) -> bool {
+        self.volumes.is_empty() && self.deleted.is_empty()
     }
 
     /// Whether a starting node may be answered now when it asks for its clean-shutdown mark.
@@ -195,10 +208,15 @@ impl Cluster {
     /// Puts what is wrong with the metadata first in the status.
     pub(super) fn add_metadata_problem(&self, now: Time, status: &mut Status) {
         let Some(problem) = self.metadata_problem(now) else { return };
-        status.problems.insert(0, problem);
         // Records that are known to be wrong prove neither that I/O is served nor that it is not (C18).
-        let is_wrong = self.check_metadata(now).is_err();
-        status.health = if is_wrong { Health::Unknown } else { status.health.max(Health::Degraded) };
+        if self.check_metadata(now).is_err() {
+            let total = status.chunks.total;
+            status.chunks = ChunkCounts { total, unknown: total, ..ChunkCounts::default() };
+            (status.health, status.problems) = (Health::Unknown, vec![problem]);
+        } else {
+            status.health = status.health.max(Health::Degraded);
+            status.problems.insert(0, problem);
+        }
     }
 
     fn metadata_problem(&self, now: Time) -> Option<String> {
@@ -228,13 +246,18 @@ impl Cluster {
                 self.volumes[&chunk.volume].record.name, chunk.index
             ));
         }
-        let (node, _) = self.nodes.iter().find(|(_, node)| {
-            node.live(now).is_some_and(|heard| heard.replicas.keys().any(|key| self.is_unknown(key.0.volume)))
-        })?;
+        let (node, _) = self
+            .nodes
+            .iter()
+            .find(|(_, node)| node.live(now).is_some_and(|it| self.holds_unknown_volume(it)))?;
         Some(format!(
             "Node {node} holds a volume that the last recovery did not find; stop every manager and run `parvol \
              manager recover` again, then delete the volume if it is not wanted."
         ))
+    }
+
+    pub(super) fn holds_unknown_volume(&self, heard: &Hearing) -> bool {
+        heard.replicas.keys().any(|(chunk, _)| self.is_unknown(chunk.volume))
     }
 
     /// Whether the metadata has no record of the volume, not even of its deletion.

@@ -81,6 +81,7 @@ impl Cluster {
             count => format!("Chunk {first} and {} more are", count - 1),
         };
         match fault {
+            Fault::NotFound => format!("{which} on no node that reported to the last recovery."),
             Fault::Lost(nodes) => format!(
                 "{which} stalled: the disks of {} were replaced, and one of the old disks must come back.",
                 name_nodes(nodes)

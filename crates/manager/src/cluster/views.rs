@@ -47,6 +47,10 @@ impl Cluster {
     fn volume_summary(&self, assessment: &Assessment, id: VolumeId) -> VolumeSummary {
         let record = &self.volumes[&id].record;
         let findings = assessment.findings([id]);
+        let (health, problems) = match self.check_metadata(assessment.now) {
+            Ok(()) => (findings.health(), self.explain(&findings)),
+            Err(rejection) => (Health::Unknown, vec![format!("This manager refuses to act: {rejection}.")]),
+        };
         VolumeSummary {
             name: record.name.clone(),
             id,
@@ -55,8 +59,8 @@ impl Cluster {
             epoch: record.epoch,
             owner: record.owner.as_ref().map(|owner| owner.name.clone()),
             gateway: self.gateway(assessment.now, id).map(|(state, _)| state),
-            health: findings.health(),
-            problems: self.explain(&findings),
+            health,
+            problems,
         }
     }
 

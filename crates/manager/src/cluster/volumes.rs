@@ -35,6 +35,7 @@ impl Cluster {
             epoch: Epoch::default(),
             owner: None,
             token,
+            created: self.revision,
         };
         self.grow(now, self.next_volume_id(), record, 0)
     }

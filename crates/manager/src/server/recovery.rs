@@ -3,15 +3,16 @@
 //! Only the nodes know where the nodes are, so it listens where the manager would, with the manager's
 //! credential, and answers each heartbeat by asking for an inventory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::mem;
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::routing::{delete, post};
 use axum::{Extension, Router, middleware};
 use parvol_tls::Credential;
@@ -26,6 +27,7 @@ use super::tenure::{Denial, lock};
 use super::{door, runtime};
 use crate::api::{Farewell, Heard, Heartbeat, Location};
 use crate::cluster::{Cluster, Findings, Policy, Survey};
+use crate::metadata::schema::SEAT;
 use crate::metadata::state::{Scan, Stored};
 use crate::metadata::{Store, StoreError, Transaction};
 use crate::remote::Managers;
@@ -63,11 +65,15 @@ struct Gathered {
     asked: BTreeMap<NodeId, (Incarnation, u64)>,
     /// When each node's first inventory came.
     arrivals: BTreeMap<NodeId, Instant>,
+    /// The nodes that have asked for their clean-shutdown marks.
+    starting: BTreeSet<NodeId>,
+    /// Those of them whose marks the old metadata no longer has.
+    unmarked: BTreeSet<NodeId>,
 }
 
 type Shared = Arc<Mutex<Gathered>>;
 
-/// A recovery that has heard the nodes and has not yet changed anything.
+/// A recovery that has heard the nodes and has not yet replaced the metadata.
 pub struct Recovery {
     address: String,
     survey: Survey,
@@ -94,13 +100,18 @@ impl Recovery {
             return Err(RecoveryError::ManagerRunning);
         }
         let scan = old.map(Scan::read).transpose()?;
-        let old = scan.zip(holder).and_then(|(scan, (id, _))| {
+        let mut sound = scan.zip(holder).and_then(|(scan, (id, _))| {
             let (stored, changes) = scan.check(id).ok()?;
             let mut cluster = Cluster::new(id, Policy::default(), Time::default());
             cluster.apply(stored.revision(), changes);
-            Some(cluster)
+            Some((stored, cluster))
         });
-        Ok(Self { address, survey: survey(listener, credential, wait)?, old, seat })
+        let forget_marks = |nodes: &[NodeId]| match old.zip(sound.as_mut()) {
+            Some((store, (stored, cluster))) => forget_marks(store, seat, stored, cluster, nodes),
+            None => Ok(()),
+        };
+        let survey = survey(listener, credential, wait, forget_marks)?;
+        Ok(Self { address, survey, old: sound.map(|(_, cluster)| cluster), seat })
     }
 
     /// Whether the stored metadata is sound and has all that the nodes know.
@@ -127,14 +138,36 @@ impl Recovery {
     }
 }
 
-fn survey(listener: TcpListener, credential: Option<Credential>, wait: Duration) -> io::Result<Survey> {
+/// The old metadata stays in use if the recovery is needless or is cut short. So it must forget a node's
+/// clean-shutdown mark before that node runs (C9).
+fn forget_marks(
+    store: &dyn Store,
+    seat: u64,
+    stored: &mut Stored,
+    old: &mut Cluster,
+    nodes: &[NodeId],
+) -> Result<(), RecoveryError> {
+    let mut changes: Vec<_> = nodes.iter().flat_map(|&node| old.take_farewell(node).0).collect();
+    if !changes.is_empty() {
+        changes.extend(old.begin_timeline(random_timeline()));
+        let revision = stored.commit(store, (SEAT.into(), seat), &changes)?;
+        old.apply(revision.ok_or(RecoveryError::ManagerRunning)?, changes);
+    }
+    Ok(())
+}
+
+fn survey(
+    listener: TcpListener,
+    credential: Option<Credential>,
+    wait: Duration,
+    mut forget_marks: impl FnMut(&[NodeId]) -> Result<(), RecoveryError>,
+) -> Result<Survey, RecoveryError> {
     let (gathered, start) = (Shared::default(), Instant::now());
     let on_loopback = listener.local_addr()?.ip().to_canonical().is_loopback() && credential.is_none();
     let router = Router::new()
         .route("/v1/heartbeats", post(heartbeat))
         .route("/v1/inventories", post(inventory))
-        // A node that stopped cleanly asks before it starts. Any mark of its is lost with the metadata.
-        .route("/v1/nodes/{id}/farewell", delete(async || pack(None::<Farewell>)))
+        .route("/v1/nodes/{id}/farewell", delete(take_mark))
         .route_layer(middleware::from_fn(keep_to_roles))
         .fallback(async || Denial::Unavailable("the metadata is being recovered".into()))
         .layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES))
@@ -147,10 +180,23 @@ fn survey(listener: TcpListener, credential: Option<Credential>, wait: Duration)
             && gathered.survey.silent_nodes().is_empty()
     };
     while start.elapsed() < wait && !has_heard_all(&lock(&gathered)) {
+        let starting = mem::take(&mut lock(&gathered).starting);
+        Vec::from_iter(starting.iter().copied()).chunks(BATCH).try_for_each(&mut forget_marks)?;
+        lock(&gathered).unmarked.extend(starting);
         thread::sleep(LOOK_EVERY);
     }
     drop(runtime);
-    Ok(std::mem::take(&mut lock(&gathered).survey))
+    Ok(mem::take(&mut lock(&gathered).survey))
+}
+
+/// A node that stopped cleanly asks before it starts. It gets no mark, since the metadata is in doubt.
+async fn take_mark(State(gathered): State<Shared>, Path(id): Path<NodeId>) -> Answer {
+    let mut gathered = lock(&gathered);
+    if gathered.unmarked.contains(&id) {
+        return pack(None::<Farewell>);
+    }
+    gathered.starting.insert(id);
+    Err(Denial::Unavailable("the metadata is being recovered".into()))
 }
 
 async fn heartbeat(

@@ -158,6 +158,7 @@ impl Cluster {
                 peers: peers.clone(),
                 trusted: None,
                 reserve_released: false,
+                keep_peers: false,
             };
             node.obey(orders).unwrap();
         }

@@ -121,7 +121,7 @@ fn replace_file(path: &Path, write: impl FnOnce(&Embedded) -> Result<Findings>) 
 }
 
 fn describe(found: &Findings) -> String {
-    let Findings { nodes, silent_nodes, volumes, incomplete_volumes } = found;
+    let Findings { nodes, silent_nodes, volumes, incomplete_volumes, renamed_volumes } = found;
     let mut lines =
         vec![format!("Rebuilt the metadata from {} nodes. Volumes found: {}.", nodes.len(), volumes.len())];
     if !silent_nodes.is_empty() {
@@ -134,6 +134,12 @@ fn describe(found: &Findings) -> String {
         lines.push(format!(
             "These volumes have a chunk of which no replica was found, and cannot be attached: {}.",
             list(incomplete_volumes.iter())
+        ));
+    }
+    if !renamed_volumes.is_empty() {
+        lines.push(format!(
+            "These volumes were renamed, because a later volume has their name; they were probably deleted: {}.",
+            list(renamed_volumes.iter())
         ));
     }
     lines.push("Start the managers.".into());

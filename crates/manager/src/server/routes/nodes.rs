@@ -106,6 +106,7 @@ async fn keep_farewell(active: Active, Path(id): Path<NodeId>, body: Bytes) -> A
 #[utoipa::path(delete, path = "/v1/nodes/{id}/farewell", tag = "internal", params(("id" = NodeId, Path)),
     responses((status = OK, content_type = "application/octet-stream")))]
 async fn take_farewell(active: Active, Path(id): Path<NodeId>) -> Answer {
+    active.0.update(|cluster, now| cluster.check_knows_of_mark(now, id))?;
     if !active.0.update(|cluster, now| cluster.may_answer_for_mark(now, id)) {
         return Err(Denial::Unavailable("this manager is still hearing from the nodes".into()));
     }
