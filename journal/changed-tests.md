@@ -113,5 +113,6 @@ These have yet to be judged by someone else.
 | `sim`: `exhaustion.rs`; `model`: `lacks_headroom`, `is_at_a_limit` | added after seeds and walks had stalled | They let the operator act, or a walk end, at the stated limits of C11. These stalls are real. Each use is counted |
 | `sim`: convergence with a lost node; the drain | space is first freed for the lost node's replicas; a drain may end with no ample node left | The first versions demanded a copy for which no node had room |
 | `sim`: progress while writes stall | a cancelled write counts as progress | One seed cancelled a chain of abandoned cross-chunk writes one at a time, about 1.4 s each, for over a minute |
+| `sim`: the limit on trims | also applies to a trim that has timed out and goes on | Seed 5,001,388 stalled at that limit with such a trim |
 | `sim`: what the fixed seeds must reach | a drain with a full replica is not among it | It was listed at first, and 400 seeds do not reach it. `full_followers_do_not_block_a_drain` covers it on real processes |
 | `model`: a change of members while full | is demanded only if two of the target have ample space | A group rightly keeps a voter whose removal would leave one complete replica |

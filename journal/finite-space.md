@@ -66,7 +66,8 @@ simulated operator brings the broken node back, vouches for the disks, or delete
 With these mended, the 515 of seeds 0 to 1,499 that are short of space pass. They reached a limit nine times, and six
 of those cost the volume. With a full majority they made 284 takeovers, 546 restarts and 578,325 scattered trims. In all, 21,613
 stalled writes went through once space was freed. Only two drains met a full replica, because balancing has usually
-moved it by then. These are the seeds that the bugs were found with, so new ones may well find more.
+moved it by then. Of 1,011 new seeds, one failed: a trim that had timed out waited at a stated limit, and the checker
+looked only at trims in flight. The other 1,010 reached a limit 34 times, and 23 of those cost the volume.
 Of 20,000 walks none fails, and 563 end at a limit.
 
 ## Wrong guesses

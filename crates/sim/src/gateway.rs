@@ -38,6 +38,8 @@ pub(crate) struct Gateway {
     /// How many of those are stalled for lack of space, and so do not count towards the workload's depth.
     stalled: usize,
     submitted: u64,
+    /// The trims that have timed out and go on, since the volume was last idle.
+    overdue_trims: Vec<Range>,
 }
 
 struct InFlight {
@@ -64,6 +66,7 @@ impl Gateway {
             script: VecDeque::new(),
             writes: VecDeque::new(),
             submitted: 0,
+            overdue_trims: Vec::new(),
             has_io_timeout: io_timeout.is_some(),
             volume: Volume::attach(layout, epoch, Options { io_timeout })
                 .expect("the manager's layouts are sound"),
@@ -111,7 +114,8 @@ impl Gateway {
     }
 
     pub fn waiting_trims(&self) -> impl Iterator<Item = Range> {
-        self.in_flight.values().filter(|it| !it.is_write && !it.is_read).map(|request| request.range)
+        let trims = self.in_flight.values().filter(|it| !it.is_write && !it.is_read);
+        trims.map(|request| request.range).chain(self.overdue_trims.iter().copied())
     }
 
     /// The first thing that it waits for although it neither is a write to a chunk that `may_stall`,
@@ -221,11 +225,18 @@ impl Gateway {
             State::Attaching | State::Fenced { .. } => {}
         }
         while let Some(completion) = self.volume.poll() {
-            let turn = self.in_flight.remove(&completion.id).expect("a request ends once").turn;
+            let InFlight { turn, range, is_write, is_read } =
+                self.in_flight.remove(&completion.id).expect("a request ends once");
+            if !is_write && !is_read && completion.result == Err(Failure::TimedOut { certain: false }) {
+                self.overdue_trims.push(range);
+            }
             self.stalled = self.stalled.min(self.in_flight.len());
             tracing::trace!(%turn, outcome = outcome(&completion.result), "answered");
             count(outcome(&completion.result), 1);
             history.answer(turn, &completion.result)?;
+        }
+        if self.volume.is_idle() {
+            self.overdue_trims.clear();
         }
         self.process.stepped(now, self.volume.deadline());
         if self.process.is_spinning() { Err(Violation::Spinning(self.describe(now))) } else { Ok(()) }
