@@ -133,7 +133,11 @@ impl Link {
     }
 
     fn store(&self) -> Result<&dyn Store, StoreError> {
-        if self.cut.load(Ordering::SeqCst) { Err(StoreError("cut off".into())) } else { Ok(&*self.store) }
+        if self.cut.load(Ordering::SeqCst) {
+            Err(StoreError::Failed("cut off".into()))
+        } else {
+            Ok(&*self.store)
+        }
     }
 }
 
@@ -149,7 +153,7 @@ impl Store for Link {
     fn commit(&self, transaction: &Transaction) -> Result<Option<u64>, StoreError> {
         let revision = self.store()?.commit(transaction)?;
         if self.loses_an_answer.swap(false, Ordering::SeqCst) {
-            Err(StoreError("lost".into()))
+            Err(StoreError::Failed("lost".into()))
         } else {
             Ok(revision)
         }
@@ -390,7 +394,9 @@ fn no_flipped_bit_in_the_file_changes_what_is_read() {
             std::fs::write(&copy, damaged).unwrap();
             match std::panic::catch_unwind(|| Embedded::open(&copy)) {
                 Ok(Ok(store)) => assert_eq!(store.get("key").unwrap().unwrap().value, [3; 8], "byte {at}"),
-                Ok(Err(error)) => assert!(error.0.contains("parvol manager recover"), "byte {at}: {error}"),
+                Ok(Err(error)) => {
+                    assert!(error.to_string().contains("parvol manager recover"), "byte {at}: {error}")
+                }
                 // The manager leaves that to a child process.
                 Err(_) => {}
             }

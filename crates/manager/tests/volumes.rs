@@ -7,7 +7,7 @@ use std::time::Duration;
 use parvol_manager::api::{Attach, Create, Duty, Health, Owner};
 use parvol_manager::cluster::Rejection;
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, MIB};
-use parvol_types::{Epoch, NodeId, VolumeId};
+use parvol_types::{Epoch, NodeId, TimelineId, VolumeId};
 use world::World;
 
 fn attach(world: &mut World, owner: &str, force: bool) -> Result<Epoch, Rejection> {
@@ -129,4 +129,25 @@ fn a_growth_that_one_node_has_stored_is_not_used_and_pins_the_first_chunk() {
     world.settle();
     assert!(attach(&mut world, "ann", true).is_ok());
     assert_ne!(world.chunks("db")[0].replicas, before);
+}
+
+#[test]
+fn a_size_that_the_nodes_could_still_forget_does_not_confirm_a_volume() {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    world.settle();
+    world.decide(|cluster, now| cluster.resize(now, "db", 20 * GIB)).unwrap();
+    world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(9)))).unwrap();
+    let volume = world.cluster.lookup("db").unwrap();
+
+    for is_saving_orders in [true, false] {
+        for id in (1..=3).map(NodeId) {
+            let mut beat = world.heartbeat(id);
+            beat.report.replicas[0].newest.volume_bytes = 20 * GIB;
+            beat.report.is_saving_orders = is_saving_orders;
+            world.cluster.hear(world.now, beat);
+        }
+        world.decide(|cluster, now| Ok(cluster.repair(now))).unwrap();
+        assert_eq!(world.cluster.check_confirmed(volume).is_err(), is_saving_orders);
+    }
 }

@@ -142,6 +142,7 @@ impl Node {
             disk: self.host.disk,
             trust: self.host.trust,
             version: self.durable_version,
+            is_saving_orders: self.saving.is_some(),
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,
             room_bytes: self.host.space.writable_bytes(&self.host.store),

@@ -39,9 +39,11 @@ fn orders_from_metadata_that_lacks_an_obeyed_decision_are_refused_also_after_a_r
     };
     let mut node = open(1);
     assert_eq!(obey(&mut node, (7, 10), (0, 0)), Ok(()));
+    assert!(node.report().is_saving_orders);
     node.close().unwrap();
 
     let mut node = open(2);
+    assert!(!node.report().is_saving_orders);
     assert_eq!(obey(&mut node, (7, 9), (0, 0)), Err(Disobeyed::Stale));
     // A backup from revision 9, whose manager has since counted far past 10.
     assert_eq!(obey(&mut node, (8, 500), (7, 9)), Err(Disobeyed::Stale));

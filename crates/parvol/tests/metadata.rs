@@ -48,6 +48,11 @@ impl Cluster {
         found
     }
 
+    #[track_caller]
+    fn fail_to_recover(&self) -> String {
+        self.fail(&format!("manager recover --wait 5s --config {}", self.path("manager.toml").display()))
+    }
+
     fn fail_to_attach(&self, arguments: &str) -> String {
         self.fail(&format!("attach {arguments} --socket {}", self.path("unused.sock").display()))
     }
@@ -144,8 +149,8 @@ fn old_metadata_gives_out_no_epoch_and_leaves_the_owner_working() {
     take_over_and_overwrite(&cluster);
 }
 
-#[test]
-fn an_epoch_that_only_the_logs_remember_is_not_repeated() {
+/// The volume `db` is attached while no node hears the manager, whose metadata then goes back.
+fn with_an_owner_that_only_the_logs_remember() -> (Cluster, Attachment) {
     let mut cluster = Cluster::start("");
     cluster.run(&format!("volume create db {SMALL}"));
     cluster.wait_healthy();
@@ -162,10 +167,30 @@ fn an_epoch_that_only_the_logs_remember_is_not_repeated() {
     let backup = fs::read(cluster.path("manager.redb")).unwrap();
     let owner = cluster.attach("db", "");
     qemu_io(&owner.uri, &["write -P 0x11 0 4k", "write -P 0x11 4k 4k"]);
-    drop(owner);
     cluster.restore_metadata(&backup);
     restart_nodes(&mut cluster, elsewhere, "managers = [");
     cluster.wait_for_status("the nodes report", |status| status["nodes"]["up"] == 3);
+    (cluster, owner)
+}
+
+#[test]
+fn an_owner_that_only_the_logs_remember_is_shown_and_can_be_detached() {
+    let (cluster, owner) = with_an_owner_that_only_the_logs_remember();
+    let volume = &cluster.json("volume list")[0];
+    assert!(volume["owner"].is_string() && volume["epoch"]["number"] == 1, "{volume}");
+    cluster.wait_healthy();
+    assert!(cluster.fail("volume detach db").contains("is running"));
+    qemu_io(&owner.uri, &["write -P 0x11 0 4k"]);
+
+    cluster.run("volume detach db --force");
+    assert!(!harness::try_qemu_io(&owner.uri, &["write -P 0x22 0 4k"]));
+    qemu_io(&cluster.attach("db", "").uri, &["read -P 0x11 0 8k"]);
+}
+
+#[test]
+fn an_epoch_that_only_the_logs_remember_is_not_repeated() {
+    let (cluster, owner) = with_an_owner_that_only_the_logs_remember();
+    drop(owner);
     take_over_and_overwrite(&cluster);
     assert_eq!(cluster.json("volume show db")["epoch"]["number"], 2);
 }
@@ -275,6 +300,7 @@ fn records_in_etcd_that_go_back_or_are_damaged_are_rebuilt() {
     put(vec![Op::Put(record.key, record.value)]);
     cluster.restart("manager");
     assert!(cluster.fail("status").contains("parvol manager recover"));
+    assert!(cluster.fail("status --json").contains("parvol manager recover"));
     cluster.recover("");
     qemu_io(&owner.uri, &["read -P 5 127M 1M"]);
     take_over_and_overwrite(&cluster);
@@ -392,4 +418,67 @@ fn detach_spares_a_running_owner_that_a_new_manager_has_not_heard_yet() {
     owner.process.signal(Signal::CONT);
     assert!(!detach.wait().success());
     qemu_io(&owner.uri, &["write -P 1 0 4k"]);
+}
+
+#[test]
+fn a_recovery_names_what_the_old_metadata_has_and_it_did_not_find() {
+    let mut cluster = Cluster::start("--nodes 6");
+    cluster.run(&format!("volume create db {SMALL}"));
+    let holders = cluster.holders(0);
+    let backup = cluster.back_up_metadata();
+    holders.iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    cluster.restore_metadata(&backup);
+    cluster.wait_for_problem("the metadata is older");
+
+    let found = &cluster.recover("--wait 5s")["found"];
+    let silent = found["silent_nodes"].as_array().unwrap().iter().map(|id| format!("node-{id}"));
+    assert_eq!(Vec::from_iter(silent), holders);
+    assert_eq!(found["missing_volumes"], serde_json::json!(["db"]));
+}
+
+#[test]
+fn a_recovery_does_not_replace_the_metadata_of_another_cluster() {
+    let (mut other, cluster) = (Cluster::start(""), Cluster::start(""));
+    other.run(&format!("volume create db {SMALL}"));
+    other.signal("manager", Signal::TERM);
+    cluster.signal("manager", Signal::TERM);
+    fs::rename(other.path("manager.redb"), cluster.path("manager.redb")).unwrap();
+
+    assert!(cluster.fail_to_recover().contains("another cluster"));
+    fs::rename(cluster.path("manager.redb"), other.path("manager.redb")).unwrap();
+    other.restart("manager");
+    other.run("volume show db");
+}
+
+#[test]
+fn a_second_recovery_keeps_the_file_that_the_first_saved() {
+    let mut cluster = Cluster::start("");
+    for damaged in ["first", "second"] {
+        cluster.signal("manager", Signal::TERM);
+        fs::write(cluster.path("manager.redb"), damaged).unwrap();
+        cluster.recover("");
+        cluster.wait_healthy();
+    }
+    let saved = |name| fs::read_to_string(cluster.path(name)).unwrap();
+    assert_eq!(saved("manager.redb.before-recovery"), "first");
+    assert_eq!(saved("manager.redb.before-recovery-2"), "second");
+}
+
+#[test]
+fn a_file_that_cannot_be_opened_is_not_taken_for_a_damaged_one() {
+    let cluster = Cluster::start("");
+    let path = cluster.path("manager.redb");
+    cluster.signal("manager", Signal::TERM);
+    let in_use = metadata::Embedded::open(&path).unwrap();
+    assert!(cluster.fail_to_recover().contains("another process has"));
+    drop(in_use);
+
+    // Unlike a permission, these errors also stop root.
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(cluster.fail_to_recover().contains("cannot open"));
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    assert!(cluster.fail_to_recover().contains("cannot open"));
+    assert!(!cluster.path("manager.redb.before-recovery").exists());
 }

@@ -123,6 +123,8 @@ pub struct NodeReport {
     pub trust: TrustId,
     /// The version of the last orders that it has obeyed and stored durably.
     pub version: MetadataVersion,
+    /// Whether it has obeyed orders of a later version, which a crash would still make it forget.
+    pub is_saving_orders: bool,
     /// The most that its store may grow to.
     pub capacity_bytes: u64,
     /// How much of that cannot be reused.

@@ -114,7 +114,7 @@ impl Cluster {
     /// The state of the volume's owner, if it has one, and for how long it has been silent or its oldest
     /// request has waited.
     pub(super) fn gateway(&self, now: Time, volume: VolumeId) -> Option<(GatewayState, Duration)> {
-        let record = &self.volumes[&volume].record;
+        let record = self.with_reported_owner(volume);
         record.owner.as_ref()?;
         let Some(last) = self.gateways.0.get(&volume).filter(|last| last.epoch == record.epoch) else {
             return Some((GatewayState::Silent, now - self.started));

@@ -60,9 +60,9 @@ impl Cluster {
         let node = |id, node: &Node| {
             (assessment.node_state(id, node), node.live(now).map(|heard| heard.report.clone()))
         };
-        let volumes = self.volumes.iter().map(|(&id, volume)| {
-            let (record, name) = (&volume.record, volume.record.name.clone());
-            let owner = record.owner.as_ref().map(|owner| owner.name.clone());
+        let volumes = self.volumes.keys().map(|&id| {
+            let record = self.with_reported_owner(id);
+            let (name, owner) = (record.name, record.owner.map(|owner| owner.name));
             let gateway = self.gateway(now, id).map(|(state, _)| state);
             (id, VolumeGlance { name, size_bytes: record.size_bytes, epoch: record.epoch, owner, gateway })
         });

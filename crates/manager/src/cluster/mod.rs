@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use parvol_types::{ChunkId, ClusterId, NodeId, Time, VolumeId};
+use parvol_types::{ChunkId, ClusterId, Epoch, NodeId, Time, VolumeId};
 
 pub use self::gateways::GATEWAY_SILENCE;
 use self::gateways::Gateways;
@@ -75,6 +75,8 @@ pub enum Topic {
 struct Volume {
     record: VolumeRecord,
     chunks: Vec<ChunkRecord>,
+    /// The latest epoch that any of its replicas has reported. It is not stored.
+    reported_epoch: Epoch,
 }
 
 /// All that the active manager knows.
@@ -206,7 +208,7 @@ impl Cluster {
         if old.as_ref().is_some_and(|old| old.record.size_bytes < record.size_bytes) {
             self.staleness.unconfirmed.insert(id, self.revision);
         }
-        let chunks = old.map(|volume| volume.chunks).unwrap_or_default();
+        let (chunks, reported_epoch) = old.map(|old| (old.chunks, old.reported_epoch)).unwrap_or_default();
         // Every replica keeps a copy of the record.
         for (index, chunk) in (0..).zip(&chunks) {
             for node in chunk.members().map(|member| member.replica.node) {
@@ -215,7 +217,7 @@ impl Cluster {
                 self.news.insert(Topic::Orders(node));
             }
         }
-        self.volumes.insert(id, Volume { record, chunks });
+        self.volumes.insert(id, Volume { record, chunks, reported_epoch });
         self.news.insert(Topic::Layout(id));
     }
 

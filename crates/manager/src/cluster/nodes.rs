@@ -184,8 +184,9 @@ impl Cluster {
             old.is_none_or(|old| ReplicaReport { data_bytes: new.data_bytes, ..old.clone() } != **new)
         };
         let chunks: Vec<_> = changed.iter().filter(is_news).map(|replica| replica.chunk).collect();
-        heard.replicas.extend(changed.into_iter().map(|each| ((each.chunk, each.replica), each)));
+        heard.replicas.extend(changed.iter().map(|each| ((each.chunk, each.replica), each.clone())));
         node.heard = Some(heard);
+        self.note_epochs(&changed);
         for chunk in chunks {
             self.review(id, chunk);
             stirred = true;

@@ -48,10 +48,12 @@ pub struct Rebuilt {
 pub struct Findings {
     /// The nodes that reported.
     pub nodes: Vec<NodeId>,
-    /// The nodes that others know of and that did not report.
+    /// The nodes that others or the old metadata know of, and that did not report.
     pub silent_nodes: Vec<NodeId>,
     /// Every volume's name.
     pub volumes: Vec<String>,
+    /// The volumes that the old metadata has, and of which no replica was found.
+    pub missing_volumes: Vec<String>,
     /// The volumes with a chunk of which no replica was found.
     pub incomplete_volumes: Vec<String>,
     /// The new names of the volumes whose names a later volume has.
@@ -74,10 +76,21 @@ impl Survey {
         self.0.insert(inventory.report.node, (location, inventory));
     }
 
-    /// The nodes that share a group with one that has reported, and have not reported themselves.
-    pub fn silent_nodes(&self) -> Vec<NodeId> {
+    /// The nodes that have not reported, although they share a group with one that has, or are in the
+    /// `old` metadata of the same cluster.
+    pub fn silent_nodes(&self, old: Option<&Cluster>) -> Vec<NodeId> {
         let peers = self.members().flat_map(|(_, inventory)| &inventory.peers).map(|peer| peer.node);
-        peers.filter(|node| !self.0.contains_key(node)).collect::<BTreeSet<_>>().into_iter().collect()
+        let old = old.filter(|old| self.cluster() == Some(old.id));
+        let recorded = old.iter().flat_map(|old| &old.nodes).filter(|(_, node)| !node.is_removed());
+        let known: BTreeSet<_> = peers.chain(recorded.map(|(&id, _)| id)).collect();
+        known.into_iter().filter(|node| !self.0.contains_key(node)).collect()
+    }
+
+    /// A node that the metadata would be rebuilt from, if `old` is that of another cluster and has ever
+    /// had a volume. Without one it is what a manager makes when the real metadata is lost.
+    pub fn foreign_node(&self, old: &Cluster) -> Option<NodeId> {
+        let (_, Inventory { report, .. }) = self.members().next()?;
+        (report.cluster != Some(old.id) && !old.is_empty()).then_some(report.node)
     }
 
     /// Whether this metadata already has all that the nodes know.
@@ -92,11 +105,12 @@ impl Survey {
 
     /// Gives `None` if no node belongs to a cluster. `timeline` must be random.
     ///
-    /// Of the `old` metadata only deletions are used, which are never undone. With `is_complete` the
+    /// Of the `old` metadata only deletions are kept, which are never undone. With `is_complete` the
     /// operator says that no other node has data, so replicas that were not found are made again, empty.
     pub fn rebuild(&self, timeline: TimelineId, old: Option<&Cluster>, is_complete: bool) -> Option<Rebuilt> {
         let cluster = self.cluster()?;
-        let deleted = old.filter(|old| old.id == cluster).map(|old| old.deleted.clone()).unwrap_or_default();
+        let old = old.filter(|old| old.id == cluster);
+        let deleted = old.map(|old| old.deleted.clone()).unwrap_or_default();
         let mut volumes = self.volumes();
         volumes.retain(|id, _| !deleted.contains(id));
         let nodes = self.nodes(&volumes);
@@ -107,9 +121,11 @@ impl Survey {
             vec![Change::Timeline(Timeline { id: timeline, first_revision: revision, is_recovery: true })];
         changes.extend(deleted.into_iter().map(Change::Deleted));
         changes.extend(nodes.iter().map(|(&id, record)| Change::Node(id, record.clone())));
+        let missing = old.iter().flat_map(|old| &old.names).filter(|(_, id)| !volumes.contains_key(id));
         let mut findings = Findings {
             nodes: self.members().map(|(_, inventory)| inventory.report.node).collect(),
-            silent_nodes: self.silent_nodes(),
+            silent_nodes: self.silent_nodes(old),
+            missing_volumes: missing.map(|(name, _)| name.clone()).collect(),
             ..Findings::default()
         };
         // A node that missed a deletion brings back a volume whose name may have been used again.

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_types::control::{NodeReport, ReplicaReport};
-use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
+use parvol_types::limits::{MAX_COUNTER, REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, VolumeId};
 
 use super::nodes::{DOWN_AFTER, Hearing, WARM_UP};
@@ -95,7 +95,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.volumes.is_empty() && self.deleted.is_empty()
     }
 
@@ -134,12 +134,17 @@ impl Cluster {
     /// The volume's record, with a later owner if a replica reports one. That does not show the metadata to
     /// be outdated, because without TLS any client can invent an epoch.
     pub(super) fn with_reported_owner(&self, volume: VolumeId) -> VolumeRecord {
-        let reports = self.chunks_of(volume).flat_map(|(chunk, record)| {
-            record.members().filter_map(move |member| {
-                self.nodes[&member.replica.node].heard.as_ref()?.replicas.get(&(chunk, member.replica))
-            })
-        });
-        self.volumes[&volume].record.clone().with_epochs(reports.map(|report| report.newest.epoch))
+        let volume = &self.volumes[&volume];
+        volume.record.clone().with_epochs([volume.reported_epoch].into_iter())
+    }
+
+    /// Remembers the epochs that replicas report, for [`Self::with_reported_owner`].
+    pub(super) fn note_epochs(&mut self, replicas: &[ReplicaReport]) {
+        for replica in replicas.iter().filter(|replica| replica.newest.epoch.number <= MAX_COUNTER) {
+            if let Some(volume) = self.volumes.get_mut(&replica.chunk.volume) {
+                volume.reported_epoch = volume.reported_epoch.max(replica.newest.epoch);
+            }
+        }
     }
 
     /// Confirms the volumes that are ready for it. Nearly always none is waiting.
@@ -149,12 +154,11 @@ impl Cluster {
             if heard.report.version.timeline == self.timelines.current() {
                 return heard.report.version.revision >= revision;
             }
-            // It may wait seconds for orders from a manager that has gone, so what that one told it counts.
+            // It may wait seconds for orders from a manager that has gone, so what that one told it counts,
+            // once the version of those orders is durable.
             let size_bytes = self.volumes[&chunk.volume].record.size_bytes;
-            heard
-                .replicas
-                .get(&(chunk, member.replica))
-                .is_some_and(|it| it.newest.volume_bytes == size_bytes)
+            let replica = heard.replicas.get(&(chunk, member.replica));
+            !heard.report.is_saving_orders && replica.is_some_and(|it| it.newest.volume_bytes == size_bytes)
         };
         let is_confirmed = |&(volume, &revision): &(&VolumeId, &u64)| {
             let (chunk, record) = (ChunkId { volume: *volume, index: 0 }, &self.volumes[volume].chunks[0]);

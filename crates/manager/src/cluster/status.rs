@@ -116,7 +116,7 @@ impl Cluster {
     }
 
     fn explain_gateway(&self, volume: VolumeId, state: GatewayState, time: Duration) -> String {
-        let record = &self.volumes[&volume].record;
+        let record = self.with_reported_owner(volume);
         let (name, owner) = (&record.name, record.owner.as_ref().map_or("", |owner| &owner.name));
         let time = roughly(time);
         match state {

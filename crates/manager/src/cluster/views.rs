@@ -45,7 +45,7 @@ impl Cluster {
     }
 
     fn volume_summary(&self, assessment: &Assessment, id: VolumeId) -> VolumeSummary {
-        let record = &self.volumes[&id].record;
+        let record = self.with_reported_owner(id);
         let findings = assessment.findings([id]);
         let (health, problems) = match self.check_metadata(assessment.now) {
             Ok(()) => (findings.health(), self.explain(&findings)),

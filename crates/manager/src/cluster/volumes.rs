@@ -100,13 +100,15 @@ impl Cluster {
 
     /// The epoch of the volume's latest owner.
     pub fn latest_epoch(&self, id: VolumeId) -> Option<Epoch> {
-        self.volumes.get(&id).map(|volume| volume.record.epoch)
+        self.volumes.get(&id).map(|volume| volume.record.epoch.max(volume.reported_epoch))
     }
 
     /// Lets the next `attach` go ahead without force, if this epoch is still the latest.
     pub fn release(&self, id: VolumeId, epoch: Epoch) -> Vec<Change> {
-        let record = self.volumes.get(&id).map(|volume| &volume.record).filter(|r| r.epoch == epoch);
-        record.map(|r| Change::Volume(id, VolumeRecord { owner: None, ..r.clone() })).into_iter().collect()
+        if self.latest_epoch(id) != Some(epoch) {
+            return Vec::new();
+        }
+        vec![Change::Volume(id, VolumeRecord { owner: None, ..self.with_reported_owner(id) })]
     }
 
     fn grow(

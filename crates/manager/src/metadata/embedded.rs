@@ -29,11 +29,12 @@ impl Embedded {
         };
         open().map_err(|error| match error {
             redb::Error::DatabaseAlreadyOpen => {
-                StoreError(format!("another process has {} open", path.display()))
+                StoreError::Failed(format!("another process has {} open", path.display()))
             }
             redb::Error::Io(error) if !matches!(error.kind(), InvalidData | UnexpectedEof) => {
-                StoreError(format!("cannot open {}: {error}", path.display()))
+                StoreError::Failed(format!("cannot open {}: {error}", path.display()))
             }
+            redb::Error::PreviousIo => StoreError::Failed(format!("cannot open {}: {error}", path.display())),
             error => StoreError::damaged(format_args!("{}: {error}", path.display())),
         })
     }
@@ -81,7 +82,7 @@ impl Embedded {
 
 impl From<redb::Error> for StoreError {
     fn from(error: redb::Error) -> Self {
-        Self(format!("the metadata file failed: {error}"))
+        Self::Failed(format!("the metadata file failed: {error}"))
     }
 }
 

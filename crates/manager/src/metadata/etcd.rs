@@ -62,7 +62,7 @@ impl Etcd {
         };
         attempt().map_err(|error| {
             self.current.store(turn + 1, Ordering::Relaxed);
-            StoreError(format!("etcd at {endpoint} failed: {error}"))
+            StoreError::Failed(format!("etcd at {endpoint} failed: {error}"))
         })
     }
 
@@ -95,7 +95,7 @@ impl Etcd {
 }
 
 fn garbled() -> StoreError {
-    StoreError("etcd's answer is garbled".into())
+    StoreError::Failed("etcd's answer is garbled".into())
 }
 
 impl Store for Etcd {

@@ -12,13 +12,19 @@ pub use self::etcd::Etcd;
 
 /// The store could not be used. If a transaction was under way, it may or may not take effect.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct StoreError(pub String);
+pub enum StoreError {
+    /// It could not be opened, reached, read or written. What it holds may be sound.
+    #[error("{0}")]
+    Failed(String),
+    /// It was read, and what it holds cannot be used.
+    #[error("the metadata is damaged ({0}); stop every manager and run `parvol manager recover`")]
+    Damaged(String),
+}
 
 impl StoreError {
     /// The metadata cannot be used, for this reason.
     pub fn damaged(what: impl std::fmt::Display) -> Self {
-        Self(format!("the metadata is damaged ({what}); stop every manager and run `parvol manager recover`"))
+        Self::Damaged(what.to_string())
     }
 }
 
@@ -61,7 +67,7 @@ impl Transaction {
         if self.ops.len() > TRANSACTION_OPS + 1
             || self.ops.iter().map(size).sum::<usize>() > TRANSACTION_BYTES
         {
-            return Err(StoreError("the change is too large for one metadata transaction".into()));
+            return Err(StoreError::Failed("the change is too large for one metadata transaction".into()));
         }
         Ok(())
     }

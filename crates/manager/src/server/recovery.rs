@@ -50,6 +50,12 @@ pub enum RecoveryError {
     /// Another manager uses the store.
     #[error("another manager is running; stop every manager, and run this again")]
     ManagerRunning,
+    /// The metadata is sound, and is not that of the nodes.
+    #[error(
+        "node {0} belongs to another cluster than the metadata, which is sound, so nothing was changed; correct \
+         that node's `managers`, or give this manager another `metadata` or `etcd_prefix`"
+    )]
+    OtherCluster(NodeId),
     /// There was nothing to rebuild it from.
     #[error(
         "no node of any cluster reported, so nothing was changed; start the nodes, and check that their \
@@ -83,8 +89,8 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Listens until every node that another knows of has reported, or for `wait`. `old` is the store, if
-    /// it opens.
+    /// Listens until every node that another or the old metadata knows of has reported, or for `wait`.
+    /// `old` is the store, unless it is missing or too damaged to open.
     pub fn gather(
         listener: TcpListener,
         address: String,
@@ -104,14 +110,14 @@ impl Recovery {
             let (stored, changes) = scan.check(id).ok()?;
             let mut cluster = Cluster::new(id, Policy::default(), Time::default());
             cluster.apply(stored.revision(), changes);
-            Some((stored, cluster))
+            Some(OldMetadata { store: old?, seat, stored, cluster })
         });
-        let forget_marks = |nodes: &[NodeId]| match old.zip(sound.as_mut()) {
-            Some((store, (stored, cluster))) => forget_marks(store, seat, stored, cluster, nodes),
-            None => Ok(()),
-        };
-        let survey = survey(listener, credential, wait, forget_marks)?;
-        Ok(Self { address, survey, old: sound.map(|(_, cluster)| cluster), seat })
+        let survey = survey(listener, credential, wait, sound.as_mut())?;
+        let old = sound.map(|sound| sound.cluster);
+        match old.as_ref().and_then(|old| survey.foreign_node(old)) {
+            Some(node) => Err(RecoveryError::OtherCluster(node)),
+            None => Ok(Self { address, survey, old, seat }),
+        }
     }
 
     /// Whether the stored metadata is sound and has all that the nodes know.
@@ -138,29 +144,33 @@ impl Recovery {
     }
 }
 
-/// The old metadata stays in use if the recovery is needless or is cut short. So it must forget a node's
-/// clean-shutdown mark before that node runs (C9).
-fn forget_marks(
-    store: &dyn Store,
+/// Stored metadata that is sound, though it may be out of date.
+struct OldMetadata<'a> {
+    store: &'a dyn Store,
     seat: u64,
-    stored: &mut Stored,
-    old: &mut Cluster,
-    nodes: &[NodeId],
-) -> Result<(), RecoveryError> {
-    let mut changes: Vec<_> = nodes.iter().flat_map(|&node| old.take_farewell(node).0).collect();
-    if !changes.is_empty() {
-        changes.extend(old.begin_timeline(random_timeline()));
-        let revision = stored.commit(store, (SEAT.into(), seat), &changes)?;
-        old.apply(revision.ok_or(RecoveryError::ManagerRunning)?, changes);
+    stored: Stored,
+    cluster: Cluster,
+}
+
+impl OldMetadata<'_> {
+    /// It stays in use if the recovery is needless or is cut short. So it must forget a node's
+    /// clean-shutdown mark before that node runs (C9).
+    fn forget_marks(&mut self, nodes: &[NodeId]) -> Result<(), RecoveryError> {
+        let mut changes: Vec<_> = nodes.iter().flat_map(|&node| self.cluster.take_farewell(node).0).collect();
+        if !changes.is_empty() {
+            changes.extend(self.cluster.begin_timeline(random_timeline()));
+            let revision = self.stored.commit(self.store, (SEAT.into(), self.seat), &changes)?;
+            self.cluster.apply(revision.ok_or(RecoveryError::ManagerRunning)?, changes);
+        }
+        Ok(())
     }
-    Ok(())
 }
 
 fn survey(
     listener: TcpListener,
     credential: Option<Credential>,
     wait: Duration,
-    mut forget_marks: impl FnMut(&[NodeId]) -> Result<(), RecoveryError>,
+    mut old: Option<&mut OldMetadata>,
 ) -> Result<Survey, RecoveryError> {
     let (gathered, start) = (Shared::default(), Instant::now());
     let on_loopback = listener.local_addr()?.ip().to_canonical().is_loopback() && credential.is_none();
@@ -175,13 +185,17 @@ fn survey(
         .with_state(gathered.clone());
     let (runtime, listener) = runtime(listener)?;
     runtime.spawn(door::serve(listener, router, credential, Arc::default()));
-    let has_heard_all = |gathered: &Gathered| {
+    let has_heard_all = |gathered: &Gathered, old: Option<&OldMetadata>| {
         gathered.arrivals.values().max().is_some_and(|last| last.elapsed() >= QUIET)
-            && gathered.survey.silent_nodes().is_empty()
+            && gathered.survey.silent_nodes(old.map(|old| &old.cluster)).is_empty()
     };
-    while start.elapsed() < wait && !has_heard_all(&lock(&gathered)) {
+    while start.elapsed() < wait && !has_heard_all(&lock(&gathered), old.as_deref()) {
         let starting = mem::take(&mut lock(&gathered).starting);
-        Vec::from_iter(starting.iter().copied()).chunks(BATCH).try_for_each(&mut forget_marks)?;
+        if let Some(old) = &mut old {
+            Vec::from_iter(starting.iter().copied())
+                .chunks(BATCH)
+                .try_for_each(|nodes| old.forget_marks(nodes))?;
+        }
         lock(&gathered).unmarked.extend(starting);
         thread::sleep(LOOK_EVERY);
     }

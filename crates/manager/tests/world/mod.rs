@@ -102,6 +102,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         full: false,
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
+        is_saving_orders: false,
         counters: NodeCounters::default(),
         meters: Default::default(),
     };

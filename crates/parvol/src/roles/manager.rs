@@ -4,6 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::TcpListener;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -14,12 +15,18 @@ use parvol_manager::metadata::{Embedded, Etcd, Store, StoreError};
 use parvol_manager::server::{Recovery, Server};
 use parvol_tls::{Credential, Grant, Role};
 use serde_json::json;
+use signal_hook::consts::SIGABRT;
 
 use crate::cli::{Global, Recover};
 use crate::config::{self, ManagerConfig};
 use crate::output::{list, report};
 use crate::process::{self, PidFile};
 use crate::security;
+
+/// How a Rust program ends after a panic, unless it aborts.
+const PANIC_EXIT_CODE: i32 = 101;
+/// Bounds the search for a name under which to keep the old file.
+const SAVED_FILES: u32 = 10_000;
 
 /// Where the metadata is kept.
 enum Place {
@@ -78,7 +85,7 @@ pub fn recover(global: &Global, options: &Recover) -> Result<()> {
     let recovery = match &place {
         Place::Etcd(etcd) => Recovery::gather(listener, address, credential, Some(etcd), options.wait)?,
         Place::File(path) => {
-            let old = path.exists().then(|| open_file(path).ok()).flatten();
+            let old = open_unless_damaged(path)?;
             Recovery::gather(listener, address, credential, old.as_ref().map(|old| old as _), options.wait)?
         }
     };
@@ -86,48 +93,92 @@ pub fn recover(global: &Global, options: &Recover) -> Result<()> {
         let sentence = "The metadata has all that the nodes know, and was left as it is.";
         return report(global.json, &json!({ "rebuilt": false }), |_| sentence.into());
     }
-    let findings = match &place {
-        Place::Etcd(etcd) => recovery.write(etcd, options.no_other_nodes)?,
+    let (findings, saved) = match &place {
+        Place::Etcd(etcd) => (recovery.write(etcd, options.no_other_nodes)?, None),
         Place::File(path) => replace_file(path, |new| Ok(recovery.write(new, options.no_other_nodes)?))?,
     };
-    report(global.json, &json!({ "rebuilt": true, "found": findings }), |_| describe(&findings))
+    let saved = saved.map(|path| path.display().to_string());
+    let outcome = json!({ "rebuilt": true, "found": findings, "old_file": saved });
+    report(global.json, &outcome, |_| describe(&findings, saved.as_deref()))
 }
 
 /// redb reads a few pages before it verifies them, and can panic if they are damaged. So a child process
 /// opens the file first.
-fn open_file(path: &Path) -> Result<Embedded> {
+fn open_file(path: &Path) -> Result<Embedded, StoreError> {
+    let failed = |why: String| StoreError::Failed(format!("cannot check {}: {why}", path.display()));
     let child = Command::new("/proc/self/exe").args(["manager", "open-file", "--"]).arg(path).output();
-    match child.context("cannot start a child process")?.status.code() {
-        Some(0 | 1) => Ok(Embedded::open(path)?),
-        _ => Err(StoreError::damaged(format_args!("{} cannot be read", path.display())).into()),
+    let status = child.map_err(|error| failed(error.to_string()))?.status;
+    if status.code() == Some(PANIC_EXIT_CODE) || status.signal() == Some(SIGABRT) {
+        return Err(StoreError::damaged(format_args!("{} cannot be read", path.display())));
+    }
+    match status.code() {
+        Some(0 | 1) => Embedded::open(path),
+        _ => Err(failed(format!("the child process ended with {status}"))),
     }
 }
 
-/// Writes a new file, and keeps the old one beside it.
-fn replace_file(path: &Path, write: impl FnOnce(&Embedded) -> Result<Findings>) -> Result<Findings> {
-    let beside = |suffix| PathBuf::from(OsString::from_iter([path.as_os_str(), OsStr::new(suffix)]));
-    let if_present = |result: std::io::Result<()>| match result {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        result => result.with_context(|| format!("cannot replace {}", path.display())),
-    };
-    let new = beside(".new");
-    if_present(fs::remove_file(&new))?;
-    let written = write(&Embedded::open(&new)?);
-    let findings = written.inspect_err(|_| _ = fs::remove_file(&new))?;
-    if_present(fs::rename(path, beside(".before-recovery")))?;
-    fs::rename(&new, path)?;
-    File::open(path.canonicalize()?.parent().expect("a file is in a directory"))?.sync_all()?;
-    Ok(findings)
+/// Gives `None` if the file is missing or damaged. After any other error it may be sound, and a recovery
+/// without it would lose the deletions and could replace another cluster's metadata.
+fn open_unless_damaged(path: &Path) -> Result<Option<Embedded>> {
+    if is_absent(path) {
+        return Ok(None);
+    }
+    match open_file(path) {
+        Ok(old) => Ok(Some(old)),
+        Err(StoreError::Damaged(_)) => Ok(None),
+        Err(StoreError::Failed(error)) => {
+            bail!("{error}; correct that, or move the file away if it can never be read, and run this again")
+        }
+    }
 }
 
-fn describe(found: &Findings) -> String {
-    let Findings { nodes, silent_nodes, volumes, incomplete_volumes, renamed_volumes } = found;
+fn is_absent(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+}
+
+/// Writes a new file. Keeps the old one beside it under a name that is not in use, and gives that name.
+fn replace_file(
+    path: &Path,
+    write: impl FnOnce(&Embedded) -> Result<Findings>,
+) -> Result<(Findings, Option<PathBuf>)> {
+    let beside = |suffix: &str| PathBuf::from(OsString::from_iter([path.as_os_str(), OsStr::new(suffix)]));
+    let cannot = || format!("cannot replace {}", path.display());
+    let new = beside(".new");
+    if !is_absent(&new) {
+        fs::remove_file(&new).with_context(cannot)?;
+    }
+    let written = write(&Embedded::open(&new)?);
+    let findings = written.inspect_err(|_| _ = fs::remove_file(&new))?;
+    let mut saved = None;
+    if !is_absent(path) {
+        let mut names = (1..SAVED_FILES).map(|number| match number {
+            1 => beside(".before-recovery"),
+            _ => beside(&format!(".before-recovery-{number}")),
+        });
+        let name = names.find(|name| is_absent(name)).context("no name is free for the old file");
+        fs::rename(path, saved.insert(name.with_context(cannot)?)).with_context(cannot)?;
+    }
+    fs::rename(&new, path).with_context(cannot)?;
+    File::open(path.canonicalize()?.parent().expect("a file is in a directory"))?.sync_all()?;
+    Ok((findings, saved))
+}
+
+fn describe(found: &Findings, old_file: Option<&str>) -> String {
+    let Findings { nodes, silent_nodes, volumes, missing_volumes, incomplete_volumes, renamed_volumes } =
+        found;
     let mut lines =
         vec![format!("Rebuilt the metadata from {} nodes. Volumes found: {}.", nodes.len(), volumes.len())];
     if !silent_nodes.is_empty() {
         lines.push(format!(
             "These nodes did not report: {}. If one returns with something newer, `parvol status` says so.",
             list(silent_nodes.iter())
+        ));
+    }
+    if !missing_volumes.is_empty() {
+        lines.push(format!(
+            "The old metadata had these volumes, of which no replica was found: {}. Unless they have been \
+             deleted, start their nodes and run this again.",
+            list(missing_volumes.iter())
         ));
     }
     if !incomplete_volumes.is_empty() {
@@ -142,6 +193,7 @@ fn describe(found: &Findings) -> String {
             list(renamed_volumes.iter())
         ));
     }
+    lines.extend(old_file.map(|path| format!("The old file is kept as {path}.")));
     lines.push("Start the managers.".into());
     lines.join("\n")
 }

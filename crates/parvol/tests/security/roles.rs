@@ -137,6 +137,7 @@ fn only_a_node_speaks_as_that_node() {
         full: false,
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
+        is_saving_orders: false,
         counters: Default::default(),
         meters: Default::default(),
     };

@@ -133,6 +133,7 @@ fn first_beat(id: u32) -> Heartbeat {
         full: false,
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
+        is_saving_orders: false,
         counters: Default::default(),
         meters: Default::default(),
     };
