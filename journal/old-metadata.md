@@ -51,6 +51,18 @@ An independent review on real processes then found four more, each now a test in
 - **A volume whose nodes had missed a recovery stalled**, because their orders listed no peers. They now keep the peers that they have.
 - **A chunk that was not found was reported as three replaced disks**, and old metadata still gave each volume a health in the metrics.
 
+The same review found these, which are now tests too:
+
+- **A recovery destroyed more than it had to.** It took any error in opening the file for damage, overwrote the file that the last
+  recovery had kept, and replaced sound metadata if only another cluster's nodes called. It also said nothing of a volume whose nodes were all down.
+- **An owner that only the logs remembered blocked an attach, but was not listed and could not be detached.** The manager now keeps the
+  latest reported epoch of each volume in memory, and every view uses it. Looking through the reports each time would walk every replica.
+
+Following up a doubt about confirmation found two more. A new manager counted a size that a node had in memory only. And a node could
+report the version of a growth before the size was durable, when a write to another chunk fell between the two saves. After a crash in
+that moment and a loss of metadata, a volume could have come back smaller than a gateway had seen it. A node now says whether it is
+still saving orders, and reports the version of a growth only when the size is durable.
+
 ## Evidence that the checks can fail
 A quarter of the simulator's seeds follow each storm with metadata that is restored, falls back a commit or is lost, while some nodes
 cannot reach the manager. With one defence switched off, in seeds 0 to 299 of short plans:
@@ -71,4 +83,7 @@ the search `old-metadata` finds a stale read and a fenced owner that is let read
   are silent, so it needs the operator's `--no-other-nodes`.
 - The argument for confirmation assumes that the two majorities are of the same three nodes, or that a change between them shows in a
   log. A backup taken in the middle of a move of chunk 0, whose new node was silent, is outside it. No seed has found that.
+- A clean-shutdown mark outlives a node's start under old metadata, if the present metadata is put back and that run never reports to it.
+  An outdated manager could refuse to answer, but it may not yet know that it is outdated, and nodes could then not restart under it.
+  No rule in the manager is enough: an image and a backup from the same stop look exactly like an honest restart. [format.md](../docs/format.md) states the limit.
 - A recovery has not been measured on hundreds of nodes.

@@ -58,6 +58,8 @@ pub struct Node {
     /// The last `saved.version` that is known to be durable, and the save of a later one.
     pub(crate) durable_version: MetadataVersion,
     pub(crate) saving: Option<Ticket>,
+    /// Whether orders since the last step have given a replica a greater volume size.
+    pub(crate) has_grown: bool,
     pub(crate) report_version: u64,
     /// Replicas that the node has been told to hold, and has no room to make yet.
     pub(crate) deferred: BTreeMap<ChunkId, Assignment>,
@@ -115,6 +117,7 @@ impl Node {
             replicas: Replicas::default(),
             durable_version: saved.as_ref().map(|saved| saved.version).unwrap_or_default(),
             saving: None,
+            has_grown: false,
             saved,
             report_version: 0,
             deferred: BTreeMap::new(),
@@ -193,6 +196,11 @@ impl Node {
         }
         self.scrub.advance(turn.host, &self.replicas);
         let worked = self.replicas.advance(turn);
+        // A manager takes a reported version to mean that the size is durable too, since a recovery reads
+        // it from the replicas. They have saved it only now, so the report waits for a later save.
+        if let Some(saved) = self.saved.as_ref().filter(|_| std::mem::take(&mut self.has_grown)) {
+            self.saving = Some(turn.host.store.save_node(saved::encode(saved), true));
+        }
 
         // The longer way starts first. For a read that is the disk, and for a write a follower's copy.
         turn.host.store.disk_mut().hurry();

@@ -112,6 +112,7 @@ impl Node {
         let Some(replica) = self.replicas.get(chunk).filter(|replica| replica.id() == id) else { return };
         let (is_steered, is_stored) =
             (replica.is_steered(&target, preferred_leader), *replica.metadata() == metadata);
+        self.has_grown |= replica.metadata().volume_bytes < metadata.volume_bytes;
         if !is_steered {
             self.replicas.touch(chunk).expect("it was just seen").steer(target, preferred_leader);
         }

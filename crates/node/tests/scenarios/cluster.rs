@@ -128,6 +128,12 @@ impl Cluster {
         (machine.member.serial, machine.trust) = (2 + self.generation as u32, None);
     }
 
+    /// Tells the nodes, in a new version of the metadata, that the volume has one more chunk.
+    pub fn grow(&mut self) {
+        (self.chunks, self.generation) = (self.chunks + 1, self.generation + 1);
+        self.give_orders();
+    }
+
     fn give_orders(&mut self) {
         let peers = layout(&self.machines, 0).nodes;
         let target = Target {

@@ -257,3 +257,22 @@ fn damage_is_mended_by_a_read_and_by_the_scrub() {
     cluster.run_until(|cluster| cluster.counters(2).damage_mended == 1);
     cluster.check();
 }
+
+#[test]
+fn a_node_that_reports_the_version_of_a_growth_has_stored_the_size() {
+    let mut cluster = Cluster::start(2, |_| {});
+    cluster.write(first_page_of_each(2));
+    cluster.settle();
+    // In one step it then saves the version, appends a write to chunk 1, and saves chunk 0.
+    cluster.machines[1].is_paused = true;
+    cluster.submit(Request::Write { offset: MIN_CHUNK_BYTES, data: vec![1; PAGE as usize].into() });
+    cluster.run_within(SECOND / 100, |_| false);
+    cluster.grow();
+    cluster.machines[1].is_paused = false;
+    cluster.run_until(|cluster| cluster.report(1).version.revision == 1);
+
+    cluster.machines[1].drive.lose_power();
+    cluster.kill(1);
+    cluster.boot(1);
+    assert_eq!(cluster.report(1).replicas[0].newest.volume_bytes, 3 * MIN_CHUNK_BYTES);
+}
