@@ -104,7 +104,10 @@ recognise: the absent voter had been wiped while its node held the replacement, 
 room to keep it. It now recognises both, under the same conditions on spare room as before.
 
 ## Changed with finite space
-These have yet to be judged by someone else.
+An independent review judged these as strict as before or justified, but for the conditions under which a stall is excused: those
+covered more than the guarantees stated. The simulator's condition for trims now requires that no majority can store them, and the
+guarantees state the other cases. The simulator still does not tie an excuse to the request that stalled. The review also noted that
+the audit frees space and waits again, as often as it takes, while the manager moves replicas to nodes that have no room for them.
 
 | Test | The change | Why |
 |---|---|---|

@@ -44,7 +44,7 @@ majority that holds the whole log, so the chunk could not even be read, although
 | **One saved slot: "my blocks may lack what came after this"** | Chosen. The replica's blocks are then unusable as a whole until a copy finishes. |
 
 The danger is that the last complete replica that is up is destroyed while the other is behind the incomplete one's log. Three rules
-answer it: an incomplete replica releases nothing, it never counts for a new write, and a follower that holds every write is never
+answer it: an incomplete replica releases nothing that another voter lacks, it never counts for a new write, and a follower that holds every write is never
 made incomplete. One case is left: the absent replica crashed with a hole that only the other two had filled, the full one was within a
 window of it, and the leader's disk is then destroyed.
 
@@ -65,6 +65,24 @@ It found no wrong answer, and nine faults in the first version, eight of them wi
 
 Two of its tests still stall, and now assert that: one write that is larger than the full follower's spare room, and more trims than an
 incomplete replica has room to keep. Ending the first would mean answering for a write that only one disk is known to hold.
+
+## What a second review found
+It found no wrong answer in 3,260 runs of concurrent writes and trims with kills, power losses, wiped disks and damage. It found
+six more ways to stall, which `node/tests/scenarios/full_follower.rs` now covers.
+
+| Finding | Change |
+|---|---|
+| Each chunk kept its writes in flight within the full follower's spare room, and eight chunks together did not. | A node divides that room among its peers, and each peer sums over its chunks. |
+| A follower with a little room set the pace for good: 2,000 overwrites took 14.3 s, against 70 ms beside one with none. | Only a whole timeout without a refusal restarts the wait for it, unless the others are short too. |
+| An incomplete replica released entries by accepting a lineage that had forgotten their terms. | It keeps those terms. |
+| A failover waited while 81 MiB were copied again, since overwrites always fit. One damaged page made that wait endless (two findings). | The copy is cut short as soon as the follower's node says that it is full. |
+| The headroom that an incomplete replica had used never came back. | It releases what every other voter holds. |
+
+Two first attempts failed. Restarting the wait only after a quiet timeout made three equally full nodes copy where they had
+not before. And telling an incomplete replica what to release did nothing, since it applies nothing during a copy: the copy has to end first.
+
+Two findings are left, and stated as limits: a 4 MiB write that exceeds the spare room of a store whose file system filled early,
+and a wait of 0.2 s when a follower on a 512 MiB node is paused under 1 MiB writes.
 
 ## Trims
 A trim added metadata in three ways, and each needed its own answer, because a long trim must never be refused.

@@ -204,6 +204,12 @@ pub trait Links {
         Room::Yes
     }
 
+    /// Whether a node could store this much for the group, beside the
+    /// [`standby_bytes`](crate::Group::standby_bytes) of all other groups.
+    fn has_standby_room(&mut self, node: NodeId, bytes: u64) -> bool {
+        self.room(node, Demand::Headroom(bytes)) == Room::Yes
+    }
+
     /// Uses up room on another node that [`room`](Self::room) has just said is there. It stays among
     /// the group's [`reservations`](crate::Group::reservations) until the entry is acknowledged.
     fn take_room(&mut self, _node: NodeId, _demand: Demand) {}

@@ -75,6 +75,16 @@ impl Lineage {
         }
     }
 
+    /// This account, preceded by the terms of `older` that it has forgotten. The caller has applied
+    /// those slots as `older` describes them, so they are final.
+    pub(crate) fn with_terms_of(self, older: &Self) -> Self {
+        let base = self.base();
+        let terms = older.terms.iter().filter(|&&(_, before)| before < base).chain(&self.terms);
+        let skipped = older.skipped.iter().filter(|&&index| index <= base).chain(&self.skipped);
+        let longer = Self { terms: terms.copied().collect(), skipped: skipped.copied().collect() };
+        if longer.is_well_formed() { longer } else { self }
+    }
+
     pub(crate) fn is_well_formed(&self) -> bool {
         !self.terms.is_empty()
             && self.terms.is_sorted_by(|a, b| a.0 < b.0 && a.1 < b.1)

@@ -106,6 +106,8 @@ pub struct Notice {
     pub committed: Marks<Index>,
     /// Entries through this slot need not be kept once they are applied.
     pub base: Index,
+    /// For an incomplete follower: every other voter holds the entries through this slot.
+    pub stored_by_others: Index,
 }
 
 /// All that a follower holds, so that any later ack makes up for a lost one.

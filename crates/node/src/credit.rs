@@ -39,6 +39,11 @@ impl Credit {
         }
     }
 
+    /// Whether this node's share of the peer's spare room is this large.
+    pub fn has_standby_room(&self, bytes: u64) -> bool {
+        bytes <= self.left.standby_bytes.min(self.left.spare_bytes)
+    }
+
     pub fn spend(&mut self, demand: Demand) {
         self.spent_bytes += demand.bytes();
         self.left = less(self.left, demand.bytes());

@@ -42,6 +42,8 @@ pub(crate) struct Host {
     pub blocked: BTreeSet<ChunkId>,
     /// Groups that may have room reserved on a peer.
     pub reserving: BTreeSet<ChunkId>,
+    /// The groups that have any [`standby_bytes`](parvol_consensus::Group::standby_bytes).
+    pub standby_bytes: BTreeMap<ChunkId, u64>,
     /// Whoever waited for a replica that has been destroyed.
     pub abandoned: Vec<Client>,
     pub pace: CopyPace,

@@ -39,6 +39,12 @@ impl Links for GroupLinks<'_> {
         room
     }
 
+    fn has_standby_room(&mut self, node: NodeId, bytes: u64) -> bool {
+        let others = self.host.standby_bytes.iter().filter(|(chunk, _)| **chunk != self.chunk);
+        let bytes = bytes + others.map(|(_, bytes)| bytes).sum::<u64>();
+        self.host.peers.use_credit(node, self.host.now, |credit| credit.has_standby_room(bytes)) == Some(true)
+    }
+
     fn take_room(&mut self, node: NodeId, demand: Demand) {
         self.host.peers.use_credit(node, self.host.now, |credit| credit.spend(demand));
         self.host.reserving.insert(self.chunk);

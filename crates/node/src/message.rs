@@ -61,6 +61,8 @@ pub struct Grant {
     pub writable_bytes: u64,
     /// That, and the usable part of the reserve and the headroom.
     pub spare_bytes: u64,
+    /// The share of the spare room for writes that it would have to store only if another node failed.
+    pub standby_bytes: u64,
     /// Whether it has lately refused anything for lack of room.
     pub is_full: bool,
 }

@@ -109,6 +109,7 @@ impl Node {
                 held_bytes: 0,
                 blocked: Default::default(),
                 reserving: Default::default(),
+                standby_bytes: Default::default(),
                 abandoned: Vec::new(),
                 pace: Default::default(),
                 last_awaited: Time::default(),

@@ -63,6 +63,7 @@ impl Replica {
     }
 
     pub fn destroy(mut self, host: &mut Host) {
+        host.standby_bytes.remove(&self.chunk);
         self.drop_copies(host);
         self.requests.abandon(host);
         host.store.remove(self.chunk);
@@ -107,11 +108,19 @@ impl Replica {
     fn poll(&mut self, turn: &mut Turn) {
         let mut effects = std::mem::take(&mut turn.host.effects);
         self.group.poll(&mut turn.links(self.chunk), &mut effects);
+        self.note_standby_bytes(turn.host);
         effects.drain(..).for_each(|effect| self.carry_out(turn, effect, &Payload::EMPTY));
         turn.host.effects = effects;
     }
 
     /// Carries out the effects of the event that brought `payload`, while the store has room for it.
+    fn note_standby_bytes(&self, host: &mut Host) {
+        match self.group.standby_bytes() {
+            0 => host.standby_bytes.remove(&self.chunk),
+            bytes => host.standby_bytes.insert(self.chunk, bytes),
+        };
+    }
+
     fn store_payload(&mut self, turn: &mut Turn, payload: &Payload) {
         let mut effects = std::mem::take(&mut turn.host.effects);
         self.group.take_effects(&mut effects);

@@ -31,6 +31,10 @@ const FULL_FOR: Duration = Duration::from_secs(2);
 /// All peers together are given this fraction of the room for writes before they ask.
 const STANDING_CREDIT_DIVISOR: u64 = 4;
 
+/// The spare room is shared among at least this many peers, since each chunk may exceed its node's
+/// share by one write.
+const STANDBY_LEAST_SHARES: usize = 2;
+
 /// What one peer may count on.
 #[derive(Clone, Copy, Default)]
 struct Promise {
@@ -137,6 +141,7 @@ impl Space {
             credit_bytes,
             writable_bytes,
             spare_bytes: spare_bytes(store),
+            standby_bytes: spare_bytes(store) / peers.max(STANDBY_LEAST_SHARES) as u64,
             is_full: self.is_full(store, now),
         }
     }

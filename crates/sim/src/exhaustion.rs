@@ -3,7 +3,7 @@
 //! At each, a chunk needs a full replica that cannot stand in. A stall is put down to one only after it
 //! has lasted as long as any other may, and only if the limit's exact condition holds.
 
-use parvol_types::limits::{EXTENT_BYTES, KIB};
+use parvol_types::limits::{EXTENT_BYTES, KIB, REPLICAS};
 use parvol_types::{ChunkId, NodeId, ReplicaId, VolumeId};
 
 use crate::recorder::count;
@@ -73,8 +73,8 @@ impl Simulation {
         blocked.map(|(chunk, _)| chunk.volume)
     }
 
-    /// Whether a trim waits at a chunk that has a replica without headroom. A long one does so only if
-    /// that replica is incomplete.
+    /// Whether a trim waits at a chunk that has a replica without headroom, and no majority
+    /// without that replica. A long one does so only if that replica is incomplete.
     fn is_short_trim_refused(&self) -> bool {
         let occupancy = self.occupancy();
         self.gateways.iter().any(|gateway| {
@@ -85,12 +85,19 @@ impl Simulation {
             });
             parts.filter(|&(_, len)| len > 0).any(|(offset, len)| {
                 let chunk = ChunkId { volume: gateway.id, index: (offset / chunk_bytes) as u32 };
-                occupancy.holders.get(&chunk).into_iter().flatten().any(|&node| {
-                    !occupancy.has_room(node)
-                        && (len < EXTENT_BYTES
-                            || self.group(node, chunk).is_some_and(|it| it.is_incomplete()))
-                        && self.spare_bytes(node).is_some_and(|it| it < LEAST_SPARE_BYTES)
-                })
+                let holders = || occupancy.holders.get(&chunk).into_iter().flatten();
+                let can_store = |node: NodeId| {
+                    self.broken != Some(node)
+                        && self.group(node, chunk).is_some_and(|it| !it.is_suspect())
+                        && self.spare_bytes(node).is_some_and(|it| it >= LEAST_SPARE_BYTES)
+                };
+                holders().filter(|&&node| can_store(node)).count() <= holders().count().max(REPLICAS) / 2
+                    && holders().any(|&node| {
+                        !occupancy.has_room(node)
+                            && (len < EXTENT_BYTES
+                                || self.group(node, chunk).is_some_and(|it| it.is_incomplete()))
+                            && self.spare_bytes(node).is_some_and(|it| it < LEAST_SPARE_BYTES)
+                    })
             })
         })
     }

@@ -69,6 +69,7 @@ impl Group {
     fn releasable(&self) -> Index {
         let unneeded = match &self.role {
             // It cannot send a copy, so only its log could bring an absent voter up to date.
+            Role::Follower(follower) if self.is_incomplete() => follower.stored_by_others,
             _ if self.is_incomplete() => Index(0),
             Role::Leader(leader) => {
                 let everywhere = leader.followers.iter().map(|peer| peer.stored.prefix()).min();

@@ -20,6 +20,7 @@ pub(super) struct Follower {
     pub owes_checkpoint: bool,
     pub committed: Marks<Index>,
     pub leader_base: Index,
+    pub stored_by_others: Index,
     /// The checkpoint of the copy that it is receiving.
     pub copy: Option<Index>,
 }
@@ -109,7 +110,12 @@ impl Group {
         {
             return;
         }
-        self.accept(offered.lineage.clone());
+        let mut lineage = offered.lineage.clone();
+        if self.is_incomplete() && lineage.base() <= self.log.applied.prefix() {
+            // It would otherwise release the entries of the terms that the leader has forgotten.
+            lineage = lineage.with_terms_of(&self.log.accepted.lineage);
+        }
+        self.accept(lineage);
         if let Role::Follower(follower) = &mut self.role {
             follower.owes_ack = true;
         }
@@ -156,5 +162,6 @@ impl Follower {
     fn take_notice(&mut self, notice: &Notice) {
         self.committed.extend(&notice.committed);
         self.leader_base = self.leader_base.max(notice.base);
+        self.stored_by_others = self.stored_by_others.max(notice.stored_by_others);
     }
 }

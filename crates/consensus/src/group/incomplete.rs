@@ -6,8 +6,9 @@
 //! checkpoint without the remaining blocks, as if they had been copied and then damaged.
 //!
 //! Its blocks are never read, and no write is admitted on the strength of its room. If it is elected
-//! it only seals the term and hands over. It releases no entry, since nothing else could bring the
-//! absent voter up to date should the leader be lost. A finished copy makes it complete again.
+//! it only seals the term and hands over. It releases only entries that every other voter holds, since
+//! nothing else could bring an absent voter up to date should the leader be lost.
+//! A finished copy makes it complete again.
 
 use parvol_types::limits::space_for_entry;
 use parvol_types::{Index, ReplicaId};
@@ -28,6 +29,18 @@ impl Leader {
     pub(super) fn may_become_incomplete(&self, peer: &Progress, ledger: &Ledger) -> bool {
         peer.stored.prefix() < ledger.last_write
             && self.voters().all(|other| other.incomplete_after.is_none())
+    }
+
+    /// The slot through which an incomplete follower may release its entries.
+    pub(super) fn stored_by_others(&self, peer: &Progress) -> Index {
+        let others = self.voters().filter(|other| peer.incomplete_after.is_some() && other.id != peer.id);
+        let stored = |other: &Progress| if other.counts() { other.stored.prefix() } else { Index(0) };
+        others.map(stored).min().unwrap_or_default().min(self.committed.prefix())
+    }
+
+    /// Whether an incomplete follower keeps entries, and nobody needs any of them.
+    fn keeps_needless_log(&self, peer: &Progress) -> bool {
+        peer.base < peer.stored.prefix() && peer.stored.prefix() <= self.stored_by_others(peer)
     }
 
     /// Whether a majority that can hold the whole log needs this follower.
@@ -69,13 +82,15 @@ impl Group {
     }
 
     /// Whether the copy to a follower should end without its remaining blocks, by
-    /// [`cut_copy_short`](Self::cut_copy_short). `is_paused` says that the follower has no room for them.
-    pub fn must_cut_copy_short(&self, to: ReplicaId, is_paused: bool, links: &impl Links) -> bool {
+    /// [`cut_copy_short`](Self::cut_copy_short). `lacks_room` says that the follower has no room for them.
+    pub fn must_cut_copy_short(&self, to: ReplicaId, lacks_room: bool, links: &impl Links) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
         let may_cut = |peer: &Progress| {
-            peer.incomplete_after.is_some() || is_paused && leader.may_become_incomplete(peer, &self.ledger)
+            peer.incomplete_after.is_some() || lacks_room && leader.may_become_incomplete(peer, &self.ledger)
         };
-        leader.progress(to).is_some_and(may_cut) && self.waits_for_copy(to, links)
+        let Some(peer) = leader.progress(to) else { return false };
+        // It applies and releases nothing during a copy, and the next failure needs its headroom.
+        lacks_room && leader.keeps_needless_log(peer) || may_cut(peer) && self.waits_for_copy(to, links)
     }
 
     /// Like [`finish_copy`](Self::finish_copy), although blocks are missing, and so is any intent's payload.

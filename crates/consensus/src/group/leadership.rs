@@ -29,6 +29,8 @@ pub(super) struct Leader {
     pub epoch: Epoch,
     pub admitted: Marks<Seq>,
     pub last_prepare: Index,
+    /// Whether an entry has found no majority with room since the last timeout.
+    pub was_short: bool,
     pub rounds: Rounds,
     pub transfer: Option<Transfer>,
 }
@@ -53,7 +55,8 @@ pub(super) struct Progress {
     pub reserved: Index,
     /// Whether its node has refused room for the next one.
     pub is_full: bool,
-    /// The timeouts that it has spent full since it last had room for a write.
+    /// Whether it has been full since the last timeout, and in how many timeouts in a row.
+    pub was_full: bool,
     pub full_timeouts: u8,
     /// Entries through this slot have been sent.
     pub sent: Index,
@@ -106,6 +109,7 @@ impl Leader {
             epoch: Epoch::new(0),
             admitted: Marks::default(),
             last_prepare: Index(0),
+            was_short: false,
             rounds: Rounds::default(),
             transfer: None,
         };
@@ -224,14 +228,12 @@ impl Group {
             if links.is_drained(peer.id.node) {
                 peer.resend_if_stuck(self.settings.patience);
             }
-            if peer.is_full && !peer.has_stayed_full(self.settings.patience) {
-                peer.full_timeouts += 1;
-            }
+            peer.count_full_timeout(self.settings.patience);
             if let Some(clearing) = &mut peer.clearing {
                 clearing.told = false;
             }
         }
-        leader.rounds.repeat = true;
+        (leader.rounds.repeat, leader.was_short) = (true, false);
         leader.transfer = leader.transfer.and_then(|transfer| transfer.aged(self.settings.patience));
     }
 

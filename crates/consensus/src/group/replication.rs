@@ -12,9 +12,11 @@ impl Group {
     pub(super) fn replicate(&mut self, links: &mut impl Links) {
         let Role::Leader(leader) = &mut self.role else { return };
         let (log, term) = (&self.log, self.term);
-        let notice = || Notice { committed: leader.committed.clone(), base: log.base };
         let mut unreadable = None;
-        for peer in &mut leader.followers {
+        for at in 0..leader.followers.len() {
+            let stored_by_others = leader.stored_by_others(&leader.followers[at]);
+            let notice = || Notice { committed: leader.committed.clone(), base: log.base, stored_by_others };
+            let peer = &mut leader.followers[at];
             if !links.is_up(peer.id.node) {
                 peer.start_over();
                 continue;
@@ -86,7 +88,11 @@ impl Group {
         let (index, mut repeats) = (entry.id.index, Vec::new());
         for peer in leader.voters().filter(|peer| index <= peer.sent && !peer.stored.contains(index)) {
             if links.is_up(peer.id.node) && links.reserve(peer.id.node, entry.payload_bytes()) {
-                let notice = Notice { committed: leader.committed.clone(), base: self.log.base };
+                let notice = Notice {
+                    committed: leader.committed.clone(),
+                    base: self.log.base,
+                    stored_by_others: Index(0),
+                };
                 repeats.push(send(self.term, peer.id, Body::Append(entry.clone(), notice)));
             }
         }

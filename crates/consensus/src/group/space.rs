@@ -38,6 +38,13 @@ impl Progress {
         self.is_full && self.full_timeouts > patience
     }
 
+    /// Counts a timeout. Only a whole one without a refusal starts the count again, or a follower
+    /// with room for a few entries would set the pace of the group for good.
+    pub(super) fn count_full_timeout(&mut self, patience: u8) {
+        let was_full = std::mem::take(&mut self.was_full) || self.is_full;
+        self.full_timeouts = if was_full { self.full_timeouts.min(patience) + 1 } else { 0 };
+    }
+
     /// Whether a new entry with this demand could commit with its help, if its node has the room.
     fn could_store(&self, demand: Demand, log: &Log, links: &impl Links) -> bool {
         let follows = self.counts() && self.can_finish(log, links);
@@ -71,7 +78,7 @@ impl Progress {
 
     /// Reserves room for what it lacks, in slot order, as far as its node allows.
     fn reserve(&mut self, log: &Log, window: u64, links: &mut impl Links) -> Room {
-        let (node, mut reserved, mut full_timeouts) = (self.id.node, self.reserved, self.full_timeouts);
+        let (node, mut reserved) = (self.id.node, self.reserved);
         // Until it has joined it can apply and release nothing, so a part would only take up room.
         if self.stage != Stage::Joined && reserved == Index(0) {
             let bytes = self.unreserved(log, MAX_COUNTER).1;
@@ -91,12 +98,9 @@ impl Progress {
             if room != Room::Yes {
                 break;
             }
-            if let Some(Demand::Write(_)) = demand {
-                full_timeouts = 0;
-            }
             reserved = index;
         }
-        (self.reserved, self.full_timeouts) = (reserved, full_timeouts);
+        self.reserved = reserved;
         room
     }
 
@@ -163,6 +167,9 @@ impl Group {
         if own == Room::No && leader.members.majority(|id| able.contains(&id)) {
             self.transfer(able[0]);
         }
+        if let Role::Leader(leader) = &mut self.role {
+            leader.was_short = true;
+        }
         Err(Refusal::Busy)
     }
 
@@ -177,7 +184,15 @@ impl Group {
         }
         // If another voter fails, this one must store the writes in flight before anything can follow.
         let bytes = self.unapplied_bytes();
-        bytes > 0 && links.room(peer.id.node, Demand::Headroom(bytes + write.bytes())) != Room::Yes
+        bytes > 0 && !links.has_standby_room(peer.id.node, bytes + write.bytes())
+    }
+
+    /// The room that a full voter would need for this leader's entries in flight if another voter failed.
+    pub fn standby_bytes(&self) -> u64 {
+        match &self.role {
+            Role::Leader(leader) if leader.voters().any(Progress::is_short_of_room) => self.unapplied_bytes(),
+            _ => 0,
+        }
     }
 
     /// Extends each follower's reservation, and notes which followers are full.
@@ -187,10 +202,18 @@ impl Group {
         let mut is_any_short = false;
         for peer in &mut leader.followers {
             let takes_log = peer.is_within_log(log.base, links) && !peer.copying;
+            let reserved = peer.reserved;
             let room = if takes_log { peer.reserve(log, window, links) } else { Room::Yes };
+            if leader.was_short && peer.reserved > reserved {
+                // The others are as slow to make room, so going on without it would gain nothing.
+                peer.full_timeouts = 0;
+            }
             // Credit that comes too slowly would cost it a copy just as surely.
             let is_starved = || peer.unreserved(log, window).1 > self.settings.retain_bytes / 4;
-            peer.is_full = room == Room::No || room == Room::Pending && is_starved();
+            let is_full = room == Room::No || room == Room::Pending && is_starved();
+            // Writes now wait, so no entry will tell it what it may apply and release.
+            peer.asked &= !is_full || peer.is_full || peer.stage != Stage::Joined;
+            (peer.is_full, peer.was_full) = (is_full, peer.was_full || is_full);
             is_any_short |= room != Room::Yes || peer.copying;
         }
         // The majority that had room has failed, or it was another leader's.
@@ -202,7 +225,9 @@ impl Group {
                 && !leader.can_finish(self.suspect, log, links)
             {
                 let lacks_applied = peer.stored.prefix() < log.applied.prefix();
-                let may_cut = lacks_applied && leader.may_become_incomplete(peer, &self.ledger);
+                let may_cut = lacks_applied
+                    && self.incomplete_after.is_none()
+                    && leader.may_become_incomplete(peer, &self.ledger);
                 let times = if may_cut { CATCH_UP_DIVISOR } else { 1 };
                 // Two others have stored a later write, so a new checkpoint may replace its log.
                 let needs_checkpoint = lacks_applied

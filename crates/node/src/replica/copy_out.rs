@@ -266,9 +266,10 @@ impl Replica {
     }
 
     fn advance_pass(&mut self, turn: &mut Turn, to: ReplicaId, pass: &mut Pass) {
-        let is_paused = pass.pause.is_some_and(|pause| pause.is_lasting);
+        // Blocks that only overwrite fit on a full node, so a pause may be a whole chunk away.
+        let lacks_room = pass.pause.is_some_and(|pause| pause.is_lasting) || turn.host.peers.is_full(to.node);
         if matches!(pass.step, Step::Planning { .. } | Step::Sending)
-            && self.group.must_cut_copy_short(to, is_paused, &turn.links(self.chunk))
+            && self.group.must_cut_copy_short(to, lacks_room, &turn.links(self.chunk))
         {
             tracing::info!(chunk = %self.chunk, %to, "cutting a copy short, since the chunk cannot wait for it");
             (pass.step, pass.pause) = (Step::CuttingShort, None);

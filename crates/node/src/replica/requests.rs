@@ -135,6 +135,7 @@ impl Replica {
             return Err(Refusal::Invalid);
         }
         let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
+        self.note_standby_bytes(turn.host);
         if admission == Admission::Pending && Lane::for_payload(bytes) == Lane::Small {
             self.repeat(turn, command);
         }

@@ -65,7 +65,11 @@ impl Cluster {
     }
 
     pub fn with_capacities(chunks: u32, capacities_mib: [u64; 3]) -> Self {
-        let mut cluster = Self::build(chunks, capacities_mib, |_| {});
+        Self::tuned(chunks, capacities_mib, |_| {})
+    }
+
+    pub fn tuned(chunks: u32, capacities_mib: [u64; 3], tune: impl FnOnce(&mut Config)) -> Self {
+        let mut cluster = Self::build(chunks, capacities_mib, tune);
         cluster.settle();
         cluster
     }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod full_and_failed;
+mod full_follower;
 mod space;
 
 use std::time::Duration;
