@@ -95,7 +95,9 @@ impl Group {
         };
         let mut next = members.clone();
         if members.voters.len() == REPLICAS {
-            let promoted = members.learners.iter().copied().find(|&id| is_ready(id))?;
+            // A majority of four is larger by one, so the newcomer needs room for the writes in flight.
+            let has_room = |id| leader.progress(id).is_some_and(|peer| peer.can_finish(&self.log, links));
+            let promoted = members.learners.iter().copied().find(|&id| is_ready(id) && has_room(id))?;
             let replaced = first_to_go(&members.voters)?;
             next.learners.retain(|&id| id != promoted);
             next.voters.retain(|&id| id != replaced);
