@@ -182,9 +182,6 @@ impl Node {
         let reservations = || self.replicas.reservations(&mut turn.host.reserving);
         turn.host.peers.advance(turn.net, now, turn.host.config.peer_timeout, reservations);
         while let Some(peer) = turn.host.peers.changed.pop() {
-            if !turn.host.peers.is_up(peer) {
-                turn.host.space.forget(peer);
-            }
             self.replicas.touch_where(
                 |replica| replica.knows(peer),
                 |replica| replica.on_peer_changed(turn.host, peer),
@@ -289,6 +286,8 @@ impl Node {
         self.report_version += u64::from(changed);
 
         let Host { space, store, peers, now, .. } = &mut self.host;
+        // Doing this only when a peer goes down would miss a ping of its own that arrives later.
+        space.forget_where(|peer| !peers.is_up(peer));
         for peer in space.overpromised(store, peers.count(), *now) {
             peers.send(net, *now, peer, Lane::Control, &PeerMessage::RecallCredit, &Payload::EMPTY);
         }

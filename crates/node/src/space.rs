@@ -119,7 +119,8 @@ impl Space {
 
     /// Answers the claim of one of `peers` nodes.
     pub fn grant(&mut self, store: &Store, to: NodeId, claim: Claim, peers: usize, now: Time) -> Grant {
-        let before = self.withdraw(to);
+        let before = self.promises.remove(&to).unwrap_or_default();
+        self.promised_bytes -= before.bytes();
         let writable_bytes = self.writable_bytes(store);
         if claim.refused_bytes > writable_bytes {
             self.refuse(store, claim.refused_bytes, now);
@@ -146,16 +147,10 @@ impl Space {
         }
     }
 
-    /// Ends the promise to a peer, for instance because it is down.
-    fn withdraw(&mut self, peer: NodeId) -> Promise {
-        let promise = self.promises.remove(&peer).unwrap_or_default();
-        self.promised_bytes -= promise.bytes();
-        promise
-    }
-
-    /// A peer is down. If it comes back, it claims again what it still needs.
-    pub fn forget(&mut self, peer: NodeId) {
-        self.withdraw(peer);
+    /// Ends the promises to peers that are down. One that comes back claims again what it still needs.
+    pub fn forget_where(&mut self, is_down: impl Fn(NodeId) -> bool) {
+        self.promises.retain(|&peer, _| !is_down(peer));
+        self.promised_bytes = self.promises.values().map(|promise| promise.bytes()).sum();
     }
 
     /// The peers that have far more credit than they would be given now.

@@ -66,6 +66,8 @@ struct Pass {
     todo: Blocks,
     /// The blocks that have yet to be searched for zeroes.
     to_trim: Blocks,
+    /// The most that a piece may span. It shrinks when the follower is short of room.
+    piece_bytes: u64,
     /// Present while the follower has no room.
     pause: Option<Pause>,
     /// Whether it is one of the node's active copies.
@@ -244,6 +246,7 @@ impl Replica {
             is_first: true,
             todo: Blocks::default(),
             to_trim: Blocks::default(),
+            piece_bytes: REPAIR_PIECE_BYTES,
             pause: None,
             is_active: true,
             pieces_in_flight: 0,
@@ -311,7 +314,7 @@ impl Replica {
             pass.pause = None;
             return;
         }
-        let piece = self.describe(turn.host, &mut pass.todo, REPAIR_PIECE_BYTES);
+        let piece = self.describe(turn.host, &mut pass.todo, pass.piece_bytes);
         (pass.pause, pass.pieces_in_flight) = (Some(Pause { probe_at: None, ..pause }), 1);
         self.send(turn, to, Lane::Repair, Talk::Copy(pass.id, CopyMessage::Probe(piece)), &Payload::EMPTY);
     }
@@ -349,7 +352,7 @@ impl Replica {
 
     fn start_piece(&mut self, turn: &mut Turn, to: ReplicaId, pass: &mut Pass) {
         let host = &mut *turn.host;
-        let mut piece = self.describe(host, &mut pass.todo, REPAIR_PIECE_BYTES);
+        let mut piece = self.describe(host, &mut pass.todo, pass.piece_bytes);
         if piece.written.is_empty() {
             // A large trim goes in few pieces.
             let longer = self.describe(host, &mut pass.todo, MIN_CHUNK_BYTES);
@@ -446,6 +449,9 @@ impl Replica {
             }
             (&CopyMessage::Got(bytes), Step::Sending) => {
                 pass.land(bytes);
+                if bytes > 0 {
+                    pass.piece_bytes = (pass.piece_bytes + EXTENT_BYTES).min(REPAIR_PIECE_BYTES);
+                }
                 if pass.pause.take_if(|pause| pause.probe_at.is_none()).is_some() {
                     if host.pace.has_vacancy() {
                         pass.set_active(&mut host.pace, true);
@@ -460,6 +466,7 @@ impl Replica {
             {
                 pass.land(bytes);
                 pass.todo.insert(range);
+                pass.piece_bytes = EXTENT_BYTES;
                 pass.set_active(&mut host.pace, false);
                 let (probe_at, is_lasting) = (Some(host.now + PROBE_AFTER), range.len == 0);
                 (pass.step, pass.pause) = (Step::Sending, Some(Pause { probe_at, is_lasting }));
