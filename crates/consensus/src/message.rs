@@ -113,7 +113,7 @@ pub struct Notice {
 /// All that a follower holds, so that any later ack makes up for a lost one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ack {
-    /// Within one incarnation and term, the other fields but the last only move forward.
+    /// Within one incarnation and term, the other fields but the last two only move forward.
     pub incarnation: Incarnation,
     /// How far it has come with the leader's lineage.
     pub stage: Stage,
@@ -127,6 +127,8 @@ pub struct Ack {
     pub base: Index,
     /// Present while its blocks may lack the entries after this slot.
     pub incomplete_after: Option<Index>,
+    /// The slot of the intent whose payload it keeps.
+    pub intent: Option<Index>,
 }
 
 /// How far a follower has come with the leader's lineage.

@@ -145,6 +145,7 @@ impl Group {
             applied: self.log.applied.prefix(),
             base: self.log.base,
             incomplete_after: self.incomplete_after,
+            intent: self.held_intent(),
         };
         self.send(leader, Body::Ack(ack));
     }

@@ -90,7 +90,23 @@ impl Group {
         };
         let Some(peer) = leader.progress(to) else { return false };
         // It applies and releases nothing during a copy, and the next failure needs its headroom.
-        lacks_room && leader.keeps_needless_log(peer) || may_cut(peer) && self.waits_for_copy(to, links)
+        let would_free_room = leader.keeps_needless_log(peer) || self.keeps_needless_intent(leader, peer);
+        lacks_room && would_free_room || may_cut(peer) && self.waits_for_copy(to, links)
+    }
+
+    /// The slot of the intent whose payload this replica keeps.
+    pub(super) fn held_intent(&self) -> Option<Index> {
+        self.ledger.intent.and_then(|intent| self.log.sound(intent.entry)).map(|entry| entry.id.index)
+    }
+
+    /// Whether a follower keeps the payload of an intent that the other voters have resolved. Only a
+    /// later checkpoint frees that room, and the copy may be waiting for it.
+    fn keeps_needless_intent(&self, leader: &Leader, peer: &Progress) -> bool {
+        let is_current =
+            |other: &Progress| other.counts() && other.stored.prefix() >= self.log.applied.prefix();
+        peer.intent.is_some_and(|slot| self.ledger.intent.is_none_or(|intent| intent.entry.index != slot))
+            && (peer.incomplete_after.is_some() || leader.may_become_incomplete(peer, &self.ledger))
+            && leader.voters().all(|other| other.id == peer.id || is_current(other))
     }
 
     /// Like [`finish_copy`](Self::finish_copy), although blocks are missing, and so is any intent's payload.

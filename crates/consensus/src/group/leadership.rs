@@ -47,6 +47,7 @@ pub(super) struct Progress {
     pub applied: Index,
     pub base: Index,
     pub incomplete_after: Option<Index>,
+    pub intent: Option<Index>,
     /// Whether it has answered since messages were last known to be lost.
     pub heard: bool,
     /// Whether it has been asked to.
@@ -185,7 +186,8 @@ impl Group {
         let lacks = |peer: &Progress| !peer.holds(leader.last) || peer.incomplete_after.is_some();
         let is_sent_log = |peer: &Progress| !peer.copying || peer.stored.prefix() < peer.reserved;
         let owes = |peer: &Progress| is_sent_log(peer) && lacks(peer) || leader.awaits_confirmation(peer);
-        if leader.transfer.is_some() || self.is_incomplete() || reachable().any(owes) {
+        let may_withdraw = || self.is_incomplete() || self.holds_unstorable_entries(links);
+        if leader.transfer.is_some() || reachable().any(owes) || may_withdraw() {
             return Some(Timer::Lead);
         }
         let is_untidy = self.can_checkpoint() || reachable().any(|peer| !self.is_settled(leader, peer));

@@ -124,7 +124,8 @@ impl Group {
         peer.stored.extend(&ack.stored);
         // Becoming incomplete raises the applied prefix, so no overtaken ack can hide that.
         if ack.applied >= peer.applied {
-            (peer.applied, peer.incomplete_after) = (ack.applied, ack.incomplete_after);
+            (peer.applied, peer.incomplete_after, peer.intent) =
+                (ack.applied, ack.incomplete_after, ack.intent);
         }
         peer.base = peer.base.max(ack.base);
     }

@@ -29,6 +29,7 @@ use crate::{CopyMessage, Piece, Talk};
 /// A pass that gets nowhere for this long has failed.
 pub(super) const STALLED_AFTER: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+const FIRST_PROBE_AFTER: Duration = Duration::from_millis(20);
 const PROBE_AFTER: Duration = Duration::from_millis(250);
 /// How many extents and runs of blocks are searched for zeroes in one step.
 const TRIM_SEARCH_EXTENTS: usize = 256;
@@ -468,7 +469,9 @@ impl Replica {
                 pass.todo.insert(range);
                 pass.piece_bytes = EXTENT_BYTES;
                 pass.set_active(&mut host.pace, false);
-                let (probe_at, is_lasting) = (Some(host.now + PROBE_AFTER), range.len == 0);
+                // The pieces before it may free room as soon as they are durable.
+                let is_lasting = range.len == 0;
+                let probe_at = Some(host.now + if is_lasting { PROBE_AFTER } else { FIRST_PROBE_AFTER });
                 (pass.step, pass.pause) = (Step::Sending, Some(Pause { probe_at, is_lasting }));
             }
             (&CopyMessage::Got(bytes) | &CopyMessage::NoRoom(_, bytes), Step::CuttingShort) => {
