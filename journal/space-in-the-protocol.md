@@ -81,7 +81,7 @@ six more ways to stall, which `node/tests/scenarios/full_follower.rs` now covers
 Two first attempts failed. Restarting the wait only after a quiet timeout made three equally full nodes copy where they had
 not before. And telling an incomplete replica what to release did nothing, since it applies nothing during a copy: the copy has to end first.
 
-New seeds of the simulator then stalled in five more ways, about one seed in 300 among those that are short of space.
+New seeds of the simulator then stalled in nine more ways, about one seed in 300 among those that are short of space.
 
 | Cause | Change |
 |---|---|
@@ -89,7 +89,11 @@ New seeds of the simulator then stalled in five more ways, about one seed in 300
 | A copy of heavily trimmed blocks needed more room for one piece than the follower had, and then advanced one piece in each quarter of a second. | Pieces shrink after a refusal, and the first probe follows in 20 ms. |
 | A ping arrived after its sender had been found dead, and the room that it claimed was never taken back. | Promises to peers that are down are dropped at each housekeeping. |
 | A leader with entries that nobody could store set no timer while both followers were being copied, so it never withdrew. | It sets one. |
-| A follower kept the payload of an old cross-chunk write, and its copy waited for that room. | The copy is cut short, which releases the payload. |
+| A follower kept an old cross-chunk write, or entries beyond a hole, and its copy waited for that room. | The copy is cut short, which releases them. |
+| The leader's store had joined extents across trimmed sectors, so an overwrite looked like new data. | Blocks are compared, not bytes. |
+| One of two incomplete replicas kept its whole log for the other. | The other takes a later checkpoint. |
+| A node without replicas went on reporting itself full, so nothing was repaired onto it. | It keeps a timer until the report is true. |
+| Abandoned writes waited behind a stalled one, and were cancelled one a second, or never. | The gateway drops those that it has not sent. |
 
 Two of the review's findings are left, and stated as limits: a 4 MiB write that exceeds the spare room of a store whose file system filled early,
 and a wait of 0.2 s when a follower on a 512 MiB node is paused under 1 MiB writes.

@@ -77,6 +77,8 @@ pub struct Volume {
     /// Jobs age in order, so each of these is a cursor: no earlier job needs the treatment.
     next_to_detach: RequestId,
     next_to_time_out: RequestId,
+    /// Whether a request has been abandoned since a write last stalled.
+    has_abandoned: bool,
     /// The jobs that have not timed out, and those that have.
     awaited: Load,
     overdue: Load,
@@ -103,6 +105,7 @@ impl Volume {
             next_id: RequestId(0),
             next_to_detach: RequestId(0),
             next_to_time_out: RequestId(0),
+            has_abandoned: false,
             awaited: Load::default(),
             overdue: Load::default(),
             completions: VecDeque::new(),
@@ -199,6 +202,7 @@ impl Volume {
         self.completions.retain(|completion| completion.id != id);
         if let Some(job) = self.jobs.get_mut(&id) {
             job.abandon(&mut self.sessions);
+            self.has_abandoned = true;
             self.retire_if_ended(id);
         }
     }
@@ -225,6 +229,7 @@ impl Volume {
         }
         while let Some((id, call)) = self.sessions.router.poll_stalled() {
             self.cancel_if_unneeded(id, call);
+            self.drop_abandoned_writes();
         }
     }
 
@@ -307,6 +312,20 @@ impl Volume {
             return;
         }
         self.sessions.router.cancel_write(call);
+    }
+
+    /// Drops the abandoned writes that have yet to be issued. Each would otherwise stall, and be
+    /// cancelled, only after the one before it.
+    fn drop_abandoned_writes(&mut self) {
+        if !std::mem::take(&mut self.has_abandoned) {
+            return;
+        }
+        let unneeded = self.jobs.iter().filter(|(_, job)| !job.has_caller() && !job.is_trim());
+        for id in unneeded.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let Some(job) = self.jobs.get_mut(&id) else { continue };
+            job.fail_unissued(Failure::TimedOut { certain: true }, &mut self.sessions);
+            self.retire_if_ended(id);
+        }
     }
 
     fn stop(&mut self, state: State) {

@@ -205,9 +205,11 @@ impl Node {
         turn.net.flush();
         turn.host.store.flush(now);
 
-        if self.housekeeping.take_if(|due| *due <= now).is_some() {
+        let is_due = self.housekeeping.take_if(|due| *due <= now).is_some();
+        if is_due {
             self.keep_house(net);
-        } else if worked || self.needs_housekeeping() {
+        }
+        if worked && !is_due || self.needs_housekeeping() {
             self.housekeeping.get_or_insert(now + HOUSEKEEPING);
         }
         if !self.host.blocked.is_empty() || self.inbound.is_holding() {
@@ -273,7 +275,10 @@ impl Node {
     /// Whether something has changed, or may, without any replica's work.
     fn needs_housekeeping(&self) -> bool {
         let host = &self.host;
-        host.is_full() != self.was_full || host.space.is_contended(host.now) || !self.deferred.is_empty()
+        host.is_full() != self.was_full
+            || host.space.has_lately_refused(host.now)
+            || host.space.is_contended(host.now)
+            || !self.deferred.is_empty()
     }
 
     fn keep_house(&mut self, net: &mut dyn Net) {

@@ -78,7 +78,11 @@ impl Space {
 
     /// Whether writes or copies are being refused.
     pub fn is_full(&self, store: &Store, now: Time) -> bool {
-        now < self.full_until || self.writable_bytes(store) < space_for_entry(SECTOR_BYTES)
+        self.has_lately_refused(now) || self.writable_bytes(store) < space_for_entry(SECTOR_BYTES)
+    }
+
+    pub fn has_lately_refused(&self, now: Time) -> bool {
+        now < self.full_until
     }
 
     /// Whether credit is being recalled.

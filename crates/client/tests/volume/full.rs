@@ -135,6 +135,19 @@ fn a_write_that_is_refused_only_briefly_is_never_cancelled() {
 }
 
 #[test]
+fn abandoned_writes_behind_a_stalled_one_are_dropped_without_being_sent() {
+    let mut rig = Rig::new(1, 2, None);
+    fill(&mut rig, &[0], |_| false);
+    for _ in 0..20 {
+        let abandoned = rig.submit(write(CHUNK - 512, 1024, 1));
+        rig.owner.volume.abandon(abandoned);
+    }
+    let reading = rig.submit(read(CHUNK, 512));
+    assert!(rig.until(|rig| rig.owner.ended.contains_key(&reading)) < millis(2000));
+    assert_eq!(rig.ending(reading), data(512, 0));
+}
+
+#[test]
 fn a_stalled_write_that_timed_out_is_cancelled() {
     let mut rig = Rig::new(1, 1, Some(millis(3000)));
     assert_eq!(rig.ask(write(0, 1024, 1)), DONE);

@@ -43,6 +43,14 @@ impl Leader {
         peer.base < peer.stored.prefix() && peer.stored.prefix() <= self.stored_by_others(peer)
     }
 
+    /// Whether entries wait while another incomplete voter keeps its log only for this incomplete one.
+    fn pins_another_log(&self, peer: &Progress) -> bool {
+        let is_ahead = |other: &Progress| other.stored.prefix() > peer.stored.prefix();
+        self.was_short
+            && peer.incomplete_after.is_some()
+            && self.voters().any(|other| other.incomplete_after.is_some() && is_ahead(other))
+    }
+
     /// Whether a majority that can hold the whole log needs this follower.
     fn depends_on(&self, id: ReplicaId, is_suspect: bool, log: &Log, links: &impl Links) -> bool {
         let can_finish = |other| self.progress(other).map_or(!is_suspect, |peer| peer.can_finish(log, links));
@@ -90,7 +98,9 @@ impl Group {
         };
         let Some(peer) = leader.progress(to) else { return false };
         // It applies and releases nothing during a copy, and the next failure needs its headroom.
-        let would_free_room = leader.keeps_needless_log(peer) || self.keeps_needless_intent(leader, peer);
+        let would_free_room = leader.keeps_needless_log(peer)
+            || leader.pins_another_log(peer)
+            || self.keeps_needless_payloads(leader, peer);
         lacks_room && would_free_room || may_cut(peer) && self.waits_for_copy(to, links)
     }
 
@@ -99,12 +109,13 @@ impl Group {
         self.ledger.intent.and_then(|intent| self.log.sound(intent.entry)).map(|entry| entry.id.index)
     }
 
-    /// Whether a follower keeps the payload of an intent that the other voters have resolved. Only a
-    /// later checkpoint frees that room, and the copy may be waiting for it.
-    fn keeps_needless_intent(&self, leader: &Leader, peer: &Progress) -> bool {
+    /// Whether a follower keeps an intent that the other voters have resolved, or entries beyond a hole.
+    /// Only a later checkpoint frees that room, and the copy may be waiting for it.
+    fn keeps_needless_payloads(&self, leader: &Leader, peer: &Progress) -> bool {
         let is_current =
             |other: &Progress| other.counts() && other.stored.prefix() >= self.log.applied.prefix();
-        peer.intent.is_some_and(|slot| self.ledger.intent.is_none_or(|intent| intent.entry.index != slot))
+        let is_resolved = |slot| self.ledger.intent.is_none_or(|intent| intent.entry.index != slot);
+        (peer.intent.is_some_and(is_resolved) || peer.stored.last() > peer.stored.prefix())
             && (peer.incomplete_after.is_some() || leader.may_become_incomplete(peer, &self.ledger))
             && leader.voters().all(|other| other.id == peer.id || is_current(other))
     }

@@ -2,7 +2,7 @@
 
 use parvol_types::Range;
 
-const BLOCK_BYTES: u64 = 4096;
+pub(super) const BLOCK_BYTES: u64 = 4096;
 
 /// One bit for each block, up to the last that was ever in the set.
 #[derive(Default)]

@@ -1,11 +1,14 @@
 //! The follower's side of a streamed copy.
 
+use std::collections::BTreeSet;
+
 use parvol_consensus::Checkpoint;
 use parvol_types::limits::{MAX_COUNTER, space_for_entry, space_for_trim};
 use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
 use parvol_wire::Payload;
 
 use super::Replica;
+use super::blocks::BLOCK_BYTES;
 use super::copy_out::STALLED_AFTER;
 use crate::host::{Host, Turn};
 use crate::peers::Lane;
@@ -140,8 +143,13 @@ impl Replica {
     }
 
     fn has_room_for(&self, host: &mut Host, piece: &Piece) -> bool {
-        let total = |ranges: &[Range]| ranges.iter().map(|range| range.len).sum::<u64>();
-        let is_overwrite = total(&piece.written) <= total(&host.store.extents(self.chunk, piece.range).found);
+        // The leader's store may have filled the gaps within a block with zeroes, so blocks are compared.
+        let blocks = |ranges: &[Range]| {
+            let touched = |range: &Range| range.offset / BLOCK_BYTES..range.end().div_ceil(BLOCK_BYTES);
+            ranges.iter().flat_map(touched).collect::<BTreeSet<u64>>().len()
+        };
+        let is_overwrite =
+            blocks(&piece.written) <= blocks(&host.store.extents(self.chunk, piece.range).found);
         let data_bytes: u64 = piece.written.iter().map(|part| space_for_entry(part.len)).sum();
         let bytes = data_bytes + piece.range.gaps(&piece.written).map(space_for_trim).sum::<u64>();
         host.space.has_room_for_copy(&host.store, bytes, is_overwrite, host.now)

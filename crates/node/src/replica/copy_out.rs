@@ -21,7 +21,7 @@ use parvol_wire::Payload;
 use rand::Rng;
 
 use super::Replica;
-use super::blocks::Blocks;
+use super::blocks::{BLOCK_BYTES, Blocks};
 use crate::host::{CopyPace, Host, Purpose, Turn};
 use crate::peers::Lane;
 use crate::{CopyMessage, Piece, Talk};
@@ -467,7 +467,7 @@ impl Replica {
             {
                 pass.land(bytes);
                 pass.todo.insert(range);
-                pass.piece_bytes = EXTENT_BYTES;
+                pass.piece_bytes = BLOCK_BYTES;
                 pass.set_active(&mut host.pace, false);
                 // The pieces before it may free room as soon as they are durable.
                 let is_lasting = range.len == 0;
