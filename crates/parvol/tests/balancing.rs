@@ -54,13 +54,23 @@ fn one_full_node_does_not_stall_a_half_empty_cluster() {
 fn unequal_nodes_fill_to_three_quarters_through_the_chunks_of_the_smallest() {
     const CAPACITIES_MIB: [u64; 6] = [192, 192, 256, 320, 384, 384];
     let cluster = Cluster::with_capacities(&CAPACITIES_MIB);
-    cluster.run("volume create db --size 6G --chunk-size 64M");
-    let attachment = cluster.attach("db", "");
-    cluster.wait_healthy();
-    let mut skewed = chunks(&cluster);
     let on_smallest = |chunk: &Value| {
         chunk["replicas"].as_array().unwrap().iter().filter(|id| id.as_u64() <= Some(2)).count()
     };
+    // Without moves, two replicas of such a chunk would have no room. How many of them a volume
+    // has depends on its random identity.
+    let stalling = || chunks(&cluster).iter().filter(|chunk| on_smallest(chunk) == 2).count();
+    wait_until("a new volume has nine chunks on both of the smallest nodes", || {
+        cluster.run("volume create db --size 6G --chunk-size 64M");
+        let is_skewed = stalling() >= 9;
+        if !is_skewed {
+            cluster.run("volume delete db");
+        }
+        is_skewed
+    });
+    let attachment = cluster.attach("db", "");
+    cluster.wait_healthy();
+    let mut skewed = chunks(&cluster);
     skewed.sort_by_key(|chunk| Reverse(on_smallest(chunk)));
     skewed.truncate(18);
     let stalling = skewed.iter().filter(|chunk| on_smallest(chunk) == 2).count();

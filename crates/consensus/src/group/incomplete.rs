@@ -25,9 +25,17 @@ const MOST_KEPT_ENTRIES: u64 = 1 << 16;
 
 impl Leader {
     /// A follower that holds every write may be the only other complete replica, and so may any
-    /// follower once another is incomplete.
-    pub(super) fn may_become_incomplete(&self, peer: &Progress, ledger: &Ledger) -> bool {
-        peer.stored.prefix() < ledger.last_write
+    /// follower once another is incomplete. Nor may it lose the second copy of a write with its log.
+    pub(super) fn may_become_incomplete(&self, peer: &Progress, ledger: &Ledger, window: u64) -> bool {
+        let last = peer.stored.last();
+        // Whoever stored a write a whole window later had everything through `last`.
+        let is_log_needless = last <= peer.applied
+            || last.0 + window <= ledger.last_write.0
+            || self
+                .voters()
+                .any(|other| other.id != peer.id && other.counts() && other.stored.prefix() >= last);
+        is_log_needless
+            && peer.stored.prefix() < ledger.last_write
             && self.voters().all(|other| other.incomplete_after.is_none())
     }
 
@@ -94,7 +102,8 @@ impl Group {
     pub fn must_cut_copy_short(&self, to: ReplicaId, lacks_room: bool, links: &impl Links) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
         let may_cut = |peer: &Progress| {
-            peer.incomplete_after.is_some() || lacks_room && leader.may_become_incomplete(peer, &self.ledger)
+            peer.incomplete_after.is_some()
+                || lacks_room && leader.may_become_incomplete(peer, &self.ledger, self.settings.window)
         };
         let Some(peer) = leader.progress(to) else { return false };
         // It applies and releases nothing during a copy, and the next failure needs its headroom.
@@ -116,7 +125,8 @@ impl Group {
             |other: &Progress| other.counts() && other.stored.prefix() >= self.log.applied.prefix();
         let is_resolved = |slot| self.ledger.intent.is_none_or(|intent| intent.entry.index != slot);
         (peer.intent.is_some_and(is_resolved) || peer.stored.last() > peer.stored.prefix())
-            && (peer.incomplete_after.is_some() || leader.may_become_incomplete(peer, &self.ledger))
+            && (peer.incomplete_after.is_some()
+                || leader.may_become_incomplete(peer, &self.ledger, self.settings.window))
             && leader.voters().all(|other| other.id == peer.id || is_current(other))
     }
 

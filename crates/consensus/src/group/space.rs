@@ -227,7 +227,7 @@ impl Group {
                 let lacks_applied = peer.stored.prefix() < log.applied.prefix();
                 let may_cut = lacks_applied
                     && self.incomplete_after.is_none()
-                    && leader.may_become_incomplete(peer, &self.ledger);
+                    && leader.may_become_incomplete(peer, &self.ledger, self.settings.window);
                 let times = if may_cut { CATCH_UP_DIVISOR } else { 1 };
                 // Two others have stored a later write, so a new checkpoint may replace its log.
                 let needs_checkpoint = lacks_applied
