@@ -103,6 +103,11 @@ The simulator excuses a stall only at a limit that the guarantees state. Two see
 recognise: the absent voter had been wiped while its node held the replacement, and a long trim waited for an incomplete replica that had no
 room to keep it. It now recognises both, under the same conditions on spare room as before.
 
+## The volume of the test of unequal nodes
+`unequal_nodes_fill_to_three_quarters_through_the_chunks_of_the_smallest` asserted that nine chunks of its new volume lay on both of the
+smallest nodes. That is its setup, not its subject, and it became a matter of chance when volume identities became random. The test now
+creates the volume again until it is so. What it writes and demands is the same.
+
 ## Changed with finite space
 An independent review judged these as strict as before or justified, but for the conditions under which a stall is excused: those
 covered more than the guarantees stated. The simulator's condition for trims now requires that no majority can store them, and the

@@ -45,8 +45,10 @@ majority that holds the whole log, so the chunk could not even be read, although
 
 The danger is that the last complete replica that is up is destroyed while the other is behind the incomplete one's log. Three rules
 answer it: an incomplete replica releases nothing that another voter lacks, it never counts for a new write, and a follower that holds every write is never
-made incomplete. One case is left: the absent replica crashed with a hole that only the other two had filled, the full one was within a
-window of it, and the leader's disk is then destroyed.
+made incomplete. A fourth came later. Taking a checkpoint discards a follower's entries beyond a hole, and the other follower
+may lack those. We had thought that harmful only if the leader's disk were then destroyed. A seed of the simulator cut both followers short
+in that state, damaged one page on the leader, and could never read it again. Such a follower is no longer cut short. The price is a stall
+when both followers have holes and no headroom, which the simulator reaches, and reports as a failure, in about one seed of some thousands.
 
 ## What an independent review found
 It found no wrong answer, and nine faults in the first version, eight of them with a test. Its search of odd writes and kills on nodes of

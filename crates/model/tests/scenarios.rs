@@ -354,6 +354,34 @@ fn an_incomplete_replica_is_sent_the_entries_around_a_write_that_was_applied_pas
 }
 
 #[test]
+fn a_copy_is_not_cut_short_at_the_cost_of_the_second_copy_of_a_write() -> Result<(), Violation> {
+    let settings = Settings::new(Q.end(), Ordering::Parallel);
+    let capacities = [None, None, Some(9), None, None];
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
+    world.elect(A, 1, &[A, B, C])?;
+    // Only B has slot 1 and only C has slot 2, besides A, which releases both.
+    let writes = [world.write(A, P)?, world.write(A, Q)?];
+    let is_lost = |envelope: &Envelope| carries(envelope, if envelope.to == C { 1 } else { 2 });
+    world.run_if(|envelope| envelope.body().is_some() && !is_lost(envelope))?;
+    assert!(writes.into_iter().all(|id| world.is_answered(id)));
+    world.write(A, P)?;
+    world.step(Step::Compact(A))?;
+    world.run_among(&[A])?;
+    world.step(Step::Crash(B))?;
+    world.step(Step::Link(A, B, Link::Down))?;
+
+    // The third write now waits for C, whose copy is paused.
+    world.step(Step::BreakCopies(A))?;
+    world.step(Step::Timeout(A))?;
+    let copy = world.run_if(|envelope| envelope.body().is_some())?;
+    world.step(Step::PauseCopies(A))?;
+    copy.into_iter().for_each(|envelope| world.post(envelope));
+    world.run_if(|envelope| envelope.to != B && !matches!(envelope.packet, Packet::Next(_, Some(_))))?;
+    assert!(!world.sights().contains(Sight::CutShort));
+    world.heal()
+}
+
+#[test]
 fn short_trims_that_have_their_slots_commit_although_the_headroom_is_gone() -> Result<(), Violation> {
     let settings = Settings::new(Q.end(), Ordering::Parallel);
     let capacities = [None, None, Some(1), None, None];
