@@ -403,3 +403,48 @@ fn short_trims_that_have_their_slots_commit_although_the_headroom_is_gone() -> R
     assert!(trims.clone().all(|id| world.is_answered(id)));
     world.heal()
 }
+
+#[test]
+fn a_replica_that_took_a_checkpoint_does_not_describe_the_slots_that_it_missed() -> Result<(), Violation> {
+    let settings = Settings { retain_entries: 0, ..Settings::new(Q.end(), Ordering::Parallel) };
+    let capacities = [None, None, Some(1), None, None];
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
+    // Term 1. B alone logs a write to P in slot 2, and an image of its disk is taken.
+    world.elect(B, 1, &[A, B, C])?;
+    world.write(B, P)?;
+    world.drain()?;
+    world.write(B, P)?;
+    world.run_among(&[B])?;
+    world.step(Step::Backup(B))?;
+
+    // Term 2 fills slot 2 with a write to Q. C votes, but does not join.
+    world.step(Step::Stand(A, Term(2)))?;
+    let offers = world.run_if(|it| it.to != B && !matches!(it.body(), Some(Body::Offer(_))))?;
+    let is_offer = |it: &Envelope| matches!(it.body(), Some(Body::Offer(_)));
+    offers.into_iter().filter(is_offer).for_each(|envelope| world.post(envelope));
+    world.run_among(&[A, B])?;
+    let write = world.write(A, Q)?;
+    world.run_among(&[A, B])?;
+    assert!(world.is_answered(write));
+
+    // In term 3 A forgets both earlier terms.
+    world.step(Step::Crash(A))?;
+    world.step(Step::Start(A))?;
+    world.elect(A, 3, &[A, B])?;
+    world.write(A, Q)?;
+    world.run_among(&[A, B])?;
+    world.step(Step::Compact(A))?;
+    world.run_among(&[A, B])?;
+
+    // B fails, so term 4 needs C, which becomes incomplete. B returns with the image.
+    world.step(Step::Restore(B))?;
+    world.step(Step::Withdraw(A))?;
+    world.step(Step::Link(A, B, Link::Down))?;
+    world.elect(A, 4, &[A, C])?;
+    assert!(serves(&world, A) && world.group(C).unwrap().is_incomplete());
+    world.step(Step::StartSuspect(B))?;
+    world.step(Step::Link(A, B, Link::Up))?;
+    world.elect(C, 5, &[A, B, C])?;
+    assert_eq!(world.blocks(B), world.blocks(A));
+    world.heal()
+}
