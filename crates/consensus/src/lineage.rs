@@ -75,13 +75,19 @@ impl Lineage {
         }
     }
 
-    /// This account, preceded by the terms of `older` that it has forgotten. The caller has applied
-    /// those slots as `older` describes them, so they are final.
-    pub(crate) fn with_terms_of(self, older: &Self) -> Self {
-        let base = self.base();
-        let terms = older.terms.iter().filter(|&&(_, before)| before < base).chain(&self.terms);
-        let skipped = older.skipped.iter().filter(|&&index| index <= base).chain(&self.skipped);
-        let longer = Self { terms: terms.copied().collect(), skipped: skipped.copied().collect() };
+    /// This account, preceded by what `older` says of the slots after `released` that it has forgotten.
+    /// The caller has applied those from its log, so they are final. It may have taken the earlier
+    /// ones in a checkpoint, and `older` may be wrong about them.
+    pub(crate) fn with_terms_of(self, older: &Self, released: Index) -> Self {
+        let is_between = |index: Index| released < index && index < self.base();
+        let first = older.terms.iter().rfind(|&&(_, before)| before <= released && released < self.base());
+        let Some(&(first, _)) = first else { return self };
+        let terms = older.terms.iter().filter(|&&(_, before)| is_between(before)).chain(&self.terms);
+        let skipped = older.skipped.iter().filter(|&&index| released < index && index <= self.base());
+        let longer = Self {
+            terms: [(first, released)].into_iter().chain(terms.copied()).collect(),
+            skipped: skipped.chain(&self.skipped).copied().collect(),
+        };
         if longer.is_well_formed() { longer } else { self }
     }
 

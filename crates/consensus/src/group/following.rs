@@ -113,7 +113,7 @@ impl Group {
         let mut lineage = offered.lineage.clone();
         if self.is_incomplete() && lineage.base() <= self.log.applied.prefix() {
             // It would otherwise release the entries of the terms that the leader has forgotten.
-            lineage = lineage.with_terms_of(&self.log.accepted.lineage);
+            lineage = lineage.with_terms_of(&self.log.accepted.lineage, self.log.base);
         }
         self.accept(lineage);
         if let Role::Follower(follower) = &mut self.role {
