@@ -52,7 +52,7 @@ impl Replica {
         }
         let host = &mut *turn.host;
         for &(range, stamp) in ranges {
-            if !host.store.extents(self.chunk, range).found.is_empty()
+            if host.store.may_hold_data(self.chunk, range)
                 && host.space.has_room_for_copy(&host.store, space_for_trim(range), true, host.now)
             {
                 self.note_change(range);
