@@ -104,8 +104,10 @@ const NODE: &[Metric<NodeFigures>] = &[
     ("node_full", "Whether it has no room for new writes", Gauge(|n| n.report.full.into())),
     ("node_file_bytes", "The size of its store's file", Gauge(|n| n.report.meters.store.file_bytes as f64)),
     ("node_waste_bytes", "Used space that compaction could free", Gauge(|n| n.report.meters.store.waste_bytes as f64)),
-    ("node_stored_bytes", "Data written to its disk, in new or reused space", Counter(|n| n.report.meters.store.written_bytes)),
+    ("node_stored_bytes", "Data and index pages written to its disk", Counter(|n| n.report.meters.store.written_bytes)),
     ("node_compacted_bytes", "Data rewritten by compaction", Counter(|n| n.report.meters.store.compacted_bytes)),
+    ("node_index_reads", "Index pages read because they were not in memory", Counter(|n| n.report.meters.store.index_reads)),
+    ("node_index_writes", "Index pages written", Counter(|n| n.report.meters.store.index_writes)),
 ];
 
 #[rustfmt::skip]

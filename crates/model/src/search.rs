@@ -56,7 +56,7 @@ pub enum Deed {
     Issue(Epoch, Job),
     /// The next owner starts to attach.
     TakeOver,
-    /// See [`Step::TakeOverFromBackup`].
+    /// See [`crate::Step::TakeOverFromBackup`].
     TakeOverFromBackup(u64),
     /// The manager wants this host replaced.
     Replace(HostId),

@@ -28,7 +28,7 @@ pub fn probe(device: &dyn Device) -> Result<Option<String>> {
     }
 }
 
-/// Says what is missing for [`is_blank`] and [`format`].
+/// Says what is missing for [`is_blank`] and [`format()`].
 pub fn check_formatter() -> Result<()> {
     NBDINFO.find().and(MKFS.find()).map(drop)
 }

@@ -40,7 +40,7 @@ pub struct NodeConfig {
     /// A directory for all of its data, or a block device.
     pub data: PathBuf,
     pub capacity: Size,
-    /// The size of a new store. It keeps half as much ready to be written as it grows.
+    /// The size of a new store. As it grows, it keeps at least a quarter of this free.
     pub initial_size: Option<Size>,
     /// About the most memory that the index of its blocks may take.
     pub index_memory: Option<Size>,

@@ -5,6 +5,11 @@
 //! record in a mirrored *journal*, which follows a moment later and also takes over the description
 //! of each batch. `docs/format.md` gives the bytes.
 //!
+//! The block maps together are the *index*. Each 4 MiB of a chunk has a *leaf*: a page on the disk, and
+//! the changes since that page, which the journal holds. Only some pages are cached
+//! ([`Options::index_memory_bytes`]), so a read may first wait for a leaf, and a [`Walk`] may stop at
+//! one. A change never waits, but the space that it replaces is freed only once its leaf has been read.
+//!
 //! The owner's loop is: call the methods of [`Store`]; [`Store::poll`] until it gives `None`;
 //! [`Store::flush`]; sleep until the disk has news or [`Store::deadline`] passes.
 //!
@@ -49,9 +54,9 @@ pub use store::Store;
 /// How to open a store.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// The most that the file may grow to: at least [`limits::MIN_STORE_BYTES`].
+    /// The most that the file may grow to, or the part of a block device to use: at least [`limits::MIN_STORE_BYTES`].
     pub capacity_bytes: u64,
-    /// The size of a new file, and about the least free space that growth keeps ready.
+    /// The size of a new file. Growth keeps at least a quarter of this free.
     pub initial_bytes: u64,
     /// About the most memory that the index and the map of free space may take. Part of that cannot be
     /// paged out: 64 bytes for each MiB of the file, and 256 for each 4 MiB of a chunk that holds data.

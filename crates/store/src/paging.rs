@@ -1,6 +1,6 @@
 //! Reads and writes the pages of the index's leaves.
 //!
-//! A write never waits for either. A leaf is read when a read of its blocks needs it, or in the
+//! An append never waits for a leaf to be read. A leaf is read when a read of its blocks needs it, or in the
 //! background. It is written, twice and to new places, when it has many changes or when all leaves
 //! together have more than a restart should replay.
 
@@ -69,7 +69,7 @@ pub struct Paging {
     /// The leaves being read. Each has the reads that wait for it, and how many changes each is to see.
     loading: BTreeMap<LeafKey, Vec<(ReadId, usize)>>,
     gathering: BTreeMap<ReadId, Gathering>,
-    /// Those of them for which the disk has given an error.
+    /// The leaves being read for which the disk has given an error.
     read_errors: BTreeSet<LeafKey>,
     must_rest: bool,
     rests_until: Time,
@@ -375,8 +375,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.journal.push(&Record::Leaf { key, leaf, references });
     }
 
-    /// Blocks to settle changes that replay found. Until a change is settled, what it replaces counts
-    /// as in use, so a store that was nearly full may seem to have no room at all.
+    /// Settles changes that replay found, waiting for the leaves that this reads. Until a change is settled,
+    /// what it replaces counts as in use, so a store that was nearly full may seem to have no room at all.
     pub(crate) fn settle_after_replay(&mut self) {
         let changed: Vec<LeafKey> = self.state.index.changed().iter().copied().collect();
         let mut work = 0;

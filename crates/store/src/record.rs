@@ -148,8 +148,9 @@ pub struct Summary {
     pub trust: TrustId,
     /// The position of the commit's last record.
     pub position: Position,
-    /// How much of the file is durably there, and how much of that has been written.
+    /// How much of the file is durably allocated.
     pub blocks: u32,
+    /// The blocks from here on are taken never to have been written. Only placement depends on it.
     pub written: u32,
     /// The journal holds every entry of this session's earlier batches.
     pub first_batch: u64,

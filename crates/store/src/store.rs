@@ -83,7 +83,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.issue(Record::Put { layer: chunk.layer, extents });
     }
 
-    /// Makes a range read as zeroes, and frees its space. Ordered. [`Range::ALL`] is allowed.
+    /// Makes a range read as zeroes, and frees its space in the background. Ordered. [`Range::ALL`] is
+    /// allowed.
     pub fn zero(&mut self, chunk: ChunkId, range: Range, stamp: Index) {
         let (layer, span) = (self.state.existing(chunk).layer, sectors(range));
         let stamp = stamp.max(self.state.index.layer(layer).max_written_stamp(span.clone()));
@@ -103,7 +104,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         }
     }
 
-    /// Destroys a chunk, if it exists. It may be made again. Ordered.
+    /// Destroys a chunk, if it exists, and frees its space in the background. It may be made again. Ordered.
     pub fn remove(&mut self, chunk: ChunkId) {
         if self.state.chunks.contains_key(&chunk) {
             self.issue(Record::Remove { chunk });
@@ -199,7 +200,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.growth.limit_blocks(&self.space) * BLOCK_BYTES
     }
 
-    /// About how much space a chunk's blocks take, without the entries that it holds.
+    /// About how much space a chunk's blocks take, without the entries that it holds. It lags changes
+    /// to leaves that are not in memory.
     pub fn data_bytes(&self, chunk: ChunkId) -> u64 {
         self.state.index.layer(self.state.layer_of(chunk)).data_bytes
     }

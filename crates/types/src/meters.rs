@@ -26,7 +26,7 @@ pub struct NodeMeters {
 pub struct StoreMeters {
     /// From the start of a batch's write until it is durable.
     pub syncs: Histogram,
-    /// The payload that it has written. What exceeds the file's growth went into space used before.
+    /// The payload that it has written, and both copies of each page of its index.
     pub written_bytes: u64,
     /// The part of that which compaction moved.
     pub compacted_bytes: u64,
@@ -36,7 +36,7 @@ pub struct StoreMeters {
     pub waste_bytes: u64,
     /// How many pages of its index it has read because they were not in memory.
     pub index_reads: u64,
-    /// How many it has written.
+    /// How many pages of its index it has written. The two copies of a page count as one.
     pub index_writes: u64,
 }
 

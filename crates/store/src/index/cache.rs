@@ -7,8 +7,8 @@ use parvol_types::Time;
 
 use super::{BlockIndex, LeafKey};
 
-/// Whoever waited for a leaf comes back for it sooner than this, so even the smallest cache lets
-/// every walk advance.
+/// A leaf stays cached at least this long. A walk that waited for it is retried sooner, so it
+/// advances even with the smallest cache.
 const LEAST_STAY: Duration = Duration::from_millis(20);
 const EVICTIONS_PER_TURN: usize = 64;
 
@@ -17,7 +17,7 @@ pub struct Cache {
     most_bytes: u64,
     /// Each cached leaf, and some that no longer exist, with the earliest time at which it may go.
     queue: VecDeque<(LeafKey, Time)>,
-    /// Those that have come since the cache was last told the time.
+    /// The leaves cached since the last call of `evict`, which adds them to the queue.
     arrived: Vec<LeafKey>,
 }
 
@@ -41,10 +41,11 @@ impl BlockIndex {
         for _ in 0..EVICTIONS_PER_TURN {
             let is_too_large =
                 self.totals.cached_bytes > most_bytes || self.is_mostly_stale(self.cache.queue.len());
-            let Some((key, _)) = self.cache.queue.pop_front_if(|(_, stays)| is_too_large && *stays <= now)
+            let Some(&(key, _)) = self.cache.queue.front().filter(|(_, stays)| is_too_large && *stays <= now)
             else {
                 return;
             };
+            self.cache.queue.pop_front();
             let Some(cached) = self.leaf(key).and_then(|leaf| leaf.cached.as_ref()) else { continue };
             if cached.was_used {
                 self.edit(key, |leaf| leaf.cached.as_mut().expect("it was just seen").was_used = false);

@@ -95,7 +95,8 @@ impl LeafExtents {
         Some(leaf)
     }
 
-    /// Stands in for a page that cannot be read: every sector reads as damaged.
+    /// Stands in for a page that cannot be read: every sector reads as damaged. The pieces that the
+    /// page referred to are unknown, so writing these extents in its place leaks them.
     pub fn lost(first_sector: u32, stamp: Index) -> Self {
         let mut leaf = Self { base_stamp: stamp.0, ..Self::empty(first_sector) };
         for start in leaf.span().step_by(PIECE_SECTORS as usize) {
@@ -222,9 +223,9 @@ impl LeafExtents {
             || !nearby.any(|other| other.piece == extent.piece && other.origin() == extent.origin())
     }
 
-    fn count(&mut self, extent: Extent, has_come: bool) {
+    fn count(&mut self, extent: Extent, is_added: bool) {
         let change =
-            |sum: &mut u32, part: u64| if has_come { *sum += part as u32 } else { *sum -= part as u32 };
+            |sum: &mut u32, part: u64| if is_added { *sum += part as u32 } else { *sum -= part as u32 };
         change(&mut self.occupancy.data_bytes, extent.share_bytes());
         change(&mut self.occupancy.waste_sectors, extent.waste());
     }

@@ -14,7 +14,8 @@ use crate::layout::Span;
 const FREE_STEPS: usize = 256;
 const STEPS_PER_LEAF: usize = 4;
 
-/// What it says without a read is an upper bound wherever a leaf is not in memory.
+/// The block map of one chunk. Its queries read no page, so they give an upper bound wherever a leaf
+/// is not in memory.
 #[derive(Default)]
 pub struct Layer {
     /// By first sector.

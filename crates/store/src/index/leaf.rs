@@ -26,7 +26,9 @@ pub struct LeafPage {
     pub pieces: Pieces,
     /// How many of them are the first copy's.
     pub split: u8,
+    /// How many extents it holds.
     pub extents: u16,
+    /// The page's stamps are offsets from this.
     pub base_stamp: u64,
     pub occupancy: Occupancy,
 }
@@ -79,8 +81,10 @@ pub struct Cached {
     pub extents: LeafExtents,
     /// How many of the changes they show.
     applied: usize,
-    /// Whether they began as a stand-in for a page that may be readable later. Nothing is settled on them.
+    /// Whether they mark the leaf as damaged only until its page can be read again. Changes applied to
+    /// them release nothing.
     pub is_stand_in: bool,
+    /// The reference bit of the clock algorithm.
     pub was_used: bool,
 }
 
@@ -90,8 +94,9 @@ pub struct Leaf {
     pub cached: Option<Box<Cached>>,
     /// As of the settled changes.
     pub occupancy: Occupancy,
+    /// How many of the changes are settled.
     settled: u32,
-    /// The blocks that the other changes put, and so about how many they will release.
+    /// The blocks that the unsettled changes put, and so about how many they will release.
     pub unsettled_blocks: u32,
     /// Whether it is in the queue of leaves with changes, and in that of leaves with work due.
     pub is_listed: bool,
@@ -159,7 +164,11 @@ impl Leaf {
         let cached = self.cached.as_mut().expect("it is loaded");
         for (place, change) in self.saved.changes.iter().enumerate().take(count).skip(cached.applied) {
             let is_first_time = place >= self.settled as usize && !cached.is_stand_in;
-            let release = |run| is_first_time.then(|| release(run)).unwrap_or_default();
+            let release = |run| {
+                if is_first_time {
+                    release(run)
+                }
+            };
             match change {
                 LeafChange::Put(extent) => cached.extents.replace(extent.span(), Some(*extent), release),
                 LeafChange::Zero(span) => cached.extents.replace(span.clone(), None, release),

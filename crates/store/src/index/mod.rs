@@ -1,8 +1,8 @@
 //! The block maps of all chunks, with a bounded part of them in memory.
 //!
 //! Each map is a [`Layer`] of leaves. The journal holds every leaf's place and recent changes, so
-//! opening a store reads no leaf. It also holds how often the leaves' pages refer to each block, from
-//! which free space follows. This module does no I/O: `paging` reads and writes the pages.
+//! replay reads no leaf. It also holds how often the leaves' pages refer to each block, from which
+//! free space follows. This module does no I/O: `paging` reads and writes the pages.
 
 mod cache;
 mod extents;
@@ -40,6 +40,7 @@ pub struct LayerId(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LeafKey {
     pub layer: LayerId,
+    /// The leaf's first sector in the chunk.
     pub first: u32,
 }
 
@@ -49,7 +50,7 @@ impl LeafKey {
     }
 }
 
-/// Where the pieces go that settling releases.
+/// Receives the pieces that are released when changes are settled (see [`leaf`]).
 pub struct Releases<'a> {
     pub space: &'a mut Space,
     /// No change that is being settled is later than this.
@@ -97,11 +98,11 @@ pub struct BlockIndex {
     totals: Totals,
     steps: u64,
     cache: Cache,
-    /// The leaves that have changes, in the order of their first.
+    /// The leaves that have changes, ordered by their oldest change.
     changed: VecDeque<LeafKey>,
     /// The leaves to settle, and perhaps write, soon.
     due: VecDeque<LeafKey>,
-    /// For each orphan, where its removal goes on.
+    /// For each layer whose chunk has been removed, the next leaf to release.
     orphans: VecDeque<LeafKey>,
 }
 

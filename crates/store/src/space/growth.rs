@@ -48,8 +48,9 @@ pub struct Growth {
     can_allocate: bool,
     /// Halved whenever the file system refuses a step.
     most_step: u64,
-    /// Set while the file system is out of space, with the time at which it was last asked.
+    /// Set while the file system is out of space.
     starved: bool,
+    /// When the last step of growth began.
     asked_at: Time,
     /// When to ask again whether the file system has room to spare.
     spread_at: Time,
@@ -136,7 +137,8 @@ impl Growth {
         self.start(if self.can_allocate { Step::Allocating(run) } else { Step::Extending(run) }, device, now);
     }
 
-    /// How many blocks to add. The file grows in few steps, each when half of its margin is used.
+    /// How many blocks to add. So that it grows in few steps, the file waits until half of its margin
+    /// is used, or until it is below `SPREAD` less a half times what is used.
     fn shortfall(&mut self, room: u64, wanted: u64, space: &Space, disk: &impl Disk, now: Time) -> u64 {
         let (total, used) = (space.total(), space.total() - room);
         if total >= self.capacity {

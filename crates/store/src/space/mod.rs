@@ -24,9 +24,9 @@ use crate::record::Position;
 
 /// Bounds the work of one turn of the event loop.
 const RELEASES_PER_TURN: usize = 256;
-/// A turn takes on this many, and more only in proportion to a long queue. Every commit of the journal
+/// A turn frees this many runs, and more only in proportion to a long queue. Every commit of the journal
 /// frees hundreds, and a log append must not wait for them all.
-const RELEASES_AT_LEISURE: usize = 16;
+const LEAST_RELEASES_PER_TURN: usize = 16;
 /// While there is fresh space, this many written, empty segments are kept for short writes.
 const READY_SEGMENTS: u32 = 8;
 
@@ -115,10 +115,11 @@ impl Space {
 
     /// Unpins some of what no crash can bring back.
     pub fn reclaim(&mut self, durable: Position) {
-        for _ in 0..(self.releases.len() / 64).clamp(RELEASES_AT_LEISURE, RELEASES_PER_TURN) {
-            let Some((_, run)) = self.releases.pop_front_if(|(position, _)| *position <= durable) else {
+        for _ in 0..(self.releases.len() / 64).clamp(LEAST_RELEASES_PER_TURN, RELEASES_PER_TURN) {
+            let Some(&(_, run)) = self.releases.front().filter(|(position, _)| *position <= durable) else {
                 break;
             };
+            self.releases.pop_front();
             self.unpin(run);
         }
         self.measure_stale();
