@@ -124,3 +124,16 @@ the audit frees space and waits again, as often as it takes, while the manager m
 | `sim`: the limit on trims | also applies to a trim that has timed out and goes on | Seed 5,001,388 stalled at that limit with such a trim |
 | `sim`: what the fixed seeds must reach | a drain with a full replica is not among it | It was listed at first, and 400 seeds do not reach it. `full_followers_do_not_block_a_drain` covers it on real processes |
 | `model`: a change of members while full | is demanded only if two of the target have ample space | A group rightly keeps a voter whose removal would leave one complete replica |
+
+## Changed with the paged index
+These came with format 3 of the store ([paged-index.md](paged-index.md)), and have yet to be checked by an independent review. No test was
+removed and no assertion was dropped. The seeds are the same, but each now runs a different history, since the store issues different I/O.
+
+| Test | The change | Why |
+|---|---|---|
+| `store`: `the_store_matches_its_twin_through_every_fault`, the walks in `check_maps` | When a step of `extents` or `changed_since` does not advance, the test turns the event loop and asks again. It fails if the store is then idle. | A walk now stops at a leaf that must be read first, so the old loop would never have ended. The results are checked as before, but background work may now run between steps. |
+| The same test, its settings | Each seed has 1 GiB, 0, 8 KiB or 64 KiB of index memory, in turn. One seed in five has a file system that cannot allocate. | Its chunks are too small to fill a cache of the default size, and growth by zeroes is now only the fallback. So 15 of its 60 seeds have ample memory, where all had. |
+| The same test, what it must reach | Eleven cases three times each, not ten. The new one is more than ten reads of leaf pages between two faults. | It shows that pages are read. It counts the reads made while the store opens too, so it does not show that one was evicted. |
+| `sim`: every node | has 0, 64 KiB or 1 GiB of index memory, chosen from the seed and the node's id without drawing a random number | Reads, copies and the scrub then meet leaves that are not cached. |
+| The virtual drive | has an allocation, modelled as an unsynced write of zeroes to its last sector, and can be made to refuse it. It reports its free space. | The store now grows by allocating. The model has no cost for the first write to allocated space, and that write cannot fail for lack of room. |
+| The store's benchmark | Its two disks report free space: that of the real disk, or an unlimited amount. | The `Disk` trait now requires it. |

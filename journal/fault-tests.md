@@ -122,6 +122,7 @@ a no-op.
 
 The rebuild has not been profiled. The suspects are that each source is paced and the target is not, and that a new store writes
 zeroes ahead of all that it is sent, on the disk that every node shares here.
+*Growth by zeroes has since been superseded by [contiguous-writes.md](contiguous-writes.md).*
 
 At the same commit `make faults` made 503 random faults and passed 24 scenarios. One round failed, through
 [a mistake of the judge](changed-tests.md#a-fourth-false-alarm-about-a-trim).

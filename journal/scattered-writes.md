@@ -1,5 +1,7 @@
 # How much room a store keeps, and when pages leave
 
+*The small file, and not holding pages for a log append, are superseded by [contiguous-writes.md](contiguous-writes.md).*
+
 ## The problem
 
 Under `steady` the log's p99 was twice that of a C relay that makes the same three copies, and `pages` reached half its

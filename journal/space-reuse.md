@@ -1,5 +1,7 @@
 # Winning space back: write into the gaps, do not clean segments
 
+*The choice of gaps and the growth of the file described here are superseded by [contiguous-writes.md](contiguous-writes.md).*
+
 **The problem.** A store that writes each byte once is left with gaps where pages were overwritten. It can move the live data out of
 the emptiest segments and write only to empty ones, or it can write into the gaps. Cleaning copies bytes; gaps cost more, smaller writes.
 

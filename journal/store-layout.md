@@ -1,5 +1,7 @@
 # The store's layout: batches in front, a mirrored journal behind
 
+*The index, checkpoints, restart and memory described here are superseded by [paged-index.md](paged-index.md).*
+
 **The problem.** An append must be one synced write, with several in flight and each reported as it lands. The changes that follow
 (apply, release, save) must survive as a prefix. Restart must be short, and one flipped bit must not cost a disk its index.
 
