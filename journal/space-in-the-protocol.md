@@ -91,7 +91,7 @@ New seeds of the simulator then stalled in nine more ways, about one seed in 300
 | A copy of heavily trimmed blocks needed more room for one piece than the follower had, and then advanced one piece in each quarter of a second. | Pieces shrink after a refusal, and the first probe follows in 20 ms. |
 | A ping arrived after its sender had been found dead, and the room that it claimed was never taken back. | Promises to peers that are down are dropped at each housekeeping. |
 | A leader with entries that nobody could store set no timer while both followers were being copied, so it never withdrew. | It sets one. |
-| A follower kept an old cross-chunk write, or entries beyond a hole, and its copy waited for that room. | The copy is cut short, which releases them. |
+| A follower kept an old cross-chunk write, or entries that it could not apply, and its copy waited for that room. | The copy is cut short, which releases them. |
 | The leader's store had joined extents across trimmed sectors, so an overwrite looked like new data. | Blocks are compared, not bytes. |
 | One of two incomplete replicas kept its whole log for the other. | The other takes a later checkpoint. |
 | A node without replicas went on reporting itself full, so nothing was repaired onto it. | It keeps a timer until the report is true. |

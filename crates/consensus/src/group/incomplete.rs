@@ -118,13 +118,13 @@ impl Group {
         self.ledger.intent.and_then(|intent| self.log.sound(intent.entry)).map(|entry| entry.id.index)
     }
 
-    /// Whether a follower keeps an intent that the other voters have resolved, or entries beyond a hole.
+    /// Whether a follower keeps an intent that the other voters have resolved, or entries that it has not applied.
     /// Only a later checkpoint frees that room, and the copy may be waiting for it.
     fn keeps_needless_payloads(&self, leader: &Leader, peer: &Progress) -> bool {
         let is_current =
             |other: &Progress| other.counts() && other.stored.prefix() >= self.log.applied.prefix();
         let is_resolved = |slot| self.ledger.intent.is_none_or(|intent| intent.entry.index != slot);
-        (peer.intent.is_some_and(is_resolved) || peer.stored.last() > peer.stored.prefix())
+        (peer.intent.is_some_and(is_resolved) || peer.stored.last() > peer.applied)
             && (peer.incomplete_after.is_some()
                 || leader.may_become_incomplete(peer, &self.ledger, self.settings.window))
             && leader.voters().all(|other| other.id == peer.id || is_current(other))
