@@ -113,6 +113,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
 
     /// Moves the salvaged entries into the journal, in the one commit that also names the new session.
     fn begin_session(&mut self, salvage: Salvage) -> std::io::Result<()> {
+        // First, since what it releases would otherwise wait for the records below to be durable.
+        self.settle_after_replay();
         for entry in salvage.entries {
             if self.state.chunks.contains_key(&entry.chunk) {
                 self.issue(Record::Hold(entry));
@@ -121,7 +123,6 @@ impl<D: Disk, W: Witness> Store<D, W> {
         // A crash before that commit is durable must find the same batches again.
         let headers = || salvage.header_blocks.iter().map(|&block| Run::block(block));
         headers().for_each(|run| self.space.pin(run));
-        self.settle_after_replay();
         // A store that stopped for lack of room can be opened with a greater capacity.
         while self.room_blocks() == 0 && self.space.total() < self.growth.limit_blocks(&self.space) {
             self.growth.grow(SEGMENT_BLOCKS.into(), &self.space, &mut self.device, self.now);

@@ -4,6 +4,7 @@ mod damage;
 mod format;
 mod garbage;
 mod model;
+mod paging;
 mod rig;
 mod space;
 mod trust;

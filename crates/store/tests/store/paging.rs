@@ -1,0 +1,118 @@
+//! An index of many leaves, with little memory or little room.
+
+use bytes::Bytes;
+use crc_fast::CrcAlgorithm::Crc32Iscsi;
+use parvol_io::virt::{DriveConfig, Failure};
+use parvol_store::{Damage, Event};
+use parvol_types::limits::{GIB, MIB};
+use parvol_types::{Index, Range};
+
+use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR};
+
+/// How much of a chunk one leaf maps.
+const LEAF: u64 = 4 * MIB;
+
+fn open(capacity_bytes: u64, index_memory_bytes: u64, config: DriveConfig) -> Rig {
+    let mut rig = Rig::closed(1, capacity_bytes, config);
+    rig.options.index_memory_bytes = index_memory_bytes;
+    rig.reopen();
+    rig.store().save(CHUNK, Bytes::new(), true);
+    rig.settle();
+    rig
+}
+
+#[test]
+fn overwritten_space_is_free_when_a_store_opens_with_an_append_that_the_journal_lacks() {
+    let mut rig = open(16 * MIB, GIB, DriveConfig::default());
+    let pages = 13 * MIB / PAGE;
+    (0..pages).chain(0..pages / 2).for_each(|page| _ = rig.write(page * PAGE, PAGE));
+    rig.settle();
+    let room_bytes = rig.store().room_bytes();
+    let (id, _) = rig.append(BLOCK);
+    rig.until_appended(id);
+    rig.reopen();
+    assert!(rig.store().room_bytes() > room_bytes * 9 / 10, "{} of {room_bytes}", rig.store().room_bytes());
+}
+
+/// Two leaves whose pages are on the disk and not in memory, and the places of the first one's copies.
+fn with_pages() -> (Rig, Bytes, Vec<u64>) {
+    let mut rig = open(16 * MIB, 0, DriveConfig::default());
+    let written = rig.write(0, MIB);
+    rig.write(LEAF, MIB);
+    rig.settle();
+    // Opening reads the leaves that have changed since the last checkpoint.
+    rig.store().scrub_metadata();
+    rig.settle();
+    rig.reopen();
+    assert_eq!(rig.store().meters().index_reads, 0);
+    // A page begins with the block of its first extent, and then that extent's checksum.
+    let block = (rig.place_of(&written) / BLOCK) as u32;
+    let checksum = crc_fast::checksum(Crc32Iscsi, &written[..PAGE as usize]) as u32;
+    let copies = rig.find(&[block.to_le_bytes(), checksum.to_le_bytes()].concat());
+    assert_eq!(copies.len(), 2);
+    (rig, written, copies)
+}
+
+#[test]
+fn one_bad_copy_of_a_page_loses_nothing_and_a_scrub_replaces_it() {
+    for bad in 0..2 {
+        let (mut rig, written, copies) = with_pages();
+        rig.drive.flip_bit(copies[bad] + 9, 0);
+        assert!(rig.read(CHUNK, 0, MIB) == Ok(written.clone()));
+        rig.store().scrub_metadata();
+        rig.settle();
+        rig.drive.flip_bit(copies[1 - bad] + 9, 0);
+        rig.reopen();
+        assert!(rig.read(CHUNK, 0, MIB) == Ok(written));
+    }
+}
+
+#[test]
+fn two_bad_copies_of_a_page_are_damage_until_overwritten() {
+    let (mut rig, written, copies) = with_pages();
+    copies.iter().for_each(|copy| rig.drive.flip_bit(copy + 9, 0));
+    let later = rig.write(0, PAGE);
+    for _ in 0..2 {
+        assert_eq!(rig.read(CHUNK, 0, 2 * LEAF).err(), Some(Damage(vec![Range::new(PAGE, LEAF - PAGE)])));
+        assert!(rig.read(CHUNK, 0, PAGE) == Ok(later.clone()));
+        rig.settle();
+        rig.reopen();
+    }
+    rig.write(SECTOR, SECTOR);
+    rig.store().install(CHUNK, 0, written.clone(), Index(9));
+    rig.store().zero(CHUNK, Range::new(MIB, LEAF - MIB), Index(9));
+    rig.settle();
+    rig.reopen();
+    assert!(rig.read(CHUNK, 0, LEAF).unwrap().starts_with(&written));
+}
+
+#[test]
+fn a_page_that_cannot_be_read_for_a_while_is_not_given_up() {
+    let (mut rig, written, _) = with_pages();
+    rig.drive.fail(Failure::Reads);
+    let later = rig.write(0, PAGE);
+    assert!(rig.read(CHUNK, PAGE, PAGE).is_err());
+    (0..100).for_each(|_| _ = rig.turn());
+    rig.drive.heal();
+    rig.settle();
+    assert!(rig.read(CHUNK, 0, MIB).unwrap() == [later, written.slice(PAGE as usize..)].concat());
+}
+
+#[test]
+fn a_removal_that_crashes_gives_back_the_room_of_data_and_pages() {
+    let mut rig = open(32 * MIB, 0, DriveConfig::default());
+    rig.store().has_room(32 * MIB);
+    rig.settle();
+    let room_bytes = rig.store().room_bytes();
+    (0..1500).for_each(|step| _ = rig.write(step % 500 * LEAF + step * SECTOR, BLOCK));
+    rig.store().remove(CHUNK);
+    rig.store().save_node(Bytes::new(), true);
+    rig.until(|event| matches!(event, Event::Saved { .. }));
+    for _ in 0..3 {
+        rig.lose_power();
+        rig.reopen();
+        (0..100).for_each(|_| _ = rig.turn());
+    }
+    rig.settle();
+    assert!(rig.store().room_bytes() + MIB / 2 > room_bytes, "{} of {room_bytes}", rig.store().room_bytes());
+}
