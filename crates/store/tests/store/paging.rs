@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
-use parvol_io::virt::{DriveConfig, Failure};
+use parvol_io::virt::{DriveConfig, Failure, Latency};
 use parvol_store::{Damage, Event};
 use parvol_types::limits::{GIB, MIB};
 use parvol_types::{Index, Range};
 
-use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR};
+use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR, chunk, payload};
 
 /// How much of a chunk one leaf maps.
 const LEAF: u64 = 4 * MIB;
@@ -19,6 +19,18 @@ fn open(capacity_bytes: u64, index_memory_bytes: u64, config: DriveConfig) -> Ri
     rig.store().save(CHUNK, Bytes::new(), true);
     rig.settle();
     rig
+}
+
+#[test]
+fn a_trim_of_more_leaves_than_the_cache_holds_ends() {
+    let mut rig =
+        open(64 * MIB, 0, DriveConfig { latency: Latency::micros(500, 1000), ..DriveConfig::default() });
+    (0..2560).for_each(|leaf| _ = rig.write(leaf * LEAF, BLOCK));
+    rig.settle();
+    let before = rig.store().meters().index_reads;
+    rig.store().zero(CHUNK, Range::ALL, Index(5000));
+    rig.settle();
+    assert!(rig.store().meters().index_reads - before <= 2560, "each leaf is read once");
 }
 
 #[test]
@@ -115,4 +127,29 @@ fn a_removal_that_crashes_gives_back_the_room_of_data_and_pages() {
     }
     rig.settle();
     assert!(rig.store().room_bytes() + MIB / 2 > room_bytes, "{} of {room_bytes}", rig.store().room_bytes());
+}
+
+#[test]
+fn a_removal_gives_back_its_room_while_writes_keep_the_index_behind() {
+    let mut rig = open(256 * MIB, 0, DriveConfig::default());
+    rig.store().save(chunk(1), Bytes::new(), true);
+    for leaf in 0..100 {
+        while !rig.store().has_room(MIB) {
+            rig.turn();
+        }
+        rig.store().install(chunk(1), leaf * LEAF, payload(1, MIB), Index(1));
+        rig.settle();
+    }
+    for step in 0..30_000 {
+        if step == 5000 {
+            rig.store().remove(chunk(1));
+        }
+        while rig.store().backlog_bytes() > 4 * MIB || !rig.store().has_room(BLOCK) {
+            rig.turn();
+        }
+        let (id, _) = rig.append(BLOCK);
+        rig.store().apply(CHUNK, id, step * 7919 % 2000 * LEAF, id.index);
+        rig.store().release(CHUNK, id);
+    }
+    assert!(rig.store().usage().used_bytes < 100 * MIB, "{}", rig.store().usage().used_bytes);
 }
