@@ -253,7 +253,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             }
         }
         self.settle_leaf(key);
-        self.state.index.edit(key, |leaf| leaf.is_due |= leaf.should_be_written());
+        self.state.index.schedule_loaded(key);
     }
 
     /// Does a little of the index's background work.

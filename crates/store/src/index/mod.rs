@@ -104,6 +104,8 @@ pub struct BlockIndex {
     due: VecDeque<LeafKey>,
     /// For each layer whose chunk has been removed, the next leaf to release.
     orphans: VecDeque<LeafKey>,
+    /// Orphans alternate with `changed`, which a steady load may never let empty.
+    is_orphans_turn: bool,
 }
 
 impl BlockIndex {
@@ -271,6 +273,17 @@ impl BlockIndex {
         &self.changed
     }
 
+    /// Makes a leaf that has just been read due, if it should be written. It goes first, since behind
+    /// a long queue it would be evicted, and read again, for ever. A stand-in cannot be written yet.
+    pub fn schedule_loaded(&mut self, key: LeafKey) {
+        let goes_first = self.edit(key, |leaf| {
+            let becomes_due = !leaf.is_due && leaf.should_be_written();
+            leaf.is_due |= becomes_due;
+            becomes_due && !leaf.has_stand_in()
+        });
+        self.due.rotate_right(goes_first.into());
+    }
+
     /// Whether [`Self::next_work`] has any to give.
     pub fn has_work(&self, is_over_budget: bool) -> bool {
         !self.due.is_empty() || !self.orphans.is_empty() || is_over_budget && !self.changed.is_empty()
@@ -282,8 +295,13 @@ impl BlockIndex {
         if let Some(key) = self.due.pop_front() {
             self.leaf(key)?;
             self.edit(key, |leaf| leaf.is_due = false);
-            Some(key)
-        } else if is_over_budget && let Some(key) = self.changed.pop_front() {
+            return Some(key);
+        }
+        self.is_orphans_turn = !self.is_orphans_turn && !self.orphans.is_empty();
+        if is_over_budget
+            && !self.is_orphans_turn
+            && let Some(key) = self.changed.pop_front()
+        {
             // Not through `edit`, which would list it again.
             let leaf = self.layers.get_mut(&key.layer)?.leaves.get_mut(&key.first)?;
             (leaf.is_listed, leaf.must_write) = (false, !leaf.saved.changes.is_empty());
