@@ -33,6 +33,7 @@ mod paging;
 mod pump;
 mod reads;
 mod record;
+mod recount;
 mod recovery;
 mod replay;
 mod salvage;

@@ -35,7 +35,6 @@ const READ_AHEAD: usize = 4;
 const MOST_BACKLOG_BYTES: u64 = 1 << 20;
 const MOST_PENDING_RELEASES: usize = 1 << 14;
 /// A page is given up after this many failed reads, which take ten minutes if no client hurries them.
-/// The space that it refers to is then never reused.
 const MOST_FAILED_READS: u16 = 3000;
 /// The pause after a leaf could not be read, or found no room.
 const REST: Duration = Duration::from_millis(200);
@@ -231,7 +230,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.state.index.edit(key, |leaf| {
             leaf.failed_reads = if is_readable { 0 } else { leaf.failed_reads.saturating_add(1) };
             let is_stand_in = !is_readable && had_error && leaf.failed_reads < MOST_FAILED_READS;
-            leaf.load(extents.unwrap_or_else(|| LeafExtents::lost(key.first, top_stamp)), is_stand_in);
+            let lost = || LeafExtents::lost(key.first, top_stamp, leaf.released.to_vec());
+            leaf.load(extents.unwrap_or_else(lost), is_stand_in);
             leaf.must_write |= copy > 0;
         });
 
@@ -364,6 +364,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     }
 
     fn record_leaf(&mut self, key: LeafKey, added: Vec<Run>, dropped: Vec<Run>) {
+        self.recount.iter_mut().for_each(|recount| recount.note_page(key, &added, &dropped));
         let references = &mut self.state.index.page_references;
         added.iter().for_each(|&run| references.add(run));
         dropped.iter().for_each(|&run| _ = references.subtract(run));

@@ -35,6 +35,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.space.reclaim(self.journal.durable());
         self.compact();
         self.page_index(now);
+        self.advance_recount(now);
         self.checkpoints.sweep(&self.state, &mut self.journal);
         self.journal.notice(now);
         self.launch(self.journal_need());
@@ -70,6 +71,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             self.journal.due(self.ready()).filter(|_| self.may_commit()),
             self.journal.lingers_until().filter(|_| self.lanes.is_holding_index()),
             self.paging_deadline(),
+            self.recount_deadline(),
             self.growth.deadline(),
         ];
         deadlines.into_iter().flatten().min().filter(|_| !self.failed)

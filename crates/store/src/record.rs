@@ -85,7 +85,7 @@ pub struct References {
 }
 
 impl References {
-    const WORDS: u32 = 512;
+    pub const WORDS: u32 = 512;
 
     /// The slice of `counts` that begins at a word, if there is one, and the word after it.
     pub fn slice(counts: &Counts, first_word: u32) -> Option<(Self, u32)> {

@@ -100,6 +100,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             reads: Default::default(),
             answered: Vec::new(),
             paging: Paging::new(options.index_memory_bytes),
+            recount: None,
             growth: Growth::new(capacity, initial),
             now: Time::default(),
             events: VecDeque::new(),

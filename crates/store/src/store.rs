@@ -22,6 +22,7 @@ use crate::layout::{BLOCK_BYTES, CHUNK_SECTORS, Extent, blocks_for, sectors};
 use crate::paging::Paging;
 use crate::reads::{Answer, Reads};
 use crate::record::{Entry, Position, Record};
+use crate::recount::Recount;
 use crate::space::{Growth, Space};
 use crate::state::State;
 use crate::trust::Identity;
@@ -46,6 +47,7 @@ pub struct Store<D, W> {
     /// Reads of the index that needed no disk, for the next poll.
     pub(crate) answered: Vec<(ReadId, Answer)>,
     pub(crate) paging: Paging,
+    pub(crate) recount: Option<Recount>,
     pub(crate) growth: Growth,
     /// As of the last flush.
     pub(crate) now: Time,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parvol_types::Time;
 
-use super::{BlockIndex, LeafKey};
+use super::{BlockIndex, Leaf, LeafKey};
 
 /// A leaf stays cached at least this long. A walk that waited for it is retried sooner, so it
 /// advances even with the smallest cache.
@@ -51,7 +51,7 @@ impl BlockIndex {
                 self.edit(key, |leaf| leaf.cached.as_mut().expect("it was just seen").was_used = false);
                 self.cache.queue.push_back((key, now));
             } else {
-                self.edit(key, |leaf| leaf.cached = None);
+                self.edit(key, Leaf::evict);
             }
         }
     }

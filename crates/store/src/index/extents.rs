@@ -11,6 +11,10 @@ use crate::layout::{Extent, PIECE_SECTORS, Piece, Run, Span};
 /// A leaf covers 4 MiB of a chunk.
 pub const LEAF_SECTORS: u32 = 1 << 13;
 
+/// No page refers to this block. Its count of references is that of the lost pages whose references are
+/// still counted.
+pub const LOST_PAGES: Run = Run { start: Piece::LOST.block, len: 1 };
+
 /// The bit of a shape that marks an extent whose piece the leaf's page does not refer to.
 const NEW: u16 = 1 << 15;
 
@@ -57,6 +61,8 @@ pub struct LeafExtents {
     occupancy: Occupancy,
     /// The pieces that the page refers to and these extents no longer do.
     dropped: Vec<Run>,
+    /// Whether the page could not be read, so that what else it refers to is unknown.
+    is_page_lost: bool,
 }
 
 impl LeafExtents {
@@ -67,6 +73,7 @@ impl LeafExtents {
             base_stamp: 0,
             occupancy: Occupancy::default(),
             dropped: Vec::new(),
+            is_page_lost: false,
         }
     }
 
@@ -97,8 +104,8 @@ impl LeafExtents {
 
     /// Stands in for a page that cannot be read: every sector reads as damaged. The pieces that the
     /// page referred to are unknown, so writing these extents in its place leaks them.
-    pub fn lost(first_sector: u32, stamp: Index) -> Self {
-        let mut leaf = Self { base_stamp: stamp.0, ..Self::empty(first_sector) };
+    pub fn lost(first_sector: u32, stamp: Index, dropped: Vec<Run>) -> Self {
+        let mut leaf = Self { base_stamp: stamp.0, dropped, is_page_lost: true, ..Self::empty(first_sector) };
         for start in leaf.span().step_by(PIECE_SECTORS as usize) {
             let extent = Extent { start, len: Piece::LOST.sectors, skip: 0, piece: Piece::LOST, stamp };
             leaf.packed.push(leaf.pack(extent, false));
@@ -204,6 +211,7 @@ impl LeafExtents {
     /// that pages have thereby come to refer to, and those that they no longer do.
     pub fn mark(&mut self, is_paged: bool) -> (Vec<Run>, Vec<Run>) {
         let (mut added, mut dropped) = (Vec::new(), std::mem::take(&mut self.dropped));
+        added.extend(std::mem::take(&mut self.is_page_lost).then_some(LOST_PAGES));
         for place in 0..self.len() {
             if self.packed[place].is_new() == is_paged {
                 let run =
@@ -213,6 +221,19 @@ impl LeafExtents {
             }
         }
         (added, dropped)
+    }
+
+    /// The pieces that the page refers to, unless it is lost.
+    pub fn page_runs(&self) -> Option<Vec<Run>> {
+        let paged = (0..self.len())
+            .filter(|&place| !self.packed[place].is_new() && self.is_first_of_its_piece(place));
+        let pieces = paged.map(|place| self.unpack(self.packed[place]).piece);
+        let runs = pieces.filter(|&piece| piece != Piece::LOST).map(Piece::run);
+        (!self.is_page_lost).then(|| runs.chain(self.dropped.iter().copied()).collect())
+    }
+
+    pub fn into_dropped(self) -> Vec<Run> {
+        self.dropped
     }
 
     fn is_first_of_its_piece(&self, place: usize) -> bool {

@@ -105,6 +105,9 @@ pub struct Leaf {
     pub must_write: bool,
     /// How often in a row the disk has failed to read its page.
     pub failed_reads: u16,
+    /// The pieces of its page that had been released when it was last evicted. If the page is lost, they
+    /// must not be released again with the rest.
+    pub released: Box<[Run]>,
 }
 
 impl Leaf {
@@ -155,6 +158,12 @@ impl Leaf {
         self.cached = Some(Box::new(Cached { extents, applied: 0, is_stand_in, was_used: false }));
     }
 
+    pub fn evict(&mut self) {
+        if let Some(cached) = self.cached.take() {
+            self.released = cached.extents.into_dropped().into();
+        }
+    }
+
     /// Applies the first `count` changes to a leaf that is loaded and starts at sector `first`.
     pub fn settle(&mut self, first: u32, count: usize, mut release: impl FnMut(Run)) -> &LeafExtents {
         if self.cached.is_none() {
@@ -186,7 +195,7 @@ impl Leaf {
     /// Describes its current extents by another page or other changes, and gives the old page.
     pub fn restate(&mut self, page: Option<LeafPage>, changes: Vec<LeafChange>) -> Option<LeafPage> {
         let cached = self.cached.as_mut().expect("it is current");
-        cached.applied = changes.len();
+        (cached.applied, self.released) = (changes.len(), Box::default());
         (self.settled, self.must_write, self.saved.changes) = (changes.len() as u32, false, changes);
         std::mem::replace(&mut self.saved.page, page)
     }

@@ -17,7 +17,7 @@ use parvol_types::Index;
 use serde::{Deserialize, Serialize};
 
 use self::cache::Cache;
-pub use self::extents::{LEAF_SECTORS, LeafExtents};
+pub use self::extents::{LEAF_SECTORS, LOST_PAGES, LeafExtents};
 pub use self::layer::Layer;
 use self::layer::leaf_start;
 pub use self::leaf::{Leaf, LeafChange, LeafPage, SavedLeaf};

@@ -153,3 +153,43 @@ fn a_removal_gives_back_its_room_while_writes_keep_the_index_behind() {
     }
     assert!(rig.store().usage().used_bytes < 100 * MIB, "{}", rig.store().usage().used_bytes);
 }
+
+#[test]
+fn the_space_of_a_lost_page_comes_back_and_no_other() {
+    for turns_until_crash in (0..40).map(Some).chain([None]) {
+        let (mut rig, _, copies) = with_pages();
+        let other = rig.read(CHUNK, LEAF, MIB).unwrap();
+        copies.iter().for_each(|copy| rig.drive.flip_bit(copy + 9, 0));
+        rig.store().zero(CHUNK, Range::new(0, LEAF), Index(9));
+        rig.store().save(CHUNK, Bytes::new(), true);
+        rig.until(|event| matches!(event, Event::Saved { .. }));
+        if let Some(turns) = turns_until_crash {
+            (0..turns).for_each(|_| _ = rig.turn());
+            rig.reopen();
+        }
+        rig.settle();
+        assert!(rig.store().usage().used_bytes < 2 * MIB);
+        (0..).map_while(|page| rig.try_write(2 * LEAF + page * PAGE, PAGE)).count();
+        assert!(rig.read(CHUNK, LEAF, MIB) == Ok(other));
+    }
+}
+
+#[test]
+fn a_piece_that_was_overwritten_before_its_page_was_lost_is_released_once() {
+    let (mut rig, _, copies) = with_pages();
+    // Changes now stay in the journal, but the cache still keeps nothing.
+    rig.options.index_memory_bytes = 2 << 10;
+    rig.reopen();
+    let later = rig.write(0, PAGE);
+    assert!(rig.read(CHUNK, 0, PAGE) == Ok(later.clone()));
+    for _ in 0..5 {
+        rig.store().save(CHUNK, Bytes::new(), false);
+        rig.settle();
+    }
+    assert_eq!(rig.store().meters().index_writes, 0);
+    copies.iter().for_each(|copy| rig.drive.flip_bit(copy + 9, 0));
+    assert!(rig.read(CHUNK, PAGE, PAGE).is_err());
+    rig.settle();
+    assert!(rig.store().usage().used_bytes < 2 * MIB);
+    assert!(rig.read(CHUNK, 0, PAGE) == Ok(later));
+}
