@@ -134,15 +134,6 @@ impl Driver {
         }
     }
 
-    pub fn crash_and_open(mut self, path: &Path, capacity: u64) -> (Self, Duration) {
-        let wanted = self.store.save(CHUNK, Bytes::new(), true);
-        self.until(|event| matches!(event, Event::Saved { ticket, .. } if ticket == wanted).then_some(()));
-        drop(self.store);
-        let start = Instant::now();
-        let store = open_store(&mut self.reactor, path, capacity);
-        (Self { store, ..self }, start.elapsed())
-    }
-
     pub fn run(&mut self, load: Load) -> Tally {
         let (start, mut tally, mut issued) = (now(), Tally::default(), 0);
         let mut next_page = start + self.page_gap(&load);

@@ -5,30 +5,26 @@
 
 mod disks;
 mod driver;
+mod large;
 
 use std::path::{Path, PathBuf};
 use std::sync::Barrier;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
-use disks::Void;
 use driver::{Driver, Load, Offsets, PAGE, Tally, bare_rate};
-use parvol_io::virt::VirtWitness;
-use parvol_store::{Options, Store};
-use parvol_types::limits::{GIB, MIB};
-use parvol_types::{ChunkId, EntryId, Index, Time, VolumeId};
+use parvol_types::limits::GIB;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Scenario {
     /// First writes, overwrites and log latency while fresh, then the same at 80% full and aged.
     Reuse,
-    /// The time to open a store that crashed under load.
-    Restart,
-    /// Resident memory for an index of `--gib`, over a disk that keeps nothing.
-    Memory,
+    /// One store with `--gib` of data, up to terabytes, on a disk that keeps only its metadata.
+    Large,
 }
 
 #[derive(Parser)]
+#[group(skip)]
 struct Args {
     scenario: Scenario,
     /// Where the files go. They are deleted afterwards.
@@ -45,9 +41,8 @@ struct Args {
     /// Spread overwrites evenly, not as Zipf 0.9.
     #[arg(long)]
     uniform: bool,
-    /// For memory, the size of each write.
-    #[arg(long, default_value_t = PAGE)]
-    write_bytes: u64,
+    #[command(flatten)]
+    large: large::Args,
     /// Passed by cargo.
     #[arg(long, hide = true)]
     bench: bool,
@@ -66,8 +61,9 @@ fn main() {
                 }
             });
         }
-        Scenario::Restart => restart(&args, &path(0)),
-        Scenario::Memory => memory(&args),
+        Scenario::Large => {
+            large::run(&args.large, args.gib * GIB, Duration::from_secs(args.seconds), &path(0))
+        }
     }
 }
 
@@ -101,61 +97,4 @@ fn reuse(args: &Args, path: &Path, barrier: &Barrier, prints: bool) {
         println!("{:<24} {bare:>6.0} pages/s", "bare disk, random");
     }
     std::fs::remove_file(path).unwrap();
-}
-
-fn restart(args: &Args, path: &Path) {
-    let (capacity, pages) = (args.gib * GIB * 9 / 8, args.gib * GIB / PAGE);
-    let mut driver = Driver::open(path, capacity, pages);
-    driver.run(Load::count(Offsets::From(0), pages));
-    // The journal's length goes up and down with checkpoints, so crash at several points.
-    for _ in 0..6 {
-        driver.run(Load::count(Offsets::Uniform(pages), pages / 16));
-        let took;
-        (driver, took) = driver.crash_and_open(path, capacity);
-        println!("opened in {took:.0?}");
-    }
-    driver.verify();
-    std::fs::remove_file(path).unwrap();
-}
-
-fn resident_bytes() -> u64 {
-    let statm = std::fs::read_to_string("/proc/self/statm").unwrap();
-    statm.split(' ').nth(1).unwrap().parse::<u64>().unwrap() * 4096
-}
-
-/// Writes each place of a set of full 10 GiB chunks once, in a scattered order.
-fn memory(args: &Args) {
-    let (bytes, len) = (args.gib * GIB, args.write_bytes);
-    let before = resident_bytes();
-    let options = Options::new(bytes * 5 / 4, 1);
-    let (mut store, _) = Store::open(Void::default(), VirtWitness::default(), options).unwrap();
-    let chunk = |offset: u64| ChunkId { volume: VolumeId(1), index: (offset / (10 * GIB)) as u32 };
-    (0..bytes)
-        .step_by(10 * GIB as usize)
-        .for_each(|offset| _ = store.save(chunk(offset), "state".into(), true));
-    let payload = bytes::Bytes::from(vec![1; len as usize]);
-    let (start, mut longest_turn, writes) = (Instant::now(), Duration::ZERO, bytes / len);
-    for write in 1..=writes {
-        while write % 16 == 0 || !store.has_room(len) {
-            let turn = Instant::now();
-            store.flush(Time { nanos: write * 25_000 });
-            while store.poll().is_some() {}
-            longest_turn = longest_turn.max(turn.elapsed());
-            if store.has_room(len) {
-                break;
-            }
-        }
-        let offset = write * 2_654_435_761 % writes * len;
-        let id = EntryId { index: Index(write), ..EntryId::default() };
-        store.append(chunk(offset), id, "header".into(), payload.clone());
-        store.apply(chunk(offset), id, offset % (10 * GIB), id.index);
-        store.release(chunk(offset), id);
-    }
-    let resident = resident_bytes() - before;
-    println!(
-        "{} MiB resident, {:.2} GiB per TB; {:.1?} of CPU for each write, longest turn {longest_turn:.1?}",
-        resident / MIB,
-        resident as f64 / GIB as f64 / (bytes as f64 / 1e12),
-        start.elapsed() / writes as u32,
-    );
 }

@@ -1,0 +1,205 @@
+//! A store of terabytes, on a disk that keeps its metadata and discards its payloads.
+//!
+//! The phases run in the order given. Time is simulated, with 150 µs for each operation of the disk and
+//! the measured processor time for each turn. `restart`, `reads` and `timed` use real time instead, and
+//! also send each operation to a real file of 2 GiB, at its offset modulo that size.
+
+mod disk;
+mod image;
+mod node;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use clap::ValueEnum;
+use parvol_store::Options;
+use parvol_types::limits::{GIB, INDEX_MEMORY_BYTES, MIB, MOST_INDEX_CHANGES};
+use parvol_types::{Index, Range};
+
+use self::disk::{FoldedFile, Hardware};
+use self::image::Image;
+use self::node::{CHUNK_BYTES, Load, Node, Tally, chunk};
+use crate::driver::PAGE;
+
+const STEADY_UNIFORM: Load = Load { is_uniform: true, is_steady: true };
+const STEADY_SKEWED: Load = Load { is_uniform: false, is_steady: true };
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Phase {
+    /// Writes each place once, going on from where a saved image ends.
+    Fill,
+    /// Uniform writes, flat out, until the index is writing leaves as fast as they change.
+    Age,
+    /// Stops the store, saves its image and opens it again.
+    Save,
+    /// 1,000 appends and 12,000 pages a second, through a whole checkpoint.
+    Uniform,
+    /// The same with Zipf 0.9.
+    Skewed,
+    /// Trims the whole of the last chunk, under the skewed load.
+    Trim,
+    /// Deletes the last 100 chunks, or half of them if that is fewer, under the skewed load.
+    Delete,
+    /// Crashes just before a checkpoint is published, when the journal is longest, and opens the store.
+    Restart,
+    /// Reads single pages whose leaves are in memory, and pages whose leaves are not.
+    Reads,
+    /// The log's latency under both loads.
+    Timed,
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// For large, what to do.
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "fill,age,uniform,skewed,restart,reads,timed,trim,delete"
+    )]
+    phases: Vec<Phase>,
+    /// For large, a file to start from if it exists, and to save to: about 1 GiB for each TB.
+    #[arg(long)]
+    image: Option<PathBuf>,
+    /// For large, the data as a share of the capacity. It may be lower than that of the image.
+    #[arg(long, default_value_t = 80)]
+    percent_full: u64,
+    #[arg(long, default_value_t = INDEX_MEMORY_BYTES / MIB)]
+    index_memory_mib: u64,
+    /// Ends `fill` after this long, so that it can be done in parts.
+    #[arg(long, default_value_t = u64::MAX)]
+    fill_seconds: u64,
+}
+
+pub fn run(args: &Args, data_bytes: u64, time: Duration, path: &Path) {
+    let capacity = (data_bytes * 100 / args.percent_full).next_multiple_of(GIB);
+    let options =
+        Options { index_memory_bytes: args.index_memory_mib * MIB, ..Options::new(capacity, rand::random()) };
+    let (mut node, _) = Node::open(Hardware::new(Image::load(args.image.as_deref()), capacity), options);
+    // Until its changes are settled, an index does not know how much it holds.
+    node.data_bytes = node.data_bytes.next_multiple_of(CHUNK_BYTES).min(data_bytes);
+    let needs_file =
+        args.phases.iter().any(|phase| [Phase::Restart, Phase::Reads, Phase::Timed].contains(phase));
+    let mut file = needs_file.then(|| FoldedFile::create(path));
+    for &phase in &args.phases {
+        let start = Instant::now();
+        let report = match phase {
+            Phase::Fill => {
+                while node.data_bytes < data_bytes && start.elapsed().as_secs() < args.fill_seconds {
+                    node.fill_chunk(data_bytes);
+                }
+                format!("{} GiB of data, after {:.0?}", node.data_bytes / GIB, start.elapsed())
+            }
+            Phase::Age => {
+                let pages = (3 * node.data_bytes / PAGE).min(2 * MOST_INDEX_CHANGES);
+                node.run(Load { is_uniform: true, is_steady: false }, |_, tally| tally.pages < pages)
+                    .to_string()
+            }
+            Phase::Save => {
+                let (data_bytes, (mut hardware, options)) = (node.data_bytes, node.end(false));
+                hardware.image.save(args.image.as_ref().expect("--image says where"));
+                node = Node::open(hardware, options).0;
+                node.data_bytes = data_bytes;
+                format!("in {:.0?}", start.elapsed())
+            }
+            Phase::Uniform | Phase::Skewed => {
+                let load = if phase == Phase::Uniform { STEADY_UNIFORM } else { STEADY_SKEWED };
+                node.run(load, |_, tally| tally.time < time || tally.traffic.superblocks < 4).to_string()
+            }
+            Phase::Trim => free_chunks(&mut node, 1, |node, index| {
+                node.store.zero(chunk(index), Range::ALL, Index(1));
+            }),
+            Phase::Delete => free_chunks(&mut node, 100, |node, index| node.store.remove(chunk(index))),
+            Phase::Restart => {
+                let report;
+                (node, report) = restart(node, &mut file);
+                report
+            }
+            Phase::Reads => with_file(&mut node, &mut file, reads),
+            Phase::Timed => with_file(&mut node, &mut file, |node| timed(node, time)),
+        };
+        println!("{:<24} {report}\n{:<24} {}", format!("{phase:?}"), "", memory());
+    }
+}
+
+fn with_file(
+    node: &mut Node,
+    file: &mut Option<FoldedFile>,
+    run: impl FnOnce(&mut Node) -> String,
+) -> String {
+    node.hardware().swap_file(file.take());
+    let report = run(node);
+    *file = node.hardware().swap_file(None);
+    report
+}
+
+/// Frees up to `most` chunks in one turn, and goes on until 99% of their space can be used again.
+fn free_chunks(node: &mut Node, most: u64, free: impl Fn(&mut Node, u64)) -> String {
+    let chunks = node.data_bytes.div_ceil(CHUNK_BYTES);
+    let kept = chunks - most.min(chunks / 2);
+    let freed_bytes = node.data_bytes.saturating_sub(kept * CHUNK_BYTES);
+    node.data_bytes -= freed_bytes;
+    let goal_bytes = node.store.usage().used_bytes - freed_bytes / 100 * 99;
+    let mut rest = kept..chunks;
+    let tally = node.run(STEADY_SKEWED, |node, _| {
+        rest.by_ref().for_each(|index| free(node, index));
+        node.store.usage().used_bytes > goal_bytes
+    });
+    format!("{} GiB came back in {tally}", freed_bytes / GIB)
+}
+
+fn restart(mut node: Node, file: &mut Option<FoldedFile>) -> (Node, String) {
+    node.run(STEADY_UNIFORM, |_, tally| tally.traffic.superblocks < 2);
+    node.hardware().stops_at_superblock = true;
+    node.run(STEADY_UNIFORM, |_, _| true);
+    let (data_bytes, (mut hardware, options)) = (node.data_bytes, node.end(true));
+    hardware.swap_file(file.take());
+    hardware.traffic = Default::default();
+    let (mut node, took) = Node::open(hardware, options);
+    node.data_bytes = data_bytes;
+    let traffic = node.hardware().traffic;
+    *file = node.hardware().swap_file(None);
+    (node, format!("opened in {took:.2?}, with {} reads of {} MiB", traffic.reads, traffic.read_bytes / MIB))
+}
+
+fn reads(node: &mut Node) -> String {
+    let mut costs = [Vec::new(), Vec::new()];
+    for _ in 0..2000 {
+        // The second page is in the leaf that the first has brought in.
+        let (chunk, range) = node.page(true);
+        for offset in [range.offset, range.offset ^ PAGE] {
+            let (time, busy, is_miss) = node.read(chunk, Range { offset, ..range });
+            costs[usize::from(is_miss)].push((time, busy));
+        }
+    }
+    let reports = ["hit", "miss"].into_iter().zip(costs).filter(|(_, costs)| !costs.is_empty()).map(
+        |(name, mut costs)| {
+            costs.sort_unstable();
+            let busy = costs.iter().map(|cost| cost.1).sum::<Duration>() / costs.len() as u32;
+            format!("{name} p50 {:.0?}, {busy:.0?} of processor", costs[costs.len() / 2].0)
+        },
+    );
+    format!("timing only: {}", reports.collect::<Vec<_>>().join("; "))
+}
+
+fn timed(node: &mut Node, time: Duration) -> String {
+    let reports = [("uniform", STEADY_UNIFORM), ("skewed", STEADY_SKEWED)].map(|(name, load)| {
+        let tally: Tally = node.run(load, |_, tally| tally.time < time);
+        let wait =
+            |share: f64| tally.log_waits[((tally.log_waits.len() - 1) as f64 * share) as usize].as_micros();
+        let [p50, p99, p999, most] = [0.5, 0.99, 0.999, 1.0].map(wait);
+        format!(
+            "timing only, {name}: log p50 {p50}, p99 {p99}, p99.9 {p999}, most {most} µs\n{:24} {tally}",
+            ""
+        )
+    });
+    reports.join(&format!("\n{:25}", ""))
+}
+
+/// That of the whole process, which includes the image's table of blocks.
+fn memory() -> String {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let [now, most] = ["VmRSS:", "VmHWM:"].map(|name| {
+        status.split(name).nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap() / 1024
+    });
+    format!("{now} MiB resident, {most} at most")
+}
