@@ -263,6 +263,14 @@ impl BlockIndex {
                 self.due.extend(leaf.is_due.then_some(LeafKey { layer: id, first }));
             }
         }
+        // Replay has listed each leaf that ever had a change, though most have been written since.
+        self.changed.retain(|key| {
+            let leaf = self.layers.get_mut(&key.layer).and_then(|layer| layer.leaves.get_mut(&key.first));
+            leaf.is_some_and(|leaf| {
+                leaf.is_listed = !leaf.saved.changes.is_empty();
+                leaf.is_listed
+            })
+        });
         let orphans: Vec<_> = self.layers.keys().copied().filter(|&id| !is_in_use(id)).collect();
         orphans.into_iter().for_each(|id| self.orphan(id));
         pins

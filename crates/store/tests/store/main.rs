@@ -3,6 +3,7 @@
 mod damage;
 mod format;
 mod garbage;
+mod index;
 mod model;
 mod paging;
 mod rig;
