@@ -220,7 +220,18 @@ impl Journal {
     /// Frees the pages before `start`, which both superblocks now name.
     pub fn trim(&mut self, start: Link, space: &mut Space) {
         let old = self.pages.len() - 1 - (self.tail.number - start.number) as usize;
-        self.pages.drain(..old).flatten().for_each(|block| space.release(Run::block(block), self.issued));
+        // A large store frees a hundred thousand at once, so neighbours are released together.
+        let mut runs = [Run::default(); 2];
+        for blocks in self.pages.drain(..old) {
+            for (run, block) in runs.iter_mut().zip(blocks) {
+                if run.end() == block && run.len < CLAIM_BLOCKS {
+                    run.len += 1;
+                } else if let ended @ Run { len: 1.., .. } = std::mem::replace(run, Run::block(block)) {
+                    space.release(ended, self.issued);
+                }
+            }
+        }
+        runs.into_iter().filter(|run| run.len > 0).for_each(|run| space.release(run, self.issued));
     }
 
     fn allocate(&mut self, mirror: usize, space: &mut Space) -> io::Result<u32> {

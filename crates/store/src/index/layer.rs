@@ -31,11 +31,19 @@ pub fn leaf_start(sector: u32) -> u32 {
     sector - sector % LEAF_SECTORS
 }
 
+/// Where the leaves that overlap `span` may start.
+fn leaf_starts(span: &Span) -> Span {
+    (if span.is_empty() { span.end } else { leaf_start(span.start) })..span.end
+}
+
 impl Layer {
     /// The leaves that overlap `span`, each with its first sector.
     pub fn overlapping(&self, span: &Span) -> impl Iterator<Item = (u32, &Leaf)> + use<'_> {
-        let start = if span.is_empty() { span.end } else { leaf_start(span.start) };
-        self.leaves.range(start..span.end).map(|(&first, leaf)| (first, leaf))
+        self.leaves.range(leaf_starts(span)).map(|(&first, leaf)| (first, leaf))
+    }
+
+    pub fn overlapping_mut(&mut self, span: &Span) -> impl Iterator<Item = (u32, &mut Leaf)> + use<'_> {
+        self.leaves.range_mut(leaf_starts(span)).map(|(&first, leaf)| (first, leaf))
     }
 
     pub fn may_hold_data(&self, span: Span) -> bool {
@@ -46,7 +54,7 @@ impl Layer {
     pub fn max_written_stamp(&self, span: Span) -> Index {
         let stamps = self.overlapping(&span).filter_map(|(first, leaf)| {
             let is_whole = span.start <= first && first + LEAF_SECTORS <= span.end;
-            match leaf.current().filter(|_| !is_whole) {
+            match if is_whole { None } else { leaf.current() } {
                 Some(extents) => extents.within(span.clone()).map(|extent| extent.stamp).max(),
                 None => Some(leaf.saved.top_stamp),
             }

@@ -185,21 +185,30 @@ impl BlockIndex {
     }
 
     /// Unmaps a span. Its space is wanted back, so the leaves are settled soon.
-    pub fn zero(&mut self, layer: LayerId, span: Span, stamp: Index, mut releases: Option<&mut Releases>) {
-        let firsts: Vec<u32> = self.layer(layer).overlapping(&span).map(|(first, _)| first).collect();
-        for &first in &firsts {
+    pub fn zero(&mut self, layer: LayerId, span: Span, stamp: Index, releases: Option<&mut Releases>) {
+        // Not through `edit`, since a trim of a chunk has thousands of leaves and must take one short turn.
+        let is_short = self.layer(layer).overlapping(&span).nth(LEAVES_SETTLED_AT_ONCE).is_none();
+        let mut settled_at_once = Vec::new();
+        for (first, leaf) in self.layers.entry(layer).or_default().overlapping_mut(&span) {
             let key = LeafKey { layer, first };
-            self.edit(key, |leaf| {
-                leaf.push(LeafChange::Zero(span.start.max(first)..span.end.min(key.span().end)));
-                match &mut releases {
-                    Some(releases) if leaf.is_loaded() && firsts.len() <= LEAVES_SETTLED_AT_ONCE => {
-                        settle(key, leaf, releases);
-                        leaf.is_due |= leaf.should_be_written();
-                    }
-                    Some(_) => leaf.is_due = true,
-                    None => {}
-                }
-            });
+            leaf.push(LeafChange::Zero(span.start.max(first)..span.end.min(key.span().end)));
+            self.totals.changes += 1;
+            if !std::mem::replace(&mut leaf.is_listed, true) {
+                self.changed.push_back(key);
+            }
+            if is_short && leaf.is_loaded() {
+                settled_at_once.push(key);
+            } else if releases.is_some() && !std::mem::replace(&mut leaf.is_due, true) {
+                self.due.push_back(key);
+            }
+        }
+        if let Some(releases) = releases {
+            for key in settled_at_once {
+                self.edit(key, |leaf| {
+                    settle(key, leaf, releases);
+                    leaf.is_due |= leaf.should_be_written();
+                });
+            }
         }
         self.edit_zeroed(layer, |layer| {
             layer.zeroed.raise(span, stamp);
