@@ -83,8 +83,14 @@ impl<D: Disk> Device<D> {
 
     /// Blocks for `ops`, which run together. Nothing else may be in flight.
     pub fn run_all(&mut self, ops: impl IntoIterator<Item = DiskOp>) -> Vec<Outcome> {
+        self.run_all_during(ops, || {})
+    }
+
+    fn run_all_during(&mut self, ops: impl IntoIterator<Item = DiskOp>, work: impl FnOnce()) -> Vec<Outcome> {
         assert!(self.in_flight.is_empty());
         (0..).zip(ops).for_each(|(token, op)| self.disk.submit(token, op));
+        self.disk.hurry();
+        work();
         let mut completions: Vec<_> = std::iter::from_fn(|| self.disk.wait()).collect();
         completions.sort_by_key(|completion| completion.token);
         completions.into_iter().map(|completion| completion.result).collect()
@@ -96,7 +102,12 @@ impl<D: Disk> Device<D> {
 
     /// Blocks to read `runs`. An unreadable block comes back as a pattern that no checksum expects.
     pub fn read_all(&mut self, runs: &[Run]) -> Vec<Buffer> {
-        let outcomes = self.run_all(runs.iter().map(|&run| read_op(run)));
+        self.read_all_during(runs, || {})
+    }
+
+    /// Like [`Self::read_all`], and does `work` while the disk reads.
+    pub fn read_all_during(&mut self, runs: &[Run], work: impl FnOnce()) -> Vec<Buffer> {
+        let outcomes = self.run_all_during(runs.iter().map(|&run| read_op(run)), work);
         let buffers = runs.iter().zip(outcomes).map(|(&run, outcome)| match outcome {
             Ok(Some(buffer)) => buffer,
             _ => self.read_singly(run),

@@ -253,7 +253,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             }
         }
         self.settle_leaf(key);
-        self.state.index.schedule_loaded(key);
+        self.state.index.note_loaded(key);
     }
 
     /// Does a little of the index's background work.

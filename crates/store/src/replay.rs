@@ -25,32 +25,42 @@ pub struct Replayed {
     pub progress: Option<Progress>,
 }
 
-/// The blocks that were last read for each mirror.
+/// The blocks that were last read for one mirror, and how many of them have been asked for.
+struct Window {
+    run: Run,
+    buffer: Buffer,
+    used: u32,
+}
+
 struct Windows {
     file_blocks: u32,
-    held: [(Run, Buffer); 2],
+    held: [Window; 2],
 }
 
 impl Windows {
-    /// Reads further ahead for as long as the chain goes on nearby.
-    fn ahead(&self, mirror: usize, start: u32) -> Run {
-        let last = self.held[mirror].0;
-        let nearby = (last.end()..last.end() + CLAIM_BLOCKS).contains(&start);
-        let len = if nearby { (4 * last.len).clamp(4, CLAIM_BLOCKS) } else { 4 };
-        Run { start, len: len.min(self.file_blocks - start) }
-    }
-
-    fn read(&mut self, blocks: [u32; 2], device: &mut Device<impl Disk>) -> [&[u8]; 2] {
-        let missing = |&mirror: &usize| {
-            !(self.held[mirror].0.start..self.held[mirror].0.end()).contains(&blocks[mirror])
+    /// Does `work` while it waits for the disk, if it has to.
+    fn read(&mut self, blocks: [u32; 2], device: &mut Device<impl Disk>, work: impl FnOnce()) -> [&[u8]; 2] {
+        let holds = |mirror: usize| {
+            let run = self.held[mirror].run;
+            (run.start..run.end()).contains(&blocks[mirror])
         };
-        let mirrors: Vec<usize> = (0..2).filter(missing).collect();
-        let runs: Vec<Run> = mirrors.iter().map(|&mirror| self.ahead(mirror, blocks[mirror])).collect();
-        for ((mirror, &run), buffer) in mirrors.into_iter().zip(&runs).zip(device.read_all(&runs)) {
-            self.held[mirror] = (run, buffer);
+        let mirrors: Vec<usize> = (0..2).filter(|&mirror| !holds(mirror)).collect();
+        if !mirrors.is_empty() {
+            // It reads further ahead for as long as that pays.
+            let ahead = |&mirror: &usize| {
+                let (start, len) = (blocks[mirror], (4 * self.held[mirror].used).clamp(4, CLAIM_BLOCKS));
+                Run { start, len: len.min(self.file_blocks - start) }
+            };
+            let runs: Vec<Run> = mirrors.iter().map(ahead).collect();
+            for ((mirror, &run), buffer) in
+                mirrors.into_iter().zip(&runs).zip(device.read_all_during(&runs, work))
+            {
+                self.held[mirror] = Window { run, buffer, used: 0 };
+            }
         }
+        self.held.iter_mut().for_each(|window| window.used += 1);
         [0, 1].map(|mirror| {
-            let (run, buffer) = &self.held[mirror];
+            let Window { run, buffer, .. } = &self.held[mirror];
             &buffer[run.place_of(blocks[mirror])..][..BLOCK_BYTES as usize]
         })
     }
@@ -69,14 +79,20 @@ pub fn replay(
         tail: superblock.start,
         progress: None,
     };
-    let mut windows = Windows { file_blocks, held: [(); 2].map(|()| (Run::default(), Buffer::zeroed(0))) };
+    let held = [(); 2].map(|()| Window { run: Run::default(), buffer: Buffer::zeroed(0), used: 0 });
+    let mut windows = Windows { file_blocks, held };
+    // Whole commits wait here, to be applied while the disk reads the next pages.
+    let mut commits = Vec::new();
     let mut link = superblock.start;
     let (mut commit, mut pages, mut mends) = (Vec::new(), Vec::new(), Vec::new());
     loop {
         if link.blocks.iter().any(|block| *block >= file_blocks || COPIES.contains(block)) {
             return Err(OpenError::Damaged("its file is shorter than its journal says"));
         }
-        let copies = windows.read(link.blocks, device);
+        let mut taken = Ok(());
+        let copies =
+            windows.read(link.blocks, device, || taken = replayed.take_all(&mut commits, file_blocks));
+        taken?;
         let sound = |copy| Some((copy, page::decode(superblock.salt, link, copy)?));
         let Some((copy, page)) = copies.into_iter().find_map(sound) else { break };
         for (other, block) in copies.into_iter().zip(link.blocks) {
@@ -86,13 +102,16 @@ pub fn replay(
         pages.push(link.blocks);
         link = page.next;
         if page.ends_commit {
-            replayed.take(&commit, file_blocks)?;
+            commits.push(std::mem::take(&mut commit));
             replayed.pages.extend(pages.drain(..));
             replayed.tail = link;
-            commit.clear();
-            mends.drain(..).try_for_each(|mend| device.run(mend))?;
+            if !mends.is_empty() {
+                replayed.take_all(&mut commits, file_blocks)?;
+                mends.drain(..).try_for_each(|mend| device.run(mend))?;
+            }
         }
     }
+    replayed.take_all(&mut commits, file_blocks)?;
     if replayed.pages.is_empty() || replayed.last.position < superblock.whole_at {
         return Err(OpenError::Damaged("both copies of a page of its checkpoint are damaged"));
     }
@@ -102,6 +121,10 @@ pub fn replay(
 }
 
 impl Replayed {
+    fn take_all(&mut self, commits: &mut Vec<Vec<u8>>, file_blocks: u32) -> Result<(), OpenError> {
+        commits.drain(..).try_for_each(|commit| self.take(&commit, file_blocks))
+    }
+
     fn take(&mut self, mut commit: &[u8], file_blocks: u32) -> Result<(), OpenError> {
         let summary: Summary = decode(&mut commit).ok_or(NONSENSE)?;
         if summary.blocks > file_blocks {

@@ -10,7 +10,9 @@ mod layer;
 mod leaf;
 mod steps;
 mod walks;
+mod work;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use parvol_types::Index;
@@ -21,7 +23,7 @@ pub use self::extents::{LEAF_SECTORS, LOST_PAGES, LeafExtents};
 pub use self::layer::Layer;
 use self::layer::leaf_start;
 pub use self::leaf::{Leaf, LeafChange, LeafPage, SavedLeaf};
-use crate::layout::{CHUNK_SECTORS, Extent, Run, Span};
+use crate::layout::{Extent, Run, Span};
 use crate::record::Position;
 use crate::space::{Counts, Space};
 
@@ -104,8 +106,10 @@ pub struct BlockIndex {
     due: VecDeque<LeafKey>,
     /// For each layer whose chunk has been removed, the next leaf to release.
     orphans: VecDeque<LeafKey>,
-    /// Orphans alternate with `changed`, which a steady load may never let empty.
-    is_orphans_turn: bool,
+    /// The leaves that have been read and should be written. They go first, before they are evicted.
+    writable: VecDeque<LeafKey>,
+    /// Which of `due`, `changed` and `orphans` was served last. They take turns, so that none starves.
+    last_queue: usize,
 }
 
 impl BlockIndex {
@@ -263,74 +267,24 @@ impl BlockIndex {
     /// Ends replay. `is_in_use` says which layers have a chunk. Gives a count of everything that the
     /// index refers to.
     pub fn resume(&mut self, is_in_use: impl Fn(LayerId) -> bool) -> Counts {
-        let mut pins = self.page_references.clone();
+        let (mut pins, mut changed) = (self.page_references.clone(), Vec::new());
         for (&id, layer) in &mut self.layers {
             for (&first, leaf) in &mut layer.leaves {
                 leaf.saved.runs().for_each(|run| pins.add(run));
                 let has_trim = leaf.saved.changes.iter().any(|change| matches!(change, LeafChange::Zero(_)));
                 leaf.is_due = has_trim || leaf.should_be_written();
-                self.due.extend(leaf.is_due.then_some(LeafKey { layer: id, first }));
+                leaf.is_listed = !leaf.saved.changes.is_empty();
+                let key = LeafKey { layer: id, first };
+                self.due.extend(leaf.is_due.then_some(key));
+                changed.extend(leaf.is_listed.then_some((leaf.saved.changes.len(), key)));
             }
         }
-        // Replay has listed each leaf that ever had a change, though most have been written since.
-        self.changed.retain(|key| {
-            let leaf = self.layers.get_mut(&key.layer).and_then(|layer| layer.leaves.get_mut(&key.first));
-            leaf.is_some_and(|leaf| {
-                leaf.is_listed = !leaf.saved.changes.is_empty();
-                leaf.is_listed
-            })
-        });
+        // The journal does not say which leaves changed first. Those with the most changes probably did.
+        changed.sort_by_key(|&(changes, _)| Reverse(changes));
+        self.changed = changed.into_iter().map(|(_, key)| key).collect();
         let orphans: Vec<_> = self.layers.keys().copied().filter(|&id| !is_in_use(id)).collect();
         orphans.into_iter().for_each(|id| self.orphan(id));
         pins
-    }
-
-    /// The leaves that have changes, oldest first, and some that no longer have.
-    pub fn changed(&self) -> &VecDeque<LeafKey> {
-        &self.changed
-    }
-
-    /// Makes a leaf that has just been read due, if it should be written. It goes first, since behind
-    /// a long queue it would be evicted, and read again, for ever. A stand-in cannot be written yet.
-    pub fn schedule_loaded(&mut self, key: LeafKey) {
-        let goes_first = self.edit(key, |leaf| {
-            let becomes_due = !leaf.is_due && leaf.should_be_written();
-            leaf.is_due |= becomes_due;
-            becomes_due && !leaf.has_stand_in()
-        });
-        self.due.rotate_right(goes_first.into());
-    }
-
-    /// Whether [`Self::next_work`] has any to give.
-    pub fn has_work(&self, is_over_budget: bool) -> bool {
-        !self.due.is_empty() || !self.orphans.is_empty() || is_over_budget && !self.changed.is_empty()
-    }
-
-    /// A leaf to settle and, if it [should be](Leaf::should_be_written), to write. It may give none
-    /// although there is more work.
-    pub fn next_work(&mut self, is_over_budget: bool) -> Option<LeafKey> {
-        if let Some(key) = self.due.pop_front() {
-            self.leaf(key)?;
-            self.edit(key, |leaf| leaf.is_due = false);
-            return Some(key);
-        }
-        self.is_orphans_turn = !self.is_orphans_turn && !self.orphans.is_empty();
-        if is_over_budget
-            && !self.is_orphans_turn
-            && let Some(key) = self.changed.pop_front()
-        {
-            // Not through `edit`, which would list it again.
-            let leaf = self.layers.get_mut(&key.layer)?.leaves.get_mut(&key.first)?;
-            (leaf.is_listed, leaf.must_write) = (false, !leaf.saved.changes.is_empty());
-            leaf.must_write.then_some(key)
-        } else {
-            let from = self.orphans.pop_front()?;
-            let (first, _) = self.layer(from.layer).overlapping(&(from.first..CHUNK_SECTORS)).next()?;
-            let key = LeafKey { first, ..from };
-            self.orphans.push_front(LeafKey { first: key.span().end, ..from });
-            self.edit(key, |leaf| leaf.push(LeafChange::Zero(key.span())));
-            Some(key)
-        }
     }
 }
 
