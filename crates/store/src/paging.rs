@@ -115,7 +115,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             if let Some(found) = self.settle_leaf(key) {
                 extents.extend(found.within(span.clone()));
             } else {
-                let changes = self.state.index.leaf(key).expect("it was just seen").saved.changes.len();
+                let changes = self.state.index.leaf(key).expect("it was just seen").change_count();
                 self.load(key).push((id, changes));
                 missing_leaves += 1;
             }
@@ -283,7 +283,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         }
         let fixed_bytes = self.space.total() / 4
             + self.state.index.totals().leaves * LEAF_MEMORY_BYTES
-            + self.paging.most_changes() * CHANGE_MEMORY_BYTES;
+            + self.paging.most_changes() * 3 / 2 * CHANGE_MEMORY_BYTES;
         // An eighth is lost to the allocator.
         self.state.index.evict(self.paging.memory_bytes.saturating_sub(fixed_bytes) / 8 * 7, now);
     }

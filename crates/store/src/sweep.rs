@@ -72,7 +72,8 @@ impl Cursor {
             Self::LeafFrom(from) => match index.layer(from.layer).leaves.range(from.first..).next() {
                 Some((&first, leaf)) => {
                     let key = LeafKey { first, ..from };
-                    let record = Record::Leaf { key, leaf: leaf.saved.clone(), references: Vec::new() };
+                    let record =
+                        Record::Leaf { key, leaf: leaf.to_saved(key.span()), references: Vec::new() };
                     (Some(record), Self::LeafFrom(LeafKey { first: key.span().end, ..from }))
                 }
                 None => (

@@ -1,22 +1,24 @@
 //! Chooses which leaves keep their extents in memory, by the clock algorithm.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use parvol_types::Time;
 
+use super::queue::Queue;
 use super::{BlockIndex, Leaf, LeafKey};
 
 /// A leaf stays cached at least this long. A walk that waited for it is retried sooner, so it
 /// advances even with the smallest cache.
 const LEAST_STAY: Duration = Duration::from_millis(20);
-const EVICTIONS_PER_TURN: usize = 64;
+/// How many leaves the clock looks at in a turn, and how many more for each that has just arrived.
+const VISITS_PER_TURN: usize = 8;
+const VISITS_PER_ARRIVAL: usize = 2;
 
 #[derive(Default)]
 pub struct Cache {
     most_bytes: u64,
     /// Each cached leaf, and some that no longer exist, with the earliest time at which it may go.
-    queue: VecDeque<(LeafKey, Time)>,
+    queue: Queue<(LeafKey, Time)>,
     /// The leaves cached since the last call of `evict`, which adds them to the queue.
     arrived: Vec<LeafKey>,
 }
@@ -36,9 +38,10 @@ impl BlockIndex {
     /// Drops some extents from memory if they take more than `most_bytes`.
     pub fn evict(&mut self, most_bytes: u64, now: Time) {
         let Cache { queue, arrived, .. } = &mut self.cache;
+        let visits = VISITS_PER_TURN + VISITS_PER_ARRIVAL * arrived.len();
         queue.extend(arrived.drain(..).map(|key| (key, now + LEAST_STAY)));
         self.cache.most_bytes = most_bytes;
-        for _ in 0..EVICTIONS_PER_TURN {
+        for _ in 0..visits {
             let is_too_large =
                 self.totals.cached_bytes > most_bytes || self.is_mostly_stale(self.cache.queue.len());
             let Some(&(key, _)) = self.cache.queue.front().filter(|(_, stays)| is_too_large && *stays <= now)
@@ -46,9 +49,11 @@ impl BlockIndex {
                 return;
             };
             self.cache.queue.pop_front();
-            let Some(cached) = self.leaf(key).and_then(|leaf| leaf.cached.as_ref()) else { continue };
-            if cached.was_used {
-                self.edit(key, |leaf| leaf.cached.as_mut().expect("it was just seen").was_used = false);
+            let leaf = self.layers.get_mut(&key.layer).and_then(|layer| layer.leaves.get_mut(&key.first));
+            let Some(cached) = leaf.and_then(|leaf| leaf.cached.as_mut()) else { continue };
+            // If all have been used, the cache must not go on growing for a whole round of the clock.
+            let may_spare = self.totals.cached_bytes <= most_bytes + most_bytes / 64;
+            if may_spare && std::mem::take(&mut cached.was_used) {
                 self.cache.queue.push_back((key, now));
             } else {
                 self.edit(key, Leaf::evict);

@@ -91,6 +91,9 @@ pub struct Cached {
 #[derive(Default)]
 pub struct Leaf {
     pub saved: SavedLeaf,
+    /// Stands for one more change, which zeroes the whole leaf, until the leaf is next edited. A trim of
+    /// a chunk has thousands of leaves, and to allocate a change for each would make its turn too long.
+    pub is_trimmed: bool,
     pub cached: Option<Box<Cached>>,
     /// As of the settled changes.
     pub occupancy: Occupancy,
@@ -130,6 +133,24 @@ impl Leaf {
         changes.push(change);
     }
 
+    /// Turns `is_trimmed` into a change. `span` is the leaf's.
+    pub fn expand_trim(&mut self, span: Span) {
+        if std::mem::take(&mut self.is_trimmed) {
+            self.push(LeafChange::Zero(span));
+        }
+    }
+
+    pub fn change_count(&self) -> usize {
+        self.saved.changes.len() + usize::from(self.is_trimmed)
+    }
+
+    /// What the journal should say of it. `span` is the leaf's.
+    pub fn to_saved(&self, span: Span) -> SavedLeaf {
+        let mut saved = self.saved.clone();
+        saved.changes.extend(self.is_trimmed.then_some(LeafChange::Zero(span)));
+        saved
+    }
+
     /// Whether its extents can be had without a read.
     pub fn is_loaded(&self) -> bool {
         self.cached.is_some() || self.saved.page.is_none()
@@ -139,7 +160,7 @@ impl Leaf {
     pub fn current(&self) -> Option<&LeafExtents> {
         self.cached
             .as_ref()
-            .filter(|cached| cached.applied == self.saved.changes.len())
+            .filter(|cached| cached.applied == self.change_count())
             .map(|cached| &cached.extents)
     }
 

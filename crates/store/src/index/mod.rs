@@ -8,6 +8,7 @@ mod cache;
 mod extents;
 mod layer;
 mod leaf;
+mod queue;
 mod steps;
 mod walks;
 mod work;
@@ -23,6 +24,7 @@ pub use self::extents::{LEAF_SECTORS, LOST_PAGES, LeafExtents};
 pub use self::layer::Layer;
 use self::layer::leaf_start;
 pub use self::leaf::{Leaf, LeafChange, LeafPage, SavedLeaf};
+use self::queue::Queue;
 use crate::layout::{Extent, Run, Span};
 use crate::record::Position;
 use crate::space::{Counts, Space};
@@ -101,9 +103,9 @@ pub struct BlockIndex {
     steps: u64,
     cache: Cache,
     /// The leaves that have changes, ordered by their oldest change.
-    changed: VecDeque<LeafKey>,
+    changed: Queue<LeafKey>,
     /// The leaves to settle, and perhaps write, soon.
-    due: VecDeque<LeafKey>,
+    due: Queue<LeafKey>,
     /// For each layer whose chunk has been removed, the next leaf to release.
     orphans: VecDeque<LeafKey>,
     /// The leaves that have been read and should be written. They go first, before they are evicted.
@@ -157,6 +159,7 @@ impl BlockIndex {
         let mut old = Totals::default();
         let leaf = layer.leaves.entry(key.first).and_modify(|leaf| old = Totals::of(leaf)).or_default();
         let (old_bytes, was_due) = (leaf.occupancy.data_bytes, leaf.is_due);
+        leaf.expand_trim(key.span());
         let result = change(leaf);
         let new = Totals::of(leaf);
         self.totals.replace(old, new);
@@ -189,30 +192,30 @@ impl BlockIndex {
     }
 
     /// Unmaps a span. Its space is wanted back, so the leaves are settled soon.
-    pub fn zero(&mut self, layer: LayerId, span: Span, stamp: Index, releases: Option<&mut Releases>) {
-        // Not through `edit`, since a trim of a chunk has thousands of leaves and must take one short turn.
+    pub fn zero(&mut self, layer: LayerId, span: Span, stamp: Index, mut releases: Option<&mut Releases>) {
         let is_short = self.layer(layer).overlapping(&span).nth(LEAVES_SETTLED_AT_ONCE).is_none();
-        let mut settled_at_once = Vec::new();
+        let mut edited = Vec::new();
         for (first, leaf) in self.layers.entry(layer).or_default().overlapping_mut(&span) {
             let key = LeafKey { layer, first };
-            leaf.push(LeafChange::Zero(span.start.max(first)..span.end.min(key.span().end)));
-            self.totals.changes += 1;
-            if !std::mem::replace(&mut leaf.is_listed, true) {
-                self.changed.push_back(key);
-            }
-            if is_short && leaf.is_loaded() {
-                settled_at_once.push(key);
-            } else if releases.is_some() && !std::mem::replace(&mut leaf.is_due, true) {
-                self.due.push_back(key);
+            if is_short || releases.is_none() || first < span.start || span.end < key.span().end {
+                edited.push(key);
+            } else {
+                leaf.is_trimmed = true;
+                self.due.extend((!std::mem::replace(&mut leaf.is_due, true)).then_some(key));
             }
         }
-        if let Some(releases) = releases {
-            for key in settled_at_once {
-                self.edit(key, |leaf| {
-                    settle(key, leaf, releases);
-                    leaf.is_due |= leaf.should_be_written();
-                });
-            }
+        for key in edited {
+            self.edit(key, |leaf| {
+                leaf.push(LeafChange::Zero(span.start.max(key.first)..span.end.min(key.span().end)));
+                match &mut releases {
+                    Some(releases) if is_short && leaf.is_loaded() => {
+                        settle(key, leaf, releases);
+                        leaf.is_due |= leaf.should_be_written();
+                    }
+                    Some(_) => leaf.is_due = true,
+                    None => {}
+                }
+            });
         }
         self.edit_zeroed(layer, |layer| {
             layer.zeroed.raise(span, stamp);
@@ -281,7 +284,8 @@ impl BlockIndex {
         }
         // The journal does not say which leaves changed first. Those with the most changes probably did.
         changed.sort_by_key(|&(changes, _)| Reverse(changes));
-        self.changed = changed.into_iter().map(|(_, key)| key).collect();
+        self.changed = Queue::default();
+        self.changed.extend(changed.into_iter().map(|(_, key)| key));
         let orphans: Vec<_> = self.layers.keys().copied().filter(|&id| !is_in_use(id)).collect();
         orphans.into_iter().for_each(|id| self.orphan(id));
         pins

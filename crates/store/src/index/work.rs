@@ -1,18 +1,19 @@
 //! Chooses the leaf that is read or written next in the background.
 
-use std::collections::VecDeque;
-
+use super::queue::Queue;
 use super::{BlockIndex, LeafChange, LeafKey};
 use crate::layout::CHUNK_SECTORS;
 
 impl BlockIndex {
     /// The leaves that have changes, oldest first, and some that no longer have.
-    pub fn changed(&self) -> &VecDeque<LeafKey> {
+    pub fn changed(&self) -> &Queue<LeafKey> {
         &self.changed
     }
 
     /// A leaf's page has been read, or has failed to be.
     pub fn note_loaded(&mut self, key: LeafKey) {
+        // Only a second use shows that it is worth keeping.
+        self.edit(key, |leaf| leaf.cached.iter_mut().for_each(|cached| cached.was_used = false));
         match self.leaf(key).filter(|leaf| leaf.should_be_written()) {
             Some(leaf) if leaf.has_stand_in() => self.edit(key, |leaf| leaf.is_due = true),
             Some(_) => self.writable.push_back(key),
