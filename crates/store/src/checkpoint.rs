@@ -12,7 +12,7 @@ use crate::device::{Device, Purpose};
 use crate::journal::Journal;
 use crate::layout::blocks_for;
 use crate::page::Link;
-use crate::record::{Position, Record};
+use crate::record::{Position, Record, encode};
 use crate::space::Space;
 use crate::state::State;
 use crate::superblock::{COPIES, Superblock};
@@ -27,7 +27,7 @@ const SLICE_BYTES: u64 = 8 << 10;
 /// The most that the journal grows between sweeps, which bounds the time that a restart takes.
 const MOST_GROWTH_PAGES: u64 = 8192;
 
-/// Follows each slice, so that a node that keeps crashing still finishes its sweep.
+/// Comes with each slice, so that a node that keeps crashing still finishes its sweep.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Progress {
     pub start: Link,
@@ -113,13 +113,14 @@ impl Checkpoints {
         if self.owed_bytes < SLICE_BYTES {
             return;
         }
-        let goal = before + SLICE_BYTES.max(self.owed_bytes / 8);
-        while progress.cursor != Cursor::Done && journal.pushed_bytes() < goal {
+        let goal = SLICE_BYTES.max(self.owed_bytes / 8) as usize;
+        let mut records = Vec::with_capacity(2 * SLICE_BYTES as usize);
+        while progress.cursor != Cursor::Done && records.len() < goal {
             let (record, cursor) = progress.cursor.step(state);
-            record.inspect(|record| _ = journal.push(record));
+            record.inspect(|record| encode(record, &mut records));
             progress.cursor = cursor;
         }
-        let whole_at = journal.push(&Record::Checkpoint(*progress));
+        let whole_at = journal.push(&Record::Checkpoint { progress: *progress, records: records.into() });
         self.counted_bytes = journal.pushed_bytes();
         self.owed_bytes = self.owed_bytes.saturating_sub(self.counted_bytes - before);
         if progress.cursor == Cursor::Done {

@@ -8,20 +8,20 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_io::Disk;
+use parvol_io::{Buffer, Disk, DiskOp};
 use parvol_types::Time;
 
 use crate::Event;
 use crate::device::{Device, Purpose};
-use crate::layout::Run;
+use crate::layout::{BLOCK_BYTES, Run};
 use crate::page::{self, BODY_BYTES, Link};
 use crate::record::{Position, Record, Summary, encode};
 use crate::space::{Pool, Space, WriteSize};
 
 /// How long a record that nobody waits for may wait for company.
 const LINGER: Duration = Duration::from_millis(20);
-/// A backlog this long does not linger.
-const FULL_COMMIT_BYTES: usize = 256 << 10;
+/// A backlog this long does not linger. A log append may have to wait while a commit is encoded.
+const FULL_COMMIT_BYTES: usize = 64 << 10;
 /// A commit takes no more than this, which bounds the work of starting it.
 const LONGEST_COMMIT_BYTES: usize = 512 << 10;
 /// How much each mirror claims at once, and so about how much replay can read in one go.
@@ -184,24 +184,34 @@ impl Journal {
         let len: usize = self.lengths.drain(..(summary.position.0 - self.durable.0) as usize).sum();
         bytes.extend(self.queue.drain(..len));
         if self.lengths.is_empty() {
-            self.queue.shrink_to(FULL_COMMIT_BYTES);
+            self.queue.shrink_to(LONGEST_COMMIT_BYTES);
         }
         self.lingering_since = (!self.lengths.is_empty()).then_some(now);
 
         let pages = bytes.len().div_ceil(BODY_BYTES);
-        let mut copies = [Vec::new(), Vec::new()];
-        for (index, body) in bytes.chunks(BODY_BYTES).enumerate() {
+        // Both mirrors are written from one buffer.
+        let mut buffer = Buffer::zeroed(pages * BLOCK_BYTES as usize);
+        let mut places = Vec::with_capacity(pages);
+        for (body, block) in bytes.chunks(BODY_BYTES).zip(buffer.chunks_mut(BLOCK_BYTES as usize)) {
             let next = [self.allocate(0, space)?, self.allocate(1, space)?];
-            let (page, link) = page::encode(self.salt, self.tail, body, index + 1 == pages, next);
-            let page = Bytes::from(page);
-            copies
-                .iter_mut()
-                .zip(self.tail.blocks)
-                .for_each(|(copy, block)| copy.push((block, page.clone())));
+            places.push(self.tail.blocks);
+            self.tail = page::encode(self.salt, self.tail, body, places.len() == pages, next, block);
             self.pages.push_back(next);
-            self.tail = link;
         }
-        let writes = copies.iter().map(|copy| device.write(copy, true, Purpose::Commit, now)).sum();
+        let (buffer, mut writes) = (Bytes::from_owner(buffer), 0);
+        for mirror in 0..2 {
+            let mut rest = buffer.clone();
+            for joined in places.chunk_by(|a, b| a[mirror] + 1 == b[mirror]) {
+                let run = Run { start: joined[0][mirror], len: joined.len() as u32 };
+                let op = DiskOp::Write {
+                    offset: run.offset_bytes(),
+                    bytes: rest.split_to(run.len_bytes()),
+                    sync: true,
+                };
+                device.submit(op, Purpose::Commit, Some(now));
+                writes += 1;
+            }
+        }
         self.commit = Some(Commit { position: summary.position, writes, bytes: bytes.len() });
         Ok(())
     }

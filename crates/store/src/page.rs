@@ -35,8 +35,15 @@ pub struct Page<'a> {
     pub next: Link,
 }
 
-/// The bytes of the page at `link`, and the link to the page after it, which will be at `next`.
-pub fn encode(salt: u64, link: Link, body: &[u8], ends_commit: bool, next: [u32; 2]) -> (Vec<u8>, Link) {
+/// Makes `block`, which is zeroes, the page at `link`. Gives the link to the page after it, at `next`.
+pub fn encode(
+    salt: u64,
+    link: Link,
+    body: &[u8],
+    ends_commit: bool,
+    next: [u32; 2],
+    block: &mut [u8],
+) -> Link {
     let header = Header {
         checksum: [0; 4],
         previous: link.previous,
@@ -46,11 +53,12 @@ pub fn encode(salt: u64, link: Link, body: &[u8], ends_commit: bool, next: [u32;
         len: (body.len() as u16).into(),
         ends_commit: u16::from(ends_commit).into(),
     };
-    let mut bytes = [header.as_bytes(), body].concat();
-    bytes.resize(BLOCK_BYTES as usize, 0);
-    let previous = checksum(&bytes[4..]);
-    bytes[..4].copy_from_slice(&previous);
-    (bytes, Link { number: link.number + 1, blocks: next, previous })
+    let (head, rest) = block.split_at_mut(size_of::<Header>());
+    head.copy_from_slice(header.as_bytes());
+    rest[..body.len()].copy_from_slice(body);
+    let previous = checksum(&block[4..]);
+    block[..4].copy_from_slice(&previous);
+    Link { number: link.number + 1, blocks: next, previous }
 }
 
 /// The page at `link`, if that is what `block` is.

@@ -62,7 +62,11 @@ pub enum Record {
     Remove {
         chunk: ChunkId,
     },
-    Checkpoint(Progress),
+    /// A slice of a checkpoint: encoded records that repeat part of the state.
+    Checkpoint {
+        progress: Progress,
+        records: Bytes,
+    },
     /// All that there is to say of a leaf. If its page is new, the blocks whose count of references
     /// from pages has changed come with it, each with its new count.
     Leaf {
@@ -135,7 +139,7 @@ impl Record {
                         .all(|&(run, count)| run.is_within(blocks) && count <= MOST_REFERENCES)
             }
             Self::References(references) => references.is_within(blocks),
-            Self::Save { .. } | Self::Release { .. } | Self::Remove { .. } | Self::Checkpoint(_) => true,
+            Self::Save { .. } | Self::Release { .. } | Self::Remove { .. } | Self::Checkpoint { .. } => true,
         }
     }
 }

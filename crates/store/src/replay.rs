@@ -90,8 +90,9 @@ pub fn replay(
             return Err(OpenError::Damaged("its file is shorter than its journal says"));
         }
         let mut taken = Ok(());
-        let copies =
-            windows.read(link.blocks, device, || taken = replayed.take_all(&mut commits, file_blocks));
+        let copies = windows.read(link.blocks, device, || {
+            taken = replayed.take_all(&mut commits, superblock.start, file_blocks)
+        });
         taken?;
         let sound = |copy| Some((copy, page::decode(superblock.salt, link, copy)?));
         let Some((copy, page)) = copies.into_iter().find_map(sound) else { break };
@@ -106,12 +107,12 @@ pub fn replay(
             replayed.pages.extend(pages.drain(..));
             replayed.tail = link;
             if !mends.is_empty() {
-                replayed.take_all(&mut commits, file_blocks)?;
+                replayed.take_all(&mut commits, superblock.start, file_blocks)?;
                 mends.drain(..).try_for_each(|mend| device.run(mend))?;
             }
         }
     }
-    replayed.take_all(&mut commits, file_blocks)?;
+    replayed.take_all(&mut commits, superblock.start, file_blocks)?;
     if replayed.pages.is_empty() || replayed.last.position < superblock.whole_at {
         return Err(OpenError::Damaged("both copies of a page of its checkpoint are damaged"));
     }
@@ -121,11 +122,16 @@ pub fn replay(
 }
 
 impl Replayed {
-    fn take_all(&mut self, commits: &mut Vec<Vec<u8>>, file_blocks: u32) -> Result<(), OpenError> {
-        commits.drain(..).try_for_each(|commit| self.take(&commit, file_blocks))
+    fn take_all(
+        &mut self,
+        commits: &mut Vec<Vec<u8>>,
+        start: Link,
+        file_blocks: u32,
+    ) -> Result<(), OpenError> {
+        commits.drain(..).try_for_each(|commit| self.take(&commit, start, file_blocks))
     }
 
-    fn take(&mut self, mut commit: &[u8], file_blocks: u32) -> Result<(), OpenError> {
+    fn take(&mut self, mut commit: &[u8], start: Link, file_blocks: u32) -> Result<(), OpenError> {
         let summary: Summary = decode(&mut commit).ok_or(NONSENSE)?;
         if summary.blocks > file_blocks {
             return Err(OpenError::Damaged("its file is shorter than its journal says"));
@@ -133,12 +139,19 @@ impl Replayed {
         if summary.blocks < self.last.blocks.max(COPIES[1] + 1) || summary.position.0 > MAX_COUNT {
             return Err(NONSENSE);
         }
+        let next = |bytes: &mut &[u8]| {
+            decode::<Record>(bytes).filter(|record| record.is_within(summary.blocks)).ok_or(NONSENSE)
+        };
         while !commit.is_empty() {
-            match decode::<Record>(&mut commit)
-                .filter(|record| record.is_within(summary.blocks))
-                .ok_or(NONSENSE)?
-            {
-                Record::Checkpoint(progress) => self.progress = Some(progress),
+            match next(&mut commit)? {
+                Record::Checkpoint { progress, records } => {
+                    self.progress = Some(progress);
+                    // A later checkpoint only repeats what the one at `start` and the records since have said.
+                    let mut records = if progress.start == start { &records[..] } else { &[] };
+                    while !records.is_empty() {
+                        self.state.change(next(&mut records)?, None);
+                    }
+                }
                 record => self.state.change(record, None),
             }
         }

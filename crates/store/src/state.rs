@@ -111,7 +111,7 @@ impl State {
                 references.into_iter().for_each(|(run, count)| self.index.page_references.set(run, count));
             }
             Record::References(references) => references.restore(&mut self.index.page_references),
-            Record::Checkpoint(_) => {}
+            Record::Checkpoint { .. } => {}
         }
     }
 

@@ -72,8 +72,10 @@ impl Image {
         self.slots.is_empty() && self.pending.is_empty()
     }
 
-    /// The store must have been stopped, since headers are left out. Equal blocks share a slot.
+    /// Equal blocks share a slot.
     pub fn save(&mut self, path: &Path) {
+        self.pending
+            .extend(std::mem::take(&mut self.headers).into_iter().map(|(block, (_, bytes))| (block, bytes)));
         self.copy_pending(usize::MAX);
         let new_path = path.with_extension("new");
         let file = File::create(&new_path).unwrap();

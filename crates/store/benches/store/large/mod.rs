@@ -1,8 +1,13 @@
 //! A store of terabytes, on a disk that keeps its metadata and discards its payloads.
 //!
 //! The phases run in the order given. Time is simulated, with 150 µs for each operation of the disk and
-//! the measured processor time for each turn. `restart`, `reads` and `timed` use real time instead, and
+//! the measured processor time for each turn. `open`, `reads` and `timed` use real time instead, and
 //! also send each operation to a real file of 2 GiB, at its offset modulo that size.
+//!
+//! ```text
+//! cargo bench -p parvol-store -- large --gib 3730 --image FILE --phases fill,age,uniform,skewed,crash
+//! cargo bench -p parvol-store -- large --gib 3730 --image FILE --phases open,reads,timed,trim,delete
+//! ```
 
 mod disk;
 mod image;
@@ -40,8 +45,10 @@ enum Phase {
     Trim,
     /// Deletes the last 100 chunks, or half of them if that is fewer, under the skewed load.
     Delete,
-    /// Crashes just before a checkpoint is published, when the journal is longest, and opens the store.
-    Restart,
+    /// Crashes just before a checkpoint is published, when the journal is longest, saves the image and exits.
+    Crash,
+    /// Times the opening of the image. It comes first, so that the process is as new as after a crash.
+    Open,
     /// Reads single pages whose leaves are in memory, and pages whose leaves are not.
     Reads,
     /// The log's latency under both loads.
@@ -51,11 +58,7 @@ enum Phase {
 #[derive(clap::Args)]
 pub struct Args {
     /// For large, what to do.
-    #[arg(
-        long,
-        value_delimiter = ',',
-        default_value = "fill,age,uniform,skewed,restart,reads,timed,trim,delete"
-    )]
+    #[arg(long, value_delimiter = ',', default_value = "fill,age,uniform,skewed,reads,timed,trim,delete")]
     phases: Vec<Phase>,
     /// For large, a file to start from if it exists, and to save to: about 1 GiB for each TB.
     #[arg(long)]
@@ -74,12 +77,16 @@ pub fn run(args: &Args, data_bytes: u64, time: Duration, path: &Path) {
     let capacity = (data_bytes * 100 / args.percent_full).next_multiple_of(GIB);
     let options =
         Options { index_memory_bytes: args.index_memory_mib * MIB, ..Options::new(capacity, rand::random()) };
-    let (mut node, _) = Node::open(Hardware::new(Image::load(args.image.as_deref()), capacity), options);
+    let needs_file =
+        args.phases.iter().any(|phase| [Phase::Open, Phase::Reads, Phase::Timed].contains(phase));
+    let mut hardware = Hardware::new(Image::load(args.image.as_deref()), capacity);
+    let own_mib = resident_mib("VmRSS:");
+    hardware.swap_file(needs_file.then(|| FoldedFile::create(path)));
+    let (mut node, open_time) = Node::open(hardware, options);
+    let mut file = node.hardware().swap_file(None);
+    let open_traffic = node.hardware().traffic;
     // Until its changes are settled, an index does not know how much it holds.
     node.data_bytes = node.data_bytes.next_multiple_of(CHUNK_BYTES).min(data_bytes);
-    let needs_file =
-        args.phases.iter().any(|phase| [Phase::Restart, Phase::Reads, Phase::Timed].contains(phase));
-    let mut file = needs_file.then(|| FoldedFile::create(path));
     for &phase in &args.phases {
         let start = Instant::now();
         let report = match phase {
@@ -109,15 +116,17 @@ pub fn run(args: &Args, data_bytes: u64, time: Duration, path: &Path) {
                 node.store.zero(chunk(index), Range::ALL, Index(1));
             }),
             Phase::Delete => free_chunks(&mut node, 100, |node, index| node.store.remove(chunk(index))),
-            Phase::Restart => {
-                let report;
-                (node, report) = restart(node, &mut file);
-                report
+            Phase::Crash => return crash(node).image.save(args.image.as_ref().expect("--image says where")),
+            Phase::Open => {
+                let (reads, mib) = (open_traffic.reads, open_traffic.read_bytes / MIB);
+                format!("in {open_time:.2?}, with {reads} reads of {mib} MiB")
             }
             Phase::Reads => with_file(&mut node, &mut file, reads),
             Phase::Timed => with_file(&mut node, &mut file, |node| timed(node, time)),
         };
-        println!("{:<24} {report}\n{:<24} {}", format!("{phase:?}"), "", memory());
+        let [now, most] = ["VmRSS:", "VmHWM:"].map(resident_mib);
+        println!("{:<24} {report}", format!("{phase:?}"));
+        println!("{:<24} {now} MiB resident, {most} at most, {own_mib} before the store opened", "");
     }
 }
 
@@ -147,18 +156,11 @@ fn free_chunks(node: &mut Node, most: u64, free: impl Fn(&mut Node, u64)) -> Str
     format!("{} GiB came back in {tally}", freed_bytes / GIB)
 }
 
-fn restart(mut node: Node, file: &mut Option<FoldedFile>) -> (Node, String) {
+fn crash(mut node: Node) -> Hardware {
     node.run(STEADY_UNIFORM, |_, tally| tally.traffic.superblocks < 2);
     node.hardware().stops_at_superblock = true;
     node.run(STEADY_UNIFORM, |_, _| true);
-    let (data_bytes, (mut hardware, options)) = (node.data_bytes, node.end(true));
-    hardware.swap_file(file.take());
-    hardware.traffic = Default::default();
-    let (mut node, took) = Node::open(hardware, options);
-    node.data_bytes = data_bytes;
-    let traffic = node.hardware().traffic;
-    *file = node.hardware().swap_file(None);
-    (node, format!("opened in {took:.2?}, with {} reads of {} MiB", traffic.reads, traffic.read_bytes / MIB))
+    node.end(true).0
 }
 
 fn reads(node: &mut Node) -> String {
@@ -195,11 +197,7 @@ fn timed(node: &mut Node, time: Duration) -> String {
     reports.join(&format!("\n{:25}", ""))
 }
 
-/// That of the whole process, which includes the image's table of blocks.
-fn memory() -> String {
+fn resident_mib(field: &str) -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let [now, most] = ["VmRSS:", "VmHWM:"].map(|name| {
-        status.split(name).nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap() / 1024
-    });
-    format!("{now} MiB resident, {most} at most")
+    status.split(field).nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap() / 1024
 }
