@@ -35,13 +35,16 @@ impl<T> Queue<T> {
         self.len += 1;
     }
 
-    pub fn pop_front(&mut self) -> Option<T> {
-        self.pop_front_if(|_| true)
+    pub fn front(&self) -> Option<&T> {
+        self.segments.front()?.front()
     }
 
-    pub fn pop_front_if(&mut self, is_wanted: impl FnOnce(&mut T) -> bool) -> Option<T> {
-        let item = self.segments.front_mut()?.pop_front_if(is_wanted)?;
-        self.segments.pop_front_if(|segment| segment.is_empty());
+    pub fn pop_front(&mut self) -> Option<T> {
+        let segment = self.segments.front_mut()?;
+        let item = segment.pop_front()?;
+        if segment.is_empty() {
+            self.segments.pop_front();
+        }
         self.len -= 1;
         Some(item)
     }

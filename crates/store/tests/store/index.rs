@@ -212,3 +212,33 @@ fn a_read_that_waits_for_a_leaf_is_still_a_snapshot() {
         assert!(used_bytes(&mut rig) < METADATA_BYTES);
     }
 }
+
+#[test]
+fn a_trim_of_many_leaves_holds_before_they_are_read_and_through_a_checkpoint() {
+    const LEAVES: u64 = 12;
+    let is_zero = |rig: &mut Rig, leaf| rig.read(CHUNK, leaf * LEAF, LEAF).unwrap() == vec![0; LEAF as usize];
+    let (mut rig, _) = with_leaves(LEAVES);
+    rig.read(CHUNK, 0, PAGE).unwrap();
+    rig.store().zero(CHUNK, Range::ALL, Index(2));
+    assert!(is_zero(&mut rig, LEAVES - 1) && is_zero(&mut rig, 0));
+
+    // The store pauses after a leaf that it cannot read, so the checkpoint overtakes the trim.
+    let (mut rig, _) = with_leaves(LEAVES);
+    rig.drive.fail(Failure::Reads);
+    rig.store().zero(CHUNK, Range::ALL, Index(2));
+    rig.store().scrub_metadata();
+    let superblock = |rig: &Rig| {
+        let mut bytes = [0; BLOCK as usize];
+        rig.drive.snapshot().read(0, &mut bytes);
+        bytes
+    };
+    let before = superblock(&rig);
+    while superblock(&rig) == before {
+        rig.turn();
+    }
+    assert!(rig.store().meters().index_reads < LEAVES);
+    rig.drive.heal();
+    rig.reopen();
+    assert!((0..LEAVES).all(|leaf| is_zero(&mut rig, leaf)));
+    assert!(used_bytes(&mut rig) < METADATA_BYTES);
+}
