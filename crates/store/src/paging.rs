@@ -284,8 +284,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
         let fixed_bytes = self.space.total() / 4
             + self.state.index.totals().leaves * LEAF_MEMORY_BYTES
             + self.paging.most_changes() * 3 / 2 * CHANGE_MEMORY_BYTES;
-        // An eighth is lost to the allocator.
-        self.state.index.evict(self.paging.memory_bytes.saturating_sub(fixed_bytes) / 8 * 7, now);
+        // A fifth is left for what the allocator loses.
+        self.state.index.evict(self.paging.memory_bytes.saturating_sub(fixed_bytes) / 5 * 4, now);
     }
 
     pub(crate) fn paging_deadline(&self) -> Option<Time> {
