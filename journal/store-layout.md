@@ -20,6 +20,8 @@ each of those is the whole index, gigabytes for 4 TB. A damaged header also lose
 The price is one order for all chunks: an urgent save waits for every earlier payload, and an append of over 256 KiB takes a second round.
 
 ## Restart
+This section and the next measured the index before it was [paged](paged-index.md). Their two scenarios have since been replaced by `large`.
+
 `cargo bench -p parvol-store -- restart --gib 8`, six crashes at different points between checkpoints, on a machine that was very busy
 with other work (load about 80 on 32 cores): 301, 436, 601, 670, 972 and 572 ms. It grows with the index. A full 4 TB store was not
 measured; in proportion it would take minutes, since replay is one thread and nothing is loaded lazily.
