@@ -23,7 +23,7 @@ use parvol_types::{Index, Range};
 
 use self::disk::{FoldedFile, Hardware};
 use self::image::Image;
-use self::node::{CHUNK_BYTES, Load, Node, Tally, chunk};
+use self::node::{CHUNK_BYTES, Load, Node, chunk};
 use crate::driver::PAGE;
 
 const STEADY_UNIFORM: Load = Load { is_uniform: true, is_steady: true };
@@ -184,16 +184,8 @@ fn reads(node: &mut Node) -> String {
 }
 
 fn timed(node: &mut Node, time: Duration) -> String {
-    let reports = [("uniform", STEADY_UNIFORM), ("skewed", STEADY_SKEWED)].map(|(name, load)| {
-        let tally: Tally = node.run(load, |_, tally| tally.time < time);
-        let wait =
-            |share: f64| tally.log_waits[((tally.log_waits.len() - 1) as f64 * share) as usize].as_micros();
-        let [p50, p99, p999, most] = [0.5, 0.99, 0.999, 1.0].map(wait);
-        format!(
-            "timing only, {name}: log p50 {p50}, p99 {p99}, p99.9 {p999}, most {most} µs\n{:24} {tally}",
-            ""
-        )
-    });
+    let reports = [("uniform", STEADY_UNIFORM), ("skewed", STEADY_SKEWED)]
+        .map(|(name, load)| format!("timing only, {name}: {}", node.run(load, |_, tally| tally.time < time)));
     reports.join(&format!("\n{:25}", ""))
 }
 

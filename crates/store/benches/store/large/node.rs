@@ -79,7 +79,13 @@ impl fmt::Display for Tally {
             traffic.writes as f64 / writes,
             self.leaf_reads as f64 / writes,
             self.leaf_writes as f64 / writes,
-        )
+        )?;
+        write!(f, "\n{:24} log", "")?;
+        for (name, share) in [(" p50", 0.5), (", p99", 0.99), (", p99.9", 0.999), (", most", 1.0)] {
+            let wait = self.log_waits.get((appends.saturating_sub(1) as f64 * share) as usize);
+            write!(f, "{name} {} µs", wait.map_or(0, Duration::as_micros))?;
+        }
+        Ok(())
     }
 }
 
