@@ -23,7 +23,7 @@ const PACE: u64 = 3;
 /// It adds at least this much to each commit.
 const LEAST_COMMIT_BYTES: u64 = 32 << 10;
 /// What it adds in one turn of the event loop, unless it is far behind.
-const SLICE_BYTES: u64 = 8 << 10;
+const SLICE_BYTES: u64 = 2 << 10;
 /// The most that the journal grows between sweeps, which bounds the time that a restart takes.
 const MOST_GROWTH_PAGES: u64 = 8192;
 

@@ -36,7 +36,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.compact();
         self.page_index(now);
         self.advance_recount(now);
-        self.checkpoints.sweep(&self.state, &mut self.journal);
+        if self.lanes.may_start_bulk() {
+            self.checkpoints.sweep(&self.state, &mut self.journal);
+        }
         self.journal.notice(now);
         self.launch(self.journal_need());
         if self.may_commit() {
@@ -65,7 +67,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         }
         let chores = self.space.can_reclaim(self.journal.durable())
             || self.can_compact()
-            || self.checkpoints.is_behind();
+            || self.checkpoints.is_behind() && self.lanes.may_start_bulk();
         let deadlines = [
             chores.then(Time::default),
             self.journal.due(self.ready()).filter(|_| self.may_commit()),
