@@ -127,7 +127,8 @@ impl Group {
         (peer.intent.is_some_and(is_resolved) || peer.stored.last() > peer.applied)
             && (peer.incomplete_after.is_some()
                 || leader.may_become_incomplete(peer, &self.ledger, self.settings.window))
-            && leader.voters().all(|other| other.id == peer.id || is_current(other))
+            && (!leader.members.has_voter(peer.id)
+                || leader.voters().all(|other| other.id == peer.id || is_current(other)))
     }
 
     /// Like [`finish_copy`](Self::finish_copy), although blocks are missing, and so is any intent's payload.
