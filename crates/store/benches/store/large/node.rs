@@ -65,12 +65,12 @@ impl fmt::Display for Tally {
         let writes = (self.pages + appends) as f64;
         write!(
             f,
-            "{:.1?}, {:.0} pages/s, {} checkpoints; longest turn {:.0?}, {} of {} over 1 ms\n{:24} for each \
+            "{:.1?}, {:.0} pages/s, {} checkpoints; longest turn {} µs, {} of {} over 1 ms\n{:24} for each \
              write: {:.1?} of processor, {:.3} disk bytes a byte, {:.3} disk writes, {:.3} leaves read, {:.3} written",
             self.time,
             self.pages as f64 / self.time.as_secs_f64(),
             traffic.superblocks / 2,
-            self.longest_turn,
+            self.longest_turn.as_micros(),
             self.slow_turns,
             self.turns,
             "",
