@@ -23,6 +23,7 @@ use crate::{MendMessage, Talk};
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// A follower learns of the last commits about this soon.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(40);
+const BLOCK_BYTES: usize = 4096;
 const ATTEMPTS: usize = 6;
 /// More damage this soon after a mend shows a failing disk.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(1);
@@ -50,6 +51,20 @@ impl Mending {
         self.ranges.pop_front();
         (self.asked, self.attempts, self.due) = (None, 0, Time::default());
     }
+}
+
+/// The runs of blocks that are not all zeroes, where `bytes` are those of `range`. A store that cannot
+/// read a page of its index reports unwritten blocks as damaged too, and repair must not fill it with them.
+fn nonzero_parts(range: Range, bytes: &[u8]) -> Vec<Range> {
+    let mut parts: Vec<Range> = Vec::new();
+    let blocks = (range.offset..).step_by(BLOCK_BYTES).zip(bytes.chunks(BLOCK_BYTES));
+    for (offset, block) in blocks.filter(|(_, block)| block.iter().any(|&byte| byte != 0)) {
+        match parts.last_mut() {
+            Some(last) if last.end() == offset => last.len += block.len() as u64,
+            _ => parts.push(Range::new(offset, block.len() as u64)),
+        }
+    }
+    parts
 }
 
 impl Replica {
@@ -167,10 +182,18 @@ impl Replica {
             MendMessage::Data(stamp)
                 if stamp.0 <= MAX_COUNTER
                     && payload.len() as u64 == range.len
-                    && host.store.has_room(range.len) =>
+                    && host.store.has_room(
+                        nonzero_parts(range, payload.bytes()).iter().map(|part| part.len).sum(),
+                    ) =>
             {
                 tracing::info!(chunk = %self.chunk, ?range, source = %from, "mended");
-                host.store.install(self.chunk, range.offset, payload.into_bytes(), stamp);
+                let parts = nonzero_parts(range, payload.bytes());
+                range.gaps(&parts).for_each(|gap| host.store.zero(self.chunk, gap, stamp));
+                for part in parts {
+                    let start = (part.offset - range.offset) as usize;
+                    let bytes = payload.bytes().slice(start..start + part.len as usize);
+                    host.store.install(self.chunk, part.offset, bytes, stamp);
+                }
                 host.counters.damage_mended += 1;
                 self.mended_at = Some(host.now);
                 mending.pass_on();

@@ -10,7 +10,7 @@ use parvol_node::{Config, Node, Ordering, StoreOptions};
 use parvol_types::control::{
     Assignment, Founding, Layout, NodeAddress, NodeCounters, NodeReport, Orders, Target,
 };
-use parvol_types::limits::{MIB, MIN_CHUNK_BYTES};
+use parvol_types::limits::{INDEX_MEMORY_BYTES, MIB, MIN_CHUNK_BYTES};
 use parvol_types::{
     ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, Time, TrustId, VolumeId,
 };
@@ -27,6 +27,7 @@ pub struct Machine {
     pub witness: VirtWitness,
     pub running: Option<(Node, VirtNet)>,
     pub is_paused: bool,
+    pub index_memory_bytes: u64,
     capacity_bytes: u64,
     /// The member that it is in every group, and its trust when it became that.
     member: ReplicaId,
@@ -82,6 +83,7 @@ impl Cluster {
             witness: VirtWitness::default(),
             running: None,
             is_paused: false,
+            index_memory_bytes: INDEX_MEMORY_BYTES,
             capacity_bytes: capacities_mib[at] * MIB,
             member: founder(at),
             trust: None,
@@ -110,6 +112,7 @@ impl Cluster {
         let config = Config { id: machine.member.node, ..self.config };
         let options = StoreOptions {
             initial_bytes: 8 * MIB,
+            index_memory_bytes: machine.index_memory_bytes,
             ..StoreOptions::new(machine.capacity_bytes, self.rng.random())
         };
         let node =

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cluster::{Cluster, PAGE};
 use parvol_client::{Reply, Request};
-use parvol_io::virt::Latency;
+use parvol_io::virt::{Failure, Latency};
 use parvol_types::Range;
 use parvol_types::limits::{MIB, MIN_CHUNK_BYTES};
 
@@ -257,6 +257,26 @@ fn damage_is_mended_by_a_read_and_by_the_scrub() {
     assert_eq!((cluster.counters(0).damage_mended, cluster.counters(2).damage_mended), (1, 0));
     cluster.run_until(|cluster| cluster.counters(2).damage_mended == 1);
     cluster.check();
+}
+
+#[test]
+fn repair_after_an_unreadable_page_of_the_index_does_not_store_unwritten_blocks() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.machines[0].index_memory_bytes = 0;
+    cluster.kill(0);
+    cluster.boot(0);
+    cluster.settle();
+    cluster.write([3]);
+    cluster.run_within(SECOND, |_| false);
+    let used_bytes = cluster.report(0).used_bytes;
+
+    cluster.machines[0].drive.fail(Failure::Reads);
+    cluster.submit(Request::Read(Range::new(0, 4 * MIB)));
+    cluster.run_until(|cluster| cluster.counters(0).damage_mended > 0);
+    cluster.machines[0].drive.heal();
+    assert!(matches!(cluster.reply_within(10 * SECOND), Some(Reply::Data(_))));
+    cluster.check();
+    assert!(cluster.report(0).used_bytes < used_bytes + MIB);
 }
 
 #[test]
