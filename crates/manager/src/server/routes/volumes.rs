@@ -1,6 +1,7 @@
 //! Volumes, for operators and for gateways.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
@@ -15,10 +16,14 @@ use crate::api::{
     Attach, Attachment, Create, Delete, Edition, GatewayReport, Owner, Release, Resize, Tag, VolumeSummary,
     VolumeView,
 };
-use crate::cluster::{Cluster, Topic};
+use crate::cluster::{Cluster, Rejection, Topic};
 use crate::server::Manager;
 use crate::server::access::Caller;
 use crate::server::tenure::{Tenure, lock};
+
+/// How long an attach waits before it is answered with 425. Callers wait 3 s for an answer.
+const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
+const CONFIRMATION_POLL: Duration = Duration::from_millis(10);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -80,6 +85,15 @@ async fn attach(
     Path(name): Path<String>,
     Json(request): Json<Attach>,
 ) -> Answer {
+    // A volume that was created a moment ago is usually confirmed by the nodes' next reports.
+    let deadline = Instant::now() + CONFIRMATION_WAIT;
+    let is_early = |cluster: &Cluster, _| {
+        let volume = caller.check_name(cluster, &name).and_then(|()| cluster.lookup(&name));
+        volume.and_then(|id| cluster.check_confirmed(id)) == Err(Rejection::Unconfirmed)
+    };
+    while active.0.read(is_early) && Instant::now() < deadline {
+        tokio::time::sleep(CONFIRMATION_POLL).await;
+    }
     let attach = move |tenure: &Tenure| {
         let mut attachment = tenure.decide(
             |cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.attach(&name, &request)),
