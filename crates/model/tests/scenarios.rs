@@ -448,3 +448,70 @@ fn a_replica_that_took_a_checkpoint_does_not_describe_the_slots_that_it_missed()
     assert_eq!(world.blocks(B), world.blocks(A));
     world.heal()
 }
+
+/// A has slots 1 and 2, B only slot 2, and C has applied slot 1. Then B fails, and C has no room for its copy.
+#[test]
+fn a_copy_is_not_cut_short_at_the_cost_of_the_second_copy_of_an_applied_write() -> Result<(), Violation> {
+    let settings = Settings::new(Q.end(), Ordering::Parallel);
+    let capacities = [None, None, Some(9), None, None];
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
+    world.elect(A, 1, &[A, B, C])?;
+    let first = world.write(A, P)?;
+    world.run_among(&[A, C])?;
+    let second = world.write(A, Q)?;
+    world.run_among(&[A, B])?;
+    assert!(world.is_answered(first) && world.is_answered(second));
+    world.write(A, Q)?;
+    world.step(Step::Compact(A))?;
+    world.run_among(&[A])?;
+    world.step(Step::Crash(B))?;
+    world.step(Step::Link(A, B, Link::Down))?;
+
+    world.step(Step::BreakCopies(A))?;
+    world.step(Step::Timeout(A))?;
+    let copy = world.run_if(|envelope| envelope.body().is_some())?;
+    world.step(Step::PauseCopies(A))?;
+    copy.into_iter().for_each(|envelope| world.post(envelope));
+    world.run_if(|envelope| envelope.to != B && !matches!(envelope.packet, Packet::Next(_, Some(_))))?;
+    assert_eq!((world.blocks(B)[0], world.blocks(C)[0]), (0, 1));
+    assert!(!world.sights().contains(Sight::CutShort));
+    world.heal()
+}
+
+#[test]
+fn an_incomplete_replica_keeps_the_second_copy_of_a_write() -> Result<(), Violation> {
+    let settings = Settings::new(Q.end(), Ordering::Parallel);
+    let capacities = [None, None, Some(9), None, None];
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
+    let pause_copy_to_c = |world: &mut World| {
+        world.step(Step::Link(A, B, Link::Down))?;
+        world.step(Step::BreakCopies(A))?;
+        world.step(Step::Timeout(A))?;
+        let copy = world.run_if(|envelope| envelope.body().is_some() && envelope.to != B)?;
+        world.step(Step::PauseCopies(A))?;
+        copy.into_iter().for_each(|envelope| world.post(envelope));
+        world.run_if(|it| it.to != B && !matches!(it.packet, Packet::Next(_, Some(_))) && !carries(it, 2))
+    };
+    world.elect(A, 1, &[A, B, C])?;
+    world.write(A, P)?;
+    world.run_among(&[A, B])?;
+    world.step(Step::Compact(A))?;
+    // Slots 2 and 3 are in flight when B is cut off. C becomes incomplete, and stores slot 3.
+    let writes = [world.write(A, P)?, world.write(A, Q)?];
+    world.run_among(&[A])?;
+    pause_copy_to_c(&mut world)?;
+    assert!(world.group(C).unwrap().is_incomplete() && world.is_answered(writes[1]));
+
+    // B returns for long enough to store slot 2, and A releases both.
+    world.step(Step::Link(A, B, Link::Up))?;
+    world.run_if(|it| it.to != C && it.body().is_some() && !carries(it, 3))?;
+    assert!(world.is_answered(writes[0]));
+    world.write(A, P)?;
+    world.step(Step::Compact(A))?;
+    world.run_among(&[A])?;
+    pause_copy_to_c(&mut world)?;
+    let second_copy = EntryId { index: Index(3), term: Term(1) };
+    assert!(!world.group(B).unwrap().has_stored(second_copy));
+    assert!(world.group(C).unwrap().checkpoint().index < second_copy.index);
+    world.heal()
+}
