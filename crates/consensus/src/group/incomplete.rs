@@ -35,8 +35,20 @@ impl Leader {
                 .voters()
                 .any(|other| other.id != peer.id && other.counts() && other.stored.prefix() >= last);
         is_log_needless
+            && !self.holds_second_copy(peer)
             && peer.stored.prefix() < ledger.last_write
             && self.voters().all(|other| other.incomplete_after.is_none())
+    }
+
+    /// Whether a follower has stored a committed entry that the other followers are known to lack. A
+    /// checkpoint without blocks would leave that entry to this replica alone, even if it is applied.
+    pub(super) fn holds_second_copy(&self, peer: &Progress) -> bool {
+        let others = self.voters().filter(|other| other.id != peer.id && other.counts());
+        let Some(elsewhere) = others.map(|other| &other.stored).max_by_key(|it| it.prefix()) else {
+            return false;
+        };
+        let kept = if peer.incomplete_after.is_some() { peer.base } else { Index(0) };
+        peer.stored.next_not_in(elsewhere, kept).is_some_and(|index| index <= self.committed.prefix())
     }
 
     /// The slot through which an incomplete follower may release its entries.
@@ -110,7 +122,8 @@ impl Group {
         let would_free_room = leader.keeps_needless_log(peer)
             || leader.pins_another_log(peer)
             || self.keeps_needless_payloads(leader, peer);
-        lacks_room && would_free_room || may_cut(peer) && self.waits_for_copy(to, links)
+        let is_useful = lacks_room && would_free_room || may_cut(peer) && self.waits_for_copy(to, links);
+        is_useful && !leader.holds_second_copy(peer)
     }
 
     /// The slot of the intent whose payload this replica keeps.

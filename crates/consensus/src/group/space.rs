@@ -232,7 +232,8 @@ impl Group {
                 // Two others have stored a later write, so a new checkpoint may replace its log.
                 let needs_checkpoint = lacks_applied
                     && peer.incomplete_after.is_some()
-                    && peer.stored.prefix() < self.ledger.last_write;
+                    && peer.stored.prefix() < self.ledger.last_write
+                    && !leader.holds_second_copy(peer);
                 let peer = &mut leader.followers[at];
                 // The group cannot go on without it, so there is no point in waiting to copy.
                 peer.full_timeouts = u8::MAX;
