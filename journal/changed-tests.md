@@ -126,7 +126,7 @@ the audit frees space and waits again, as often as it takes, while the manager m
 | `model`: a change of members while full | is demanded only if two of the target have ample space | A group rightly keeps a voter whose removal would leave one complete replica |
 
 ## Changed with the paged index
-These came with format 3 of the store ([paged-index.md](paged-index.md)), and have yet to be checked by an independent review. No test was
+These came with format 3 of the store ([paged-index.md](paged-index.md)). An independent review found them as strict as before. No test was
 removed and no assertion was dropped. The seeds are the same, but each now runs a different history, since the store issues different I/O.
 
 | Test | The change | Why |

@@ -100,6 +100,22 @@ New seeds of the simulator then stalled in nine more ways, about one seed in 300
 Two of the review's findings are left, and stated as limits: a 4 MiB write that exceeds the spare room of a store whose file system filled early,
 and a wait of 0.2 s when a follower on a 512 MiB node is paused under 1 MiB writes.
 
+## What a third review found
+It reviewed the changes above, and found that one of them was unsafe. To keep its entries, an incomplete replica put the terms of its old
+lineage before those of the new one. We had argued that it had applied those slots, so that its account of them was final. But it may have
+passed them by a checkpoint, and its account was then that of a sealed term. In the model, another replica applied a wrong entry. The old
+terms are now kept only for the slots that it applied from its log. Neither the simulator nor the model's walks had found this.
+
+It also found two more ways in which cutting a copy short left a committed write on the leader alone. No copy is now cut short while its
+follower is known to hold the second copy of a committed entry.
+
+**The simulator still stalls in about one seed in a thousand**, so `make soak` fails more often than not. None of those seeds gave a wrong answer. Those
+that we have examined are of four kinds, and all but the last need nodes that are full.
+- Both followers have holes and no headroom.
+- Short trims have used up one follower's headroom while the other is still being copied.
+- A write was cancelled for a trim that covers it, and that trim waits for a stalled write in another chunk.
+- The leader's copy of an intent is damaged, the only other holder is down, and the third replica needs a copy.
+
 ## Trims
 A trim added metadata in three ways, and each needed its own answer, because a long trim must never be refused.
 

@@ -74,7 +74,7 @@ fn report(
     changes: &Receiver<()>,
     delivered: &Receiver<NodeReport>,
 ) {
-    let (mut following, mut trouble) = (false, None);
+    let (mut following, mut trouble) = (None::<SyncSender<()>>, None);
     while mailbox.send(Request::Report)
         && let Ok(report) = delivered.recv()
     {
@@ -100,9 +100,13 @@ fn report(
             continue;
         }
         // Only now does the manager know this disk.
-        if !following {
-            let (managers, mailbox) = (managers.clone(), mailbox.clone());
-            following = mailbox::spawn("orders", move || follow(&managers, id, &mailbox)).is_ok();
+        if let Some(heard) = &following {
+            heard.try_send(()).ok();
+        } else {
+            let (managers, mailbox, (heard, hearings)) =
+                (managers.clone(), mailbox.clone(), mpsc::sync_channel(1));
+            let spawned = mailbox::spawn("orders", move || follow(&managers, id, &mailbox, &hearings));
+            following = spawned.is_ok().then_some(heard);
         }
         thread::sleep(PAUSE);
         if changes.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Disconnected) {
@@ -111,7 +115,9 @@ fn report(
     }
 }
 
-fn follow(managers: &Managers, id: NodeId, mailbox: &Mailbox<Request>) {
+/// `hearings` tells of each report that a manager has taken. A new manager is then asked at once, since
+/// only its orders let this node notice if the metadata is later set back (C16).
+fn follow(managers: &Managers, id: NodeId, mailbox: &Mailbox<Request>, hearings: &Receiver<()>) {
     let mut seen = Tag::default();
     loop {
         match managers.orders(id, seen) {
@@ -122,7 +128,8 @@ fn follow(managers: &Managers, id: NodeId, mailbox: &Mailbox<Request>) {
                     return;
                 }
             }
-            Err(_) => thread::sleep(RETRY),
+            Err(_) if hearings.recv_timeout(RETRY) == Err(RecvTimeoutError::Disconnected) => return,
+            Err(_) => {}
         }
     }
 }
