@@ -10,6 +10,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 
 ## The store
 - [store-layout.md](store-layout.md): an append is one synced write, and a mirrored journal follows behind.
+- [contiguous-writes.md](contiguous-writes.md): batches go into the longest free runs, and wait for log appends.
 - [paged-index.md](paged-index.md): the index is paged, so that memory, restart and a turn of the loop stay bounded at 4 TB.
 - [space-reuse.md](space-reuse.md): new writes go into the gaps; cleaning segments lost.
 - [old-copies-of-a-disk.md](old-copies-of-a-disk.md): one proof for each disk, wherever its copies are.
