@@ -48,7 +48,7 @@ answer it: an incomplete replica releases nothing that another voter lacks, it n
 made incomplete. A fourth came later. Taking a checkpoint discards a follower's entries beyond a hole, and the other follower
 may lack those. We had thought that harmful only if the leader's disk were then destroyed. A seed of the simulator cut both followers short
 in that state, damaged one page on the leader, and could never read it again. Such a follower is no longer cut short. The price is a stall
-when both followers have holes and no headroom, which the simulator reaches, and reports as a failure, in about one seed of some thousands.
+when both followers have holes and no headroom, which the simulator reaches and reports as a failure.
 
 ## What an independent review found
 It found no wrong answer, and nine faults in the first version, eight of them with a test. Its search of odd writes and kills on nodes of
@@ -109,9 +109,10 @@ terms are now kept only for the slots that it applied from its log. Neither the 
 It also found two more ways in which cutting a copy short left a committed write on the leader alone. No copy is now cut short while its
 follower is known to hold the second copy of a committed entry.
 
-**The simulator still stalls in about one seed in a thousand**, so `make soak` fails more often than not. None of those seeds gave a wrong answer. Those
-that we have examined are of four kinds, and all but the last need nodes that are full.
-- Both followers have holes and no headroom.
+**The simulator still stalls in about one seed in 400**, which is one in 130 of those that are short of space, so `make soak` fails. None of those seeds gave
+a wrong answer. Those that we have examined are of five kinds, and all but the last need nodes that are full.
+- Both followers have holes and no headroom. The leader withdraws, and neither can store what it needs to be elected.
+- Two replicas have lost power, and one of them is full.
 - Short trims have used up one follower's headroom while the other is still being copied.
 - A write was cancelled for a trim that covers it, and that trim waits for a stalled write in another chunk.
 - The leader's copy of an intent is damaged, the only other holder is down, and the third replica needs a copy.
