@@ -27,7 +27,15 @@ pub enum DiskOp {
         /// Whether it is durable when it completes. If not, it is after a later `Sync`.
         sync: bool,
     },
-    /// Makes durable every write that had completed when this was submitted.
+    /// Makes room for later writes, growing the file if need be. New space reads as zeroes. A file
+    /// system that cannot do this fails with [`io::ErrorKind::Unsupported`].
+    Allocate {
+        /// The first byte.
+        offset: u64,
+        /// How many bytes.
+        len: u64,
+    },
+    /// Makes durable every write and allocation that had completed when this was submitted.
     Sync,
 }
 
@@ -37,7 +45,7 @@ impl DiskOp {
         let (offset, memory): (_, &[u8]) = match self {
             Self::Read { offset, buffer } => (*offset, buffer),
             Self::Write { offset, bytes, .. } => (*offset, bytes),
-            Self::Sync => return,
+            Self::Allocate { .. } | Self::Sync => return,
         };
         let (address, len) = (memory.as_ptr().addr() as u64, memory.len() as u64);
         assert!(
@@ -63,6 +71,14 @@ pub trait Disk {
 
     /// The present size.
     fn size_bytes(&self) -> u64;
+
+    /// Whether it is a block device, which has all its space from the start and cannot grow.
+    fn is_device(&self) -> bool {
+        false
+    }
+
+    /// How much its file system has free, or zero if that is unknown. It may take a system call.
+    fn available_bytes(&self) -> u64;
 
     /// Starts an operation, at the latest when the event loop next turns.
     fn submit(&mut self, token: u64, op: DiskOp);
@@ -97,6 +113,14 @@ impl<P: DerefMut<Target: Disk>> Disk for P {
 
     fn size_bytes(&self) -> u64 {
         (**self).size_bytes()
+    }
+
+    fn is_device(&self) -> bool {
+        (**self).is_device()
+    }
+
+    fn available_bytes(&self) -> u64 {
+        (**self).available_bytes()
     }
 
     fn submit(&mut self, token: u64, op: DiskOp) {

@@ -137,7 +137,7 @@ impl Replica {
             Effect::Zero { range, stamp } => {
                 // Where nothing is written, the stamp would take space and tell a copy nothing: an
                 // earlier trim's stamp already covers any data that another replica has there.
-                if !store.extents(chunk, range).found.is_empty() {
+                if store.may_hold_data(chunk, range) {
                     store.zero(chunk, range, stamp);
                     self.copies.iter_mut().for_each(|copy| copy.note_trim(range));
                 }

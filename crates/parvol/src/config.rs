@@ -42,6 +42,8 @@ pub struct NodeConfig {
     pub capacity: Size,
     /// The size of a new store. It keeps half as much ready to be written as it grows.
     pub initial_size: Option<Size>,
+    /// About the most memory that the index of its blocks may take.
+    pub index_memory: Option<Size>,
     /// By default the machine's name.
     pub host: Option<String>,
     pub rack: Option<String>,

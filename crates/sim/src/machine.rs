@@ -10,7 +10,7 @@ use parvol_manager::reporter::Reporter;
 use parvol_node::{CleanMark, Config, Node, OpenError, StoreOptions};
 use parvol_store::OpenError as StoreError;
 use parvol_types::control::{NodeCounters, Orders};
-use parvol_types::limits::MIN_STORE_BYTES;
+use parvol_types::limits::{GIB, KIB, MIN_STORE_BYTES};
 use parvol_types::{Incarnation, NodeId, Time};
 use rand::Rng as _;
 
@@ -85,6 +85,7 @@ impl Machine {
         let process = Process::start(plan, rng);
         let options = StoreOptions {
             initial_bytes: MIN_STORE_BYTES,
+            index_memory_bytes: [0, 64 * KIB, GIB][(plan.seed + u64::from(self.id.0)) as usize % 3],
             clean_mark,
             ..StoreOptions::new(self.capacity.store_bytes, rng.random())
         };

@@ -1,37 +1,31 @@
-//! Keeps the journal short by repeating the state in it, a slice with each commit.
+//! Keeps the journal short by repeating the state in it, a slice at a time.
 //!
 //! When a sweep has repeated everything, the pages before it are not needed. A sweep starts when the
-//! journal is twice the size of the state, so its cost follows the rate of change, not the size of
-//! the index, and replay reads at most a few times what it must.
-
-use std::ops::Bound::{Excluded, Unbounded};
+//! journal is twice the size of the state, or has grown by a fixed amount, and advances in step with
+//! other records. So its cost follows the rate of change, not the size of the index.
 
 use parvol_io::Disk;
-use parvol_types::{ChunkId, EntryId, Index, Time};
+use parvol_types::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Purpose};
 use crate::journal::Journal;
-use crate::layout::{BLOCK_BYTES, CHUNK_SECTORS, Extents, blocks_for};
+use crate::layout::blocks_for;
 use crate::page::Link;
-use crate::record::{Entry, Position, Record};
+use crate::record::{Position, Record};
 use crate::space::Space;
-use crate::state::{Chunk, State};
+use crate::state::State;
 use crate::superblock::{COPIES, Superblock};
+use crate::sweep::Cursor;
 
-const LEAST_SLICE_BYTES: u64 = 64 << 10;
-const EXTENTS_PER_RECORD: usize = 256;
-
-/// What a sweep will repeat next. The order of the variants is part of the format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Cursor {
-    Node,
-    ChunkAfter(Option<ChunkId>),
-    EntryAfter(ChunkId, Option<EntryId>),
-    ZeroedFrom(ChunkId, u32),
-    ExtentsFrom(ChunkId, u32),
-    Done,
-}
+/// A sweep adds this many bytes to the journal for each byte of other records.
+const PACE: u64 = 3;
+/// It adds at least this much to each commit.
+const LEAST_COMMIT_BYTES: u64 = 32 << 10;
+/// What it adds in one turn of the event loop, unless it is far behind.
+const SLICE_BYTES: u64 = 8 << 10;
+/// The most that the journal grows between sweeps, which bounds the time that a restart takes.
+const MOST_GROWTH_PAGES: u64 = 8192;
 
 /// Follows each slice, so that a node that keeps crashing still finishes its sweep.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -57,7 +51,9 @@ pub struct Checkpoints {
     published: Superblock,
     phase: Phase,
     requested: bool,
-    last_slice_bytes: u64,
+    /// How much the sweep has yet to add, and the journal's length when that was worked out.
+    owed_bytes: u64,
+    counted_bytes: u64,
 }
 
 /// How many pages the journal may have beyond twice the state, so that a small state is not swept all
@@ -74,7 +70,7 @@ impl Checkpoints {
 
     pub fn resume(published: Superblock, progress: Option<Progress>) -> Self {
         let phase = progress.map_or(Phase::Idle, Phase::Sweeping);
-        Self { published, phase, requested: false, last_slice_bytes: 0 }
+        Self { published, phase, requested: false, owed_bytes: 0, counted_bytes: 0 }
     }
 
     pub fn request(&mut self) {
@@ -89,29 +85,43 @@ impl Checkpoints {
     /// The free blocks that the journal may need. At its longest it holds twice the state, then a
     /// sweep, and half as much again that came in meanwhile.
     pub fn reserve_blocks(&self, state: &State, journal: &Journal, space: &Space) -> u64 {
-        let longest = 4 * blocks_for(state.totals.checkpoint_bytes) + 2 * slack_pages(space);
+        let longest = 4 * blocks_for(state.checkpoint_bytes()) + 2 * slack_pages(space);
         let spare = (space.total() / 32).clamp(160, 16384);
         (2 * longest).saturating_sub(journal.blocks()) + 2 * blocks_for(journal.backlog_bytes()) + spare
     }
 
-    /// Queues a slice for the next commit, now that one of `pages` has started.
-    pub fn sweep(&mut self, pages: usize, state: &State, journal: &mut Journal, space: &Space) {
+    /// A commit has started. A sweep begins if one is due, and is given its share of the next commit.
+    pub fn plan(&mut self, state: &State, journal: &Journal, space: &Space) {
         if matches!(self.phase, Phase::Idle) && (self.requested || is_due(state, journal, space)) {
-            self.requested = false;
-            self.last_slice_bytes = 0;
+            (self.requested, self.owed_bytes, self.counted_bytes) = (false, 0, journal.pushed_bytes());
             self.phase = Phase::Sweeping(Progress { start: journal.tail(), cursor: Cursor::Node });
         }
+        self.owed_bytes = self.owed_bytes.max(LEAST_COMMIT_BYTES);
+    }
+
+    /// Whether [`Self::sweep`] has work to do.
+    pub fn is_behind(&self) -> bool {
+        matches!(self.phase, Phase::Sweeping(_)) && self.owed_bytes >= SLICE_BYTES
+    }
+
+    /// Queues a slice of the state, if the sweep owes one.
+    pub fn sweep(&mut self, state: &State, journal: &mut Journal) {
+        let before = journal.pushed_bytes();
+        let others_bytes = before - std::mem::replace(&mut self.counted_bytes, before);
         let Phase::Sweeping(progress) = &mut self.phase else { return };
-        let others_bytes = (pages as u64 * BLOCK_BYTES).saturating_sub(self.last_slice_bytes);
-        let before = journal.backlog_bytes();
-        let goal = before + LEAST_SLICE_BYTES.max(2 * others_bytes);
-        while progress.cursor != Cursor::Done && journal.backlog_bytes() < goal {
-            let (record, cursor) = step(progress.cursor, state);
+        self.owed_bytes += PACE * others_bytes;
+        if self.owed_bytes < SLICE_BYTES {
+            return;
+        }
+        let goal = before + SLICE_BYTES.max(self.owed_bytes / 8);
+        while progress.cursor != Cursor::Done && journal.pushed_bytes() < goal {
+            let (record, cursor) = progress.cursor.step(state);
             record.inspect(|record| _ = journal.push(record));
             progress.cursor = cursor;
         }
-        self.last_slice_bytes = journal.backlog_bytes() - before;
         let whole_at = journal.push(&Record::Checkpoint(*progress));
+        self.counted_bytes = journal.pushed_bytes();
+        self.owed_bytes = self.owed_bytes.saturating_sub(self.counted_bytes - before);
         if progress.cursor == Cursor::Done {
             self.phase = Phase::Swept(Superblock { start: progress.start, whole_at, ..self.published });
         }
@@ -153,63 +163,10 @@ impl Checkpoints {
 }
 
 fn is_due(state: &State, journal: &Journal, space: &Space) -> bool {
-    let state_pages = blocks_for(state.totals.checkpoint_bytes);
+    let state_pages = blocks_for(state.checkpoint_bytes());
     // The state can grow on a full disk, where the reserve cannot. Sweeping sooner needs less room.
     let cramped = space.free() < 4 * state_pages + 64;
-    let most = if cramped { state_pages + state_pages / 4 + 8 } else { 2 * state_pages + slack_pages(space) };
-    journal.pages() > most
-}
-
-/// The record at `cursor`, if there is one, and the cursor after it.
-fn step(cursor: Cursor, state: &State) -> (Option<Record>, Cursor) {
-    match cursor {
-        Cursor::Done => (None, Cursor::Done),
-        Cursor::Node => {
-            (state.node.clone().map(|state| Record::Save { chunk: None, state }), Cursor::ChunkAfter(None))
-        }
-        Cursor::ChunkAfter(last) => {
-            match state.chunks.range((last.map_or(Unbounded, Excluded), Unbounded)).next() {
-                Some((&id, chunk)) => (
-                    Some(Record::Save { chunk: Some(id), state: chunk.state.clone() }),
-                    Cursor::EntryAfter(id, None),
-                ),
-                None => (None, Cursor::Done),
-            }
-        }
-        Cursor::EntryAfter(id, _) | Cursor::ZeroedFrom(id, _) | Cursor::ExtentsFrom(id, _) => {
-            let stepped = state.chunks.get(&id).and_then(|chunk| step_within(cursor, chunk));
-            stepped.unwrap_or((None, Cursor::ChunkAfter(Some(id))))
-        }
-    }
-}
-
-/// Like [`step`], or `None` at the end of the chunk.
-fn step_within(cursor: Cursor, within: &Chunk) -> Option<(Option<Record>, Cursor)> {
-    Some(match cursor {
-        Cursor::EntryAfter(chunk, last) => {
-            match within.held.range((last.map_or(Unbounded, Excluded), Unbounded)).next() {
-                Some((&id, held)) => {
-                    let entry = Entry { chunk, id, header: held.header.clone(), pieces: held.pieces.clone() };
-                    (Some(Record::Hold(entry)), Cursor::EntryAfter(chunk, Some(id)))
-                }
-                None => (None, Cursor::ZeroedFrom(chunk, 0)),
-            }
-        }
-        Cursor::ZeroedFrom(chunk, from) => {
-            match within.map.zeroed.within(from..CHUNK_SECTORS).find(|&(_, stamp)| stamp > Index(0)) {
-                Some((span, stamp)) => {
-                    let cursor = Cursor::ZeroedFrom(chunk, span.end);
-                    (Some(Record::Zeroed { chunk, span, stamp }), cursor)
-                }
-                None => (None, Cursor::ExtentsFrom(chunk, 0)),
-            }
-        }
-        Cursor::ExtentsFrom(chunk, from) => {
-            let span = from.min(CHUNK_SECTORS)..CHUNK_SECTORS;
-            let extents: Extents = within.map.extents(span).take(EXTENTS_PER_RECORD).collect();
-            let cursor = Cursor::ExtentsFrom(chunk, extents.last()?.end());
-            (Some(Record::Put { chunk, extents }), cursor)
-        }
-        Cursor::Node | Cursor::ChunkAfter(_) | Cursor::Done => return None,
-    })
+    let after_sweep = state_pages + state_pages / PACE;
+    let growth = (2 * state_pages - after_sweep + slack_pages(space)).min(MOST_GROWTH_PAGES);
+    journal.pages() > after_sweep + if cramped { 8 } else { growth }
 }

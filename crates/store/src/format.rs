@@ -5,9 +5,9 @@ use std::io;
 use parvol_io::Disk;
 
 use crate::device::Device;
-use crate::growth::zeroes_op;
 use crate::layout::{BLOCK_BYTES, Run, SEGMENT_BLOCKS, checksum};
 use crate::page::Link;
+use crate::space::zeroes_op;
 use crate::superblock::{COPIES, Copies};
 use crate::{Label, OpenError};
 

@@ -16,12 +16,14 @@ use crate::device::{Device, Purpose};
 use crate::layout::Run;
 use crate::page::{self, BODY_BYTES, Link};
 use crate::record::{Position, Record, Summary, encode};
-use crate::space::{Pins, Pool, Space};
+use crate::space::{Pool, Space, WriteSize};
 
 /// How long a record that nobody waits for may wait for company.
 const LINGER: Duration = Duration::from_millis(20);
 /// A backlog this long does not linger.
 const FULL_COMMIT_BYTES: usize = 256 << 10;
+/// A commit takes no more than this, which bounds the work of starting it.
+const LONGEST_COMMIT_BYTES: usize = 512 << 10;
 /// How much each mirror claims at once, and so about how much replay can read in one go.
 pub const CLAIM_BLOCKS: u32 = 64;
 
@@ -40,6 +42,8 @@ pub struct Journal {
     /// The records that are in no commit yet, and the length of each.
     queue: Vec<u8>,
     lengths: VecDeque<usize>,
+    /// The length of all records pushed since it was opened.
+    pushed_bytes: u64,
     issued: Position,
     durable: Position,
     commit: Option<Commit>,
@@ -66,6 +70,7 @@ impl Journal {
             mirrors: Default::default(),
             queue: Vec::new(),
             lengths: VecDeque::new(),
+            pushed_bytes: 0,
             issued: durable,
             durable,
             commit: None,
@@ -105,6 +110,10 @@ impl Journal {
         (self.queue.len() + self.commit.as_ref().map_or(0, |commit| commit.bytes)) as u64
     }
 
+    pub fn pushed_bytes(&self) -> u64 {
+        self.pushed_bytes
+    }
+
     pub fn is_writing(&self) -> bool {
         self.commit.is_some()
     }
@@ -113,6 +122,7 @@ impl Journal {
         let before = self.queue.len();
         encode(record, &mut self.queue);
         self.lengths.push_back(self.queue.len() - before);
+        self.pushed_bytes += (self.queue.len() - before) as u64;
         self.issued = self.next_position();
         self.issued
     }
@@ -134,21 +144,40 @@ impl Journal {
         }
     }
 
+    /// When the oldest record that is in no commit will have waited long enough.
+    pub fn lingers_until(&self) -> Option<Time> {
+        self.lingering_since
+            .map(|since| if self.queue.len() >= FULL_COMMIT_BYTES { since } else { since + LINGER })
+    }
+
+    /// Where the next commit should end, if all records up to `ready` could be in it.
+    pub fn commit_end(&self, ready: Position) -> Position {
+        if self.queue.len() <= LONGEST_COMMIT_BYTES {
+            return ready;
+        }
+        let mut bytes = 0;
+        let fitting = self.lengths.iter().take_while(|&&len| {
+            bytes += len;
+            bytes - len < LONGEST_COMMIT_BYTES
+        });
+        ready.min(Position(self.durable.0 + fitting.count() as u64))
+    }
+
     /// When the records up to `ready` should be committed.
     pub fn due(&self, ready: Position) -> Option<Time> {
         let since = self.lingering_since.filter(|_| !self.is_writing() && ready > self.durable)?;
         let awaited = self.urgent.front().is_some_and(|&position| position <= ready);
-        Some(if awaited || self.queue.len() >= FULL_COMMIT_BYTES { since } else { since + LINGER })
+        if awaited { Some(since) } else { self.lingers_until() }
     }
 
-    /// Starts to write the records up to `summary.position`. Gives the number of pages.
+    /// Starts to write the records up to `summary.position`.
     pub fn commit(
         &mut self,
         summary: &Summary,
         space: &mut Space,
         device: &mut Device<impl Disk>,
         now: Time,
-    ) -> io::Result<usize> {
+    ) -> io::Result<()> {
         assert!(!self.is_writing());
         let mut bytes = Vec::new();
         encode(summary, &mut bytes);
@@ -174,7 +203,7 @@ impl Journal {
         }
         let writes = copies.iter().map(|copy| device.write(copy, true, Purpose::Commit, now)).sum();
         self.commit = Some(Commit { position: summary.position, writes, bytes: bytes.len() });
-        Ok(pages)
+        Ok(())
     }
 
     /// Counts one write of the commit. If it was the last, gives what is now to be reported.
@@ -195,12 +224,14 @@ impl Journal {
     }
 
     fn allocate(&mut self, mirror: usize, space: &mut Space) -> io::Result<u32> {
-        let run = self.mirrors[mirror].take_or_claim(1, CLAIM_BLOCKS, space).ok_or_else(|| {
-            io::Error::new(
-                io::ErrorKind::StorageFull,
-                "metadata has outgrown its reserve; raise the capacity",
-            )
-        })?;
+        let run = self.mirrors[mirror].take_or_claim(1, CLAIM_BLOCKS, WriteSize::Short, space).ok_or_else(
+            || {
+                io::Error::new(
+                    io::ErrorKind::StorageFull,
+                    "metadata has outgrown its reserve; raise the capacity",
+                )
+            },
+        )?;
         Ok(run.start)
     }
 }

@@ -14,10 +14,9 @@ use parvol_types::{ChunkId, EntryId, Histogram, Time};
 
 use crate::batch::{self, Header};
 use crate::device::{Device, Purpose, joined};
-use crate::intake::Intake;
 use crate::layout::{BLOCK_BYTES, PIECE_BLOCKS, Piece, Pieces, Run, SEGMENT_BLOCKS, blocks_for, checksum};
 use crate::record::{Entry, Position, encode};
-use crate::space::{Pool, Space};
+use crate::space::{Intake, Pool, Space, WriteSize};
 
 const SMALL_BYTES: u64 = 8 * KIB;
 /// The most payload in a batch. A longer one takes so long that the journal's extra round is cheap.
@@ -34,13 +33,34 @@ const PAGES: usize = 1;
 const LARGE: usize = 2;
 /// Installs and compaction.
 const BACKGROUND: usize = 3;
+/// The first copies of the index's pages. The next lane has the second copies.
+const INDEX: usize = 4;
 /// How many batches each lane may have in flight.
-const DEPTHS: [usize; 4] = [6, 4, 4, 1];
+const DEPTHS: [usize; 6] = [6, 4, 4, 1, 1, 1];
+/// For this long after a log append, another is expected.
+const APPENDS_CONTINUE: Duration = Duration::from_millis(10);
+/// After a run this long, a header takes only one block: the run is probably fresh space, in which
+/// blocks that are left unwritten would slow down a later write.
+const LONG_RUN_BLOCKS: u32 = SEGMENT_BLOCKS / 2;
 /// How many full batches of pages a disk may have if it takes longer than `SLOW_DISK` over one. At the
 /// usual depth, a disk that needs 10 ms could take only 100 MB a second.
 const SLOW_DISK_DEPTH: usize = 14;
 const SLOW_DISK: Duration = Duration::from_millis(4);
 const _: () = assert!(DEPTHS[SMALL] + SLOW_DISK_DEPTH <= BATCHES_IN_FLIGHT);
+
+fn write_size(lane: usize) -> WriteSize {
+    if lane == SMALL { WriteSize::Short } else { WriteSize::Long }
+}
+
+/// How soon the journal needs the payloads that its records wait for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum JournalNeed {
+    Later,
+    /// A commit is due.
+    Now,
+    /// Somebody waits for that commit.
+    Awaited,
+}
 
 #[derive(Default)]
 struct Batch {
@@ -77,6 +97,7 @@ struct Unjournaled {
 struct Lane {
     /// Where it writes next.
     cursor: Run,
+    is_in_long_run: bool,
     queue: VecDeque<Batch>,
     in_flight: usize,
 }
@@ -99,7 +120,10 @@ impl Lane {
 
 #[derive(Default)]
 pub struct Lanes {
-    lanes: [Lane; 4],
+    lanes: [Lane; 6],
+    /// Whether a log append has ended since the last turn of the event loop.
+    has_append_ended: bool,
+    appends_continue_until: Time,
     pub intake: Intake,
     /// For headers that do not fit before their payload.
     lone_headers: Run,
@@ -165,21 +189,27 @@ impl Lanes {
         self.place(BACKGROUND, position, payload, space)
     }
 
+    /// Places one copy of a page of the index. It is written when the journal needs it.
+    pub fn add_index(&mut self, copy: usize, position: Position, page: &Bytes, space: &mut Space) -> Pieces {
+        self.place(INDEX + copy, position, page, space)
+    }
+
     /// Right before the first piece if both fit, so that they are one write. Among pages it takes a
     /// whole piece's room: a lone block, once freed, would be a gap that no page fits.
     fn place_header(&mut self, lane: usize, piece_blocks: u32, space: &mut Space) -> Option<Run> {
-        let cursor = &mut self.lanes[lane].cursor;
+        let Lane { cursor, is_in_long_run, .. } = &mut self.lanes[lane];
         // A log append wastes a block or two to be one write. A page does not waste a page's worth.
         if cursor.len < piece_blocks + u32::from(lane == SMALL) {
             space.unpin(std::mem::take(cursor));
-            *cursor = self.intake.next_run()?;
+            *cursor = self.intake.next_run(write_size(lane))?;
+            *is_in_long_run = cursor.len >= LONG_RUN_BLOCKS;
         }
-        let header_blocks = if lane == PAGES { PIECE_BLOCKS } else { 1 };
+        let header_blocks = if lane == PAGES && !*is_in_long_run { PIECE_BLOCKS } else { 1 };
         if cursor.len >= header_blocks + piece_blocks {
             return Some(cursor.take(header_blocks));
         }
         if self.lone_headers.len == 0 {
-            self.lone_headers = self.intake.next_run()?;
+            self.lone_headers = self.intake.next_run(WriteSize::Short)?;
         }
         Some(self.lone_headers.take(1))
     }
@@ -212,38 +242,70 @@ impl Lanes {
     /// `blocks` in a row, or fewer if free space has no such run.
     fn take(&mut self, lane: usize, blocks: u32, space: &mut Space) -> Run {
         const FULL: &str = "a payload is given to the store only when it has room";
-        let cursor = &mut self.lanes[lane].cursor;
+        let (Lane { cursor, is_in_long_run, .. }, size) = (&mut self.lanes[lane], write_size(lane));
         if cursor.len < blocks {
             space.unpin(std::mem::take(cursor));
             *cursor = match lane {
                 // These cursors may hold a header later, so they must stay within the intake.
-                SMALL | PAGES => match self.intake.next_run() {
+                SMALL | PAGES => match self.intake.next_run(size) {
                     Some(run) => run,
-                    None => return self.unnamed.take_or_claim(blocks, SEGMENT_BLOCKS, space).expect(FULL),
+                    None => {
+                        return self.unnamed.take_or_claim(blocks, SEGMENT_BLOCKS, size, space).expect(FULL);
+                    }
                 },
-                _ => self.unnamed.take_or_claim(SEGMENT_BLOCKS, SEGMENT_BLOCKS, space).expect(FULL),
+                _ => self.unnamed.take_or_claim(SEGMENT_BLOCKS, SEGMENT_BLOCKS, size, space).expect(FULL),
             };
+            *is_in_long_run = cursor.len >= LONG_RUN_BLOCKS;
         }
         cursor.take(blocks)
     }
 
-    /// Starts the batches that their lanes have room for. If `awaited`, the journal is needed soon and
-    /// cannot pass the background lane, so that hurries too.
+    /// Whether anything but a log append may start now. It waits for the appends in flight, but only
+    /// until one of them ends, so a stream of appends cannot starve it.
+    pub fn may_start_bulk(&self) -> bool {
+        self.lanes[SMALL].in_flight == 0 || self.has_append_ended
+    }
+
+    /// The event loop's turn is over.
+    pub fn end_turn(&mut self) {
+        self.has_append_ended = false;
+    }
+
+    fn may_start(&self, index: usize, need: JournalNeed, now: Time) -> bool {
+        let lane = &self.lanes[index];
+        let depth = DEPTHS[if need == JournalNeed::Awaited { index.min(LARGE) } else { index }];
+        let has_depth =
+            lane.in_flight < depth || index == PAGES && lane.is_falling_behind(&self.flights, now);
+        let has_full_batch = lane.queue.len() > 1;
+        // A second batch in flight is as much again for the next append to wait behind.
+        let gathers = now < self.appends_continue_until && lane.in_flight > 0 && !has_full_batch;
+        has_depth
+            && match index {
+                SMALL => true,
+                PAGES => self.may_start_bulk() && !gathers && !lane.is_gathering(),
+                LARGE | BACKGROUND => self.may_start_bulk(),
+                _ => self.may_start_bulk() && (has_full_batch || need >= JournalNeed::Now),
+            }
+    }
+
+    /// Starts the batches that may start.
     pub fn launch(
         &mut self,
         session: u64,
         durable: Position,
-        awaited: bool,
+        need: JournalNeed,
         device: &mut Device<impl Disk>,
         now: Time,
     ) {
         self.landed.drain(..).for_each(|started| self.sync_times.record(now - started));
-        for (index, lane) in self.lanes.iter_mut().enumerate() {
-            let depth = DEPTHS[if awaited { index.min(LARGE) } else { index }];
-            while (lane.in_flight < depth || index == PAGES && lane.is_falling_behind(&self.flights, now))
-                && !(index == PAGES && lane.is_gathering())
-                && let Some(batch) = lane.queue.pop_front()
+        for index in 0..self.lanes.len() {
+            while !self.lanes[index].queue.is_empty()
+                && self.may_start(index, need, now)
+                && let Some(batch) = self.lanes[index].queue.pop_front()
             {
+                if index == SMALL {
+                    self.appends_continue_until = now + APPENDS_CONTINUE;
+                }
                 let mut parts = Vec::with_capacity(batch.parts.len() + 1);
                 let number = batch.header.map(|header| {
                     let block = header.end() - 1;
@@ -261,7 +323,7 @@ impl Lanes {
                     Flight { lane: index, batch, number, writes, synced, started: now },
                 );
                 self.next_flight += 1;
-                lane.in_flight += 1;
+                self.lanes[index].in_flight += 1;
             }
         }
     }
@@ -286,6 +348,7 @@ impl Lanes {
         self.landed.push(started);
         self.written_bytes += batch.payload_bytes;
         self.lanes[lane].in_flight -= 1;
+        self.has_append_ended |= lane == SMALL;
         self.backlog_bytes -= batch.payload_bytes;
         for (block, bytes) in batch.parts {
             self.unwritten.remove(&block);
@@ -294,9 +357,15 @@ impl Lanes {
         batch.entries
     }
 
-    /// Whether a log append is in flight.
-    pub fn is_appending(&self) -> bool {
-        self.lanes[SMALL].in_flight > 0
+    /// The pages of the index that have yet to start.
+    pub fn index_bytes(&self) -> u64 {
+        self.lanes[INDEX..].iter().flat_map(|lane| &lane.queue).map(|batch| batch.payload_bytes).sum()
+    }
+
+    /// Whether pages of the index wait for nothing but the journal's need of them.
+    pub fn is_holding_index(&self) -> bool {
+        self.may_start_bulk()
+            && self.lanes[INDEX..].iter().any(|lane| lane.in_flight == 0 && !lane.queue.is_empty())
     }
 
     pub fn unwritten(&self, piece: Piece) -> Option<&Bytes> {

@@ -59,7 +59,7 @@ pub fn push_joined(ranges: &mut Vec<Range>, range: Range) {
 }
 
 /// Consecutive blocks of the disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Run {
     pub start: u32,
     pub len: u32,
@@ -72,6 +72,10 @@ impl Run {
 
     pub fn end(self) -> u32 {
         self.start + self.len
+    }
+
+    pub fn is_within(self, blocks: u32) -> bool {
+        self.start.checked_add(self.len).is_some_and(|end| end <= blocks)
     }
 
     pub fn segment(self) -> u32 {
@@ -109,6 +113,9 @@ pub struct Piece {
 }
 
 impl Piece {
+    /// Stands for blocks whose place is unknown. No piece begins at block 0, which is a superblock.
+    pub const LOST: Self = Self { block: 0, sectors: PIECE_SECTORS as u8, checksum: [0; 4] };
+
     pub fn run(self) -> Run {
         Run { start: self.block, len: u32::from(self.sectors).div_ceil(BLOCK_SECTORS) }
     }
@@ -124,6 +131,7 @@ impl Piece {
 
     pub fn is_within(self, blocks: u32) -> bool {
         (1..=PIECE_SECTORS).contains(&self.sectors.into())
+            && self.block > 0
             && self.block.checked_add(self.run().len).is_some_and(|end| end <= blocks)
     }
 }
@@ -166,6 +174,15 @@ impl Extent {
         self.start..self.end()
     }
 
+    /// The sector at which its piece begins.
+    pub fn origin(self) -> u32 {
+        self.start - u32::from(self.skip)
+    }
+
+    pub fn is_whole(self) -> bool {
+        self.len == self.piece.sectors
+    }
+
     /// The sectors that it pins and does not use, if it is cut or is under a block.
     pub fn waste(self) -> u64 {
         let ragged = self.len < self.piece.sectors || u32::from(self.len) < BLOCK_SECTORS;
@@ -187,6 +204,6 @@ impl Extent {
         self.piece.is_within(blocks)
             && self.len > 0
             && self.skip.checked_add(self.len).is_some_and(|end| end <= self.piece.sectors)
-            && self.start <= CHUNK_SECTORS - u32::from(self.len)
+            && (self.skip.into()..=CHUNK_SECTORS - u32::from(self.len)).contains(&self.start)
     }
 }

@@ -19,26 +19,23 @@ mod checkpoint;
 mod compaction;
 mod device;
 mod format;
-mod growth;
-mod intake;
+mod index;
 mod journal;
 mod lanes;
 mod layout;
-mod leaf;
-mod map;
 mod page;
+mod paging;
 mod pump;
 mod reads;
 mod record;
 mod recovery;
 mod replay;
-mod row;
 mod salvage;
 mod space;
 mod state;
-mod steps;
 mod store;
 mod superblock;
+mod sweep;
 mod trust;
 
 use std::io;
@@ -56,6 +53,9 @@ pub struct Options {
     pub capacity_bytes: u64,
     /// The size of a new file, and about the least free space that growth keeps ready.
     pub initial_bytes: u64,
+    /// About the most memory that the index and the map of free space may take. Part of that cannot be
+    /// paged out: 64 bytes for each MiB of the file, and 256 for each 4 MiB of a chunk that holds data.
+    pub index_memory_bytes: u64,
     /// Fresh randomness, different at every open. Identities are drawn from it.
     pub seed: u64,
     /// What the last [`Store::close`] returned. Whoever keeps it must forget it before this store
@@ -69,7 +69,14 @@ impl Options {
     /// The defaults, without a mark.
     pub fn new(capacity_bytes: u64, seed: u64) -> Self {
         let initial_bytes = limits::INITIAL_STORE_BYTES;
-        Self { capacity_bytes, initial_bytes, seed, clean_mark: None, node: NodeId(0) }
+        Self {
+            capacity_bytes,
+            initial_bytes,
+            index_memory_bytes: limits::INDEX_MEMORY_BYTES,
+            seed,
+            clean_mark: None,
+            node: NodeId(0),
+        }
     }
 
     /// Whether a store can be opened with these.
@@ -177,6 +184,7 @@ pub enum Event {
 }
 
 /// One step of a walk over a chunk. A step does a bounded amount of work, and may find nothing.
+/// If it does not advance at all, the store is reading that part of its index: ask again after a poll.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Walk<T> {
     /// What was found, in order and without overlap.

@@ -6,16 +6,21 @@ use parvol_io::{Disk, Witness};
 use parvol_types::Time;
 
 use crate::device::{Outcome, Purpose};
+use crate::lanes::JournalNeed;
 use crate::record::{Position, Summary};
 use crate::{CleanMark, Event, Store, trust};
 
 impl<D: Disk, W: Witness> Store<D, W> {
     /// The next piece of news. It can leave work to start, so [`Store::flush`] before sleeping.
     pub fn poll(&mut self) -> Option<Event> {
-        while self.events.is_empty()
-            && let Some((purpose, outcome)) = self.device.poll()
-        {
-            self.complete(purpose, outcome);
+        while self.events.is_empty() {
+            if let Some((id, answer)) = self.answered.pop() {
+                self.finish_read(id, answer);
+            } else if let Some((purpose, outcome)) = self.device.poll() {
+                self.complete(purpose, outcome);
+            } else {
+                break;
+            }
         }
         self.events.pop_front()
     }
@@ -25,34 +30,65 @@ impl<D: Disk, W: Witness> Store<D, W> {
         if self.failed {
             return;
         }
-        self.launch(now);
+        self.now = now;
+        self.launch(self.journal_need());
         self.space.reclaim(self.journal.durable());
         self.compact();
-        self.launch(now);
+        self.page_index(now);
+        self.checkpoints.sweep(&self.state, &mut self.journal);
         self.journal.notice(now);
-        if !self.journal.is_writing() {
+        self.launch(self.journal_need());
+        if self.may_commit() {
             let due = self.journal.due(self.ready()).is_some_and(|due| due <= now)
                 || self.checkpoints.wants_commit();
             let refilled = (due || self.lanes.intake.is_low(self.spare_blocks())) && self.refill_intake();
             if due || refilled {
-                self.commit(now);
+                self.commit(self.journal.commit_end(self.ready()));
             }
         }
-        if self.lanes.is_appending() {
-            self.growth.note_append(now);
-        }
-        self.growth.turn(self.room_blocks(), &self.space, &mut self.device, now);
+        self.growth.turn(
+            self.room_blocks(),
+            self.lanes.may_start_bulk(),
+            &mut self.space,
+            &mut self.device,
+            now,
+        );
+        self.lanes.end_turn();
     }
 
     /// When to [`Store::poll`] and [`Store::flush`] again even if the disk is silent. It may have passed.
     /// An idle store has none.
     pub fn deadline(&self) -> Option<Time> {
-        if !self.events.is_empty() {
+        if !self.events.is_empty() || !self.answered.is_empty() {
             return Some(Time::default());
         }
-        let chores = self.space.can_reclaim(self.journal.durable()) || self.can_compact();
-        let deadlines = [chores.then(Time::default), self.journal.due(self.ready()), self.growth.deadline()];
+        let chores = self.space.can_reclaim(self.journal.durable())
+            || self.can_compact()
+            || self.checkpoints.is_behind();
+        let deadlines = [
+            chores.then(Time::default),
+            self.journal.due(self.ready()).filter(|_| self.may_commit()),
+            self.journal.lingers_until().filter(|_| self.lanes.is_holding_index()),
+            self.paging_deadline(),
+            self.growth.deadline(),
+        ];
         deadlines.into_iter().flatten().min().filter(|_| !self.failed)
+    }
+
+    fn may_commit(&self) -> bool {
+        !self.journal.is_writing() && (self.journal.is_awaited() || self.lanes.may_start_bulk())
+    }
+
+    fn journal_need(&self) -> JournalNeed {
+        if self.journal.is_awaited() {
+            JournalNeed::Awaited
+        } else if self.journal.lingers_until().is_some_and(|due| due <= self.now)
+            || self.lanes.intake.is_low(self.spare_blocks())
+        {
+            JournalNeed::Now
+        } else {
+            JournalNeed::Later
+        }
     }
 
     /// Blocks until everything issued is durable. The witness goes on vouching for the disk.
@@ -77,13 +113,13 @@ impl<D: Disk, W: Witness> Store<D, W> {
     }
 
     pub(crate) fn commit_and_wait(&mut self) -> io::Result<()> {
-        self.commit(Time::default());
+        self.commit(self.ready());
         self.settle()
     }
 
-    fn settle(&mut self) -> io::Result<()> {
+    pub(crate) fn settle(&mut self) -> io::Result<()> {
         while !self.failed {
-            self.launch(Time::default());
+            self.launch(JournalNeed::Awaited);
             let Some((purpose, outcome)) = self.device.wait() else { return Ok(()) };
             self.complete(purpose, outcome);
         }
@@ -94,10 +130,10 @@ impl<D: Disk, W: Witness> Store<D, W> {
         Err(cause.unwrap_or_else(|| io::Error::other("the disk has failed")))
     }
 
-    fn launch(&mut self, now: Time) {
+    fn launch(&mut self, need: JournalNeed) {
         let (session, durable) = (self.identity.session, self.journal.durable());
-        self.lanes.launch(session, durable, self.journal.is_awaited(), &mut self.device, now);
-        self.checkpoints.publish(&mut self.device, now);
+        self.lanes.launch(session, durable, need, &mut self.device, self.now);
+        self.checkpoints.publish(&mut self.device, self.now);
     }
 
     fn ready(&self) -> Position {
@@ -118,34 +154,38 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.lanes.intake.refill(spare, segments, &mut self.space)
     }
 
-    fn commit(&mut self, now: Time) {
-        let position = self.ready();
+    fn commit(&mut self, position: Position) {
         let summary = Summary {
             session: self.identity.session,
             heir_of: self.identity.heir_of,
             trust: self.identity.trust,
             position,
             blocks: self.space.total() as u32,
+            written: self.space.written(),
             first_batch: self.lanes.first_batch_after(position),
             intake: self.lanes.segments_after(position),
         };
-        match self.journal.commit(&summary, &mut self.space, &mut self.device, now) {
-            Ok(pages) => self.checkpoints.sweep(pages, &self.state, &mut self.journal, &self.space),
+        match self.journal.commit(&summary, &mut self.space, &mut self.device, self.now) {
+            Ok(()) => self.checkpoints.plan(&self.state, &self.journal, &self.space),
             Err(error) => self.fail(error),
         }
     }
 
-    fn complete(&mut self, purpose: Purpose, outcome: Outcome) {
+    pub(crate) fn complete(&mut self, purpose: Purpose, outcome: Outcome) {
         match (purpose, outcome) {
             (Purpose::Read(id, run), outcome) => {
+                if outcome.is_err() {
+                    self.paging.note_read_error(id);
+                }
                 let answer =
                     self.reads.done(id, run, outcome.ok().flatten(), &mut self.space, &mut self.device);
-                let answer = answer.and_then(|answer| self.offer_to_compaction(id, answer));
-                self.events.extend(answer.map(|result| Event::Read { id, result }));
+                answer.into_iter().for_each(|answer| self.finish_read(id, answer));
             }
             _ if self.failed => {}
             (Purpose::Growth, outcome) => {
-                if let Err(error) = self.growth.written(outcome.map(drop), &mut self.space) {
+                if let Err(error) =
+                    self.growth.finished(outcome.map(drop), &mut self.space, &mut self.device, self.now)
+                {
                     self.fail(error);
                 }
             }

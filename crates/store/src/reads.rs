@@ -9,8 +9,8 @@ use parvol_types::limits::READ_PARTS_IN_FLIGHT;
 
 use crate::device::Device;
 use crate::lanes::Lanes;
-use crate::layout::{Extent, Extents, Run, SEGMENT_BLOCKS, byte_range, push_joined, sector_bytes};
-use crate::space::{Pins, Space};
+use crate::layout::{Extent, Extents, Piece, Run, SEGMENT_BLOCKS, byte_range, push_joined, sector_bytes};
+use crate::space::Space;
 use crate::{Damage, ReadId};
 
 pub type Answer = Result<Bytes, Damage>;
@@ -37,17 +37,21 @@ pub struct Reads {
 }
 
 impl Reads {
+    pub fn next_id(&mut self) -> ReadId {
+        self.next += 1;
+        ReadId(self.next)
+    }
+
     /// Reads `range`, which is `extents` and zeroes. Gives the answer if the disk is not needed.
     pub fn start(
         &mut self,
+        id: ReadId,
         range: Range,
         extents: Extents,
         lanes: &Lanes,
         space: &mut Space,
         device: &mut Device<impl Disk>,
-    ) -> (ReadId, Option<Answer>) {
-        let id = ReadId(self.next);
-        self.next += 1;
+    ) -> Option<Answer> {
         let mut read = Read {
             range,
             assembled: Vec::new(),
@@ -59,13 +63,14 @@ impl Reads {
         for extent in extents {
             match lanes.unwritten(extent.piece) {
                 Some(piece) => read.copy(extent, piece),
+                None if extent.piece == Piece::LOST => read.damage.push(byte_range(extent.span())),
                 None => stored.push(extent),
             }
         }
         stored.iter().for_each(|extent| space.pin(extent.piece.run()));
         // The header of a batch between two pieces is cheaper to read than to avoid.
         read.waiting = plan(stored, 1);
-        (id, self.advance(id, read, device))
+        self.advance(id, read, device)
     }
 
     /// Takes the outcome of one part. Gives the answer if it was the last.

@@ -8,7 +8,9 @@ use parvol_types::{ChunkId, EntryId, Index, TrustId};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Progress;
-use crate::layout::{CHUNK_SECTORS, Extents, Pieces, Span};
+use crate::index::{LEAF_SECTORS, LayerId, LeafKey, SavedLeaf};
+use crate::layout::{CHUNK_SECTORS, Extents, Pieces, Run, Span};
+use crate::space::{Counts, WORD_BLOCKS};
 
 /// Numbers the records of a disk, from 1, in the order issued.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,7 +36,7 @@ impl Entry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
     Save {
-        chunk: Option<ChunkId>,
+        chunk: Option<(ChunkId, LayerId)>,
         state: Bytes,
     },
     Hold(Entry),
@@ -43,17 +45,17 @@ pub enum Record {
         id: EntryId,
     },
     Put {
-        chunk: ChunkId,
+        layer: LayerId,
         extents: Extents,
     },
     Zero {
-        chunk: ChunkId,
+        layer: LayerId,
         span: Span,
         stamp: Index,
     },
     /// The stamp of a `Zero` alone, since the span may have been written again.
     Zeroed {
-        chunk: ChunkId,
+        layer: LayerId,
         span: Span,
         stamp: Index,
     },
@@ -61,7 +63,59 @@ pub enum Record {
         chunk: ChunkId,
     },
     Checkpoint(Progress),
+    /// All that there is to say of a leaf. If its page is new, the blocks whose count of references
+    /// from pages has changed come with it, each with its new count.
+    Leaf {
+        key: LeafKey,
+        leaf: SavedLeaf,
+        references: Vec<(Run, u32)>,
+    },
+    References(References),
 }
+
+/// How often the leaves' pages refer to each of a range of blocks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct References {
+    /// The first block, divided by 64.
+    first_word: u32,
+    /// A bit for each block that is referred to at all.
+    bits: Bytes,
+    /// The blocks with more than one reference, and their counts.
+    shared: Vec<(u32, u32)>,
+}
+
+impl References {
+    const WORDS: u32 = 512;
+
+    /// The slice of `counts` that begins at a word, if there is one, and the word after it.
+    pub fn slice(counts: &Counts, first_word: u32) -> Option<(Self, u32)> {
+        let end = (counts.size().0 as u32).min(first_word.saturating_add(Self::WORDS));
+        (first_word < end).then(|| {
+            let bits = (first_word..end).flat_map(|word| counts.word(word as usize).to_le_bytes()).collect();
+            let shared = counts.shared(first_word * WORD_BLOCKS..end * WORD_BLOCKS).collect();
+            (Self { first_word, bits, shared }, end)
+        })
+    }
+
+    pub fn restore(self, counts: &mut Counts) {
+        counts.set_words(self.first_word as usize, self.words());
+        self.shared.into_iter().for_each(|(block, count)| counts.set(Run::block(block), count));
+    }
+
+    fn words(&self) -> impl ExactSizeIterator<Item = u64> + DoubleEndedIterator {
+        self.bits.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word))
+    }
+
+    fn is_within(&self, blocks: u32) -> bool {
+        let unused = self.words().next_back().map_or(0, u64::leading_zeros);
+        let end = (u64::from(self.first_word) + self.words().len() as u64) * u64::from(WORD_BLOCKS);
+        end - u64::from(unused) <= blocks.into()
+            && self.shared.iter().all(|&(block, count)| block < blocks && count <= MOST_REFERENCES)
+    }
+}
+
+/// No block has nearly so many, and a count below it cannot overflow.
+const MOST_REFERENCES: u32 = 1 << 24;
 
 impl Record {
     /// Whether it names only places that exist. A checksum does not show that.
@@ -72,6 +126,15 @@ impl Record {
             Self::Zero { span, .. } | Self::Zeroed { span, .. } => {
                 span.start <= span.end && span.end <= CHUNK_SECTORS
             }
+            Self::Leaf { key, leaf, references } => {
+                key.first.is_multiple_of(LEAF_SECTORS)
+                    && key.first < CHUNK_SECTORS
+                    && leaf.is_within(key.first, blocks)
+                    && references
+                        .iter()
+                        .all(|&(run, count)| run.is_within(blocks) && count <= MOST_REFERENCES)
+            }
+            Self::References(references) => references.is_within(blocks),
             Self::Save { .. } | Self::Release { .. } | Self::Remove { .. } | Self::Checkpoint(_) => true,
         }
     }
@@ -85,8 +148,9 @@ pub struct Summary {
     pub trust: TrustId,
     /// The position of the commit's last record.
     pub position: Position,
-    /// How much of the file has been written.
+    /// How much of the file is durably there, and how much of that has been written.
     pub blocks: u32,
+    pub written: u32,
     /// The journal holds every entry of this session's earlier batches.
     pub first_batch: u64,
     /// The segments in which later batches may have their headers.
@@ -95,7 +159,7 @@ pub struct Summary {
 
 /// Adds the encoding of `value` to `bytes`.
 pub fn encode(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("a vector takes any encoding");
+    *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect("a vector takes any encoding");
 }
 
 /// Decodes a value from the front of `bytes`, and moves past it.

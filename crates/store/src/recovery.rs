@@ -4,20 +4,20 @@ use std::collections::{BTreeSet, VecDeque};
 
 use parvol_io::{Disk, DiskOp, Witness};
 use parvol_types::limits::{MAX_STORE_BYTES, MIN_STORE_BYTES, OPEN_VERIFY_BYTES};
-use parvol_types::{DiskId, TrustId};
+use parvol_types::{DiskId, Time, TrustId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::checkpoint::Checkpoints;
 use crate::device::Device;
 use crate::format::{FIRST_PAGE, erase, is_blank};
-use crate::growth::Growth;
 use crate::journal::Journal;
-use crate::layout::{BLOCK_BYTES, Run};
+use crate::layout::{BLOCK_BYTES, Run, SEGMENT_BLOCKS};
+use crate::paging::Paging;
 use crate::record::{Position, Record, Summary};
 use crate::replay::{Replayed, replay};
 use crate::salvage::{Salvage, bad_pieces, salvage};
-use crate::space::{Pins, Space};
+use crate::space::{Growth, Space};
 use crate::state::State;
 use crate::superblock::{COPIES, Copies, Superblock};
 use crate::trust::{self, Identity, Mark};
@@ -71,17 +71,14 @@ impl<D: Disk, W: Witness> Store<D, W> {
             None => return Err(OpenError::NotAStore),
         };
 
-        let Found { superblock, replayed, salvage, checkpoints, trust } = found;
+        let Found { superblock, mut replayed, salvage, checkpoints, trust } = found;
         let mut random = random(&options, &witness, replayed.last.session ^ superblock.salt);
         let identity = Identity {
             session: random.random(),
             heir_of: witness.get().map(|words| Mark::decode(words).session),
             trust: trust.unwrap_or_else(|| TrustId(random.random())),
         };
-        let mut space = Space::default();
-        space.grow_to(blocks_in_use(&replayed, &salvage));
-        COPIES.into_iter().for_each(|block| space.pin(Run::block(block)));
-        replayed.state.pin_all(&mut space);
+        let mut space = free_space(&mut replayed, &salvage, capacity, &device.disk);
         let journal = Journal::resume(
             superblock.salt,
             replayed.pages,
@@ -101,7 +98,10 @@ impl<D: Disk, W: Witness> Store<D, W> {
             lanes: Default::default(),
             appends: Default::default(),
             reads: Default::default(),
+            answered: Vec::new(),
+            paging: Paging::new(options.index_memory_bytes),
             growth: Growth::new(capacity, initial),
+            now: Time::default(),
             events: VecDeque::new(),
             failed: false,
         };
@@ -121,14 +121,21 @@ impl<D: Disk, W: Witness> Store<D, W> {
         // A crash before that commit is durable must find the same batches again.
         let headers = || salvage.header_blocks.iter().map(|&block| Run::block(block));
         headers().for_each(|run| self.space.pin(run));
+        self.settle_after_replay();
         // A store that stopped for lack of room can be opened with a greater capacity.
-        while self.room_blocks() == 0 && self.growth.grow_and_wait(&mut self.space, &mut self.device)? {}
+        while self.room_blocks() == 0 && self.space.total() < self.growth.limit_blocks(&self.space) {
+            self.growth.grow(SEGMENT_BLOCKS.into(), &self.space, &mut self.device, self.now);
+            self.settle()?;
+        }
         self.refill_intake();
         self.commit_and_wait()?;
         headers().for_each(|run| self.space.unpin(run));
         // The witness names this session now, and the older mark must not vouch for what it goes on to
         // do. This commit also carries a slice of any checkpoint, so even a crash loop finishes one.
         self.identity.heir_of = None;
+        while self.checkpoints.is_behind() {
+            self.checkpoints.sweep(&self.state, &mut self.journal);
+        }
         self.commit_and_wait()
     }
 
@@ -178,7 +185,7 @@ fn format(
         node: options.node,
         mark_issued: false,
     };
-    let last = Summary { blocks, ..Summary::default() };
+    let last = Summary { blocks, written: blocks, ..Summary::default() };
     Ok(Found {
         superblock,
         replayed: Replayed {
@@ -228,10 +235,20 @@ fn recover(
     Ok(Found { superblock, replayed, salvage, checkpoints, trust })
 }
 
-/// The file may be longer, but its end is not known to have been written.
-fn blocks_in_use(replayed: &Replayed, salvage: &Salvage) -> u32 {
+/// Counts all that is in use. A file may be longer than the journal says, but its end is not known to
+/// be allocated. A device is all there from the start.
+fn free_space(replayed: &mut Replayed, salvage: &Salvage, capacity: u64, disk: &impl Disk) -> Space {
+    let mut pins = replayed.state.resume();
+    COPIES.into_iter().for_each(|block| pins.add(Run::block(block)));
     let pieces = salvage.entries.iter().flat_map(|entry| &entry.pieces).map(|piece| piece.run().end());
     let pages = replayed.pages.iter().chain([&replayed.tail.blocks]).flatten();
     let blocks = pages.chain(&salvage.header_blocks).map(|block| block + 1);
-    pieces.chain(blocks).fold(replayed.last.blocks, u32::max)
+    let end = pieces.chain(blocks).fold(pins.end(), u32::max);
+    let total = end.max(replayed.last.blocks);
+    if disk.is_device() {
+        let total = total.max(capacity.min(disk.size_bytes() / BLOCK_BYTES) as u32);
+        Space::new(pins, total, total)
+    } else {
+        Space::new(pins, end.max(replayed.last.written).min(total), total)
+    }
 }

@@ -10,8 +10,7 @@ use crate::device::{Device, write_op};
 use crate::journal::CLAIM_BLOCKS;
 use crate::layout::{BLOCK_BYTES, Run};
 use crate::page::{self, Link};
-use crate::record::{Position, Record, Summary, decode};
-use crate::space::Uncounted;
+use crate::record::{Record, Summary, decode};
 use crate::state::State;
 use crate::superblock::{COPIES, MAX_COUNT, Superblock};
 
@@ -117,7 +116,7 @@ impl Replayed {
                 .ok_or(NONSENSE)?
             {
                 Record::Checkpoint(progress) => self.progress = Some(progress),
-                record => self.state.change(record, Position(0), &mut Uncounted),
+                record => self.state.change(record, None),
             }
         }
         self.last = summary;

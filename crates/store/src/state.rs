@@ -1,21 +1,19 @@
-//! Everything that the journal describes, in memory. Only records change it, so replay cannot differ
-//! from what happened.
+//! Everything that the journal describes, in memory. Replay makes the same changes as the records did
+//! when they were issued, except that it pins and settles nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use parvol_types::{ChunkId, EntryId};
 
-use crate::layout::{CHUNK_SECTORS, Extent, Pieces, Run};
-use crate::leaf::Move;
-use crate::map::BlockMap;
+use crate::index::{BlockIndex, LayerId, Releases};
+use crate::layout::{Pieces, Run};
 use crate::record::{Entry, Position, Record};
-use crate::space::Pins;
+use crate::space::Counts;
 
 /// Generous guesses at the size of encodings, from which the journal's reserve is worked out.
 const RECORD_BYTES: u64 = 32;
-const EXTENT_BYTES: u64 = 24;
-const PIECE_BYTES: u64 = 10;
+const PIECE_BYTES: u64 = 10 + 24;
 
 pub struct Held {
     pub header: Bytes,
@@ -29,7 +27,11 @@ impl Held {
 
     /// Pays ahead for being applied, which a full disk must allow.
     fn checkpoint_bytes(&self) -> u64 {
-        RECORD_BYTES + self.header.len() as u64 + self.pieces.len() as u64 * (PIECE_BYTES + EXTENT_BYTES)
+        RECORD_BYTES + self.header.len() as u64 + self.pieces.len() as u64 * PIECE_BYTES
+    }
+
+    fn runs(&self) -> impl Iterator<Item = Run> {
+        self.pieces.iter().map(|piece| piece.run())
     }
 }
 
@@ -37,124 +39,88 @@ impl Held {
 pub struct Chunk {
     /// The position of the record that made it.
     pub born: Position,
+    pub layer: LayerId,
     pub state: Bytes,
     pub held: BTreeMap<EntryId, Held>,
-    pub map: BlockMap,
 }
 
 #[derive(Default)]
 pub struct State {
     pub node: Option<Bytes>,
     pub chunks: BTreeMap<ChunkId, Chunk>,
-    pub totals: Totals,
-}
-
-#[derive(Default)]
-pub struct Totals {
-    /// About how long a checkpoint would be.
-    pub checkpoint_bytes: u64,
-    /// The sum of [`Extent::waste`].
-    pub waste_sectors: u64,
-}
-
-/// Keeps the pins and the totals in step with one record's effects.
-struct Ledger<'a, P> {
-    pins: &'a mut P,
-    position: Position,
-    totals: &'a mut Totals,
-}
-
-impl<P: Pins> Ledger<'_, P> {
-    fn count(&mut self, way: Move, bytes: u64, runs: impl IntoIterator<Item = Run>) {
-        match way {
-            Move::Came => {
-                self.totals.checkpoint_bytes += bytes;
-                runs.into_iter().for_each(|run| self.pins.pin(run));
-            }
-            Move::Gone => {
-                self.totals.checkpoint_bytes -= bytes;
-                runs.into_iter().for_each(|run| self.pins.release(run, self.position));
-            }
-        }
-    }
-
-    fn extent(&mut self, way: Move, extent: Extent) {
-        self.count(way, EXTENT_BYTES, [extent.piece.run()]);
-        match way {
-            Move::Came => self.totals.waste_sectors += extent.waste(),
-            Move::Gone => self.totals.waste_sectors -= extent.waste(),
-        }
-    }
-
-    fn held(&mut self, way: Move, held: &Held) {
-        self.count(way, held.checkpoint_bytes(), held.pieces.iter().map(|piece| piece.run()));
-    }
-}
-
-impl Chunk {
-    /// Its share of a checkpoint, entries and extents aside.
-    fn checkpoint_bytes(&self) -> u64 {
-        self.state.len() as u64 + RECORD_BYTES * (1 + self.map.zeroed.len() as u64)
-    }
-
-    fn change(&mut self, record: Record, ledger: &mut Ledger<impl Pins>) {
-        match record {
-            // Copies, so that a few bytes do not keep alive the large buffer that they came in.
-            Record::Save { state, .. } => self.state = Bytes::copy_from_slice(&state),
-            Record::Hold(Entry { id, header, pieces, .. }) => {
-                let held = Held { header: Bytes::copy_from_slice(&header), pieces };
-                ledger.held(Move::Came, &held);
-                self.held.insert(id, held).inspect(|old| ledger.held(Move::Gone, old));
-            }
-            Record::Release { id, .. } => {
-                self.held.remove(&id).inspect(|old| ledger.held(Move::Gone, old));
-            }
-            Record::Put { extents, .. } => {
-                for extent in extents {
-                    self.map.put(extent, |way, extent| ledger.extent(way, extent));
-                }
-            }
-            Record::Zero { span, stamp, .. } => {
-                self.map.zero(span, stamp, |way, extent| ledger.extent(way, extent));
-            }
-            Record::Zeroed { span, stamp, .. } => self.map.zeroed.raise(span, stamp),
-            Record::Remove { .. } => {
-                self.held.values().for_each(|held| ledger.held(Move::Gone, held));
-                self.map.extents(0..CHUNK_SECTORS).for_each(|extent| ledger.extent(Move::Gone, extent));
-            }
-            Record::Checkpoint(_) => {}
-        }
-    }
+    pub index: BlockIndex,
+    /// The share of a checkpoint that is saved states and held entries.
+    saved_bytes: u64,
 }
 
 impl State {
-    /// Replay may meet a chunk before the checkpoint's copy of its save, so any record makes it.
-    pub fn change(&mut self, record: Record, position: Position, pins: &mut impl Pins) {
-        let id = match record {
-            Record::Checkpoint(_) => return,
-            Record::Save { chunk: None, state } => {
-                self.totals.checkpoint_bytes += state.len() as u64;
-                self.totals.checkpoint_bytes -= self.node.replace(state).map_or(0, |old| old.len() as u64);
-                return;
+    /// About how long a checkpoint would be.
+    pub fn checkpoint_bytes(&self) -> u64 {
+        self.saved_bytes + self.chunks.len() as u64 * RECORD_BYTES + self.index.checkpoint_bytes()
+    }
+
+    /// `releases` is absent in replay, which may also meet a chunk before the checkpoint's copy of its save.
+    pub fn change(&mut self, record: Record, mut releases: Option<&mut Releases>) {
+        let position = releases.as_ref().map_or(Position(0), |releases| releases.position);
+        let born = || Chunk { born: position, ..Chunk::default() };
+        match record {
+            Record::Save { chunk, state } => {
+                // A copy, so that a few bytes do not keep alive the large buffer that they came in.
+                let state = Bytes::copy_from_slice(&state);
+                self.saved_bytes += state.len() as u64;
+                let saved = match chunk {
+                    Some((id, layer)) => {
+                        let chunk = self.chunks.entry(id).or_insert_with(born);
+                        chunk.layer = layer;
+                        &mut chunk.state
+                    }
+                    None => self.node.get_or_insert_default(),
+                };
+                self.saved_bytes -= std::mem::replace(saved, state).len() as u64;
             }
-            Record::Save { chunk: Some(chunk), .. }
-            | Record::Hold(Entry { chunk, .. })
-            | Record::Release { chunk, .. }
-            | Record::Put { chunk, .. }
-            | Record::Zero { chunk, .. }
-            | Record::Zeroed { chunk, .. }
-            | Record::Remove { chunk } => chunk,
-        };
-        let removed = matches!(record, Record::Remove { .. });
-        let totals = &mut self.totals;
-        let chunk =
-            self.chunks.entry(id).and_modify(|chunk| totals.checkpoint_bytes -= chunk.checkpoint_bytes());
-        let chunk = chunk.or_insert_with(|| Chunk { born: position, ..Chunk::default() });
-        chunk.change(record, &mut Ledger { pins, position, totals });
-        if removed {
-            self.chunks.remove(&id);
-        } else {
-            totals.checkpoint_bytes += chunk.checkpoint_bytes();
+            Record::Hold(Entry { chunk, id, header, pieces }) => {
+                let held = Held { header: Bytes::copy_from_slice(&header), pieces };
+                self.saved_bytes += held.checkpoint_bytes();
+                if let Some(releases) = &mut releases {
+                    held.runs().for_each(|run| releases.space.pin(run));
+                }
+                let old = self.chunks.entry(chunk).or_insert_with(born).held.insert(id, held);
+                self.release(old, releases);
+            }
+            Record::Release { chunk, id } => {
+                let old = self.chunks.get_mut(&chunk).and_then(|chunk| chunk.held.remove(&id));
+                self.release(old, releases);
+            }
+            Record::Remove { chunk } => {
+                let Some(chunk) = self.chunks.remove(&chunk) else { return };
+                self.saved_bytes -= chunk.state.len() as u64;
+                if releases.is_some() {
+                    self.index.orphan(chunk.layer);
+                }
+                self.release(chunk.held.into_values(), releases);
+            }
+            Record::Put { layer, extents } => {
+                extents.into_iter().for_each(|extent| self.index.put(layer, extent, releases.as_deref_mut()));
+            }
+            Record::Zero { layer, span, stamp } => self.index.zero(layer, span, stamp, releases),
+            Record::Zeroed { layer, span, stamp } => {
+                self.index.edit_zeroed(layer, |layer| layer.zeroed.raise(span, stamp));
+            }
+            Record::Leaf { key, leaf, references } => {
+                self.index.restore(key, leaf);
+                references.into_iter().for_each(|(run, count)| self.index.page_references.set(run, count));
+            }
+            Record::References(references) => references.restore(&mut self.index.page_references),
+            Record::Checkpoint(_) => {}
+        }
+    }
+
+    fn release(&mut self, entries: impl IntoIterator<Item = Held>, mut releases: Option<&mut Releases>) {
+        for held in entries {
+            self.saved_bytes -= held.checkpoint_bytes();
+            if let Some(releases) = &mut releases {
+                held.runs().for_each(|run| releases.space.release(run, releases.position));
+            }
         }
     }
 
@@ -162,17 +128,20 @@ impl State {
         self.chunks.get(&chunk).unwrap_or_else(|| panic!("chunk {chunk} is used before its first save"))
     }
 
-    /// A chunk's map, which is empty if it does not exist.
-    pub fn map(&self, chunk: ChunkId) -> &BlockMap {
-        static EMPTY: BlockMap = BlockMap::new();
-        self.chunks.get(&chunk).map_or(&EMPTY, |chunk| &chunk.map)
+    /// A chunk's layer. That of a chunk that does not exist is empty.
+    pub fn layer_of(&self, chunk: ChunkId) -> LayerId {
+        self.chunks.get(&chunk).map_or(LayerId(u64::MAX), |chunk| chunk.layer)
     }
 
-    /// Pins all that it refers to.
-    pub fn pin_all(&self, pins: &mut impl Pins) {
-        for chunk in self.chunks.values() {
-            chunk.held.values().flat_map(|held| &held.pieces).for_each(|piece| pins.pin(piece.run()));
-            chunk.map.extents(0..CHUNK_SECTORS).for_each(|extent| pins.pin(extent.piece.run()));
-        }
+    /// Ends replay, and gives a count of all that the state refers to.
+    pub fn resume(&mut self) -> Counts {
+        let layers: BTreeSet<LayerId> = self.chunks.values().map(|chunk| chunk.layer).collect();
+        let mut pins = self.index.resume(|layer| layers.contains(&layer));
+        self.chunks
+            .values()
+            .flat_map(|chunk| chunk.held.values())
+            .flat_map(Held::runs)
+            .for_each(|run| pins.add(run));
+        pins
     }
 }

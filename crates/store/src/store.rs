@@ -15,13 +15,14 @@ use crate::appends::Appends;
 use crate::checkpoint::Checkpoints;
 use crate::compaction::Compaction;
 use crate::device::Device;
-use crate::growth::Growth;
+use crate::index::{LayerId, Releases};
 use crate::journal::Journal;
 use crate::lanes::Lanes;
-use crate::layout::{BLOCK_BYTES, Extent, Extents, blocks_for, sectors};
-use crate::reads::Reads;
+use crate::layout::{BLOCK_BYTES, CHUNK_SECTORS, Extent, blocks_for, sectors};
+use crate::paging::Paging;
+use crate::reads::{Answer, Reads};
 use crate::record::{Entry, Position, Record};
-use crate::space::Space;
+use crate::space::{Growth, Space};
 use crate::state::State;
 use crate::trust::Identity;
 use crate::{Change, Event, ReadId, Ticket, Usage, Walk};
@@ -42,7 +43,12 @@ pub struct Store<D, W> {
     pub(crate) lanes: Lanes,
     pub(crate) appends: Appends,
     pub(crate) reads: Reads,
+    /// Reads of the index that needed no disk, for the next poll.
+    pub(crate) answered: Vec<(ReadId, Answer)>,
+    pub(crate) paging: Paging,
     pub(crate) growth: Growth,
+    /// As of the last flush.
+    pub(crate) now: Time,
     pub(crate) events: VecDeque<Event>,
     pub(crate) failed: bool,
 }
@@ -52,7 +58,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// is not empty, [`Store::has_room`] must just have said yes.
     pub fn append(&mut self, chunk: ChunkId, id: EntryId, header: Bytes, payload: Bytes) {
         assert!(header.len() <= MAX_ENTRY_HEADER_BYTES, "an entry's header is too long");
-        self.make_room(&payload);
+        self.make_room(payload.len() as u64);
         self.appends.started(chunk, id);
         let position = self.journal.next_position();
         // Recovery could not tell a batch for a chunk that it has never heard of from one for an
@@ -71,23 +77,23 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// Makes a held entry's payload the blocks at `offset`. Ordered. The entry need not be durable
     /// yet, may be damaged, and may have been applied before.
     pub fn apply(&mut self, chunk: ChunkId, id: EntryId, offset: u64, stamp: Index) {
-        let held = self.state.existing(chunk).held.get(&id).expect("only a held entry can be applied");
+        let chunk = self.state.existing(chunk);
+        let held = chunk.held.get(&id).expect("only a held entry can be applied");
         let extents = Extent::lay_out(&held.pieces, offset, stamp);
-        self.issue(Record::Put { chunk, extents });
+        self.issue(Record::Put { layer: chunk.layer, extents });
     }
 
     /// Makes a range read as zeroes, and frees its space. Ordered. [`Range::ALL`] is allowed.
     pub fn zero(&mut self, chunk: ChunkId, range: Range, stamp: Index) {
-        let span = sectors(range);
-        let stamp = stamp.max(self.state.existing(chunk).map.max_written_stamp(span.clone()));
-        self.issue(Record::Zero { chunk, span, stamp });
+        let (layer, span) = (self.state.existing(chunk).layer, sectors(range));
+        let stamp = stamp.max(self.state.index.layer(layer).max_written_stamp(span.clone()));
+        self.issue(Record::Zero { layer, span, stamp });
     }
 
     /// Makes `payload` the blocks at `offset`, yielding to appends. Ordered. [`Store::has_room`] must
     /// just have said yes.
     pub fn install(&mut self, chunk: ChunkId, offset: u64, payload: Bytes, stamp: Index) {
-        self.state.existing(chunk);
-        self.put_in_background(chunk, offset, &payload, stamp);
+        self.put_in_background(self.state.existing(chunk).layer, offset, &payload, stamp);
     }
 
     /// Forgets an entry, if it is held. Blocks that it was applied to keep its bytes. Ordered.
@@ -119,8 +125,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// that does not exist reads as zeroes.
     pub fn read(&mut self, chunk: ChunkId, range: Range) -> ReadId {
         assert!(range.len <= MAX_REQUEST_BYTES && range.end() <= MAX_CHUNK_BYTES, "a read is out of bounds");
-        let extents = self.state.map(chunk).extents(sectors(range)).collect();
-        self.start_read(range, extents)
+        self.read_layer(self.state.layer_of(chunk), range)
     }
 
     /// Reads an entry's payload and reports [`Event::Read`], or gives `None` if it is not held.
@@ -128,7 +133,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
         let held = self.state.chunks.get(&chunk)?.held.get(&id)?;
         let (range, extents) =
             (Range::new(0, held.payload_bytes()), Extent::lay_out(&held.pieces, 0, Index(0)));
-        Some(self.start_read(range, extents))
+        let id = self.reads.next_id();
+        self.start_read(id, range, extents);
+        Some(id)
     }
 
     /// Whether an entry is held, durably or not.
@@ -138,19 +145,36 @@ impl<D: Disk, W: Witness> Store<D, W> {
 
     /// The first written parts of `range`; the rest reads as zeroes. Gaps of under 4 KiB may be counted
     /// in, so replicas with equal bytes may differ here.
-    pub fn extents(&self, chunk: ChunkId, range: Range) -> Walk<Range> {
-        self.state.map(chunk).written(sectors(range))
+    pub fn extents(&mut self, chunk: ChunkId, range: Range) -> Walk<Range> {
+        let (layer, span) = (self.state.layer_of(chunk), sectors(range));
+        let releases = &mut Releases { space: &mut self.space, position: self.journal.issued() };
+        let walk = self.state.index.written(layer, span.clone(), releases);
+        if let Some(offset) = walk.resume {
+            self.read_ahead(layer, sectors(Range::new(offset, 0)).start..span.end, |_| true);
+        }
+        walk
+    }
+
+    /// False only if nothing in `range` is written. It reads nothing.
+    pub fn may_hold_data(&self, chunk: ChunkId, range: Range) -> bool {
+        self.state.index.layer(self.state.layer_of(chunk)).may_hold_data(sectors(range))
     }
 
     /// The first ranges from `offset` on that an operation with a stamp above `stamp` may have
     /// written or zeroed.
-    pub fn changed_since(&self, chunk: ChunkId, stamp: Index, offset: u64) -> Walk<Change> {
-        self.state.map(chunk).changed_since(stamp, sectors(Range::new(offset, u64::MAX)).start)
+    pub fn changed_since(&mut self, chunk: ChunkId, stamp: Index, offset: u64) -> Walk<Change> {
+        let (layer, sector) = (self.state.layer_of(chunk), |offset| sectors(Range::new(offset, 0)).start);
+        let releases = &mut Releases { space: &mut self.space, position: self.journal.issued() };
+        let walk = self.state.index.changed_since(layer, stamp, sector(offset), releases);
+        if let Some(offset) = walk.resume {
+            self.read_ahead(layer, sector(offset)..CHUNK_SECTORS, |top_stamp| top_stamp > stamp);
+        }
+        walk
     }
 
     /// At least the highest stamp that `range` was ever given, or 0. It may be a neighbour's.
     pub fn max_stamp(&self, chunk: ChunkId, range: Range) -> Index {
-        self.state.map(chunk).max_stamp(sectors(range))
+        self.state.index.layer(self.state.layer_of(chunk)).max_stamp(sectors(range))
     }
 
     /// Whether a payload may be appended or installed now. Everything else always may. A refusal
@@ -177,12 +201,12 @@ impl<D: Disk, W: Witness> Store<D, W> {
 
     /// About how much space a chunk's blocks take, without the entries that it holds.
     pub fn data_bytes(&self, chunk: ChunkId) -> u64 {
-        self.state.map(chunk).data_bytes
+        self.state.index.layer(self.state.layer_of(chunk)).data_bytes
     }
 
     /// How many bytes have been accepted and are not yet durable. The caller bounds this.
     pub fn backlog_bytes(&self) -> u64 {
-        self.lanes.backlog_bytes() + self.journal.backlog_bytes()
+        self.lanes.backlog_bytes() + self.journal.backlog_bytes() + self.paging_backlog_bytes()
     }
 
     /// How full the store is.
@@ -203,7 +227,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
             written_bytes: self.lanes.written_bytes,
             compacted_bytes: self.compaction.moved_bytes,
             file_bytes: self.space.total() * BLOCK_BYTES,
-            waste_bytes: self.state.totals.waste_sectors * parvol_types::limits::SECTOR_BYTES,
+            waste_bytes: self.state.index.totals().waste_sectors * SECTOR_BYTES,
+            index_reads: self.paging.leaf_reads,
+            index_writes: self.paging.leaf_writes,
         }
     }
 
@@ -212,9 +238,11 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.device.oldest_write().map_or(Duration::ZERO, |started| now - started)
     }
 
-    /// Writes all metadata afresh, in the background. Call it once in each pass of a scrub.
+    /// Writes the journal afresh and checks the pages of the index, in the background. Call it once in
+    /// each pass of a scrub.
     pub fn scrub_metadata(&mut self) {
         self.checkpoints.request();
+        self.paging.start_scrub();
     }
 
     /// The disk.
@@ -225,32 +253,26 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// Changes the state, and queues the record that will make the change durable.
     pub(crate) fn issue(&mut self, record: Record) {
         let position = self.journal.push(&record);
-        self.state.change(record, position, &mut self.space);
+        self.state.change(record, Some(&mut Releases { space: &mut self.space, position }));
     }
 
-    pub(crate) fn put_in_background(&mut self, chunk: ChunkId, offset: u64, payload: &Bytes, stamp: Index) {
-        self.make_room(payload);
+    pub(crate) fn put_in_background(&mut self, layer: LayerId, offset: u64, payload: &Bytes, stamp: Index) {
+        self.make_room(payload.len() as u64);
         let pieces = self.lanes.add_background(self.journal.next_position(), payload, &mut self.space);
-        self.issue(Record::Put { chunk, extents: Extent::lay_out(&pieces, offset, stamp) });
+        self.issue(Record::Put { layer, extents: Extent::lay_out(&pieces, offset, stamp) });
     }
 
     fn save_state(&mut self, chunk: Option<ChunkId>, state: Bytes, urgent: bool) -> Ticket {
         assert!(state.len() <= MAX_STATE_BYTES, "a state is too long");
         let Position(position) = self.journal.next_position();
-        self.issue(Record::Save { chunk, state });
+        let layer = |chunk| self.state.chunks.get(&chunk).map_or(LayerId(position), |chunk| chunk.layer);
+        self.issue(Record::Save { chunk: chunk.map(|chunk| (chunk, layer(chunk))), state });
         self.journal.report(Event::Saved { chunk, ticket: Ticket(position) }, urgent);
         Ticket(position)
     }
 
-    fn start_read(&mut self, range: Range, extents: Extents) -> ReadId {
-        let (id, done) = self.reads.start(range, extents, &self.lanes, &mut self.space, &mut self.device);
-        self.events.extend(done.map(|result| Event::Read { id, result }));
-        id
-    }
-
     /// Takes back what the intake has set aside, if the payload would otherwise eat the reserve.
-    fn make_room(&mut self, payload: &Bytes) {
-        let bytes = payload.len() as u64;
+    pub(crate) fn make_room(&mut self, bytes: u64) {
         assert!(bytes <= MAX_REQUEST_BYTES && bytes.is_multiple_of(SECTOR_BYTES), "a payload is misshapen");
         if self.space.free() < self.reserve_blocks() + blocks_for(bytes) {
             self.lanes.surrender(&mut self.space);

@@ -18,7 +18,7 @@ use crate::{Label, OpenError};
 pub const COPIES: [u32; 2] = [0, 4 * SEGMENT_BLOCKS - 1];
 const _: () = assert!((COPIES[1] as u64) < MIN_STORE_BYTES / BLOCK_BYTES);
 const MAGIC: [u8; 8] = *b"parvolst";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 /// No disk lives to count this far, and what is below it cannot overflow.
 pub const MAX_COUNT: u64 = 1 << 62;
 

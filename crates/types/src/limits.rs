@@ -191,6 +191,10 @@ pub const MIN_STORE_BYTES: u64 = 4 * MIB;
 pub const MAX_STORE_BYTES: u64 = 15 * 1024 * GIB;
 /// The size of a new store unless its node says otherwise.
 pub const INITIAL_STORE_BYTES: u64 = 64 * MIB;
+/// The memory for a store's index unless its node says otherwise.
+pub const INDEX_MEMORY_BYTES: u64 = 2 * GIB;
+/// The most changes that the journal keeps for the leaves of the index, and a restart has to replay.
+pub const MOST_INDEX_CHANGES: u64 = 1 << 21;
 /// The longest header of an entry.
 pub const MAX_ENTRY_HEADER_BYTES: usize = 2 << 10;
 /// The longest saved state of a chunk or a node.

@@ -34,6 +34,10 @@ pub struct StoreMeters {
     pub file_bytes: u64,
     /// The space that partly overwritten pieces pin and do not use, at present.
     pub waste_bytes: u64,
+    /// How many pages of its index it has read because they were not in memory.
+    pub index_reads: u64,
+    /// How many it has written.
+    pub index_writes: u64,
 }
 
 /// An attachment's measurements.

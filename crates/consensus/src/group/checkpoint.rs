@@ -1,6 +1,6 @@
 //! Saving state, and letting go of entries that nobody needs.
 
-use parvol_types::Index;
+use parvol_types::{Index, Range};
 
 use super::{Group, Role};
 use crate::{Checkpoint, Demand, Effect, Links, State};
@@ -9,6 +9,12 @@ impl Group {
     /// The state at the applied prefix. Blocks that are read after this call go with it.
     pub fn checkpoint(&self) -> Checkpoint {
         Checkpoint { index: self.log.applied.prefix(), ledger: self.ledger.clone() }
+    }
+
+    /// The ranges of the entries that are applied although they come after the checkpoint.
+    pub fn applied_past_prefix(&self) -> impl Iterator<Item = Range> {
+        let later = self.log.after(self.log.applied.prefix());
+        later.filter(|entry| self.log.applied.contains(entry.id.index)).map(|entry| entry.action.footprint())
     }
 
     /// The payload of the entries that it holds.

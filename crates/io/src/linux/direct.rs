@@ -55,11 +55,6 @@ impl DirectDisk {
     pub fn is_durable(&self) -> bool {
         !self.in_memory
     }
-
-    /// Whether it is a block device, which cannot grow.
-    pub fn is_device(&self) -> bool {
-        self.is_device
-    }
 }
 
 /// `None` where the kernel would quietly use the page cache instead.
@@ -93,6 +88,14 @@ impl Disk for DirectDisk {
 
     fn size_bytes(&self) -> u64 {
         self.ring.borrow().size_bytes()
+    }
+
+    fn is_device(&self) -> bool {
+        self.is_device
+    }
+
+    fn available_bytes(&self) -> u64 {
+        if self.is_device { 0 } else { self.ring.borrow().available_bytes() }
     }
 
     fn submit(&mut self, token: u64, op: DiskOp) {

@@ -62,7 +62,7 @@ impl Job {
         match &self.op {
             DiskOp::Read { buffer, .. } => buffer.len(),
             DiskOp::Write { bytes, .. } => bytes.len(),
-            DiskOp::Sync => 0,
+            DiskOp::Allocate { .. } | DiskOp::Sync => 0,
         }
     }
 
@@ -80,6 +80,7 @@ impl Job {
                 .offset(*offset + done as u64)
                 .rw_flags(if *sync { libc::RWF_DSYNC } else { 0 })
                 .build(),
+            DiskOp::Allocate { offset, len } => opcode::Fallocate::new(fd, *len).offset(*offset).build(),
             DiskOp::Sync => opcode::Fsync::new(fd).flags(FsyncFlags::DATASYNC).build(),
         }
     }
@@ -114,6 +115,10 @@ impl Ring {
     /// with a finer time, which takes that write through the file system's journal.
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes
+    }
+
+    pub fn available_bytes(&self) -> u64 {
+        rustix::fs::fstatvfs(&self.file).map_or(0, |system| system.f_bavail.saturating_mul(system.f_frsize))
     }
 
     pub fn queue(&mut self, token: u64, op: DiskOp) {
@@ -172,7 +177,8 @@ impl Ring {
             && !self.ring.submission().is_full()
             && let Some(job) = self.waiting.pop_front()
         {
-            if self.in_memory && job.len() <= COPY_INLINE_BYTES {
+            if self.in_memory && job.len() <= COPY_INLINE_BYTES && !matches!(job.op, DiskOp::Allocate { .. })
+            {
                 self.copy_inline(job);
                 continue;
             }
@@ -189,6 +195,7 @@ impl Ring {
             DiskOp::Read { offset, buffer } => self.file.read_exact_at(buffer, *offset),
             DiskOp::Write { offset, bytes, .. } => self.file.write_all_at(bytes, *offset),
             DiskOp::Sync => Ok(()),
+            DiskOp::Allocate { .. } => unreachable!("an allocation is left to the kernel's threads"),
         };
         self.finish(job, result);
     }
@@ -219,6 +226,9 @@ impl Ring {
         match usize::try_from(result) {
             _ if job.is_pausing => job.is_pausing = false,
             Err(_) if job.may_retry(-result) => (job.is_pausing, job.retries) = (true, job.retries + 1),
+            Err(_) if -result == libc::EOPNOTSUPP => {
+                return self.finish(job, Err(io::ErrorKind::Unsupported.into()));
+            }
             Err(_) => return self.finish(job, Err(io::Error::from_raw_os_error(-result))),
             Ok(len) if job.done_bytes + len == job.len() => return self.finish(job, Ok(())),
             Ok(len) if is_read && (len == 0 || len % 512 != 0) => {
@@ -235,6 +245,10 @@ impl Ring {
             DiskOp::Read { buffer, .. } => Some(buffer),
             DiskOp::Write { offset, bytes, .. } => {
                 self.size_bytes = self.size_bytes.max(offset + bytes.len() as u64);
+                None
+            }
+            DiskOp::Allocate { offset, len } => {
+                self.size_bytes = self.size_bytes.max(offset + len);
                 None
             }
             DiskOp::Sync => None,

@@ -82,6 +82,7 @@ struct State {
     powered: bool,
     completions_until_power_loss: Option<u64>,
     stalled: bool,
+    can_allocate: bool,
     failures: Vec<Failure>,
     counts: DriveCounts,
 }
@@ -104,6 +105,7 @@ impl Drive {
             powered: true,
             completions_until_power_loss: None,
             stalled: false,
+            can_allocate: true,
             failures: Vec::new(),
             counts: DriveCounts::default(),
         })))
@@ -185,6 +187,11 @@ impl Drive {
         self.0.borrow_mut().config.room_bytes = room_bytes;
     }
 
+    /// Says whether its file system can allocate space without writing it.
+    pub fn set_can_allocate(&self, can_allocate: bool) {
+        self.0.borrow_mut().can_allocate = can_allocate;
+    }
+
     /// The size of the file.
     pub fn size_bytes(&self) -> u64 {
         self.0.borrow().medium.size_bytes()
@@ -233,6 +240,7 @@ impl State {
         let result = match op {
             DiskOp::Read { offset, buffer } => self.read(offset, buffer).map(Some),
             DiskOp::Write { offset, bytes, sync } => self.write(offset, bytes, sync).map(|()| None),
+            DiskOp::Allocate { offset, len } => self.allocate(offset + len).map(|()| None),
             DiskOp::Sync => self.sync(writes_before).map(|()| None),
         };
         self.counts.completions += 1;
@@ -276,6 +284,18 @@ impl State {
         self.counts.written_bytes += bytes.len() as u64;
         self.medium.write(offset, bytes, sync);
         Ok(())
+    }
+
+    /// Like a write of zeroes to the last sector, it is durable only after a sync.
+    fn allocate(&mut self, end: u64) -> io::Result<()> {
+        let sector_bytes = self.config.sector_bytes;
+        if !self.can_allocate {
+            Err(io::ErrorKind::Unsupported.into())
+        } else if end <= self.medium.size_bytes() {
+            Ok(())
+        } else {
+            self.write(end - sector_bytes, vec![0; sector_bytes as usize].into(), false)
+        }
     }
 
     fn sync(&mut self, writes: u64) -> io::Result<()> {
@@ -357,6 +377,11 @@ impl Disk for VirtDisk {
 
     fn size_bytes(&self) -> u64 {
         self.state().medium.size_bytes()
+    }
+
+    fn available_bytes(&self) -> u64 {
+        let state = self.state();
+        state.config.room_bytes.saturating_sub(state.medium.size_bytes())
     }
 
     fn submit(&mut self, token: u64, op: DiskOp) {

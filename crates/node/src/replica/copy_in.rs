@@ -49,7 +49,7 @@ impl Replica {
         }
         let host = &mut *turn.host;
         for &(range, stamp) in ranges {
-            if !host.store.extents(self.chunk, range).found.is_empty()
+            if host.store.may_hold_data(self.chunk, range)
                 && host.space.has_room_for_copy(&host.store, space_for_trim(range), true, host.now)
             {
                 self.note_change(range);
@@ -141,7 +141,8 @@ impl Replica {
 
     fn has_room_for(&self, host: &mut Host, piece: &Piece) -> bool {
         let total = |ranges: &[Range]| ranges.iter().map(|range| range.len).sum::<u64>();
-        let is_overwrite = total(&piece.written) <= total(&host.store.extents(self.chunk, piece.range).found);
+        let present = host.store.extents(self.chunk, piece.range);
+        let is_overwrite = present.resume.is_some() || total(&piece.written) <= total(&present.found);
         let data_bytes: u64 = piece.written.iter().map(|part| space_for_entry(part.len)).sum();
         let bytes = data_bytes + piece.range.gaps(&piece.written).map(space_for_trim).sum::<u64>();
         host.space.has_room_for_copy(&host.store, bytes, is_overwrite, host.now)

@@ -33,6 +33,8 @@ const PROBE_AFTER: Duration = Duration::from_millis(250);
 /// How many extents and runs of blocks are searched for zeroes in one step.
 const TRIM_SEARCH_EXTENTS: usize = 256;
 const TRIM_SEARCH_BYTES: u64 = 16 * MIB;
+/// How long the store is given to read a part of its index.
+const INDEX_RETRY: Duration = Duration::from_millis(1);
 const QUEUE_RETRY: Duration = Duration::from_millis(10);
 
 /// The copy to one follower.
@@ -68,6 +70,8 @@ struct Pass {
     to_trim: Blocks,
     /// Present while the follower has no room.
     pause: Option<Pause>,
+    /// It does nothing before this, while the store reads its index.
+    waits_until: Time,
     /// Whether it is one of the node's active copies.
     is_active: bool,
     pieces_in_flight: usize,
@@ -128,6 +132,10 @@ impl Pass {
     fn set_active(&mut self, pace: &mut CopyPace, is_active: bool) {
         pace.active += usize::from(is_active);
         pace.active -= usize::from(std::mem::replace(&mut self.is_active, is_active));
+    }
+
+    fn wait_for_index(&mut self, host: &Host) {
+        self.waits_until = host.now + INDEX_RETRY;
     }
 
     fn start_sending(&mut self) {
@@ -223,10 +231,7 @@ impl Replica {
 
         // Entries that were applied past a hole are after the checkpoint too.
         let mut changed = Blocks::default();
-        let mut offset = (self.group.applied().last() > through).then_some(0);
-        while let Some(from) = offset {
-            offset = self.plan(host, through, from, &mut changed);
-        }
+        self.group.applied_past_prefix().for_each(|range| changed.insert(range));
         let earlier = copy.changed.replace((through, changed));
 
         if let Some(intent) = checkpoint.ledger.intent {
@@ -245,6 +250,7 @@ impl Replica {
             todo: Blocks::default(),
             to_trim: Blocks::default(),
             pause: None,
+            waits_until: Time::default(),
             is_active: true,
             pieces_in_flight: 0,
             bytes_in_flight: 0,
@@ -254,7 +260,7 @@ impl Replica {
     }
 
     /// Adds one stretch of what changed after `since`, and says where to go on.
-    fn plan(&self, host: &Host, since: Index, offset: u64, blocks: &mut Blocks) -> Option<u64> {
+    fn plan(&self, host: &mut Host, since: Index, offset: u64, blocks: &mut Blocks) -> Option<u64> {
         let walk = host.store.changed_since(self.chunk, since, offset);
         walk.found.iter().for_each(|change| blocks.insert(self.within_chunk(change.range)));
         walk.resume
@@ -273,8 +279,12 @@ impl Replica {
             tracing::info!(chunk = %self.chunk, %to, "cutting a copy short, since the chunk cannot wait for it");
             (pass.step, pass.pause) = (Step::CuttingShort, None);
         }
+        if turn.host.now < pass.waits_until {
+            return;
+        }
         if let Step::Planning { since, offset } = pass.step {
             match self.plan(turn.host, since, offset, &mut pass.todo) {
+                Some(same) if same == offset => return pass.wait_for_index(turn.host),
                 Some(offset) => pass.step = Step::Planning { since, offset },
                 None => pass.start_sending(),
             }
@@ -310,23 +320,29 @@ impl Replica {
             pass.pause = None;
             return;
         }
-        let piece = self.describe(turn.host, &mut pass.todo, REPAIR_PIECE_BYTES);
+        let Some(piece) = self.describe(turn.host, &mut pass.todo, REPAIR_PIECE_BYTES) else {
+            return pass.wait_for_index(turn.host);
+        };
         (pass.pause, pass.pieces_in_flight) = (Some(Pause { probe_at: None, ..pause }), 1);
         self.send(turn, to, Lane::Repair, Talk::Copy(pass.id, CopyMessage::Probe(piece)), &Payload::EMPTY);
     }
 
     /// Sends the ranges of zeroes among the first blocks that have yet to be searched.
     fn send_trims(&mut self, turn: &mut Turn, to: ReplicaId, pass: &mut Pass) {
-        let (store, mut trims, mut searched) = (&turn.host.store, Vec::new(), 0);
+        let (host, mut trims, mut searched) = (&mut *turn.host, Vec::new(), 0);
         while searched < TRIM_SEARCH_EXTENTS
             && let Some(run) = pass.to_trim.first_run(TRIM_SEARCH_BYTES)
         {
             pass.to_trim.remove(run);
             let range = self.within_chunk(run);
-            let walk = store.extents(self.chunk, range);
+            let walk = host.store.extents(self.chunk, range);
             let known = Range::new(range.offset, walk.resume.unwrap_or(range.end()) - range.offset);
             walk.resume.inspect(|&offset| pass.to_trim.insert(Range::new(offset, range.end() - offset)));
-            trims.extend(known.gaps(&walk.found).map(|gap| (gap, store.max_stamp(self.chunk, gap))));
+            trims.extend(known.gaps(&walk.found).map(|gap| (gap, host.store.max_stamp(self.chunk, gap))));
+            if known.len == 0 {
+                pass.wait_for_index(host);
+                break;
+            }
             searched +=
                 1 + walk.found.iter().map(|part| part.len.div_ceil(EXTENT_BYTES) as usize).sum::<usize>();
         }
@@ -343,16 +359,18 @@ impl Replica {
             && pass.pause.is_none()
             && pass.has_window()
             && !self.is_mending();
-        may_send.then(|| if pass.is_first { host.pace.next_piece() } else { host.now })
+        may_send.then(|| if pass.is_first { host.pace.next_piece() } else { host.now }.max(pass.waits_until))
     }
 
     fn start_piece(&mut self, turn: &mut Turn, to: ReplicaId, pass: &mut Pass) {
         let host = &mut *turn.host;
-        let mut piece = self.describe(host, &mut pass.todo, REPAIR_PIECE_BYTES);
+        let Some(mut piece) = self.describe(host, &mut pass.todo, REPAIR_PIECE_BYTES) else {
+            return pass.wait_for_index(host);
+        };
         if piece.written.is_empty() {
             // A large trim goes in few pieces.
             let longer = self.describe(host, &mut pass.todo, MIN_CHUNK_BYTES);
-            piece = if longer.written.is_empty() { longer } else { piece };
+            piece = longer.filter(|longer| longer.written.is_empty()).unwrap_or(piece);
         }
         pass.todo.remove(piece.range);
         pass.pieces_in_flight += 1;
@@ -374,17 +392,20 @@ impl Replica {
         self.track(host, read, piece.range.len, Purpose::Piece { copy: pass.id, piece });
     }
 
-    /// The shape of the first run of `todo`.
-    fn describe(&self, host: &Host, todo: &mut Blocks, most_bytes: u64) -> Piece {
+    /// The shape of the first run of `todo`, unless the store has to read its index first.
+    fn describe(&self, host: &mut Host, todo: &mut Blocks, most_bytes: u64) -> Option<Piece> {
         let range = self.within_chunk(todo.first_run(most_bytes).expect("there is something to do"));
         let (mut written, mut offset) = (Vec::new(), Some(range.offset));
         // A long run is of interest only if it is empty.
         while let Some(from) = offset.filter(|_| written.is_empty() || range.len <= REPAIR_PIECE_BYTES) {
             let walk = host.store.extents(self.chunk, Range::new(from, range.end() - from));
+            if walk.resume == Some(from) {
+                return None;
+            }
             written.extend(walk.found);
             offset = walk.resume;
         }
-        Piece { range, written, stamp: host.store.max_stamp(self.chunk, range) }
+        Some(Piece { range, written, stamp: host.store.max_stamp(self.chunk, range) })
     }
 
     fn find_pass(&mut self, id: u64) -> Option<(ReplicaId, &mut Time, &mut Pass)> {
@@ -473,6 +494,7 @@ impl Replica {
 
     pub(super) fn copies_deadline(&self, host: &Host) -> Option<Time> {
         let due = |copy: &Outgoing| match &copy.stage {
+            Stage::Passing(pass) if host.now < pass.waits_until => pass.waits_until,
             Stage::Passing(pass) if matches!(pass.step, Step::Planning { .. }) || pass.may_trim() => host.now,
             Stage::Passing(pass) => {
                 self.next_piece_at(host, pass).or(pass.probe_at()).map_or(copy.due, |next| next.min(copy.due))

@@ -179,12 +179,15 @@ impl Replica {
         Ok((round, Answer::Data, Some(self.read_blocks(host, range))))
     }
 
-    fn start_extents(&mut self, host: &Host, epoch: Epoch, range: Range) -> Result<Started, Refusal> {
+    fn start_extents(&mut self, host: &mut Host, epoch: Epoch, range: Range) -> Result<Started, Refusal> {
         if self.requests.reads.len() >= REPLICA_REQUESTS {
             return Err(Refusal::Busy);
         }
         let round = self.group.read(epoch, range)?;
         let walk = host.store.extents(self.chunk, range);
+        if walk.resume == Some(range.offset) {
+            return Err(Refusal::Busy);
+        }
         let mut written = walk.found;
         let through = written.get(MAX_EXTENTS).map_or(walk.resume.unwrap_or(range.end()), |cut| cut.offset);
         written.truncate(MAX_EXTENTS);

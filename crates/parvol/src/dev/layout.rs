@@ -81,6 +81,7 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
             scrub_rate: None,
             scrub_pause: None,
             initial_size: None,
+            index_memory: None,
             witness_dir: None,
             metrics: None,
             pid_file: Some(format!("{}.pid", node_name(id)).into()),

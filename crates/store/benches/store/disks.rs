@@ -20,6 +20,10 @@ impl Disk for Counted {
         self.disk.size_bytes()
     }
 
+    fn available_bytes(&self) -> u64 {
+        self.disk.available_bytes()
+    }
+
     fn submit(&mut self, token: u64, op: DiskOp) {
         self.ops += 1;
         if let DiskOp::Write { bytes, .. } = &op {
@@ -48,6 +52,10 @@ impl Disk for Void {
 
     fn size_bytes(&self) -> u64 {
         0
+    }
+
+    fn available_bytes(&self) -> u64 {
+        u64::MAX
     }
 
     fn submit(&mut self, token: u64, op: DiskOp) {

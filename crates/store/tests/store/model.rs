@@ -6,7 +6,7 @@ use std::ops;
 use bytes::Bytes;
 use parvol_io::virt::{DriveConfig, Failure, Image, Latency};
 use parvol_store::{Event, OpenError, ReadId, Recovered, Ticket};
-use parvol_types::limits::MIB;
+use parvol_types::limits::{GIB, KIB, MIB};
 use parvol_types::{ChunkId, DiskId, EntryId, Index, Range, TrustId};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -32,7 +32,7 @@ fn the_store_matches_its_twin_through_every_fault() {
         run.reached.into_iter().for_each(|case| *reached.entry(case).or_insert(0) += 1);
     }
     println!("{reached:#?}");
-    assert!(chosen.is_some() || (reached.len() == 10 && reached.values().all(|&count| count >= 3)));
+    assert!(chosen.is_some() || (reached.len() == 11 && reached.values().all(|&count| count >= 3)));
 }
 
 struct Run {
@@ -79,6 +79,9 @@ impl Run {
             room_bytes: *[6 * MIB, u64::MAX].choose(&mut rng).unwrap(),
         };
         let mut rig = Rig::closed(seed, *[4 * MIB, 8 * MIB, 32 * MIB].choose(&mut rng).unwrap(), config);
+        // With the least memory, nearly every change goes to a page and every read needs one.
+        rig.options.index_memory_bytes = [GIB, 0, 8 * KIB, 64 * KIB][seed as usize % 4];
+        rig.drive.set_can_allocate(!seed.is_multiple_of(5));
         rig.drive.open();
         rig.drive.lose_power_after(Some(rng.random_range(0..8)));
         let found = rig.try_open();
@@ -230,11 +233,12 @@ impl Run {
     }
 
     fn check_maps(&mut self, chunk: ChunkId) {
-        let (twin, store) = (&self.twin.now[&chunk], self.rig.store());
+        let twin = self.twin.now[&chunk].clone();
         let mut written = vec![false; SECTORS as usize];
         let mut next = Some(0);
         while let Some(from) = next {
-            let walk = store.extents(chunk, Range::new(from, u64::MAX));
+            let walk = self.rig.store().extents(chunk, Range::new(from, u64::MAX));
+            assert!(walk.resume != Some(from) || self.turn());
             walk.found.into_iter().for_each(|range| written[sectors(range)].fill(true));
             next = walk.resume;
         }
@@ -244,20 +248,22 @@ impl Run {
         let mut changed = vec![since; SECTORS as usize];
         let mut next = Some(0);
         while let Some(from) = next {
-            let walk = store.changed_since(chunk, Index(since), from);
+            let walk = self.rig.store().changed_since(chunk, Index(since), from);
+            assert!(walk.resume != Some(from) || self.turn());
             walk.found.into_iter().for_each(|change| changed[sectors(change.range)].fill(change.stamp.0));
             next = walk.resume;
         }
         assert!(twin.stamps.iter().zip(&changed).all(|(stamp, reported)| stamp <= reported));
         for start in (0..SECTORS).step_by(64) {
             let highest = *twin.stamps[start as usize..][..64].iter().max().unwrap();
-            assert!(store.max_stamp(chunk, range(&(start..start + 64))).0 >= highest);
+            assert!(self.rig.store().max_stamp(chunk, range(&(start..start + 64))).0 >= highest);
         }
     }
 
     fn fault(&mut self) {
         let (mut keeps_trust, mut damaged, mut older) = (Some(true), false, None);
         self.rig.options.clean_mark = None;
+        self.reached.extend((self.rig.store().meters().index_reads > 10).then_some("leaves read again"));
         match self.rng.random_range(0..9) {
             0 => self.settle(),
             1 => {

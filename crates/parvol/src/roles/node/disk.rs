@@ -28,6 +28,7 @@ impl NodeDisk {
         let disk = reactor.open_disk(&path)?;
         let mut options = Options { node: config.id, ..Options::new(config.capacity.0, rand::random()) };
         options.initial_bytes = config.initial_size.map_or(options.initial_bytes, |size| size.0);
+        options.index_memory_bytes = config.index_memory.map_or(options.index_memory_bytes, |size| size.0);
         if disk.is_device() {
             options.capacity_bytes = options.capacity_bytes.min(disk.size_bytes());
         }

@@ -1,0 +1,274 @@
+//! The extents of one leaf in memory, at 16 bytes each. A leaf's page on the disk is the same bytes.
+
+use parvol_types::Index;
+use parvol_types::limits::SECTOR_BYTES;
+use smallvec::SmallVec;
+use zerocopy::little_endian::{U16, U32};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::layout::{Extent, PIECE_SECTORS, Piece, Run, Span};
+
+/// A leaf covers 4 MiB of a chunk.
+pub const LEAF_SECTORS: u32 = 1 << 13;
+
+/// The bit of a shape that marks an extent whose piece the leaf's page does not refer to.
+const NEW: u16 = 1 << 15;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Packed {
+    block: U32,
+    checksum: [u8; 4],
+    /// Counted from the leaf's `base_stamp`.
+    stamp: U32,
+    /// Counted from the start of the leaf.
+    start: U16,
+    /// Five bits each: the length less one, the skip, and the piece's length less one. Then `NEW`.
+    shape: U16,
+}
+
+impl Packed {
+    fn start(self) -> u32 {
+        self.start.get().into()
+    }
+
+    fn end(self) -> u32 {
+        self.start() + u32::from(self.shape.get() & 31) + 1
+    }
+
+    fn is_new(self) -> bool {
+        self.shape.get() & NEW != 0
+    }
+}
+
+/// The sums of some extents' [`Extent::share_bytes`] and [`Extent::waste`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Occupancy {
+    pub data_bytes: u32,
+    pub waste_sectors: u32,
+}
+
+/// A leaf refers once to each piece in each place, however many extents the piece is cut into.
+pub struct LeafExtents {
+    /// In order, without overlap.
+    packed: Vec<Packed>,
+    first_sector: u32,
+    base_stamp: u64,
+    occupancy: Occupancy,
+    /// The pieces that the page refers to and these extents no longer do.
+    dropped: Vec<Run>,
+}
+
+impl LeafExtents {
+    pub fn empty(first_sector: u32) -> Self {
+        Self {
+            packed: Vec::new(),
+            first_sector,
+            base_stamp: 0,
+            occupancy: Occupancy::default(),
+            dropped: Vec::new(),
+        }
+    }
+
+    /// Reads a page of `count` extents, unless it names a place outside the leaf or the file.
+    pub fn decode(
+        first_sector: u32,
+        base_stamp: u64,
+        count: usize,
+        bytes: &[u8],
+        file_blocks: u32,
+    ) -> Option<Self> {
+        let (packed, _) = <[Packed]>::ref_from_prefix_with_elems(bytes, count).ok()?;
+        let mut leaf = Self { packed: packed.to_vec(), base_stamp, ..Self::empty(first_sector) };
+        let mut end = 0;
+        for &packed in packed {
+            let extent = leaf.unpack(packed);
+            let piece =
+                if extent.piece == Piece::LOST { Piece { block: 1, ..Piece::LOST } } else { extent.piece };
+            let is_in_order = end <= packed.start() && packed.end() <= LEAF_SECTORS;
+            if !is_in_order || packed.is_new() || !(Extent { piece, ..extent }).is_within(file_blocks) {
+                return None;
+            }
+            end = packed.end();
+            leaf.count(extent, true);
+        }
+        Some(leaf)
+    }
+
+    /// Stands in for a page that cannot be read: every sector reads as damaged.
+    pub fn lost(first_sector: u32, stamp: Index) -> Self {
+        let mut leaf = Self { base_stamp: stamp.0, ..Self::empty(first_sector) };
+        for start in leaf.span().step_by(PIECE_SECTORS as usize) {
+            let extent = Extent { start, len: Piece::LOST.sectors, skip: 0, piece: Piece::LOST, stamp };
+            leaf.packed.push(leaf.pack(extent, false));
+            leaf.count(extent, true);
+        }
+        leaf
+    }
+
+    /// The bytes of a page for these extents, in whole sectors. All must be [marked](Self::mark) as paged.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = self.packed.as_bytes().to_vec();
+        bytes.resize(self.page_bytes(), 0);
+        bytes
+    }
+
+    pub fn page_bytes(&self) -> usize {
+        self.packed.as_bytes().len().next_multiple_of(SECTOR_BYTES as usize)
+    }
+
+    pub fn len(&self) -> usize {
+        self.packed.len()
+    }
+
+    pub fn base_stamp(&self) -> u64 {
+        self.base_stamp
+    }
+
+    pub fn occupancy(&self) -> Occupancy {
+        self.occupancy
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self.packed.capacity() * size_of::<Packed>()
+            + self.dropped.capacity() * size_of::<Run>()
+    }
+
+    pub fn span(&self) -> Span {
+        self.first_sector..self.first_sector + LEAF_SECTORS
+    }
+
+    /// The extents within `span`, cut to it.
+    pub fn within(&self, span: Span) -> impl Iterator<Item = Extent> + use<'_> {
+        self.packed[self.places(&span)]
+            .iter()
+            .filter_map(move |&packed| self.unpack(packed).clip(span.clone()))
+    }
+
+    /// Whether each extent has a piece of its own, and so could be a change of a leaf without a page.
+    pub fn are_separate(&self) -> bool {
+        (0..self.len())
+            .all(|place| self.is_first_of_its_piece(place) && self.packed[place].block != Piece::LOST.block)
+    }
+
+    /// Empties `span`, then puts `new` there, with at least the highest stamp that it replaces.
+    /// `release` is given each piece that the leaf then no longer refers to.
+    pub fn replace(&mut self, span: Span, new: Option<Extent>, mut release: impl FnMut(Run)) {
+        let places = self.places(&span);
+        let old: SmallVec<[(Extent, bool); 4]> = self.packed[places.clone()]
+            .iter()
+            .map(|&packed| (self.unpack(packed), packed.is_new()))
+            .collect();
+        let stamp = old.iter().map(|(extent, _)| extent.stamp).fold(Index(0), Index::max);
+        let new = new.map(|new| (Extent { stamp: new.stamp.max(stamp), ..new }, true));
+        let rest = |old: Option<&(Extent, bool)>, span| {
+            old.and_then(|&(old, is_new)| Some((old.clip(span)?, is_new)))
+        };
+        let (before, after) = (rest(old.first(), 0..span.start), rest(old.last(), span.end..u32::MAX));
+        new.inspect(|(new, _)| self.admit(new.stamp));
+
+        let came = [before, new, after].into_iter().flatten();
+        let packed: SmallVec<[Packed; 3]> =
+            came.clone().map(|(extent, is_new)| self.pack(extent, is_new)).collect();
+        old.iter().for_each(|&(extent, _)| self.count(extent, false));
+        came.for_each(|(extent, _)| self.count(extent, true));
+        if self.len() + packed.len() - old.len() > self.packed.capacity() {
+            self.packed.reserve_exact(packed.len() + self.len() / 8);
+        }
+        self.packed.splice(places, packed);
+
+        for (place, &(extent, is_new)) in old.iter().enumerate() {
+            let is_of_piece =
+                |other: Extent| other.piece == extent.piece && other.origin() == extent.origin();
+            let is_released = || {
+                let mut earlier =
+                    old[..place].iter().rev().take_while(|(other, _)| other.end() > extent.origin());
+                earlier.any(|&(other, _)| is_of_piece(other))
+            };
+            // What lies in the span now is the new extent, which has a reference of its own.
+            let survives = || {
+                let around = extent.origin()..extent.origin() + PIECE_SECTORS;
+                self.within(around).any(|other| is_of_piece(other) && !span.contains(&other.start))
+            };
+            let is_covered = extent.is_whole() && span.start <= extent.start && extent.end() <= span.end;
+            if extent.piece != Piece::LOST && (is_covered || !is_released() && !survives()) {
+                self.dropped.extend((!is_new).then(|| extent.piece.run()));
+                release(extent.piece.run());
+            }
+        }
+    }
+
+    /// Notes that the leaf's page now holds all extents, or that there is no page. Gives the pieces
+    /// that pages have thereby come to refer to, and those that they no longer do.
+    pub fn mark(&mut self, is_paged: bool) -> (Vec<Run>, Vec<Run>) {
+        let (mut added, mut dropped) = (Vec::new(), std::mem::take(&mut self.dropped));
+        for place in 0..self.len() {
+            if self.packed[place].is_new() == is_paged {
+                let run =
+                    self.is_first_of_its_piece(place).then(|| self.unpack(self.packed[place]).piece.run());
+                (if is_paged { &mut added } else { &mut dropped }).extend(run);
+                self.packed[place].shape ^= NEW;
+            }
+        }
+        (added, dropped)
+    }
+
+    fn is_first_of_its_piece(&self, place: usize) -> bool {
+        let extent = self.unpack(self.packed[place]);
+        let earlier = self.packed[..place].iter().rev().map(|&packed| self.unpack(packed));
+        let mut nearby = earlier.take_while(|other| other.end() > extent.origin());
+        extent.is_whole()
+            || !nearby.any(|other| other.piece == extent.piece && other.origin() == extent.origin())
+    }
+
+    fn count(&mut self, extent: Extent, has_come: bool) {
+        let change =
+            |sum: &mut u32, part: u64| if has_come { *sum += part as u32 } else { *sum -= part as u32 };
+        change(&mut self.occupancy.data_bytes, extent.share_bytes());
+        change(&mut self.occupancy.waste_sectors, extent.waste());
+    }
+
+    fn places(&self, span: &Span) -> std::ops::Range<usize> {
+        let [start, end] = [span.start, span.end].map(|sector| sector.saturating_sub(self.first_sector));
+        let first = self.packed.partition_point(|packed| packed.end() <= start);
+        let count =
+            self.packed[first..].iter().take_while(|packed| start < end && packed.start() < end).count();
+        first..first + count
+    }
+
+    /// Makes `stamp` fit in 32 bits, by raising stamps that are billions of entries older.
+    fn admit(&mut self, stamp: Index) {
+        if stamp.0.saturating_sub(self.base_stamp) > u32::MAX.into() {
+            let base = stamp.0 - (1 << 31);
+            for packed in &mut self.packed {
+                packed
+                    .stamp
+                    .set((self.base_stamp + u64::from(packed.stamp.get())).saturating_sub(base) as u32);
+            }
+            self.base_stamp = base;
+        }
+    }
+
+    fn pack(&self, extent: Extent, is_new: bool) -> Packed {
+        let [len, skip, sectors] = [extent.len - 1, extent.skip, extent.piece.sectors - 1].map(u16::from);
+        Packed {
+            block: extent.piece.block.into(),
+            checksum: extent.piece.checksum,
+            stamp: (extent.stamp.0.saturating_sub(self.base_stamp) as u32).into(),
+            start: ((extent.start - self.first_sector) as u16).into(),
+            shape: (len | skip << 5 | sectors << 10 | if is_new { NEW } else { 0 }).into(),
+        }
+    }
+
+    fn unpack(&self, packed: Packed) -> Extent {
+        let [len, skip, sectors] = [0, 5, 10].map(|shift| (packed.shape.get() >> shift & 31) as u8);
+        Extent {
+            start: self.first_sector + packed.start(),
+            len: len + 1,
+            skip,
+            piece: Piece { block: packed.block.get(), sectors: sectors + 1, checksum: packed.checksum },
+            stamp: Index(self.base_stamp.saturating_add(packed.stamp.get().into())),
+        }
+    }
+}

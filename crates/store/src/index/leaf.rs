@@ -1,0 +1,184 @@
+//! The map of 4 MiB of a chunk: a page on the disk, and the changes made since it was written.
+//!
+//! A change needs no read. It is *settled* once it has been applied to the page's extents in memory,
+//! which is when the pieces that it replaces are released. The extents in memory are only a cache,
+//! and can be dropped at any time.
+
+use parvol_types::Index;
+use serde::{Deserialize, Serialize};
+
+use super::extents::{LEAF_SECTORS, LeafExtents, Occupancy};
+use crate::layout::{Extent, Piece, Pieces, Run, Span};
+
+/// A leaf with this many changes is written, which keeps the journal short.
+const MOST_CHANGES: usize = 256;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LeafChange {
+    Put(Extent),
+    Zero(Span),
+}
+
+/// Where a leaf's page is, and what is needed to read it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeafPage {
+    /// Those of both copies, one copy after the other.
+    pub pieces: Pieces,
+    /// How many of them are the first copy's.
+    pub split: u8,
+    pub extents: u16,
+    pub base_stamp: u64,
+    pub occupancy: Occupancy,
+}
+
+impl LeafPage {
+    pub fn copy(&self, copy: usize) -> &[Piece] {
+        let (first, second) = self.pieces.split_at(self.split.into());
+        [first, second][copy]
+    }
+}
+
+/// All that the journal says of a leaf.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SavedLeaf {
+    pub page: Option<LeafPage>,
+    pub changes: Vec<LeafChange>,
+    /// The highest stamp that it has had.
+    pub top_stamp: Index,
+}
+
+impl SavedLeaf {
+    /// The pieces of its page, and those that its changes put.
+    pub fn runs(&self) -> impl Iterator<Item = Run> {
+        let pages = self.page.iter().flat_map(|page| &page.pieces).map(|piece| piece.run());
+        pages.chain(self.changes.iter().filter_map(|change| change.run()))
+    }
+
+    pub fn is_within(&self, first: u32, blocks: u32) -> bool {
+        let fits =
+            |span: Span| first <= span.start && span.start <= span.end && span.end - first <= LEAF_SECTORS;
+        let page_fits = |page: &LeafPage| {
+            (1..page.pieces.len()).contains(&page.split.into())
+                && page.pieces.iter().all(|piece| piece.is_within(blocks))
+        };
+        self.page.as_ref().is_none_or(page_fits)
+            && self.changes.iter().all(|change| match change {
+                LeafChange::Put(extent) => extent.is_within(blocks) && fits(extent.span()),
+                LeafChange::Zero(span) => fits(span.clone()),
+            })
+    }
+}
+
+impl LeafChange {
+    fn run(&self) -> Option<Run> {
+        if let Self::Put(extent) = self { Some(extent.piece.run()) } else { None }
+    }
+}
+
+pub struct Cached {
+    pub extents: LeafExtents,
+    /// How many of the changes they show.
+    applied: usize,
+    /// Whether they began as a stand-in for a page that may be readable later. Nothing is settled on them.
+    pub is_stand_in: bool,
+    pub was_used: bool,
+}
+
+#[derive(Default)]
+pub struct Leaf {
+    pub saved: SavedLeaf,
+    pub cached: Option<Box<Cached>>,
+    /// As of the settled changes.
+    pub occupancy: Occupancy,
+    settled: u32,
+    /// The blocks that the other changes put, and so about how many they will release.
+    pub unsettled_blocks: u32,
+    /// Whether it is in the queue of leaves with changes, and in that of leaves with work due.
+    pub is_listed: bool,
+    pub is_due: bool,
+    /// Whether to write it although it has few changes.
+    pub must_write: bool,
+    /// How often in a row the disk has failed to read its page.
+    pub failed_reads: u16,
+}
+
+impl Leaf {
+    pub fn new(saved: SavedLeaf) -> Self {
+        let occupancy = saved.page.as_ref().map_or_else(Occupancy::default, |page| page.occupancy);
+        let unsettled_blocks = saved.changes.iter().filter_map(LeafChange::run).map(|run| run.len).sum();
+        Self { saved, occupancy, unsettled_blocks, ..Self::default() }
+    }
+
+    pub fn push(&mut self, change: LeafChange) {
+        if let LeafChange::Put(extent) = &change {
+            self.saved.top_stamp = self.saved.top_stamp.max(extent.stamp);
+            self.unsettled_blocks += extent.piece.run().len;
+        }
+        let changes = &mut self.saved.changes;
+        if changes.len() == changes.capacity() {
+            // Most leaves of a large store have one or two.
+            changes.reserve_exact(1 + changes.len() / 2);
+        }
+        changes.push(change);
+    }
+
+    /// Whether its extents can be had without a read.
+    pub fn is_loaded(&self) -> bool {
+        self.cached.is_some() || self.saved.page.is_none()
+    }
+
+    /// Its extents, if they are in memory and show every change.
+    pub fn current(&self) -> Option<&LeafExtents> {
+        self.cached
+            .as_ref()
+            .filter(|cached| cached.applied == self.saved.changes.len())
+            .map(|cached| &cached.extents)
+    }
+
+    pub fn has_stand_in(&self) -> bool {
+        self.cached.as_ref().is_some_and(|cached| cached.is_stand_in)
+    }
+
+    pub fn should_be_written(&self) -> bool {
+        self.must_write
+            || self.saved.changes.len() >= MOST_CHANGES
+            || self.current().is_some_and(|it| it.len() == 0)
+    }
+
+    /// Takes the extents of its page.
+    pub fn load(&mut self, extents: LeafExtents, is_stand_in: bool) {
+        self.cached = Some(Box::new(Cached { extents, applied: 0, is_stand_in, was_used: false }));
+    }
+
+    /// Applies the first `count` changes to a leaf that is loaded and starts at sector `first`.
+    pub fn settle(&mut self, first: u32, count: usize, mut release: impl FnMut(Run)) -> &LeafExtents {
+        if self.cached.is_none() {
+            assert!(self.saved.page.is_none(), "only a leaf that is loaded can be settled");
+            self.load(LeafExtents::empty(first), false);
+        }
+        let cached = self.cached.as_mut().expect("it is loaded");
+        for (place, change) in self.saved.changes.iter().enumerate().take(count).skip(cached.applied) {
+            let is_first_time = place >= self.settled as usize && !cached.is_stand_in;
+            let release = |run| is_first_time.then(|| release(run)).unwrap_or_default();
+            match change {
+                LeafChange::Put(extent) => cached.extents.replace(extent.span(), Some(*extent), release),
+                LeafChange::Zero(span) => cached.extents.replace(span.clone(), None, release),
+            }
+            if is_first_time {
+                self.settled += 1;
+                self.unsettled_blocks -= change.run().map_or(0, |run| run.len);
+                self.occupancy = cached.extents.occupancy();
+            }
+        }
+        (cached.applied, cached.was_used) = (cached.applied.max(count), true);
+        &cached.extents
+    }
+
+    /// Describes its current extents by another page or other changes, and gives the old page.
+    pub fn restate(&mut self, page: Option<LeafPage>, changes: Vec<LeafChange>) -> Option<LeafPage> {
+        let cached = self.cached.as_mut().expect("it is current");
+        cached.applied = changes.len();
+        (self.settled, self.must_write, self.saved.changes) = (changes.len() as u32, false, changes);
+        std::mem::replace(&mut self.saved.page, page)
+    }
+}

@@ -1,0 +1,402 @@
+//! Reads and writes the pages of the index's leaves.
+//!
+//! A write never waits for either. A leaf is read when a read of its blocks needs it, or in the
+//! background. It is written, twice and to new places, when it has many changes or when all leaves
+//! together have more than a restart should replay.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_io::{Disk, Witness};
+use parvol_types::limits::MOST_INDEX_CHANGES;
+use parvol_types::{Index, Range, Time};
+
+use crate::index::{LayerId, Leaf, LeafChange, LeafExtents, LeafKey, LeafPage, Releases};
+use crate::layout::{BLOCK_BYTES, Extent, Extents, Pieces, Run, Span, blocks_for, sectors};
+use crate::reads::Answer;
+use crate::record::Record;
+use crate::{Event, ReadId, Store};
+
+/// What a change and a leaf without its extents cost in memory, with the allocator's overhead.
+const CHANGE_MEMORY_BYTES: u64 = 64;
+const LEAF_MEMORY_BYTES: u64 = 256;
+/// Changes may take this fraction of the index's memory.
+const CHANGES_DIVISOR: u64 = 16;
+/// A leaf with at most this many extents is described by the journal alone, unless that is short of room.
+const MOST_INLINE_EXTENTS: usize = 32;
+
+const LEAVES_PER_TURN: usize = 2;
+const BACKGROUND_READS: usize = 4;
+const CATCH_UP_READS: usize = 32;
+/// How many leaves are read ahead of a walk.
+const READ_AHEAD: usize = 4;
+/// Background work pauses while this much of its output waits.
+const MOST_BACKLOG_BYTES: u64 = 1 << 20;
+const MOST_PENDING_RELEASES: usize = 1 << 14;
+/// A page is given up after this many failed reads, which take ten minutes if no client hurries them.
+/// The space that it refers to is then never reused.
+const MOST_FAILED_READS: u16 = 3000;
+/// The pause after a leaf could not be read, or found no room.
+const REST: Duration = Duration::from_millis(200);
+/// The pause between the leaves whose copies a scrub checks.
+const SCRUB_PAUSE: Duration = Duration::from_millis(5);
+/// Both copies of a leaf whose every sector is an extent.
+const LARGEST_PAGES_BLOCKS: u64 = 64;
+/// How many changes are settled while a store opens, if it has room. A leaf counts as `OPEN_LEAF_WORK`.
+const OPEN_SETTLE_WORK: usize = 1 << 19;
+const OPEN_LEAF_WORK: usize = 128;
+
+/// A read of blocks whose extents are in leaves that are being read.
+struct Gathering {
+    range: Range,
+    /// Those found so far, pinned.
+    extents: Extents,
+    missing_leaves: usize,
+}
+
+/// What a read of a page is for.
+#[derive(Clone, Copy)]
+enum PageRead {
+    Load { copy: usize },
+    Check,
+}
+
+#[derive(Default)]
+pub struct Paging {
+    memory_bytes: u64,
+    page_reads: BTreeMap<ReadId, (LeafKey, PageRead)>,
+    /// The leaves being read. Each has the reads that wait for it, and how many changes each is to see.
+    loading: BTreeMap<LeafKey, Vec<(ReadId, usize)>>,
+    gathering: BTreeMap<ReadId, Gathering>,
+    /// Those of them for which the disk has given an error.
+    read_errors: BTreeSet<LeafKey>,
+    must_rest: bool,
+    rests_until: Time,
+    /// The next leaf that the scrub checks, and when.
+    scrub: Option<(LeafKey, Time)>,
+    pub leaf_reads: u64,
+    pub leaf_writes: u64,
+}
+
+impl Paging {
+    pub fn new(memory_bytes: u64) -> Self {
+        Self { memory_bytes, ..Self::default() }
+    }
+
+    pub fn is_loading(&self, key: LeafKey) -> bool {
+        self.loading.contains_key(&key)
+    }
+
+    pub fn note_read_error(&mut self, id: ReadId) {
+        if let Some(&(key, PageRead::Load { .. })) = self.page_reads.get(&id) {
+            self.read_errors.insert(key);
+        }
+    }
+
+    pub fn start_scrub(&mut self) {
+        self.scrub.get_or_insert_default();
+    }
+
+    fn most_changes(&self) -> u64 {
+        (self.memory_bytes / CHANGES_DIVISOR / CHANGE_MEMORY_BYTES).min(MOST_INDEX_CHANGES)
+    }
+}
+
+impl<D: Disk, W: Witness> Store<D, W> {
+    /// Starts a read of a layer's blocks as they are now.
+    pub(crate) fn read_layer(&mut self, layer: LayerId, range: Range) -> ReadId {
+        let (id, span) = (self.reads.next_id(), sectors(range));
+        let (mut extents, mut missing_leaves) = (Extents::new(), 0);
+        for first in
+            self.state.index.layer(layer).overlapping(&span).map(|(first, _)| first).collect::<Vec<_>>()
+        {
+            let key = LeafKey { layer, first };
+            self.drop_stand_in(key);
+            if let Some(found) = self.settle_leaf(key) {
+                extents.extend(found.within(span.clone()));
+            } else {
+                let changes = self.state.index.leaf(key).expect("it was just seen").saved.changes.len();
+                self.load(key).push((id, changes));
+                missing_leaves += 1;
+            }
+        }
+        if missing_leaves == 0 {
+            self.start_read(id, range, extents);
+        } else {
+            extents.iter().for_each(|extent| self.space.pin(extent.piece.run()));
+            self.paging.gathering.insert(id, Gathering { range, extents, missing_leaves });
+        }
+        id
+    }
+
+    pub(crate) fn start_read(&mut self, id: ReadId, range: Range, extents: Extents) {
+        if let Some(answer) =
+            self.reads.start(id, range, extents, &self.lanes, &mut self.space, &mut self.device)
+        {
+            self.finish_read(id, answer);
+        }
+    }
+
+    /// Gives a read's answer to whoever made it.
+    pub(crate) fn finish_read(&mut self, id: ReadId, answer: Answer) {
+        match self.paging.page_reads.remove(&id) {
+            Some((key, PageRead::Load { copy })) => self.finish_load(key, copy, answer),
+            Some((key, PageRead::Check)) => {
+                if answer.is_err() && self.state.index.leaf(key).is_some() {
+                    self.state.index.edit(key, |leaf| (leaf.must_write, leaf.is_due) = (true, true));
+                }
+            }
+            None => {
+                let answer = self.offer_to_compaction(id, answer);
+                self.events.extend(answer.map(|result| Event::Read { id, result }));
+            }
+        }
+    }
+
+    /// The disk may have recovered from whatever made the leaf's page unreadable.
+    fn drop_stand_in(&mut self, key: LeafKey) {
+        if self.state.index.leaf(key).is_some_and(Leaf::has_stand_in) {
+            self.state.index.edit(key, |leaf| leaf.cached = None);
+        }
+    }
+
+    /// A leaf's present extents, unless it does not exist or must be read first.
+    pub(crate) fn settle_leaf(&mut self, key: LeafKey) -> Option<&LeafExtents> {
+        self.state
+            .index
+            .settle(key, &mut Releases { space: &mut self.space, position: self.journal.issued() })
+    }
+
+    /// Starts to read the first leaves from a sector on, for a walk that has stopped there.
+    pub(crate) fn read_ahead(&mut self, layer: LayerId, span: Span, is_wanted: impl Fn(Index) -> bool) {
+        let leaves = self.state.index.layer(layer).overlapping(&span).take(READ_AHEAD);
+        let missing = leaves.filter(|(_, leaf)| !leaf.is_loaded() && is_wanted(leaf.saved.top_stamp));
+        for key in missing.map(|(first, _)| LeafKey { layer, first }).collect::<Vec<_>>() {
+            self.load(key);
+        }
+    }
+
+    /// Starts to read a leaf that is not loaded, unless that has been done. Gives those who wait for it.
+    pub(crate) fn load(&mut self, key: LeafKey) -> &mut Vec<(ReadId, usize)> {
+        if !self.paging.is_loading(key) {
+            self.paging.leaf_reads += 1;
+            self.read_page(key, 0, PageRead::Load { copy: 0 });
+        }
+        self.paging.loading.entry(key).or_default()
+    }
+
+    /// The answer comes with a later poll, even if the page is still in memory.
+    fn read_page(&mut self, key: LeafKey, copy: usize, purpose: PageRead) {
+        let page = self
+            .state
+            .index
+            .leaf(key)
+            .and_then(|leaf| leaf.saved.page.as_ref())
+            .expect("the leaf has a page");
+        let extents = Extent::lay_out(page.copy(copy), 0, Index(0));
+        let range = Range::new(0, page.copy(copy).iter().map(|piece| piece.len_bytes() as u64).sum());
+        let id = self.reads.next_id();
+        self.paging.page_reads.insert(id, (key, purpose));
+        let answer = self.reads.start(id, range, extents, &self.lanes, &mut self.space, &mut self.device);
+        self.answered.extend(answer.map(|answer| (id, answer)));
+    }
+
+    fn finish_load(&mut self, key: LeafKey, copy: usize, answer: Answer) {
+        let saved = &self.state.index.leaf(key).expect("a leaf stays while it is read").saved;
+        let (page, top_stamp) = (saved.page.as_ref().expect("so does its page"), saved.top_stamp);
+        let decode = |bytes: Bytes| {
+            LeafExtents::decode(
+                key.first,
+                page.base_stamp,
+                page.extents.into(),
+                &bytes,
+                self.space.total() as u32,
+            )
+        };
+        let extents = answer.ok().and_then(decode);
+        if extents.is_none() && copy == 0 {
+            return self.read_page(key, 1, PageRead::Load { copy: 1 });
+        }
+        // Wrong bytes stay wrong, but a disk that gives errors may recover.
+        let had_error = self.paging.read_errors.remove(&key);
+        let is_readable = extents.is_some();
+        if !is_readable {
+            tracing::warn!(
+                ?key,
+                "neither copy of a page of the index can be read, so its blocks count as damaged"
+            );
+            self.paging.must_rest = true;
+        }
+        self.state.index.edit(key, |leaf| {
+            leaf.failed_reads = if is_readable { 0 } else { leaf.failed_reads.saturating_add(1) };
+            let is_stand_in = !is_readable && had_error && leaf.failed_reads < MOST_FAILED_READS;
+            leaf.load(extents.unwrap_or_else(|| LeafExtents::lost(key.first, top_stamp)), is_stand_in);
+            leaf.must_write |= copy > 0;
+        });
+
+        let position = self.journal.issued();
+        for (id, changes) in self.paging.loading.remove(&key).expect("it was being read") {
+            let mut read = self.paging.gathering.remove(&id).expect("it waits for this leaf");
+            let known = read.extents.len();
+            self.state.index.edit(key, |leaf| {
+                let extents = leaf.settle(key.first, changes, |run| self.space.release(run, position));
+                read.extents.extend(extents.within(sectors(read.range)));
+            });
+            read.extents[known..].iter().for_each(|extent| self.space.pin(extent.piece.run()));
+            read.missing_leaves -= 1;
+            if read.missing_leaves > 0 {
+                self.paging.gathering.insert(id, read);
+            } else {
+                self.start_read(id, read.range, read.extents.clone());
+                read.extents.iter().for_each(|extent| self.space.unpin(extent.piece.run()));
+            }
+        }
+        self.settle_leaf(key);
+        self.state.index.edit(key, |leaf| leaf.is_due |= leaf.should_be_written());
+    }
+
+    /// Does a little of the index's background work.
+    pub(crate) fn page_index(&mut self, now: Time) {
+        if std::mem::take(&mut self.paging.must_rest) {
+            self.paging.rests_until = now + REST;
+        }
+        for _ in 0..LEAVES_PER_TURN {
+            if now < self.paging.rests_until || !self.can_page() {
+                break;
+            }
+            let Some(key) = self.state.index.next_work(self.is_over_budget()) else { continue };
+            self.drop_stand_in(key);
+            if self.settle_leaf(key).is_none() {
+                self.load(key);
+            } else if self.state.index.leaf(key).is_some_and(|leaf| leaf.should_be_written()) {
+                self.write_leaf(key);
+            }
+        }
+        if let Some((from, _)) = self.paging.scrub.take_if(|(_, due)| *due <= now)
+            && let Some((key, leaf)) = self.state.index.leaf_from(from)
+        {
+            self.paging.scrub = Some((LeafKey { first: key.span().end, ..key }, now + SCRUB_PAUSE));
+            if leaf.saved.page.is_some() {
+                (0..2).for_each(|copy| self.read_page(key, copy, PageRead::Check));
+            }
+        }
+        let fixed_bytes = self.space.total() / 4
+            + self.state.index.totals().leaves * LEAF_MEMORY_BYTES
+            + self.paging.most_changes() * CHANGE_MEMORY_BYTES;
+        // An eighth is lost to the allocator.
+        self.state.index.evict(self.paging.memory_bytes.saturating_sub(fixed_bytes) / 8 * 7, now);
+    }
+
+    pub(crate) fn paging_deadline(&self) -> Option<Time> {
+        let work = self.can_page().then_some(self.paging.rests_until);
+        work.into_iter().chain(self.paging.scrub.map(|(_, due)| due)).min()
+    }
+
+    /// What the owner should count as backlog, so that it slows down if leaves cannot be written as
+    /// fast as they change.
+    pub(crate) fn paging_backlog_bytes(&self) -> u64 {
+        let excess = self.state.index.totals().changes.saturating_sub(self.paging.most_changes() * 3 / 2);
+        if excess > 0 && self.is_over_budget() { excess * BLOCK_BYTES } else { 0 }
+    }
+
+    fn can_page(&self) -> bool {
+        if !self.state.index.has_work(self.is_over_budget()) {
+            return false;
+        }
+        let is_behind = self.state.index.totals().changes > self.paging.most_changes() / 8 * 9;
+        (is_behind || self.lanes.may_start_bulk())
+            && self.paging.loading.len() < if is_behind { CATCH_UP_READS } else { BACKGROUND_READS }
+            && self.journal.backlog_bytes() + self.lanes.index_bytes() < MOST_BACKLOG_BYTES
+            && self.space.pending_releases() < MOST_PENDING_RELEASES
+    }
+
+    /// Whether the leaves that changed first should be written, to save memory and replay, or because
+    /// their changes keep too much space from being released.
+    fn is_over_budget(&self) -> bool {
+        let index = &self.state.index;
+        index.totals().changes > self.paging.most_changes() && self.may_borrow(LARGEST_PAGES_BLOCKS)
+            || index.totals().unsettled_blocks > 0
+                && index.totals().unsettled_blocks > self.room_blocks() / 16
+            || index.is_mostly_stale(index.changed().len())
+    }
+
+    /// Replaces the page and the changes of a leaf that has just been settled.
+    fn write_leaf(&mut self, key: LeafKey) {
+        let leaf = self.state.index.leaf(key).expect("it was just settled");
+        let extents = leaf.current().expect("it was just settled");
+        let is_inline = extents.len() == 0
+            || extents.len() <= MOST_INLINE_EXTENTS && !leaf.must_write && extents.are_separate();
+        let blocks = if is_inline { 0 } else { 2 * blocks_for(extents.page_bytes() as u64) };
+        if !is_inline && !self.may_borrow(blocks) {
+            self.paging.must_rest = true;
+            return;
+        }
+        self.make_room(blocks * BLOCK_BYTES);
+
+        let position = self.journal.next_position();
+        let (added, dropped, old_page) = self.state.index.edit(key, |leaf| {
+            let extents = &mut leaf.cached.as_mut().expect("it was just settled").extents;
+            let (added, dropped) = extents.mark(!is_inline);
+            if is_inline {
+                let changes = extents.within(key.span()).map(LeafChange::Put).collect();
+                return (added, dropped, leaf.restate(None, changes));
+            }
+            let bytes = Bytes::from(extents.encode());
+            let [first, second] =
+                [0, 1].map(|copy| self.lanes.add_index(copy, position, &bytes, &mut self.space));
+            let page = LeafPage {
+                split: first.len() as u8,
+                pieces: first.into_iter().chain(second).collect::<Pieces>(),
+                extents: extents.len() as u16,
+                base_stamp: extents.base_stamp(),
+                occupancy: extents.occupancy(),
+            };
+            page.pieces.iter().for_each(|piece| self.space.pin(piece.run()));
+            (added, dropped, leaf.restate(Some(page), Vec::new()))
+        });
+        old_page
+            .iter()
+            .flat_map(|page| &page.pieces)
+            .for_each(|piece| self.space.release(piece.run(), position));
+        self.paging.leaf_writes += u64::from(!is_inline);
+        self.record_leaf(key, added, dropped);
+    }
+
+    fn record_leaf(&mut self, key: LeafKey, added: Vec<Run>, dropped: Vec<Run>) {
+        let references = &mut self.state.index.page_references;
+        added.iter().for_each(|&run| references.add(run));
+        dropped.iter().for_each(|&run| _ = references.subtract(run));
+        let references = references.describe([added, dropped].concat());
+        let leaf = self.state.index.leaf(key).expect("it was just written").saved.clone();
+        if leaf.page.is_none() && leaf.changes.is_empty() {
+            self.state.index.remove_leaf(key);
+        }
+        self.journal.push(&Record::Leaf { key, leaf, references });
+    }
+
+    /// Blocks to settle changes that replay found. Until a change is settled, what it replaces counts
+    /// as in use, so a store that was nearly full may seem to have no room at all.
+    pub(crate) fn settle_after_replay(&mut self) {
+        let changed: Vec<LeafKey> = self.state.index.changed().iter().copied().collect();
+        let mut work = 0;
+        for keys in changed.chunks(CATCH_UP_READS) {
+            if work >= OPEN_SETTLE_WORK && self.room_blocks() > 0 {
+                break;
+            }
+            for &key in keys {
+                let Some(leaf) = self.state.index.leaf(key) else { continue };
+                work += leaf.saved.changes.len() + OPEN_LEAF_WORK;
+                if self.settle_leaf(key).is_none() {
+                    self.load(key);
+                }
+            }
+            while let Some((purpose, outcome)) = self.device.wait() {
+                self.complete(purpose, outcome);
+            }
+            while self.space.can_reclaim(self.journal.durable()) {
+                self.space.reclaim(self.journal.durable());
+            }
+        }
+    }
+}

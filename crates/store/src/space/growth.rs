@@ -1,0 +1,209 @@
+//! Extends the file ahead of need, and zeroes a little of the new space for short writes.
+//!
+//! Free space is what makes long runs of free blocks, so the file is kept at several times the size
+//! of its data, up to the capacity. The space is allocated, not written.
+
+use std::cell::Cell;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_io::{Buffer, Disk, DiskOp};
+use parvol_types::Time;
+use parvol_types::limits::GIB;
+
+use super::Space;
+use crate::device::{Device, Purpose};
+use crate::layout::{BLOCK_BYTES, Run, SEGMENT_BLOCKS};
+
+/// How long to leave a full file system alone.
+const REST: Duration = Duration::from_secs(1);
+/// How long a refused payload is expected to come back. It outlasts a rest.
+const MEMORY: Duration = Duration::from_secs(2);
+
+/// The file's size in multiples of what is used, where the file system has the room.
+const SPREAD: u64 = 3;
+/// Allocation holds up the file's other writes, for a time that grows with its length.
+const MOST_STEP_BLOCKS: u64 = GIB / BLOCK_BYTES;
+/// Zeroes are written a quarter of a segment at a time, so that a log append waits little for them.
+const ZEROING_BLOCKS: u32 = SEGMENT_BLOCKS / 4;
+
+#[derive(Clone, Copy)]
+enum Step {
+    Allocating(Run),
+    /// The new size must be durable before the journal names it.
+    Syncing(Run),
+    /// Growth on a file system that cannot allocate.
+    Extending(Run),
+    Zeroing(Run),
+}
+
+pub struct Growth {
+    capacity: u64,
+    least_room: u64,
+    /// The largest payload refused since the last turn, and lately.
+    just_refused: Cell<u64>,
+    lately_refused: Option<(u64, Time)>,
+    in_flight: Option<Step>,
+    can_allocate: bool,
+    /// Halved whenever the file system refuses a step.
+    most_step: u64,
+    /// Set while the file system is out of space, with the time at which it was last asked.
+    starved: bool,
+    asked_at: Time,
+    /// When to ask again whether the file system has room to spare.
+    spread_at: Time,
+}
+
+pub fn zeroes_op(run: Run) -> DiskOp {
+    DiskOp::Write {
+        offset: run.offset_bytes(),
+        bytes: Bytes::from_owner(Buffer::zeroed(run.len_bytes())),
+        sync: true,
+    }
+}
+
+impl Growth {
+    /// Both in blocks.
+    pub fn new(capacity: u64, initial: u64) -> Self {
+        Self {
+            capacity,
+            least_room: initial / 2,
+            just_refused: Cell::new(0),
+            lately_refused: None,
+            in_flight: None,
+            can_allocate: true,
+            most_step: MOST_STEP_BLOCKS,
+            starved: false,
+            asked_at: Time::default(),
+            spread_at: Time::default(),
+        }
+    }
+
+    pub fn refused(&self, blocks: u64) {
+        self.just_refused.set(self.just_refused.get().max(blocks));
+    }
+
+    pub fn wanted_blocks(&self) -> u64 {
+        self.just_refused.get().max(self.lately_refused.map_or(0, |(blocks, _)| blocks))
+    }
+
+    /// How large the file can get, as far as is known.
+    pub fn limit_blocks(&self, space: &Space) -> u64 {
+        if self.starved { space.total() } else { self.capacity.max(space.total()) }
+    }
+
+    /// When to ask a file system that was full again.
+    pub fn deadline(&self) -> Option<Time> {
+        (self.starved && self.in_flight.is_none() && self.lately_refused.is_some())
+            .then(|| self.asked_at + REST)
+    }
+
+    /// Starts the next step, if any is needed. `room` is the free space that payloads may use, and
+    /// `may_write` says whether bulk writes may start now.
+    pub fn turn(
+        &mut self,
+        room: u64,
+        may_write: bool,
+        space: &mut Space,
+        device: &mut Device<impl Disk>,
+        now: Time,
+    ) {
+        let wanted = self.wanted_blocks();
+        if self.just_refused.take() > 0 {
+            self.lately_refused = Some((wanted, now));
+        }
+        self.lately_refused.take_if(|(blocks, when)| *blocks <= room || now - *when >= MEMORY);
+        if self.in_flight.is_some() {
+            return;
+        }
+        let resting = self.starved && now - self.asked_at < REST;
+        let shortfall = if resting { 0 } else { self.shortfall(room, wanted, space, &device.disk, now) };
+        if shortfall > 0 {
+            self.asked_at = now;
+            self.grow(shortfall, space, device, now);
+        } else if may_write && space.wants_zeroing() {
+            let run = space.claim_fresh(SEGMENT_BLOCKS);
+            self.start(Step::Zeroing(run), device, now);
+        }
+    }
+
+    /// Starts to add about this many blocks. There must be capacity for some.
+    pub fn grow(&mut self, blocks: u64, space: &Space, device: &mut Device<impl Disk>, now: Time) {
+        let most = if self.can_allocate { self.most_step } else { self.most_step.min(SEGMENT_BLOCKS.into()) };
+        let len = blocks.next_multiple_of(SEGMENT_BLOCKS.into()).min(most).min(self.capacity - space.total());
+        let run = Run { start: space.total() as u32, len: len as u32 };
+        self.start(if self.can_allocate { Step::Allocating(run) } else { Step::Extending(run) }, device, now);
+    }
+
+    /// How many blocks to add. The file grows in few steps, each when half of its margin is used.
+    fn shortfall(&mut self, room: u64, wanted: u64, space: &Space, disk: &impl Disk, now: Time) -> u64 {
+        let (total, used) = (space.total(), space.total() - room);
+        if total >= self.capacity {
+            return 0;
+        }
+        let margin = self.least_room + used / 4;
+        if room < wanted + margin / 2 {
+            return wanted + margin - room;
+        }
+        if !self.can_allocate || self.starved || total >= SPREAD * used - used / 2 || now < self.spread_at {
+            return 0;
+        }
+        // Space that only buys speed is not taken from a file system that others may be short of.
+        if disk.available_bytes() / BLOCK_BYTES < (self.capacity - total).min(4 * total) {
+            self.spread_at = now + REST;
+            return 0;
+        }
+        SPREAD * used - total
+    }
+
+    fn start(&mut self, step: Step, device: &mut Device<impl Disk>, now: Time) {
+        let op = match step {
+            Step::Allocating(run) => {
+                DiskOp::Allocate { offset: run.offset_bytes(), len: run.len_bytes() as u64 }
+            }
+            Step::Syncing(_) => DiskOp::Sync,
+            Step::Extending(run) => zeroes_op(run),
+            Step::Zeroing(mut run) => zeroes_op(run.take(ZEROING_BLOCKS)),
+        };
+        device.submit(op, Purpose::Growth, Some(now));
+        self.in_flight = Some(step);
+    }
+
+    /// Takes the end of a step. A full file system is no fault of the disk, and nothing was promised
+    /// about the new space.
+    pub fn finished(
+        &mut self,
+        result: io::Result<()>,
+        space: &mut Space,
+        device: &mut Device<impl Disk>,
+        now: Time,
+    ) -> io::Result<()> {
+        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull, Unsupported, WriteZero};
+        let step = self.in_flight.take().expect("a step is in flight");
+        match (step, result.as_ref().map_err(io::Error::kind)) {
+            (Step::Allocating(run), Ok(())) => self.start(Step::Syncing(run), device, now),
+            (Step::Allocating(_), Err(Unsupported)) => self.can_allocate = false,
+            (Step::Syncing(run) | Step::Extending(run), Ok(())) => {
+                (self.starved, self.most_step) = (false, (2 * self.most_step).min(MOST_STEP_BLOCKS));
+                space.grow_to(run.end(), matches!(step, Step::Extending(_)));
+            }
+            (
+                Step::Allocating(run) | Step::Extending(run),
+                Err(StorageFull | QuotaExceeded | FileTooLarge | WriteZero),
+            ) => {
+                self.starved = run.len <= SEGMENT_BLOCKS;
+                self.most_step =
+                    u64::from(run.len / 2).next_multiple_of(SEGMENT_BLOCKS.into()).max(SEGMENT_BLOCKS.into());
+            }
+            (Step::Zeroing(mut run), Ok(())) => {
+                space.unpin(run.take(ZEROING_BLOCKS));
+                if run.len > 0 {
+                    self.start(Step::Zeroing(run), device, now);
+                }
+            }
+            (_, Err(_)) => return result,
+        }
+        Ok(())
+    }
+}
