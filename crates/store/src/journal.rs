@@ -146,8 +146,13 @@ impl Journal {
 
     /// When the oldest record that is in no commit will have waited long enough.
     pub fn lingers_until(&self) -> Option<Time> {
-        self.lingering_since
-            .map(|since| if self.queue.len() >= FULL_COMMIT_BYTES { since } else { since + LINGER })
+        self.lingering_since.map(|since| {
+            if self.queue.len() >= FULL_COMMIT_BYTES {
+                since
+            } else {
+                since + LINGER * trial!("LINGER_HALVES", 2) as u32 / 2
+            }
+        })
     }
 
     /// Where the next commit should end, if all records up to `ready` could be in it.

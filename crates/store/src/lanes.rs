@@ -204,7 +204,8 @@ impl Lanes {
             *cursor = self.intake.next_run(write_size(lane))?;
             *is_in_long_run = cursor.len >= LONG_RUN_BLOCKS;
         }
-        let header_blocks = if lane == PAGES && !*is_in_long_run { PIECE_BLOCKS } else { 1 };
+        let header_blocks =
+            if lane == PAGES && !*is_in_long_run { trial!("HEADER_BLOCKS", 4) as u32 } else { 1 };
         if cursor.len >= header_blocks + piece_blocks {
             return Some(cursor.take(header_blocks));
         }
@@ -263,7 +264,7 @@ impl Lanes {
     /// Whether anything but a log append may start now. It waits for the appends in flight, but only
     /// until one of them ends, so a stream of appends cannot starve it.
     pub fn may_start_bulk(&self) -> bool {
-        self.lanes[SMALL].in_flight == 0 || self.has_append_ended
+        self.lanes[SMALL].in_flight == 0 || self.has_append_ended || trial!("HOLD", 1) == 0
     }
 
     /// The event loop's turn is over.
@@ -278,7 +279,9 @@ impl Lanes {
             lane.in_flight < depth || index == PAGES && lane.is_falling_behind(&self.flights, now);
         let has_full_batch = lane.queue.len() > 1;
         // A second batch in flight is as much again for the next append to wait behind.
-        let gathers = now < self.appends_continue_until && lane.in_flight > 0 && !has_full_batch;
+        let gathers = now < self.appends_continue_until
+            && lane.in_flight >= trial!("GATHER_DEPTH", 1) as usize
+            && !has_full_batch;
         has_depth
             && match index {
                 SMALL => true,
@@ -316,7 +319,8 @@ impl Lanes {
                     number
                 });
                 parts.extend_from_slice(&batch.parts);
-                let synced = index == SMALL || joined(&parts).count() <= MOST_SYNCED_WRITES;
+                let synced = index == SMALL
+                    || joined(&parts).count() <= trial!("SYNCED_WRITES", MOST_SYNCED_WRITES as u64) as usize;
                 let writes = device.write(&parts, synced, Purpose::Batch(self.next_flight), now);
                 self.flights.insert(
                     self.next_flight,

@@ -13,9 +13,13 @@
 //! changes are *ordered*: they take effect in memory at once, and the survivors are a prefix of
 //! them, across all chunks, together with every append that was issued before the last survivor.
 
+#[macro_use]
+mod trial;
+
 mod appends;
 mod batch;
 mod checkpoint;
+mod cleaning;
 mod compaction;
 mod device;
 mod format;

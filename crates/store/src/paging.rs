@@ -148,7 +148,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
                 }
             }
             None => {
-                let answer = self.offer_to_compaction(id, answer);
+                let answer = self
+                    .offer_to_compaction(id, answer)
+                    .and_then(|answer| self.offer_to_cleaning(id, answer));
                 self.events.extend(answer.map(|result| Event::Read { id, result }));
             }
         }

@@ -34,6 +34,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.launch(self.journal_need());
         self.space.reclaim(self.journal.durable());
         self.compact();
+        if trial!("CLEANING", 0) == 1 {
+            self.clean();
+        }
         self.page_index(now);
         self.checkpoints.sweep(&self.state, &mut self.journal);
         self.journal.notice(now);

@@ -69,7 +69,7 @@ impl Reads {
         }
         stored.iter().for_each(|extent| space.pin(extent.piece.run()));
         // The header of a batch between two pieces is cheaper to read than to avoid.
-        read.waiting = plan(stored, 1);
+        read.waiting = plan(stored, trial!("READ_GAP", 1) as u32);
         self.advance(id, read, device)
     }
 

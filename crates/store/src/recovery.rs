@@ -95,6 +95,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             journal,
             checkpoints,
             compaction: Default::default(),
+            cleaning: Default::default(),
             lanes: Default::default(),
             appends: Default::default(),
             reads: Default::default(),

@@ -40,6 +40,7 @@ pub struct Store<D, W> {
     pub(crate) journal: Journal,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) compaction: Compaction,
+    pub(crate) cleaning: crate::cleaning::Cleaning,
     pub(crate) lanes: Lanes,
     pub(crate) appends: Appends,
     pub(crate) reads: Reads,
@@ -253,6 +254,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// Changes the state, and queues the record that will make the change durable.
     pub(crate) fn issue(&mut self, record: Record) {
         let position = self.journal.push(&record);
+        if let (Record::Put { layer, extents }, 1) = (&record, trial!("CLEANING", 0)) {
+            self.cleaning.note_put(*layer, extents);
+        }
         self.state.change(record, Some(&mut Releases { space: &mut self.space, position }));
     }
 

@@ -66,6 +66,14 @@ impl Space {
         self.total.into()
     }
 
+    pub fn empty_segments(&self) -> u32 {
+        self.empty_segments
+    }
+
+    pub fn used_in(&self, segment: u32) -> u32 {
+        (0..4).map(|word| self.pins.word(segment as usize * 4 + word).count_ones()).sum()
+    }
+
     pub fn written(&self) -> u32 {
         self.written
     }
