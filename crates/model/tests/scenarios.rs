@@ -26,6 +26,18 @@ fn carries(envelope: &Envelope, slot: u64) -> bool {
     envelope.slot() == Some(Index(slot))
 }
 
+fn crash_b_and_pause_the_copy_to_c(world: &mut World) -> Result<(), Violation> {
+    world.step(Step::Crash(B))?;
+    world.step(Step::Link(A, B, Link::Down))?;
+    world.step(Step::BreakCopies(A))?;
+    world.step(Step::Timeout(A))?;
+    let copy = world.run_if(|envelope| envelope.body().is_some())?;
+    world.step(Step::PauseCopies(A))?;
+    copy.into_iter().for_each(|envelope| world.post(envelope));
+    world.run_if(|envelope| envelope.to != B && !matches!(envelope.packet, Packet::Next(_, Some(_))))?;
+    Ok(())
+}
+
 fn serves(world: &World, at: usize) -> bool {
     world.group(at).is_some_and(|group| group.is_serving())
 }
@@ -341,14 +353,7 @@ fn an_incomplete_replica_is_sent_the_entries_around_a_write_that_was_applied_pas
     assert!(world.is_answered(past_hole) && !world.is_answered(in_hole));
 
     // B dies while the copy to C is paused. C has room for both slots.
-    world.step(Step::Crash(B))?;
-    world.step(Step::Link(A, B, Link::Down))?;
-    world.step(Step::BreakCopies(A))?;
-    world.step(Step::Timeout(A))?;
-    let copy = world.run_if(|envelope| envelope.body().is_some())?;
-    world.step(Step::PauseCopies(A))?;
-    copy.into_iter().for_each(|envelope| world.post(envelope));
-    world.run_if(|envelope| envelope.to != B && !matches!(envelope.packet, Packet::Next(_, Some(_))))?;
+    crash_b_and_pause_the_copy_to_c(&mut world)?;
     assert!(world.sights().contains(Sight::CutShort) && world.is_answered(in_hole));
     world.heal()
 }
@@ -367,16 +372,9 @@ fn a_copy_is_not_cut_short_at_the_cost_of_the_second_copy_of_a_write() -> Result
     world.write(A, P)?;
     world.step(Step::Compact(A))?;
     world.run_among(&[A])?;
-    world.step(Step::Crash(B))?;
-    world.step(Step::Link(A, B, Link::Down))?;
 
-    // The third write now waits for C, whose copy is paused.
-    world.step(Step::BreakCopies(A))?;
-    world.step(Step::Timeout(A))?;
-    let copy = world.run_if(|envelope| envelope.body().is_some())?;
-    world.step(Step::PauseCopies(A))?;
-    copy.into_iter().for_each(|envelope| world.post(envelope));
-    world.run_if(|envelope| envelope.to != B && !matches!(envelope.packet, Packet::Next(_, Some(_))))?;
+    // The third write now waits for C.
+    crash_b_and_pause_the_copy_to_c(&mut world)?;
     assert!(!world.sights().contains(Sight::CutShort));
     world.heal()
 }
@@ -464,15 +462,7 @@ fn a_copy_is_not_cut_short_at_the_cost_of_the_second_copy_of_an_applied_write() 
     world.write(A, Q)?;
     world.step(Step::Compact(A))?;
     world.run_among(&[A])?;
-    world.step(Step::Crash(B))?;
-    world.step(Step::Link(A, B, Link::Down))?;
-
-    world.step(Step::BreakCopies(A))?;
-    world.step(Step::Timeout(A))?;
-    let copy = world.run_if(|envelope| envelope.body().is_some())?;
-    world.step(Step::PauseCopies(A))?;
-    copy.into_iter().for_each(|envelope| world.post(envelope));
-    world.run_if(|envelope| envelope.to != B && !matches!(envelope.packet, Packet::Next(_, Some(_))))?;
+    crash_b_and_pause_the_copy_to_c(&mut world)?;
     assert_eq!((world.blocks(B)[0], world.blocks(C)[0]), (0, 1));
     assert!(!world.sights().contains(Sight::CutShort));
     world.heal()
