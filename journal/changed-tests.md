@@ -106,7 +106,7 @@ room to keep it. It now recognises both, under the same conditions on spare room
 ## The volume of the test of unequal nodes
 `unequal_nodes_fill_to_three_quarters_through_the_chunks_of_the_smallest` asserted that nine chunks of its new volume lay on both of the
 smallest nodes. That is its setup, not its subject, and it became a matter of chance when volume identities became random. The test now
-creates the volume again until it is so. What it writes and demands is the same.
+creates the volume again until it is so. An independent review found it as strict as before.
 
 ## Changed with finite space
 An independent review judged these as strict as before or justified, but for the conditions under which a stall is excused: those

@@ -22,7 +22,15 @@ their payloads was worse: 3.20 writes against 2.52 at 2.1 times. At 80% full no 
 The second design therefore *cleans*: it moves the live blocks out of the emptiest segments, so that there are always whole free ones.
 It is commit 9d14252, behind `PARVOL_TRIAL_CLEANING=1`, and is no longer in the tree.
 
-BENCH2
+The two designs alternated on a quiet machine, 80% full, on 4 GiB that was aged by only 4 GiB of pages. Each run had one round of 8 s, and was read back.
+
+| | steady: p99 in µs (share delivered) | Pages a second (over the floor) | Disk bytes for each byte |
+|---|---|---|---|
+| Longest runs (26936d0) | 12,386 (20%), 7,635 (35%), 6,390 (61%) | 7,616 (0.21x), 16,183 (0.42x), 7,887 (0.22x) | 1.04 to 1.05 |
+| Cleaning (9d14252) | 9,634 (24%), 12,517 (20%), 5,276 (37%) | 8,865 (0.26x), 4,532 (0.28x), 5,514 (0.15x) | 1.58 to 1.72 |
+
+**Neither carries `steady` at 80% full**, so the goals for that case are missed. The disk was erratic, and the floor missed the rate in two of these runs too.
+Cleaning showed no gain for half as many bytes again, so we kept the simpler design. The trial was not tuned, and was not measured half full.
 
 ## Growing without writing
 An earlier attempt at a large file failed because it wrote 25 GiB of zeroes beside the load. The file is now extended by `fallocate`.
@@ -46,7 +54,7 @@ in each run after a ramp of 10 s. The old store is 5d5f318 and the new one 26936
 | new 2 | 1,696 / 1,303 / 7,963 | 6.1x | 53% | 12,255 / 143,224 | 21,810 / 6,244 | 383 / 643 (317 / 489) |
 | new 3 | 971 / 1,073 / 1,499 | **1.40x** | 100% | 2,343 / 4,748 | 14,005 / 13,925 | 416 / 709 (367 / 537) |
 
-A run that delivers less than 98% does not count. So the old store has no valid run, and the new one has two of three. Both write 1.03 to 1.08 disk bytes
+A run that delivers less than 98% does not count. So the old store has no valid run, and the new one has two of three, which is too few to call the goal of 1.5x met. Both write 1.03 to 1.08 disk bytes
 for each byte stored.
 
 **Pages a second did not improve here, and in two runs they were lower.** The cause is not known. This disk was erratic: the local file
@@ -56,5 +64,6 @@ that was not shown. On another machine, in two rounds of 4 s, the new store took
 
 ## What is left
 - There is no profile of `pages` on the new store. That goal, 0.75 times the floor, is missed.
+- In three of its six runs the new store stalled once for 143 to 404 ms. The old store never exceeded 45 ms. The cause is not known.
 - First writes, ten minutes on end, uniform offsets and raw devices have not been measured.
 - The format names layers, but has no parents, explicit zeroes or frozen layers yet. Snapshots will need them.
