@@ -62,6 +62,17 @@ took from 23,000 to 62,000 pages a second. Only parvol is measured after a ramp,
 that was not shown. On another machine, in two rounds of 4 s, the new store took 23,623 pages a second, 0.62 times the floor's, and its steady p99 was
 1,026 µs against the floor's 799 and the local file's 549. Rounds so short have misled us before.
 
+A last comparison, on that other machine while it was quiet, alternated the two stores within one run: 4 GiB, aged, rounds of 8 s after a ramp of 8 s,
+with no local file or floor. Every round delivered 99.9%, and was read back.
+
+| Median of three rounds (lowest to highest) | 79b632e | 3e8fa8a | |
+|---|---|---|---|
+| steady, p99 | 1,729 (987 to 1,925) | 930 (848 to 1,139) | 0.54x |
+| steady, p99.9 / maximum | 2,540 / 3,162 | 1,581 / 3,068 | |
+| pages a second | 16,648 (15,507 to 17,275) | 22,256 (19,696 to 22,414) | 1.34x |
+| pages, maximum wait | 10,579 | 15,313 | 1.45x |
+| CPU of three nodes for each page | 149 | 112 | 0.75x |
+
 ## What is left
 - There is no profile of `pages` on the new store. That goal, 0.75 times the floor, is missed.
 - In three of its six runs the new store stalled once for 143 to 404 ms. The old store never exceeded 45 ms. The cause is not known.

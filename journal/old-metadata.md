@@ -81,8 +81,9 @@ the search `old-metadata` finds a stale read and a fenced owner that is let read
 ## What remains
 - A volume that grew in the moment before the metadata was lost has chunks that no node made. A recovery cannot tell that from nodes that
   are silent, so it needs the operator's `--no-other-nodes`.
-- The argument for confirmation assumes that the two majorities are of the same three nodes, or that a change between them shows in a
-  log. A backup taken in the middle of a move of chunk 0, whose new node was silent, is outside it. No seed has found that.
+- While chunk 0 is being moved, confirmation needs a majority both of its voters and of its target. A silent new node used to excuse the
+  second. A seed then confirmed a growth by the leaving node and one other, ended the move under restored metadata, and told a gateway the
+  old size. So a volume now stays unconfirmed while the new node and one of the two that stay are both silent.
 - A clean-shutdown mark outlives a node's start under old metadata, if the present metadata is put back and that run never reports to it.
   An outdated manager could refuse to answer, but it may not yet know that it is outdated, and nodes could then not restart under it.
   No rule in the manager is enough: an image and a backup from the same stop look exactly like an honest restart. [format.md](../docs/format.md) states the limit.

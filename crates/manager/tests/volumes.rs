@@ -132,6 +132,29 @@ fn a_growth_that_one_node_has_stored_is_not_used_and_pins_the_first_chunk() {
 }
 
 #[test]
+fn a_growth_during_a_move_to_a_silent_node_needs_both_replicas_that_stay() {
+    let mut world = World::new(4);
+    world.create("db", 1).unwrap();
+    world.settle();
+    let (id, before) = (world.cluster.lookup("db").unwrap(), world.chunks("db")[0].replicas.clone());
+    let newcomer = (1..=4).find(|&node| !before.contains(&NodeId(node))).unwrap();
+    world.copying = false;
+    world.decide(|cluster, _| cluster.set_duty(before[2], Duty::Drain)).unwrap();
+    world.settle();
+
+    // The manager hears only the leader and the replica that leaves.
+    for node in [newcomer, before[1].0] {
+        world.node(node).cut_off = true;
+    }
+    world.decide(|cluster, now| cluster.resize(now, "db", 20 * GIB)).unwrap();
+    world.pass(Duration::from_secs(10));
+    assert_eq!(world.cluster.check_confirmed(id), Err(Rejection::Unconfirmed));
+    world.node(before[1].0).cut_off = false;
+    world.settle();
+    assert_eq!(world.cluster.check_confirmed(id), Ok(()));
+}
+
+#[test]
 fn a_size_that_the_nodes_could_still_forget_does_not_confirm_a_volume() {
     let mut world = World::new(3);
     world.create("db", 1).unwrap();

@@ -170,10 +170,10 @@ impl Cluster {
             if record.leaving.is_empty() {
                 return has_majority(&record.target().voters);
             }
-            // During a move both the voters and the target count, unless the target waits for a silent node.
+            // During a move both the voters and the target count, unless the move can never end. One to a
+            // silent node can, and old metadata could then hear from that node and one that missed the growth.
             let voters = self.serving(now, chunk, record).and_then(|it| it.report.voters.get(..REPLICAS));
-            let is_stuck = self.is_lost(record.newest())
-                || self.nodes[&record.newest().replica.node].live(now).is_none();
+            let is_stuck = self.is_lost(record.newest());
             voters.is_some_and(has_majority) && (is_stuck || has_majority(&record.target().voters))
         };
         let confirmed: Vec<_> =
