@@ -197,7 +197,8 @@ impl Volume {
     }
 
     /// Gives up a request whose caller has gone. It has no [`Completion`] after all. A change keeps its
-    /// place in the order and goes on, but a write is cancelled if its chunk keeps refusing it.
+    /// place in the order and goes on, but a write is cancelled if its chunk keeps refusing it. One that
+    /// has yet to be sent is dropped as soon as any write stalls.
     pub fn abandon(&mut self, id: RequestId) {
         self.completions.retain(|completion| completion.id != id);
         if let Some(job) = self.jobs.get_mut(&id) {

@@ -47,6 +47,7 @@ pub(super) struct Progress {
     pub applied: Index,
     pub base: Index,
     pub incomplete_after: Option<Index>,
+    /// The slot of the intent whose payload it keeps.
     pub intent: Option<Index>,
     /// Whether it has answered since messages were last known to be lost.
     pub heard: bool,

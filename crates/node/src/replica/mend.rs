@@ -16,6 +16,7 @@ use parvol_wire::Payload;
 use rand::Rng;
 
 use super::Replica;
+use super::blocks::BLOCK_BYTES;
 use crate::host::{Host, Purpose, Turn};
 use crate::peers::Lane;
 use crate::{MendMessage, Talk};
@@ -23,7 +24,6 @@ use crate::{MendMessage, Talk};
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// A follower learns of the last commits about this soon.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(40);
-const BLOCK_BYTES: usize = 4096;
 const ATTEMPTS: usize = 6;
 /// More damage this soon after a mend shows a failing disk.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(1);
@@ -57,7 +57,7 @@ impl Mending {
 /// read a page of its index reports unwritten blocks as damaged too, and repair must not fill it with them.
 fn nonzero_parts(range: Range, bytes: &[u8]) -> Vec<Range> {
     let mut parts: Vec<Range> = Vec::new();
-    let blocks = (range.offset..).step_by(BLOCK_BYTES).zip(bytes.chunks(BLOCK_BYTES));
+    let blocks = (range.offset..).step_by(BLOCK_BYTES as usize).zip(bytes.chunks(BLOCK_BYTES as usize));
     for (offset, block) in blocks.filter(|(_, block)| block.iter().any(|&byte| byte != 0)) {
         match parts.last_mut() {
             Some(last) if last.end() == offset => last.len += block.len() as u64,
@@ -178,16 +178,14 @@ impl Replica {
         }
         let Some(mending) = self.mending.as_mut().filter(|mending| mending.asked == Some(id)) else { return };
         let range = mending.ranges[0];
+        let parts = nonzero_parts(range, payload.bytes());
         match *message {
             MendMessage::Data(stamp)
                 if stamp.0 <= MAX_COUNTER
                     && payload.len() as u64 == range.len
-                    && host.store.has_room(
-                        nonzero_parts(range, payload.bytes()).iter().map(|part| part.len).sum(),
-                    ) =>
+                    && host.store.has_room(parts.iter().map(|part| part.len).sum()) =>
             {
                 tracing::info!(chunk = %self.chunk, ?range, source = %from, "mended");
-                let parts = nonzero_parts(range, payload.bytes());
                 range.gaps(&parts).for_each(|gap| host.store.zero(self.chunk, gap, stamp));
                 for part in parts {
                     let start = (part.offset - range.offset) as usize;
