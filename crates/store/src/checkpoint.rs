@@ -82,6 +82,11 @@ impl Checkpoints {
         self.requested && matches!(self.phase, Phase::Idle)
     }
 
+    /// Whether a sweep is durable, and only the superblock has yet to say so.
+    pub fn is_publishing(&self) -> bool {
+        matches!(self.phase, Phase::Publishing { .. })
+    }
+
     /// The free blocks that the journal may need. At its longest it holds twice the state, then a
     /// sweep, and half as much again that came in meanwhile.
     pub fn reserve_blocks(&self, state: &State, journal: &Journal, space: &Space) -> u64 {

@@ -36,7 +36,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.compact();
         self.page_index(now);
         self.advance_recount(now);
-        if self.lanes.may_start_bulk() {
+        if self.may_sweep() {
             self.checkpoints.sweep(&self.state, &mut self.journal);
         }
         self.journal.notice(now);
@@ -67,7 +67,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         }
         let chores = self.space.can_reclaim(self.journal.durable())
             || self.can_compact()
-            || self.checkpoints.is_behind() && self.lanes.may_start_bulk();
+            || self.checkpoints.is_behind() && self.may_sweep();
         let deadlines = [
             chores.then(Time::default),
             self.journal.due(self.ready()).filter(|_| self.may_commit()),
@@ -80,7 +80,20 @@ impl<D: Disk, W: Witness> Store<D, W> {
     }
 
     fn may_commit(&self) -> bool {
-        !self.journal.is_writing() && (self.journal.is_awaited() || self.lanes.may_start_bulk())
+        // Each commit takes a page, however little it holds, and the superblock's write may be slow.
+        let waits_for_superblock = self.checkpoints.is_publishing() && self.is_journal_short_of_space();
+        !self.journal.is_writing()
+            && (self.journal.is_awaited() || self.lanes.may_start_bulk())
+            && !waits_for_superblock
+    }
+
+    fn may_sweep(&self) -> bool {
+        self.lanes.may_start_bulk() || self.is_journal_short_of_space()
+    }
+
+    /// Whether half of the journal's reserve is gone. Only a finished checkpoint brings it back (C11).
+    fn is_journal_short_of_space(&self) -> bool {
+        !self.may_borrow(0)
     }
 
     fn journal_need(&self) -> JournalNeed {

@@ -1,7 +1,9 @@
 //! Growth, reuse, and a full disk (C11).
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use parvol_io::virt::DriveConfig;
+use parvol_io::virt::{DriveConfig, Latency};
 use parvol_store::Event;
 use parvol_types::limits::MIB;
 use parvol_types::{Index, Range};
@@ -99,6 +101,20 @@ fn everything_but_new_payload_works_on_a_full_disk() {
         rig.store().save(CHUNK, Bytes::new(), true);
         assert!(rig.read(CHUNK, 0, filled).unwrap().iter().all(|&byte| byte == 0));
         assert!(fill(&mut rig, PAGE) > filled * 9 / 10);
+    }
+}
+
+#[test]
+fn the_journal_of_a_full_store_waits_for_a_slow_write_of_the_superblock() {
+    let latency = Latency::micros(10, 40).with_tail(0.01, Duration::from_millis(250));
+    let mut rig = Rig::closed(3, 8 * MIB, DriveConfig { latency, ..DriveConfig::default() });
+    rig.reopen();
+    rig.store().save(CHUNK, Bytes::new(), true);
+    fill(&mut rig, PAGE);
+    for _ in 0..20_000 {
+        rig.store().save(CHUNK, Bytes::from(vec![1; 150]), true);
+        let event = rig.until(|event| matches!(event, Event::Saved { .. } | Event::Failed(_)));
+        assert!(!matches!(event, Event::Failed(_)), "{event:?}");
     }
 }
 
