@@ -125,6 +125,14 @@ the audit frees space and waits again, as often as it takes, while the manager m
 | `sim`: what the fixed seeds must reach | a drain with a full replica is not among it | It was listed at first, and 400 seeds do not reach it. `full_followers_do_not_block_a_drain` covers it on real processes |
 | `model`: a change of members while full | is demanded only if two of the target have ample space | A group rightly keeps a voter whose removal would leave one complete replica |
 
+These followed once the remaining stalls had been examined.
+
+| Test | The change | Why |
+|---|---|---|
+| `sim`: the limit of two full replicas that are both behind | The second counts as behind if it lacks a write, and not only while it receives a copy | An incomplete leader sends no copy. In seed 2,005,580 the only complete replica that was up had 152 KiB of room for 544 KiB of committed writes |
+| The same limit | It also applies if the third replica, the only current one, is damaged | `docs/guarantees.md` stated this limit, and the simulator lacked it. In seed 2,005,952 no replica could supply the damaged block that the copy needed |
+| `sim`: a round begins by making a volume if there is none | added | The operator may have deleted the last volume at a limit, and the next fault then crashed the simulator. No run that had a volume changes |
+
 ## Changed with the paged index
 These came with format 3 of the store ([paged-index.md](paged-index.md)). An independent review found them as strict as before. No test was
 removed and no assertion was dropped. The seeds are the same, but each now runs a different history, since the store issues different I/O.

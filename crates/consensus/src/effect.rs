@@ -5,7 +5,7 @@ use parvol_types::request::Outcome;
 use parvol_types::{EntryId, Epoch, Index, NodeId, Range, ReplicaId, Seq, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, Entry, Ledger, Lineage, Message, Round};
+use crate::{Checkpoint, Entry, Ledger, Lineage, Message, PeerCopies, Round};
 
 /// Something that the host must do, in the order given.
 ///
@@ -116,6 +116,8 @@ pub struct State {
     pub checkpoint: Checkpoint,
     /// Present if a copy was cut short: its blocks may lack the entries after this slot.
     pub incomplete_after: Option<Index>,
+    /// What it knows of the other replicas' data.
+    pub peer_copies: PeerCopies,
 }
 
 impl State {
@@ -128,6 +130,7 @@ impl State {
             base: Index(0),
             checkpoint: Checkpoint { index: Index(0), ledger: Ledger::founding(founding) },
             incomplete_after: None,
+            peer_copies: PeerCopies::default(),
         }
     }
 

@@ -16,6 +16,7 @@ mod leadership;
 mod membership;
 mod merge;
 mod reads;
+mod redundancy;
 mod replication;
 mod space;
 mod transfer;
@@ -27,7 +28,7 @@ use self::following::Follower;
 use self::leadership::Leader;
 use self::merge::Candidate;
 use crate::log::Log;
-use crate::{Body, Effect, Entry, Ledger, Links, Message, Settings, State, Timer};
+use crate::{Body, Effect, Entry, Ledger, Links, Message, PeerCopies, Settings, State, Timer};
 
 /// An entry that a replica found on its disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -54,6 +55,7 @@ pub struct Group {
     term: Term,
     suspect: bool,
     incomplete_after: Option<Index>,
+    peer_copies: PeerCopies,
     role: Role,
     /// For how many more timeouts it lets others stand.
     withdrawn: u8,
@@ -86,6 +88,7 @@ impl Group {
             term: state.term,
             suspect: state.suspect && !planted!(settings, SuspectVotes),
             incomplete_after: state.incomplete_after,
+            peer_copies: state.peer_copies,
             role: Role::Follower(Follower::default()),
             withdrawn: 0,
             log: Log::open(state.lineage, state.base, state.checkpoint.index, found),

@@ -19,6 +19,7 @@ mod look_behind;
 mod marks;
 mod members;
 mod message;
+mod peer_copies;
 mod settings;
 
 pub use effect::{Admission, Asked, Demand, Effect, Links, Room, State, Timer};
@@ -30,6 +31,7 @@ pub use look_behind::LookBehind;
 pub use marks::Marks;
 pub use members::Members;
 pub use message::{Ack, Body, Canvass, Message, Notice, Round, Stage, Standing, Vote};
+pub use peer_copies::PeerCopies;
 #[cfg(feature = "planted-faults")]
 pub use planted::Fault;
 pub use settings::{Ordering, Settings};

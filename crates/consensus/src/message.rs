@@ -108,6 +108,8 @@ pub struct Notice {
     pub base: Index,
     /// For an incomplete follower: every other voter holds the entries through this slot.
     pub stored_by_others: Index,
+    /// The leader has synced every entry through this committed slot. Absent if it is incomplete.
+    pub stored_by_leader: Option<Index>,
 }
 
 /// All that a follower holds, so that any later ack makes up for a lost one.

@@ -65,6 +65,7 @@ pub(crate) enum Purpose {
     Client,
     Entry { to: ReplicaId, message: Message },
     Piece { copy: u64, piece: Piece },
+    Probe { copy: u64, piece: Piece },
     Intent { copy: u64, entry: EntryId },
     Mend { to: ReplicaId, mend: u64, stamp: Index },
     Scrub(Range),

@@ -97,6 +97,7 @@ pub enum CopyMessage {
     /// A piece with this much payload is installed.
     Got(u64),
     /// There was no room for the piece with this range and this much payload, or for a probe or an end.
+    /// An empty range says that asking again soon is of no use.
     NoRoom(Range, u64),
     /// From the leader, after `NoRoom`: would this piece fit now? `Got` says yes. It has no payload.
     Probe(Piece),
@@ -115,10 +116,12 @@ pub enum CopyMessage {
 pub struct Piece {
     /// All that it describes.
     pub range: Range,
-    /// The parts that are written, in order. The rest is zeroes.
+    /// The parts that hold data, in order. The rest is zeroes.
     pub written: Vec<Range>,
     /// No later slot has touched the range.
     pub stamp: Index,
+    /// Whether the piece may use the follower's headroom.
+    pub may_use_headroom: bool,
 }
 
 impl Piece {

@@ -300,6 +300,7 @@ impl Replica {
                 );
             }
             (Purpose::Piece { copy, piece }, bytes) => self.on_piece_read(turn, copy, piece, bytes),
+            (Purpose::Probe { copy, piece }, bytes) => self.on_probe_read(turn, copy, piece, bytes),
             (Purpose::Intent { copy, .. }, bytes) => self.on_intent_read(copy, bytes),
             (Purpose::Mend { to, mend, stamp }, bytes) => self.on_mend_read(turn, to, mend, stamp, bytes),
             (Purpose::Entry { .. }, None) | (Purpose::Scrub(_), _) => {}

@@ -6,8 +6,8 @@
 //! |---|---|
 //! | all but the following | clients' writes |
 //! | the *reserve* | the same, once the operator releases it |
-//! | half of the *headroom* | copies to a replica that is behind; new replicas |
-//! | the other half | short trims, and entries that a chunk cannot go on without. Its last half is kept for elections and block repair |
+//! | half of the *headroom* | copies to a replica that is behind |
+//! | the other half | short trims, and entries that a chunk cannot go on without. Its last half is kept for elections, new replicas and block repair |
 //!
 //! A leader gives a write a slot only if it has *credit*: room that a follower's node has set aside
 //! for it. Each ping carries a [`Claim`], and its answer a [`Grant`] that replaces the last one. A node
@@ -109,11 +109,12 @@ impl Space {
         }
     }
 
-    /// Whether part of a copy fits. One that frees as much as it takes may go deeper into the headroom.
-    pub fn has_room_for_copy(&mut self, store: &Store, bytes: u64, is_overwrite: bool, now: Time) -> bool {
+    /// Whether part of a copy fits. One that frees as much as it takes, or that a group waits for,
+    /// may use the spare room.
+    pub fn has_room_for_copy(&mut self, store: &Store, bytes: u64, may_use_spare: bool, now: Time) -> bool {
         let floor_bytes = self.reserve_bytes(store) + headroom_bytes(store) / 2 + self.promised_bytes;
         let free_bytes =
-            if is_overwrite { spare_bytes(store) } else { store.room_bytes().saturating_sub(floor_bytes) };
+            if may_use_spare { spare_bytes(store) } else { store.room_bytes().saturating_sub(floor_bytes) };
         if bytes > free_bytes {
             self.refuse(store, bytes, now);
             self.contended_until = now + FULL_FOR;
@@ -179,9 +180,9 @@ impl Space {
     }
 }
 
-/// Whether one more replica's saved state fits.
+/// Whether one more replica's saved state fits. An election may be waiting for that replica.
 pub(crate) fn has_room_for_replica(store: &Store) -> bool {
-    store.room_bytes() > headroom_bytes(store) / 2
+    store.room_bytes() > headroom_bytes(store) / 8
 }
 
 fn headroom_bytes(store: &Store) -> u64 {

@@ -3,6 +3,7 @@
 //! At each, a chunk needs a full replica that cannot stand in. A stall is put down to one only after it
 //! has lasted as long as any other may, and only if the limit's exact condition holds.
 
+use parvol_consensus::Group;
 use parvol_types::limits::{EXTENT_BYTES, KIB, REPLICAS};
 use parvol_types::{ChunkId, NodeId, ReplicaId, VolumeId};
 
@@ -43,6 +44,7 @@ impl Simulation {
 
     /// A volume with a chunk that needs a full replica, because another cannot vote, while the full one
     /// has no room for the entries that were in flight, or is behind while another is already incomplete.
+    /// In the second case it is enough that the third replica, the only current one, is damaged.
     fn blocked_volume(&self) -> Option<VolumeId> {
         let occupancy = self.occupancy();
         let is_blocked = |chunk: ChunkId, holders: &[NodeId]| {
@@ -54,16 +56,24 @@ impl Simulation {
             };
             let members = groups().map(|group| group.latest_members()).max_by_key(|members| members.index);
             let voters = || members.into_iter().flat_map(|members| &members.voters);
+            let last_write = groups().map(|group| group.ledger().last_write).max().unwrap_or_default();
             let is_second_behind = |node| {
-                self.group(node, chunk).is_some_and(|it| it.is_receiving_copy() && !it.is_incomplete())
+                let is_behind = |it: &Group| it.is_receiving_copy() || it.blocks_through() < last_write;
+                self.group(node, chunk).is_some_and(|it| is_behind(it) && !it.is_incomplete())
                     && groups().any(|group| group.is_incomplete())
             };
+            let is_damaged = |voter: &ReplicaId| self.machines[voter.node.0 as usize - 1].is_damaged;
             holders.iter().any(|&full| {
                 let lacks_headroom =
                     self.spare_bytes(full).is_some_and(|spare| spare < in_flight_bytes + LEAST_SPARE_BYTES);
+                let others = || voters().filter(|voter| voter.node != full);
+                let is_the_only_source = |voter: &ReplicaId| {
+                    self.group(voter.node, chunk).is_some_and(|it| !it.is_incomplete())
+                        && is_second_behind(full)
+                };
                 !occupancy.has_room(full)
-                    && (lacks_headroom || is_second_behind(full))
-                    && voters().any(|voter| voter.node != full && !can_vote(voter))
+                    && ((lacks_headroom || is_second_behind(full)) && others().any(|voter| !can_vote(voter))
+                        || others().any(|voter| is_the_only_source(voter) && is_damaged(voter)))
             })
         };
         let mut chunks =

@@ -46,6 +46,7 @@ pub enum MetadataMistake {
 impl Simulation {
     /// Sets the metadata back in a healed cluster, recovers it, and audits. `backup` is from before a storm.
     pub(crate) fn set_metadata_back(&mut self, mut backup: Backup) -> Result<(), Violation> {
+        self.create_a_volume_if_none()?;
         self.hide_some_nodes();
         for _ in 0..self.rng.random_range(1..6) {
             if self.rng.random_ratio(1, 3) {
@@ -172,6 +173,11 @@ impl Simulation {
             count("deleted volumes that came back", 1);
             self.control.decide(|cluster| cluster.delete(&unwanted.name, true));
         }
+        self.create_a_volume_if_none()
+    }
+
+    /// The last one may have been lost with the metadata, or given up at a limit of C11.
+    pub(crate) fn create_a_volume_if_none(&mut self) -> Result<(), Violation> {
         while self.histories.is_empty() {
             self.create_volume(self.plan.volumes[0]);
             self.run_for(REPORTING)?;

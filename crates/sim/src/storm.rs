@@ -39,6 +39,7 @@ impl Simulation {
     /// Plays every round of the plan.
     pub fn play(&mut self) -> Result<(), Violation> {
         for _ in 0..self.plan.rounds {
+            self.create_a_volume_if_none()?;
             // No audit finds all damage, so only one disk ever has any.
             let damaged = self.machines.iter().find(|machine| machine.is_damaged).map(|machine| machine.id);
             let victim = damaged.unwrap_or_else(|| self.any_node());

@@ -101,6 +101,8 @@ impl Group {
     }
 
     pub(super) fn save(&mut self, urgent: bool) {
+        let members = &self.ledger.members;
+        self.peer_copies.retain(|id| members.all().any(|member| member == id));
         let state = State {
             term: self.term,
             suspect: self.suspect,
@@ -108,6 +110,7 @@ impl Group {
             base: self.log.base,
             checkpoint: self.checkpoint(),
             incomplete_after: self.incomplete_after,
+            peer_copies: self.peer_copies.clone(),
         };
         (self.saved_index, self.unsaved_bytes) = (state.checkpoint.index, 0);
         self.unsaved += u32::from(urgent);

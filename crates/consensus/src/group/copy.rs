@@ -3,7 +3,7 @@
 //! The host moves the blocks. They show only entries that are applied on the leader, and so final.
 //! A half-received copy therefore leaves the follower's old checkpoint valid, and it stays a voter.
 
-use parvol_types::{Index, ReplicaId, Term};
+use parvol_types::{EntryId, Index, ReplicaId, Term};
 
 use super::{Group, Role};
 use crate::{Checkpoint, Marks, Stage};
@@ -44,6 +44,11 @@ impl Group {
         {
             follower.copy.take_if(|through| *through <= self.log.accepted.stored.prefix());
         }
+    }
+
+    /// Whether it holds an entry with an undamaged payload, which a copy therefore need not find room for.
+    pub fn holds_sound(&self, id: EntryId) -> bool {
+        self.log.sound(id).is_some()
     }
 
     /// All blocks are installed, as ordered disk effects. If the checkpoint has an intent, its

@@ -44,10 +44,10 @@ impl Group {
             && !view.stored.contains(index);
         let Some(follower) = self.hear_leader(from) else { return };
         follower.take_notice(notice);
+        follower.owes_ack |= !wanted;
+        self.peer_copies.note(from, notice.stored_by_leader);
         if wanted {
             self.append(entry);
-        } else {
-            follower.owes_ack = true;
         }
     }
 
@@ -55,6 +55,7 @@ impl Group {
         let Some(follower) = self.hear_leader(from) else { return };
         follower.take_notice(notice);
         (follower.owes_ack, follower.owes_checkpoint) = (true, true);
+        self.peer_copies.note(from, notice.stored_by_leader);
     }
 
     /// Notes that `from` leads this term. A rival candidate of the same term has lost.

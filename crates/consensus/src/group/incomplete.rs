@@ -16,7 +16,7 @@ use parvol_types::{Index, ReplicaId};
 use super::leadership::{Leader, Progress};
 use super::{Group, Role};
 use crate::log::Log;
-use crate::{Checkpoint, Demand, Ledger, Links, Room, Stage};
+use crate::{Checkpoint, Demand, Links, Marks, Room, Stage};
 
 /// An incomplete replica keeps this many entries even without room, so that some trims can free it.
 const LEAST_KEPT_ENTRIES: u64 = 64;
@@ -24,53 +24,6 @@ const LEAST_KEPT_ENTRIES: u64 = 64;
 const MOST_KEPT_ENTRIES: u64 = 1 << 16;
 
 impl Leader {
-    /// A follower that holds every write may be the only other complete replica, and so may any
-    /// follower once another is incomplete. Nor may it lose the second copy of a write with its log.
-    pub(super) fn may_become_incomplete(&self, peer: &Progress, ledger: &Ledger, window: u64) -> bool {
-        let last = peer.stored.last();
-        // Whoever stored a write a whole window later had everything through `last`.
-        let is_log_needless = last <= peer.applied
-            || last.0 + window <= ledger.last_write.0
-            || self
-                .voters()
-                .any(|other| other.id != peer.id && other.counts() && other.stored.prefix() >= last);
-        is_log_needless
-            && !self.holds_second_copy(peer)
-            && peer.stored.prefix() < ledger.last_write
-            && self.voters().all(|other| other.incomplete_after.is_none())
-    }
-
-    /// Whether a follower has stored a committed entry that the other followers are known to lack. A
-    /// checkpoint without blocks would leave that entry to this replica alone, even if it is applied.
-    pub(super) fn holds_second_copy(&self, peer: &Progress) -> bool {
-        let others = self.voters().filter(|other| other.id != peer.id && other.counts());
-        let Some(elsewhere) = others.map(|other| &other.stored).max_by_key(|it| it.prefix()) else {
-            return false;
-        };
-        let kept = if peer.incomplete_after.is_some() { peer.base } else { Index(0) };
-        peer.stored.next_not_in(elsewhere, kept).is_some_and(|index| index <= self.committed.prefix())
-    }
-
-    /// The slot through which an incomplete follower may release its entries.
-    pub(super) fn stored_by_others(&self, peer: &Progress) -> Index {
-        let others = self.voters().filter(|other| peer.incomplete_after.is_some() && other.id != peer.id);
-        let stored = |other: &Progress| if other.counts() { other.stored.prefix() } else { Index(0) };
-        others.map(stored).min().unwrap_or_default().min(self.committed.prefix())
-    }
-
-    /// Whether an incomplete follower keeps entries, and nobody needs any of them.
-    fn keeps_needless_log(&self, peer: &Progress) -> bool {
-        peer.base < peer.stored.prefix() && peer.stored.prefix() <= self.stored_by_others(peer)
-    }
-
-    /// Whether entries wait while another incomplete voter keeps its log only for this incomplete one.
-    fn pins_another_log(&self, peer: &Progress) -> bool {
-        let is_ahead = |other: &Progress| other.stored.prefix() > peer.stored.prefix();
-        self.was_short
-            && peer.incomplete_after.is_some()
-            && self.voters().any(|other| other.incomplete_after.is_some() && is_ahead(other))
-    }
-
     /// Whether a majority that can hold the whole log needs this follower.
     fn depends_on(&self, id: ReplicaId, is_suspect: bool, log: &Log, links: &impl Links) -> bool {
         let can_finish = |other| self.progress(other).map_or(!is_suspect, |peer| peer.can_finish(log, links));
@@ -113,17 +66,28 @@ impl Group {
     /// [`cut_copy_short`](Self::cut_copy_short). `lacks_room` says that the follower has no room for them.
     pub fn must_cut_copy_short(&self, to: ReplicaId, lacks_room: bool, links: &impl Links) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
-        let may_cut = |peer: &Progress| {
-            peer.incomplete_after.is_some()
-                || lacks_room && leader.may_become_incomplete(peer, &self.ledger, self.settings.window)
-        };
         let Some(peer) = leader.progress(to) else { return false };
-        // It applies and releases nothing during a copy, and the next failure needs its headroom.
-        let would_free_room = leader.keeps_needless_log(peer)
-            || leader.pins_another_log(peer)
-            || self.keeps_needless_payloads(leader, peer);
-        let is_useful = lacks_room && would_free_room || may_cut(peer) && self.waits_for_copy(to, links);
-        is_useful && !leader.holds_second_copy(peer)
+        let is_awaited = || (lacks_room || peer.incomplete_after.is_some()) && self.waits_for_copy(to, links);
+        (is_awaited() || lacks_room && self.checkpoint_would_free_room(leader, peer))
+            && leader.may_skip_blocks(peer, &self.log, &self.ledger, &self.peer_copies)
+    }
+
+    /// Whether the rest of a copy, which is at most `bytes_left`, may use the follower's headroom. It may if
+    /// it adds no data, or if the group waits for it and it is likely to fit: a part would unblock nothing.
+    pub fn copy_may_use_headroom(&self, to: ReplicaId, bytes_left: u64, links: &mut impl Links) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let Some(peer) = leader.progress(to) else { return false };
+        let has_writes_through = |slot| peer.incomplete_after.is_none() && slot >= self.ledger.last_write;
+        let missed_only_trims = has_writes_through(peer.applied) && !self.keeps_resolved_intent(peer);
+        // The new blocks are then only those of the entries that it has yet to apply.
+        let holds_every_write = has_writes_through(peer.stored.prefix());
+        missed_only_trims
+            || self.waits_for_copy(to, links)
+                && (holds_every_write || links.room(to.node, Demand::Headroom(bytes_left)) == Room::Yes)
+    }
+
+    fn keeps_resolved_intent(&self, peer: &Progress) -> bool {
+        peer.intent.is_some_and(|slot| self.ledger.intent.is_none_or(|intent| intent.entry.index != slot))
     }
 
     /// The slot of the intent whose payload this replica keeps.
@@ -131,17 +95,23 @@ impl Group {
         self.ledger.intent.and_then(|intent| self.log.sound(intent.entry)).map(|entry| entry.id.index)
     }
 
-    /// Whether a follower keeps an intent that the other voters have resolved, or entries that it has not applied.
-    /// Only a later checkpoint frees that room, and the copy may be waiting for it.
-    fn keeps_needless_payloads(&self, leader: &Leader, peer: &Progress) -> bool {
-        let is_current =
-            |other: &Progress| other.counts() && other.stored.prefix() >= self.log.applied.prefix();
-        let is_resolved = |slot| self.ledger.intent.is_none_or(|intent| intent.entry.index != slot);
-        (peer.intent.is_some_and(is_resolved) || peer.stored.last() > peer.applied)
-            && (peer.incomplete_after.is_some()
-                || leader.may_become_incomplete(peer, &self.ledger, self.settings.window))
-            && (!leader.members.has_voter(peer.id)
-                || leader.voters().all(|other| other.id == peer.id || is_current(other)))
+    /// Whether a checkpoint would release something that a follower keeps, or that another keeps for it.
+    /// A follower applies and releases nothing during a copy, and the copy may be waiting for that room.
+    fn checkpoint_would_free_room(&self, leader: &Leader, peer: &Progress) -> bool {
+        let applied = self.log.applied.prefix();
+        let keeps_through = if peer.incomplete_after.is_some() { peer.base } else { peer.applied };
+        let keeps_payloads = self.keeps_resolved_intent(peer)
+            || peer.stored.next_not_in(&Marks::default(), keeps_through).is_some_and(|slot| slot <= applied);
+        let mut others = leader.voters().filter(|other| other.id != peer.id);
+        if peer.incomplete_after.is_some() {
+            let keeps_log_for_it = |other: &Progress| {
+                other.incomplete_after.is_some() && other.stored.prefix() > peer.stored.prefix()
+            };
+            return keeps_payloads || leader.was_short && others.any(keeps_log_for_it);
+        }
+        // Room alone is not worth a voter's blocks while another voter is behind.
+        let is_current = |other: &Progress| other.counts() && other.stored.prefix() >= applied;
+        keeps_payloads && (!leader.members.has_voter(peer.id) || others.all(is_current))
     }
 
     /// Like [`finish_copy`](Self::finish_copy), although blocks are missing, and so is any intent's payload.

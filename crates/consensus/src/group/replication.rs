@@ -12,10 +12,18 @@ impl Group {
     pub(super) fn replicate(&mut self, links: &mut impl Links) {
         let Role::Leader(leader) = &mut self.role else { return };
         let (log, term) = (&self.log, self.term);
+        let is_complete = self.incomplete_after.is_none();
         let mut unreadable = None;
         for at in 0..leader.followers.len() {
-            let stored_by_others = leader.stored_by_others(&leader.followers[at]);
-            let notice = || Notice { committed: leader.committed.clone(), base: log.base, stored_by_others };
+            let stored_by_others = leader.stored_by_others(&leader.followers[at], log, &self.peer_copies);
+            let stored_by_leader = is_complete.then(|| leader.stored_here(log));
+            let committed = &leader.committed;
+            let notice = || Notice {
+                committed: committed.clone(),
+                base: log.base,
+                stored_by_others,
+                stored_by_leader,
+            };
             let peer = &mut leader.followers[at];
             if !links.is_up(peer.id.node) {
                 peer.start_over();
@@ -41,7 +49,7 @@ impl Group {
                 peer.has_stayed_full(self.settings.patience) && peer.stored.prefix() < log.applied.prefix();
             let is_behind = peer.stored.prefix() < log.base;
             let needs_copy = is_behind || is_stuck || peer.incomplete_after.is_some() && leader.serving;
-            if needs_copy && !peer.copying && self.incomplete_after.is_none() {
+            if needs_copy && !peer.copying && is_complete {
                 // It applies and releases what it holds first, so that the copy does not store that twice.
                 self.effects.push(send(term, peer.id, Body::Settle(notice())));
                 (peer.copying, peer.reserved) = (true, if is_behind { Index(0) } else { peer.reserved });
@@ -92,6 +100,7 @@ impl Group {
                     committed: leader.committed.clone(),
                     base: self.log.base,
                     stored_by_others: Index(0),
+                    stored_by_leader: Some(leader.stored_here(&self.log)),
                 };
                 repeats.push(send(self.term, peer.id, Body::Append(entry.clone(), notice)));
             }

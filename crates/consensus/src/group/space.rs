@@ -68,12 +68,14 @@ impl Progress {
             .map(|index| (index, log.at(index).and_then(|entry| entry.action.demand())))
     }
 
-    /// The last entry that it lacks and has no room reserved for, and the room for all of those.
-    fn unreserved(&self, log: &Log, window: u64) -> (Index, u64) {
+    /// The last entry through a slot that it lacks and has no room reserved for, and the room for all of those.
+    fn unreserved(&self, log: &Log, through: Index, window: u64) -> (Index, u64) {
         let add = |(_, bytes), (index, demand): (Index, Option<Demand>)| {
             (index, bytes + demand.map_or(0, Demand::bytes))
         };
-        self.lacks(log, self.reserved, window).fold((self.reserved, 0), add)
+        self.lacks(log, self.reserved, window)
+            .take_while(|&(index, _)| index <= through)
+            .fold((self.reserved, 0), add)
     }
 
     /// Reserves room for what it lacks, in slot order, as far as its node allows.
@@ -81,7 +83,7 @@ impl Progress {
         let (node, mut reserved) = (self.id.node, self.reserved);
         // Until it has joined it can apply and release nothing, so a part would only take up room.
         if self.stage != Stage::Joined && reserved == Index(0) {
-            let bytes = self.unreserved(log, MAX_COUNTER).1;
+            let bytes = self.unreserved(log, Index(MAX_COUNTER), MAX_COUNTER).1;
             let room = if bytes == 0 { Room::Yes } else { links.room(node, Demand::Write(bytes)) };
             if room != Room::Yes {
                 return room;
@@ -104,14 +106,22 @@ impl Progress {
         room
     }
 
-    /// Reserves its node's headroom for all that it lacks, if there is `times` as much, or else for
-    /// none of it: a part would use up the headroom and unblock nothing.
-    fn reserve_headroom(&mut self, log: &Log, window: u64, times: u64, links: &mut impl Links) -> Room {
+    /// Reserves its node's headroom for all that it lacks through a slot, if there is `times` as much,
+    /// or else for none of it: a part would use up the headroom and unblock nothing.
+    fn reserve_headroom(
+        &mut self,
+        log: &Log,
+        through: Index,
+        window: u64,
+        times: u64,
+        links: &mut impl Links,
+    ) -> Room {
         // Short trims that wait to commit go without. They were admitted against headroom that others
         // have used since, the window bounds them, and a fence may be waiting behind them.
         let waiting = self.lacks(log, self.reserved.max(log.applied.prefix()), window);
+        let waiting = waiting.take_while(|&(index, _)| index <= through);
         let trims = waiting.filter_map(|(_, demand)| demand.filter(|it| matches!(it, Demand::Headroom(_))));
-        let (last, bytes) = self.unreserved(log, window);
+        let (last, bytes) = self.unreserved(log, through, window);
         let bytes = bytes - trims.map(Demand::bytes).sum::<u64>();
         let room =
             if bytes == 0 { Room::Yes } else { links.room(self.id.node, Demand::Headroom(times * bytes)) };
@@ -165,7 +175,8 @@ impl Group {
             return if must_wait { Err(Refusal::Busy) } else { Ok(()) };
         }
         if own == Room::No && leader.members.majority(|id| able.contains(&id)) {
-            self.transfer(able[0]);
+            // The first that is fit to lead is chosen.
+            able.into_iter().for_each(|to| self.transfer(to));
         }
         if let Role::Leader(leader) = &mut self.role {
             leader.was_short = true;
@@ -209,7 +220,7 @@ impl Group {
                 peer.full_timeouts = 0;
             }
             // Credit that comes too slowly would cost it a copy just as surely.
-            let is_starved = || peer.unreserved(log, window).1 > self.settings.retain_bytes / 4;
+            let is_starved = || peer.unreserved(log, leader.last, window).1 > self.settings.retain_bytes / 4;
             let is_full = room == Room::No || room == Room::Pending && is_starved();
             // Writes now wait, so no entry will tell it what it may apply and release.
             peer.asked &= !is_full || peer.is_full || peer.stage != Stage::Joined;
@@ -227,18 +238,21 @@ impl Group {
                 let lacks_applied = peer.stored.prefix() < log.applied.prefix();
                 let may_cut = lacks_applied
                     && self.incomplete_after.is_none()
-                    && leader.may_become_incomplete(peer, &self.ledger, self.settings.window);
-                let times = if may_cut { CATCH_UP_DIVISOR } else { 1 };
-                // Two others have stored a later write, so a new checkpoint may replace its log.
-                let needs_checkpoint = lacks_applied
-                    && peer.incomplete_after.is_some()
-                    && peer.stored.prefix() < self.ledger.last_write
-                    && !leader.holds_second_copy(peer);
+                    && leader.may_skip_blocks(peer, log, &self.ledger, &self.peer_copies);
                 let peer = &mut leader.followers[at];
                 // The group cannot go on without it, so there is no point in waiting to copy.
                 peer.full_timeouts = u8::MAX;
-                peer.is_full =
-                    needs_checkpoint || peer.reserve_headroom(log, window, times, links) == Room::No;
+                let room = match (may_cut, peer.incomplete_after) {
+                    (true, None) => peer.reserve_headroom(log, leader.last, window, CATCH_UP_DIVISOR, links),
+                    // It would have no use for the writes that it lacks.
+                    (true, Some(_)) if peer.stored.prefix() < self.ledger.last_write => Room::No,
+                    _ => peer.reserve_headroom(log, leader.last, window, 1, links),
+                };
+                peer.is_full = room == Room::No;
+                if peer.is_full && lacks_applied && !may_cut {
+                    // With every applied entry it can be elected, and drop the rest if nobody else has them.
+                    peer.reserve_headroom(log, log.applied.prefix(), window, 1, links);
+                }
             }
         }
     }

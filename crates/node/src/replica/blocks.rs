@@ -1,8 +1,29 @@
-//! A set of a chunk's 4 KiB blocks.
+//! A chunk's 4 KiB blocks, as copies and repair move them.
 
+use bytes::Bytes;
 use parvol_types::Range;
+use parvol_types::limits::SECTOR_BYTES;
 
 pub(super) const BLOCK_BYTES: u64 = 4096;
+
+/// The parts of a range that are not zeroes, given its bytes. Parts with less than a block between them
+/// are joined, since a store gives each part whole blocks.
+pub(super) fn nonzero_parts(range: Range, bytes: &[u8]) -> Vec<Range> {
+    let mut parts: Vec<Range> = Vec::new();
+    let sectors = (range.offset..).step_by(SECTOR_BYTES as usize).zip(bytes.chunks(SECTOR_BYTES as usize));
+    for (offset, _) in sectors.filter(|(_, sector)| **sector != [0; SECTOR_BYTES as usize]) {
+        match parts.last_mut() {
+            Some(last) if offset - last.end() < BLOCK_BYTES => last.len = offset + SECTOR_BYTES - last.offset,
+            _ => parts.push(Range::new(offset, SECTOR_BYTES)),
+        }
+    }
+    parts
+}
+
+/// The bytes of a part of a range, given those of the range.
+pub(super) fn slice_of(bytes: &Bytes, range: Range, part: Range) -> Bytes {
+    bytes.slice((part.offset - range.offset) as usize..(part.end() - range.offset) as usize)
+}
 
 /// One bit for each block, up to the last that was ever in the set.
 #[derive(Default)]

@@ -68,6 +68,9 @@ impl Replica {
             CopyMessage::Refused
         } else if self.has_room_for(host, piece) {
             CopyMessage::Got(0)
+        } else if host.store.extents(self.chunk, piece.range).resume.is_some() {
+            // The piece may be an overwrite, which shows once the store has read that part of its index.
+            CopyMessage::NoRoom(piece.range, 0)
         } else {
             CopyMessage::NoRoom(Range::default(), 0)
         };
@@ -108,7 +111,8 @@ impl Replica {
         let bytes = intent.len() as u64;
         let is_expected = self.expects(turn.host, from, id)
             && checkpoint.ledger.intent.map_or(0, |intent| intent.range.len) == bytes;
-        if is_expected && !turn.host.store.has_room(bytes) {
+        let is_held = checkpoint.ledger.intent.is_some_and(|intent| self.group.holds_sound(intent.entry));
+        if is_expected && !is_held && !turn.host.store.has_room(bytes) {
             return self.reply_to_copy(turn, from, id, CopyMessage::NoRoom(Range::default(), bytes));
         }
         let taken = is_expected && self.group.finish_copy(checkpoint);
@@ -152,7 +156,7 @@ impl Replica {
             blocks(&piece.written) <= blocks(&host.store.extents(self.chunk, piece.range).found);
         let data_bytes: u64 = piece.written.iter().map(|part| space_for_entry(part.len)).sum();
         let bytes = data_bytes + piece.range.gaps(&piece.written).map(space_for_trim).sum::<u64>();
-        host.space.has_room_for_copy(&host.store, bytes, is_overwrite, host.now)
+        host.space.has_room_for_copy(&host.store, bytes, is_overwrite || piece.may_use_headroom, host.now)
     }
 
     /// Each sector changes once, straight to the leader's value. Zeroing the whole range first would

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use parvol_consensus::Checkpoint;
 use parvol_types::limits::{
     COPY_WINDOW_BYTES, COPY_WINDOW_PIECES, EXTENT_BYTES, MIB, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES,
@@ -21,7 +21,7 @@ use parvol_wire::Payload;
 use rand::Rng;
 
 use super::Replica;
-use super::blocks::{BLOCK_BYTES, Blocks};
+use super::blocks::{BLOCK_BYTES, Blocks, nonzero_parts, slice_of};
 use crate::host::{CopyPace, Host, Purpose, Turn};
 use crate::peers::Lane;
 use crate::{CopyMessage, Piece, Talk};
@@ -29,7 +29,8 @@ use crate::{CopyMessage, Piece, Talk};
 /// A pass that gets nowhere for this long has failed.
 pub(super) const STALLED_AFTER: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-const FIRST_PROBE_AFTER: Duration = Duration::from_millis(20);
+/// A part of the follower's index that a refused piece made it read is still cached after this long.
+const FIRST_PROBE_AFTER: Duration = Duration::from_millis(10);
 const PROBE_AFTER: Duration = Duration::from_millis(250);
 /// How many extents and runs of blocks are searched for zeroes in one step.
 const TRIM_SEARCH_EXTENTS: usize = 256;
@@ -300,7 +301,7 @@ impl Replica {
         if let Some(pause) = pass.pause
             && pass.probe_at().is_some_and(|due| due <= turn.host.now)
         {
-            self.probe(turn, to, pass, pause);
+            self.probe(turn.host, pass, pause);
         }
         while self.next_piece_at(turn.host, pass).is_some_and(|due| due <= turn.host.now) {
             self.start_piece(turn, to, pass);
@@ -319,17 +320,18 @@ impl Replica {
     }
 
     /// Asks whether the next piece would fit, as it is now: it may have been trimmed meanwhile.
-    fn probe(&mut self, turn: &mut Turn, to: ReplicaId, pass: &mut Pass, pause: Pause) {
+    fn probe(&mut self, host: &mut Host, pass: &mut Pass, pause: Pause) {
         if pass.todo.bytes() == 0 {
             // Only the intent is left, and the end asks about that.
             pass.pause = None;
             return;
         }
-        let Some(piece) = self.describe(turn.host, &mut pass.todo, pass.piece_bytes) else {
-            return pass.wait_for_index(turn.host);
+        let Some(piece) = self.describe(host, &mut pass.todo, pass.piece_bytes) else {
+            return pass.wait_for_index(host);
         };
         (pass.pause, pass.pieces_in_flight) = (Some(Pause { probe_at: None, ..pause }), 1);
-        self.send(turn, to, Lane::Repair, Talk::Copy(pass.id, CopyMessage::Probe(piece)), &Payload::EMPTY);
+        let read = host.store.read(self.chunk, piece.range);
+        self.track(host, read, piece.range.len, Purpose::Probe { copy: pass.id, piece });
     }
 
     /// Sends the ranges of zeroes among the first blocks that have yet to be searched.
@@ -410,7 +412,12 @@ impl Replica {
             written.extend(walk.found);
             offset = walk.resume;
         }
-        Some(Piece { range, written, stamp: host.store.max_stamp(self.chunk, range) })
+        Some(Piece {
+            range,
+            written,
+            stamp: host.store.max_stamp(self.chunk, range),
+            may_use_headroom: false,
+        })
     }
 
     fn find_pass(&mut self, id: u64) -> Option<(ReplicaId, &mut Time, &mut Pass)> {
@@ -420,6 +427,24 @@ impl Replica {
         })
     }
 
+    /// Describes a piece by its bytes. The store may keep zeroes where the follower has nothing, or many
+    /// short extents in one block, and either would take room on the follower for no reason.
+    fn refine(&self, turn: &mut Turn, to: ReplicaId, piece: Piece, bytes: &[u8], bytes_left: u64) -> Piece {
+        let may_use_headroom = self.group.copy_may_use_headroom(to, bytes_left, &mut turn.links(self.chunk));
+        Piece { written: nonzero_parts(piece.range, bytes), may_use_headroom, ..piece }
+    }
+
+    pub(super) fn on_probe_read(&mut self, turn: &mut Turn, id: u64, piece: Piece, bytes: Option<Bytes>) {
+        let Some((to, _, pass)) = self.find_pass(id) else { return };
+        let bytes_left = pass.todo.bytes();
+        // Damage leaves the store's description, which asks for at least as much room.
+        let piece = match bytes {
+            Some(bytes) => self.refine(turn, to, piece, &bytes, bytes_left),
+            None => piece,
+        };
+        self.send(turn, to, Lane::Repair, Talk::Copy(id, CopyMessage::Probe(piece)), &Payload::EMPTY);
+    }
+
     /// A damaged piece is sent after it has been mended.
     pub(super) fn on_piece_read(&mut self, turn: &mut Turn, id: u64, piece: Piece, bytes: Option<Bytes>) {
         let Some((to, _, pass)) = self.find_pass(id) else { return };
@@ -427,21 +452,19 @@ impl Replica {
             pass.land(piece.written_bytes());
             return pass.todo.insert(piece.range);
         };
-        let part = |part: &Range| {
-            bytes.slice(
-                (part.offset - piece.range.offset) as usize..(part.end() - piece.range.offset) as usize,
-            )
-        };
-        let payload = match &piece.written[..] {
-            [only] => part(only),
-            parts => parts
-                .iter()
-                .map(part)
-                .fold(BytesMut::new(), |mut all, part| {
-                    all.extend_from_slice(&part);
-                    all
-                })
-                .freeze(),
+        let (bytes_left, counted_bytes) = (pass.todo.bytes() + pass.bytes_in_flight, piece.written_bytes());
+        let piece = self.refine(turn, to, piece, &bytes, bytes_left);
+        if let Some((_, _, pass)) = self.find_pass(id) {
+            pass.bytes_in_flight =
+                (pass.bytes_in_flight + piece.written_bytes()).saturating_sub(counted_bytes);
+        }
+        let payload = match piece.written[..] {
+            [only] => slice_of(&bytes, piece.range, only),
+            ref parts => {
+                let parts: Vec<Bytes> =
+                    parts.iter().map(|&part| slice_of(&bytes, piece.range, part)).collect();
+                parts.concat().into()
+            }
         };
         turn.host.counters.copy_bytes += payload.len() as u64;
         self.send(turn, to, Lane::Repair, Talk::Copy(id, CopyMessage::Piece(piece)), &Payload::new(payload));

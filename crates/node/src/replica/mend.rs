@@ -16,7 +16,7 @@ use parvol_wire::Payload;
 use rand::Rng;
 
 use super::Replica;
-use super::blocks::BLOCK_BYTES;
+use super::blocks::{nonzero_parts, slice_of};
 use crate::host::{Host, Purpose, Turn};
 use crate::peers::Lane;
 use crate::{MendMessage, Talk};
@@ -51,20 +51,6 @@ impl Mending {
         self.ranges.pop_front();
         (self.asked, self.attempts, self.due) = (None, 0, Time::default());
     }
-}
-
-/// The runs of blocks that are not all zeroes, where `bytes` are those of `range`. A store that cannot
-/// read a page of its index reports unwritten blocks as damaged too, and repair must not fill it with them.
-fn nonzero_parts(range: Range, bytes: &[u8]) -> Vec<Range> {
-    let mut parts: Vec<Range> = Vec::new();
-    let blocks = (range.offset..).step_by(BLOCK_BYTES as usize).zip(bytes.chunks(BLOCK_BYTES as usize));
-    for (offset, block) in blocks.filter(|(_, block)| block.iter().any(|&byte| byte != 0)) {
-        match parts.last_mut() {
-            Some(last) if last.end() == offset => last.len += block.len() as u64,
-            _ => parts.push(Range::new(offset, block.len() as u64)),
-        }
-    }
-    parts
 }
 
 impl Replica {
@@ -178,6 +164,8 @@ impl Replica {
         }
         let Some(mending) = self.mending.as_mut().filter(|mending| mending.asked == Some(id)) else { return };
         let range = mending.ranges[0];
+        // A store that cannot read a page of its index reports unwritten blocks as damaged too, and
+        // repair must not fill it with them.
         let parts = nonzero_parts(range, payload.bytes());
         match *message {
             MendMessage::Data(stamp)
@@ -188,9 +176,12 @@ impl Replica {
                 tracing::info!(chunk = %self.chunk, ?range, source = %from, "mended");
                 range.gaps(&parts).for_each(|gap| host.store.zero(self.chunk, gap, stamp));
                 for part in parts {
-                    let start = (part.offset - range.offset) as usize;
-                    let bytes = payload.bytes().slice(start..start + part.len as usize);
-                    host.store.install(self.chunk, part.offset, bytes, stamp);
+                    host.store.install(
+                        self.chunk,
+                        part.offset,
+                        slice_of(payload.bytes(), range, part),
+                        stamp,
+                    );
                 }
                 host.counters.damage_mended += 1;
                 self.mended_at = Some(host.now);

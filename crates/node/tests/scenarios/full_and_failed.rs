@@ -149,6 +149,32 @@ fn a_paused_copy_finishes_when_all_that_it_lacks_is_trimmed() {
 }
 
 #[test]
+fn a_new_leader_knows_what_the_dead_one_held_even_after_its_own_restart() {
+    let mut cluster = with_a_full_follower(1);
+    cluster.kill(0);
+    cluster.kill(1);
+    cluster.boot(1);
+    cluster.take_over();
+    cluster.read_back();
+}
+
+#[test]
+fn a_copy_takes_no_room_for_zeroes_that_were_written() {
+    let mut cluster = Cluster::with_capacities(1, [256, 256, 32]);
+    cluster.kill(2);
+    for mib in 0..60 {
+        answers(
+            &mut cluster,
+            Request::Write { offset: mib * MIB, data: vec![0; MIB as usize].into() },
+            "a write",
+        );
+    }
+    cluster.boot(2);
+    cluster.settle();
+    cluster.check();
+}
+
+#[test]
 fn a_full_follower_that_missed_only_trims_keeps_the_chunk_available() {
     let mut cluster = Cluster::with_capacities(2, [256, 256, 32]);
     cluster.write(pages(0..20));

@@ -2,9 +2,11 @@
 //!
 //! Every step is checked against the promises, so each `?` is an assertion.
 
+mod full;
+
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};
-use parvol_model::{Envelope, Job, Link, Packet, Setup, Sight, Step, Violation, World, sectors};
-use parvol_types::{EntryId, Epoch, Index, Range, Term};
+use parvol_model::{Envelope, Link, Packet, Setup, Sight, Step, Violation, World, sectors};
+use parvol_types::{EntryId, Index, Range, Term};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -24,18 +26,6 @@ fn world() -> Result<World, Violation> {
 
 fn carries(envelope: &Envelope, slot: u64) -> bool {
     envelope.slot() == Some(Index(slot))
-}
-
-fn crash_b_and_pause_the_copy_to_c(world: &mut World) -> Result<(), Violation> {
-    world.step(Step::Crash(B))?;
-    world.step(Step::Link(A, B, Link::Down))?;
-    world.step(Step::BreakCopies(A))?;
-    world.step(Step::Timeout(A))?;
-    let copy = world.run_if(|envelope| envelope.body().is_some())?;
-    world.step(Step::PauseCopies(A))?;
-    copy.into_iter().for_each(|envelope| world.post(envelope));
-    world.run_if(|envelope| envelope.to != B && !matches!(envelope.packet, Packet::Next(_, Some(_))))?;
-    Ok(())
 }
 
 fn serves(world: &World, at: usize) -> bool {
@@ -296,212 +286,5 @@ fn a_leader_that_has_applied_a_damaged_entry_still_counts_itself() -> Result<(),
     let write = world.write(B, Q)?;
     world.run_among(&[B, C])?;
     assert!(world.is_answered(write));
-    world.heal()
-}
-
-#[test]
-fn an_incomplete_leader_gives_way_when_no_suspect_can_be_cleared_without_a_copy() -> Result<(), Violation> {
-    let settings = Settings::new(Q.end(), Ordering::Parallel);
-    let capacities = [None, None, Some(1), None, None];
-    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
-    world.elect(A, 1, &[A, B, C])?;
-    world.step(Step::Backup(B))?;
-    for page in [P, Q] {
-        world.write(A, page)?;
-        world.drain()?;
-    }
-    // Without B, two trims need C, which becomes incomplete. B then goes back to before C's checkpoint.
-    world.step(Step::Link(A, B, Link::Down))?;
-    world.step(Step::Issue(Epoch::new(1), Job::Zero(P)))?;
-    world.step(Step::Submit(2, A))?;
-    world.run_among(&[A, C])?;
-    assert!(world.is_answered(2) && world.group(C).unwrap().is_incomplete());
-    world.step(Step::Issue(Epoch::new(1), Job::Zero(P)))?;
-    world.step(Step::Submit(3, A))?;
-    world.run_among(&[A, C])?;
-    world.step(Step::Restore(B))?;
-    // Entering a term makes that durable.
-    world.step(Step::Stand(C, Term(2)))?;
-    world.run_among(&[C])?;
-
-    for at in [A, B, C] {
-        world.step(Step::Crash(at))?;
-        world.step(Step::StartSuspect(at))?;
-    }
-    world.elect(C, 3, &[A, B, C])?;
-    assert_eq!(world.group(C).unwrap().leader(), Some(world.group(C).unwrap().id()));
-    world.step(Step::Timeout(C))?;
-    world.drain()?;
-    assert!(serves(&world, A));
-    world.heal()
-}
-
-#[test]
-fn an_incomplete_replica_is_sent_the_entries_around_a_write_that_was_applied_past_a_hole()
--> Result<(), Violation> {
-    let settings = Settings::new(Q.end(), Ordering::Parallel);
-    let capacities = [None, None, Some(9), None, None];
-    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
-    world.elect(A, 1, &[A, B, C])?;
-    // C misses slot 1, which A releases. B misses slot 2, so A applies slot 3 past a hole.
-    world.write(A, P)?;
-    world.run_among(&[A, B])?;
-    world.step(Step::Compact(A))?;
-    let in_hole = world.write(A, P)?;
-    let past_hole = world.write(A, Q)?;
-    world.run_if(|envelope| envelope.body().is_some() && envelope.to != C && !carries(envelope, 2))?;
-    assert!(world.is_answered(past_hole) && !world.is_answered(in_hole));
-
-    // B dies while the copy to C is paused. C has room for both slots.
-    crash_b_and_pause_the_copy_to_c(&mut world)?;
-    assert!(world.sights().contains(Sight::CutShort) && world.is_answered(in_hole));
-    world.heal()
-}
-
-#[test]
-fn a_copy_is_not_cut_short_at_the_cost_of_the_second_copy_of_a_write() -> Result<(), Violation> {
-    let settings = Settings::new(Q.end(), Ordering::Parallel);
-    let capacities = [None, None, Some(9), None, None];
-    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
-    world.elect(A, 1, &[A, B, C])?;
-    // Only B has slot 1 and only C has slot 2, besides A, which releases both.
-    let writes = [world.write(A, P)?, world.write(A, Q)?];
-    let is_lost = |envelope: &Envelope| carries(envelope, if envelope.to == C { 1 } else { 2 });
-    world.run_if(|envelope| envelope.body().is_some() && !is_lost(envelope))?;
-    assert!(writes.into_iter().all(|id| world.is_answered(id)));
-    world.write(A, P)?;
-    world.step(Step::Compact(A))?;
-    world.run_among(&[A])?;
-
-    // The third write now waits for C.
-    crash_b_and_pause_the_copy_to_c(&mut world)?;
-    assert!(!world.sights().contains(Sight::CutShort));
-    world.heal()
-}
-
-#[test]
-fn short_trims_that_have_their_slots_commit_although_the_headroom_is_gone() -> Result<(), Violation> {
-    let settings = Settings::new(Q.end(), Ordering::Parallel);
-    let capacities = [None, None, Some(1), None, None];
-    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
-    world.elect(A, 1, &[A, B, C])?;
-    for page in [P, Q] {
-        world.write(A, page)?;
-        world.drain()?;
-    }
-    // Together the trims ask for more than C has. B never stores them, and then C is needed.
-    let trims = 2..14;
-    for id in trims.clone() {
-        world.step(Step::Issue(Epoch::new(1), Job::Zero(P)))?;
-        world.step(Step::Submit(id, A))?;
-    }
-    world.run_among(&[A])?;
-    world.step(Step::Link(A, B, Link::Down))?;
-    world.run_among(&[A, C])?;
-    assert!(trims.clone().all(|id| world.is_answered(id)));
-    world.heal()
-}
-
-#[test]
-fn a_replica_that_took_a_checkpoint_does_not_describe_the_slots_that_it_missed() -> Result<(), Violation> {
-    let settings = Settings { retain_entries: 0, ..Settings::new(Q.end(), Ordering::Parallel) };
-    let capacities = [None, None, Some(1), None, None];
-    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
-    // Term 1. B alone logs a write to P in slot 2, and an image of its disk is taken.
-    world.elect(B, 1, &[A, B, C])?;
-    world.write(B, P)?;
-    world.drain()?;
-    world.write(B, P)?;
-    world.run_among(&[B])?;
-    world.step(Step::Backup(B))?;
-
-    // Term 2 fills slot 2 with a write to Q. C votes, but does not join.
-    world.step(Step::Stand(A, Term(2)))?;
-    let offers = world.run_if(|it| it.to != B && !matches!(it.body(), Some(Body::Offer(_))))?;
-    let is_offer = |it: &Envelope| matches!(it.body(), Some(Body::Offer(_)));
-    offers.into_iter().filter(is_offer).for_each(|envelope| world.post(envelope));
-    world.run_among(&[A, B])?;
-    let write = world.write(A, Q)?;
-    world.run_among(&[A, B])?;
-    assert!(world.is_answered(write));
-
-    // In term 3 A forgets both earlier terms.
-    world.step(Step::Crash(A))?;
-    world.step(Step::Start(A))?;
-    world.elect(A, 3, &[A, B])?;
-    world.write(A, Q)?;
-    world.run_among(&[A, B])?;
-    world.step(Step::Compact(A))?;
-    world.run_among(&[A, B])?;
-
-    // B fails, so term 4 needs C, which becomes incomplete. B returns with the image.
-    world.step(Step::Restore(B))?;
-    world.step(Step::Withdraw(A))?;
-    world.step(Step::Link(A, B, Link::Down))?;
-    world.elect(A, 4, &[A, C])?;
-    assert!(serves(&world, A) && world.group(C).unwrap().is_incomplete());
-    world.step(Step::StartSuspect(B))?;
-    world.step(Step::Link(A, B, Link::Up))?;
-    world.elect(C, 5, &[A, B, C])?;
-    assert_eq!(world.blocks(B), world.blocks(A));
-    world.heal()
-}
-
-/// A has slots 1 and 2, B only slot 2, and C has applied slot 1. Then B fails, and C has no room for its copy.
-#[test]
-fn a_copy_is_not_cut_short_at_the_cost_of_the_second_copy_of_an_applied_write() -> Result<(), Violation> {
-    let settings = Settings::new(Q.end(), Ordering::Parallel);
-    let capacities = [None, None, Some(9), None, None];
-    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
-    world.elect(A, 1, &[A, B, C])?;
-    let first = world.write(A, P)?;
-    world.run_among(&[A, C])?;
-    let second = world.write(A, Q)?;
-    world.run_among(&[A, B])?;
-    assert!(world.is_answered(first) && world.is_answered(second));
-    world.write(A, Q)?;
-    world.step(Step::Compact(A))?;
-    world.run_among(&[A])?;
-    crash_b_and_pause_the_copy_to_c(&mut world)?;
-    assert_eq!((world.blocks(B)[0], world.blocks(C)[0]), (0, 1));
-    assert!(!world.sights().contains(Sight::CutShort));
-    world.heal()
-}
-
-#[test]
-fn an_incomplete_replica_keeps_the_second_copy_of_a_write() -> Result<(), Violation> {
-    let settings = Settings::new(Q.end(), Ordering::Parallel);
-    let capacities = [None, None, Some(9), None, None];
-    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
-    let pause_copy_to_c = |world: &mut World| {
-        world.step(Step::Link(A, B, Link::Down))?;
-        world.step(Step::BreakCopies(A))?;
-        world.step(Step::Timeout(A))?;
-        let copy = world.run_if(|envelope| envelope.body().is_some() && envelope.to != B)?;
-        world.step(Step::PauseCopies(A))?;
-        copy.into_iter().for_each(|envelope| world.post(envelope));
-        world.run_if(|it| it.to != B && !matches!(it.packet, Packet::Next(_, Some(_))) && !carries(it, 2))
-    };
-    world.elect(A, 1, &[A, B, C])?;
-    world.write(A, P)?;
-    world.run_among(&[A, B])?;
-    world.step(Step::Compact(A))?;
-    // Slots 2 and 3 are in flight when B is cut off. C becomes incomplete, and stores slot 3.
-    let writes = [world.write(A, P)?, world.write(A, Q)?];
-    world.run_among(&[A])?;
-    pause_copy_to_c(&mut world)?;
-    assert!(world.group(C).unwrap().is_incomplete() && world.is_answered(writes[1]));
-
-    // B returns for long enough to store slot 2, and A releases both.
-    world.step(Step::Link(A, B, Link::Up))?;
-    world.run_if(|it| it.to != C && it.body().is_some() && !carries(it, 3))?;
-    assert!(world.is_answered(writes[0]));
-    world.write(A, P)?;
-    world.step(Step::Compact(A))?;
-    world.run_among(&[A])?;
-    pause_copy_to_c(&mut world)?;
-    let second_copy = EntryId { index: Index(3), term: Term(1) };
-    assert!(!world.group(B).unwrap().has_stored(second_copy));
-    assert!(world.group(C).unwrap().checkpoint().index < second_copy.index);
     world.heal()
 }
