@@ -5,8 +5,8 @@ use parvol_types::control::Target;
 use parvol_types::limits::REPLICAS;
 
 use super::Group;
-use super::leadership::Leader;
-use crate::{Action, Links, Members};
+use super::leadership::{Leader, Progress};
+use crate::{Action, Links, Members, Stage};
 
 enum Step {
     Change(Members),
@@ -62,11 +62,9 @@ impl Group {
 
     fn next_step(&self, leader: &Leader, links: &impl Links) -> Option<Step> {
         let members = &leader.members;
+        let is_close = |peer: &Progress| peer.stored.reaches(leader.last, self.settings.window / 4);
         let is_ready = |id: ReplicaId| {
-            leader.progress(id).is_some_and(|peer| {
-                peer.is_in_sync(links, self.log.base)
-                    && peer.stored.reaches(leader.last, self.settings.window / 4)
-            })
+            leader.progress(id).is_some_and(|peer| peer.is_in_sync(links, self.log.base) && is_close(peer))
         };
         let hand_over = || members.voters.iter().copied().find(|&id| is_ready(id)).map(Step::HandOver);
         if !members.has_voter(self.me) {
@@ -113,6 +111,16 @@ impl Group {
             return hand_over();
         }
         next.voters.retain(|&id| id != removed);
-        next.voters.iter().any(|&id| is_ready(id)).then_some(Step::Change(next))
+        // A second complete replica must stay. A suspect will do, and may be waiting for this removal.
+        let is_complete = |peer: &Progress| {
+            peer.stage == Stage::Joined
+                && peer.is_within_log(self.log.base, links)
+                && !peer.is_short_of_room()
+                && is_close(peer)
+        };
+        next.voters
+            .iter()
+            .any(|&id| leader.progress(id).is_some_and(is_complete))
+            .then_some(Step::Change(next))
     }
 }
