@@ -74,6 +74,7 @@ No run showed wrong data. The other findings were against the tests:
 - *Elections met no holes.* In 363 random faults, 1 of 1,323 elections did, and none of 2,340 when a leader of 130 loaded
   chunks failed. On a healthy network entries arrive in order. Now one follower's connection for pages and the other's for
   appends are cut just before the fault. Every write is still acknowledged, and every election must fill a hole.
+  Spare connections later let appends get round that, so the scenario `holes` now [withholds a large write too](changed-tests.md#changed-with-the-repairs-to-old-disk-copies-and-to-confirmation).
 - *A deposed leader stepped down before it could serve a stale read*, so a timeout was hiding the safeguard under test.
 - *Random full disks were seldom full* (2 of 11), since the store had grown already. Now all are.
 - *Three false alarms*, in the first rounds with `--io-timeout`. Zeroes do not name their trim, so the checker has to guess

@@ -73,6 +73,8 @@ pub enum Share {
     Percent(u8),
     /// All of one connection.
     Connection(Ports),
+    /// The first packet of each new connection, so that none can be opened.
+    NewConnections,
     /// All of half the connections, chosen by a hash with this seed, as when one of two paths fails.
     Path(u32),
     /// None is dropped, but one in a hundred has a byte changed behind the back of TCP's checksum.
@@ -145,6 +147,7 @@ impl Network {
                 Share::All => writeln!(rules, "drop"),
                 Share::Percent(percent) => writeln!(rules, "numgen random mod 100 < {percent} drop"),
                 Share::Connection((from, to)) => writeln!(rules, "tcp sport {from} tcp dport {to} drop"),
+                Share::NewConnections => writeln!(rules, "tcp flags & (syn | ack) == syn drop"),
                 Share::Path(seed) => {
                     writeln!(rules, "jhash tcp sport . tcp dport mod 2 seed {seed} == 0 drop")
                 }

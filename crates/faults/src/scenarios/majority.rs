@@ -18,14 +18,14 @@ use crate::rig::{CRUISE, Rig, Shape, VOLUME};
 pub fn holes() -> Result<Tally> {
     Rig::run(&Plan::default(), Shape { chunks: 24, ..Shape::default() }, |rig| {
         let holes = survey_node_1(rig)?;
-        let first_cure = holes.interleave(rig)?;
-        let (second_cure, stranded) = holes.strand(rig)?;
+        let cures = holes.interleave_for_good(rig)?;
+        let (last_cure, stranded) = holes.strand(rig)?;
         rig.cluster.kill(&[1])?;
         stranded.into_iter().try_for_each(|writes| writes.served().map(drop))?;
         rig.load.sweep()?;
         let met = || Ok(admin::total("holes_filled", &[1])? > 0 && admin::total("holes_skipped", &[1])? > 0);
         wait_for("the elections are known to have filled holes and skipped others", met)?;
-        first_cure(rig).and(second_cure(rig))?;
+        cures.into_iter().chain([last_cure]).try_for_each(|cure| cure(rig))?;
         rig.cluster.start_node(1)
     })
 }
