@@ -79,6 +79,8 @@ pub struct Volume {
     next_to_time_out: RequestId,
     /// Whether a request has been abandoned since a write last stalled.
     has_abandoned: bool,
+    /// Whether a stalled write has been refused since `take_stall` was last called.
+    has_stalled: bool,
     /// The jobs that have not timed out, and those that have.
     awaited: Load,
     overdue: Load,
@@ -106,6 +108,7 @@ impl Volume {
             next_to_detach: RequestId(0),
             next_to_time_out: RequestId(0),
             has_abandoned: false,
+            has_stalled: false,
             awaited: Load::default(),
             overdue: Load::default(),
             completions: VecDeque::new(),
@@ -208,6 +211,12 @@ impl Volume {
         }
     }
 
+    /// Whether a stalled write has been refused again since the last call. Requests whose callers may have
+    /// gone should then be [abandoned](Self::abandon).
+    pub fn take_stall(&mut self) -> bool {
+        std::mem::take(&mut self.has_stalled)
+    }
+
     /// The next request that has ended.
     pub fn poll(&mut self) -> Option<Completion> {
         self.completions.pop_front()
@@ -229,6 +238,7 @@ impl Volume {
             self.answered(now, answered);
         }
         while let Some((id, call)) = self.sessions.router.poll_stalled() {
+            self.has_stalled = true;
             self.cancel_if_unneeded(id, call);
             self.drop_abandoned_writes();
         }

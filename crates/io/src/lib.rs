@@ -13,4 +13,4 @@ pub mod virt;
 pub use buffer::{ALIGN_BYTES, Buffer};
 pub use disk::{Completion, Disk, DiskOp, WITNESS_WORDS, Witness};
 pub use linux::{DirectDisk, MappedWitness, OpenError, Polling, Reactor, Sockets, Waker, now};
-pub use net::{Conn, Net, NetEvent};
+pub use net::{Conn, Net, NetEvent, Remote};

@@ -15,7 +15,7 @@ pub struct Conn(pub u64);
 pub enum NetEvent {
     /// Someone connected to a listener of this process.
     Accepted(Conn),
-    /// The inbox has grown.
+    /// The inbox has grown, or [will grow no more](Remote::Finished).
     Received(Conn),
     /// Everything queued has left, after a flush that left some behind.
     Drained(Conn),
@@ -30,6 +30,19 @@ impl NetEvent {
         let (Self::Accepted(conn) | Self::Received(conn) | Self::Drained(conn) | Self::Closed(conn)) = self;
         conn
     }
+}
+
+/// The state of a connection's other end. The middle two need [`Net::allow_half_close`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Remote {
+    /// It may send more.
+    Open,
+    /// It will send no more, but may still receive.
+    HalfClosed,
+    /// The same, and all that it sent has reached the inbox.
+    Finished,
+    /// It has closed or failed.
+    Gone,
 }
 
 /// A process's connections. Encryption belongs below this seam.
@@ -72,8 +85,12 @@ pub trait Net {
     /// It holds until the next call.
     fn expect(&mut self, conn: Conn, bytes: usize);
 
-    /// Whether the other end is known to have closed. `Closed` does not come while the inbox is full.
-    fn has_hung_up(&self, conn: Conn) -> bool;
+    /// What the other end is known to have done. `Closed` does not come while the inbox is full.
+    fn remote(&self, conn: Conn) -> Remote;
+
+    /// From now on, a connection that the other end shuts down for sending stays open for replies, and
+    /// its owner must close it. Over TCP a full close looks the same, until something is sent.
+    fn allow_half_close(&mut self, conn: Conn);
 
     /// Sends what the socket takes at once, then closes. No event follows.
     fn close(&mut self, conn: Conn);

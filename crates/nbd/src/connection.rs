@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use parvol_client::{Failure, Reply, Request, RequestId, Volume};
-use parvol_io::{Conn, Net};
+use parvol_io::{Conn, Net, Remote};
 use parvol_types::access::Standing;
 use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NBD_OPTION_BYTES, NBD_REPLY_BYTES, NBD_REQUESTS};
 use parvol_types::{Range, Time};
@@ -31,9 +31,28 @@ pub(crate) struct Service {
     pub volume: Volume,
     /// Whom each of the volume's requests is for.
     pub callers: BTreeMap<RequestId, (Conn, Command)>,
+    /// The connections that were half-closed and then had to wait, each with the span of all
+    /// that the others have asked for since.
+    pub half_closed: BTreeMap<Conn, Option<Range>>,
     pub shutting_down: bool,
     /// Whether a client that is in its handshake is to be turned away.
     pub is_full: bool,
+}
+
+impl Service {
+    /// Whether a change from this connection comes too late. Its client may have given up on it and gone on
+    /// over another connection, and must not then find it applied on top of what it did there (C3, C5).
+    fn is_overtaken(&self, conn: Conn, range: Range) -> bool {
+        self.half_closed.get(&conn).is_some_and(|span| span.is_some_and(|span| span.overlaps(range)))
+    }
+
+    fn note_request(&mut self, conn: Conn, range: Range) {
+        for (_, span) in self.half_closed.iter_mut().filter(|(other, _)| **other != conn) {
+            let old = span.unwrap_or(range);
+            let start = old.offset.min(range.offset);
+            *span = Some(Range::new(start, old.end().max(range.end()) - start));
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +109,9 @@ impl Connection {
         loop {
             match self.take(now, net, service) {
                 Ok(None) => taken += 1,
+                Ok(Some(Pause::Input)) if net.remote(self.conn) == Remote::Finished => {
+                    self.phase = Phase::Closing
+                }
                 Ok(Some(pause)) => return (taken, pause),
                 Err(violation) => {
                     warn!("closing an NBD client's connection: {violation}");
@@ -184,6 +206,7 @@ impl Connection {
             Next::Close => Phase::Closing,
             Next::Transmission => {
                 self.handshake_by = None;
+                net.allow_half_close(self.conn);
                 Phase::Commands
             }
         };
@@ -240,6 +263,9 @@ impl Connection {
                     failure.map_or(Ok(Reply::Done), |failure| Err(failure.into())),
                 );
             }
+            Some(Verb::Write | Verb::Trim | Verb::WriteZeroes) if service.is_overtaken(self.conn, range) => {
+                return self.reply(net, &command, Err(Error::Overtaken));
+            }
             Some(Verb::Read) => Request::Read(range),
             Some(Verb::Write) => {
                 // Shows an operator how a database's pages are cut up on their way here.
@@ -255,6 +281,7 @@ impl Connection {
                 self.requests += 1;
                 self.owed_bytes += reply_bytes(&command);
                 service.callers.insert(id, (self.conn, command));
+                service.note_request(self.conn, range);
             }
             Err(failure) => self.reply(net, &command, Err(failure.into())),
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use parvol_client::{Completion, Volume};
-use parvol_io::{Conn, Net, NetEvent};
+use parvol_io::{Conn, Net, NetEvent, Remote};
 use parvol_types::Time;
 use parvol_types::limits::{NBD_CONNECTIONS, NBD_STRANGERS};
 use tracing::warn;
@@ -29,6 +29,7 @@ impl Gateway {
             name: name.into(),
             volume,
             callers: BTreeMap::new(),
+            half_closed: BTreeMap::new(),
             shutting_down: false,
             is_full: false,
         };
@@ -67,6 +68,7 @@ impl Gateway {
         }
         self.close_dawdlers(now, net);
         self.serve_waiting(now, net);
+        self.close_half_closed_if_in_the_way(net);
         loop {
             self.service.volume.advance(now, net);
             self.send_replies(net);
@@ -87,6 +89,9 @@ impl Gateway {
     fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
         match event {
             NetEvent::Accepted(conn) => {
+                if self.users() >= NBD_CONNECTIONS {
+                    self.close_half_closed(net);
+                }
                 // An honest client's handshake takes a moment, so the oldest is the least likely one.
                 let strangers = self.connections.len() - self.users();
                 let oldest = self.connections.iter().find(|(_, it)| it.handshake_by.is_some());
@@ -122,10 +127,14 @@ impl Gateway {
             let connection = self.connections.get_mut(&conn).expect("it was just seen");
             let (taken, pause) = connection.serve(now, net, &mut self.service);
             any |= taken > 0;
+            let remote = net.remote(conn);
+            if pause == Pause::Room && remote != Remote::Open {
+                self.service.half_closed.entry(conn).or_default();
+            }
             match pause {
                 Pause::Input => {}
                 // Its own stalled writes may be what leaves no room to read as far as the close.
-                Pause::Room if net.has_hung_up(conn) => self.close(net, conn),
+                Pause::Room if remote == Remote::Gone => self.close(net, conn),
                 Pause::Room if taken > 0 => self.waiting.push_back(conn),
                 Pause::Room => {
                     self.waiting.insert(kept, conn);
@@ -142,6 +151,24 @@ impl Gateway {
             let (conn, command) = self.service.callers.remove(&id).expect("only clients make requests");
             let connection = self.connections.get_mut(&conn).expect("a close abandons its requests");
             connection.complete(net, &command, result);
+        }
+    }
+
+    /// A client that has half-closed its connection may await its replies or may be dead, and over TCP the two look alike. So it is
+    /// served to the end, unless its requests may be what holds others up: a stalled write (C11), or the
+    /// gateway's last room.
+    fn close_half_closed_if_in_the_way(&mut self, net: &mut impl Net) {
+        let Service { volume, half_closed, .. } = &mut self.service;
+        let is_crowded =
+            !volume.has_room(0) && self.waiting.iter().any(|conn| !half_closed.contains_key(conn));
+        if volume.take_stall() || is_crowded {
+            self.close_half_closed(net);
+        }
+    }
+
+    fn close_half_closed(&mut self, net: &mut impl Net) {
+        while let Some((conn, _)) = self.service.half_closed.pop_first() {
+            self.close(net, conn);
         }
     }
 
@@ -163,6 +190,7 @@ impl Gateway {
             callers.iter().filter(|(_, caller)| caller.0 == conn).for_each(|(&id, _)| volume.abandon(id));
             callers.retain(|_, caller| caller.0 != conn);
         }
+        self.service.half_closed.remove(&conn);
         net.close(conn);
     }
 }

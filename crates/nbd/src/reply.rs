@@ -33,6 +33,8 @@ pub(crate) enum Error {
     Unknown,
     #[error("the gateway is shutting down")]
     ShuttingDown,
+    #[error("this connection was shut down, and another has since used these blocks")]
+    Overtaken,
 }
 
 impl Error {
@@ -47,7 +49,7 @@ impl Error {
             Self::Volume(Failure::BeyondEnd | Failure::Malformed) | Self::Unknown => EINVAL,
             Self::Volume(Failure::Fenced { certain: true }) => EPERM,
             Self::Volume(_) => EIO,
-            Self::ShuttingDown => ESHUTDOWN,
+            Self::ShuttingDown | Self::Overtaken => ESHUTDOWN,
         }
     }
 }

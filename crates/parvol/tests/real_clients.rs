@@ -31,6 +31,12 @@ fn fio_reads_back_what_it_wrote() {
 }
 
 #[test]
+fn a_client_that_half_closes_its_socket_gets_every_reply() {
+    let (_cluster, disk) = three_chunks();
+    succeed(script("half_close.py").arg(&disk.socket));
+}
+
+#[test]
 fn nbdinfo_sees_every_feature_and_a_blank_volume_of_two_terabytes() {
     let cluster = Cluster::start("");
     cluster.run("volume create disk --size 2000G");

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use parvol_io::{Conn, Net, NetEvent, Reactor};
+use parvol_io::{Conn, Net, NetEvent, Reactor, Remote};
 use parvol_types::access::Standing;
 use parvol_types::limits::{HANDSHAKES_PER_TURN, SEAL_BYTES, SOCKET_TURN_BYTES};
 use parvol_types::{NodeId, Time};
@@ -125,6 +125,7 @@ impl<N: Net> Shielded<'_, N> {
     /// Decrypts what there is room for, and admits a stranger that has now said enough.
     fn open(&mut self, conn: Conn) -> Option<NetEvent> {
         let shield = &mut *self.shield;
+        let is_finished = self.net.remote(conn) == Remote::Finished;
         let (session, sealed) = (shield.sessions.get_mut(&conn)?, self.net.inbox(conn)?);
         let was_stranger = session.standing == Standing::Stranger;
         let opened = session.open(sealed).and_then(|grown| {
@@ -134,6 +135,7 @@ impl<N: Net> Shielded<'_, N> {
             }
             Ok(grown && session.standing != Standing::Stranger && !session.inbox.is_empty())
         });
+        session.has_opened_all = is_finished && sealed.is_empty();
         if sealed.is_empty() {
             shield.unopened.remove(&conn);
         } else {
@@ -144,7 +146,7 @@ impl<N: Net> Shielded<'_, N> {
         }
         shield.holding.insert(conn);
         match opened {
-            Ok(grown) => grown.then_some(NetEvent::Received(conn)),
+            Ok(grown) => (grown || session.has_opened_all).then_some(NetEvent::Received(conn)),
             Err(refused) => Some(self.refuse(conn, &refused)),
         }
     }
@@ -248,8 +250,17 @@ impl<N: Net> Net for Shielded<'_, N> {
         self.net.unsent_bytes(conn) + self.shield.sessions.get(&conn).map_or(0, |it| it.unsealed_bytes())
     }
 
-    fn has_hung_up(&self, conn: Conn) -> bool {
-        self.net.has_hung_up(conn)
+    fn remote(&self, conn: Conn) -> Remote {
+        match self.net.remote(conn) {
+            Remote::Finished if self.shield.sessions.get(&conn).is_some_and(|it| !it.has_opened_all) => {
+                Remote::HalfClosed
+            }
+            remote => remote,
+        }
+    }
+
+    fn allow_half_close(&mut self, conn: Conn) {
+        self.net.allow_half_close(conn);
     }
 
     fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut> {

@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use super::inbox::{Blocks, Received};
 use super::outbox::Outbox;
 use super::ration::{self, Ration};
-use crate::{Conn, NetEvent};
+use crate::{Conn, NetEvent, Remote};
 
 pub const READABLE: EventFlags = EventFlags::IN.union(EventFlags::RDHUP).union(EventFlags::ET);
 
@@ -29,6 +29,9 @@ pub struct Connection {
     pub active: bool,
     /// The peer has finished or failed, so read on until the socket says which.
     pub hung_up: bool,
+    /// The end of its input does not close it. This is withdrawn once the peer is known to be gone.
+    pub may_half_close: bool,
+    pub has_received_all: bool,
     /// A send failed. What has arrived is still delivered.
     pub broken: bool,
     /// Waiting for room in the socket.
@@ -63,6 +66,15 @@ impl Connection {
         }
     }
 
+    pub fn remote(&self) -> Remote {
+        match self.hung_up {
+            false => Remote::Open,
+            true if self.broken || !self.may_half_close => Remote::Gone,
+            true if self.has_received_all => Remote::Finished,
+            true => Remote::HalfClosed,
+        }
+    }
+
     pub fn can_receive(&self) -> bool {
         self.readable && self.room() > 0
     }
@@ -84,6 +96,11 @@ impl Connection {
                 self.brings_bulk = ration::is_bulk(bytes) || self.brings_bulk && more;
                 self.readable = more || self.hung_up;
                 Some(NetEvent::Received(Conn(self.id)))
+            }
+            Ok(_) if self.may_half_close && !self.broken => {
+                (self.readable, self.hung_up) = (false, true);
+                (!std::mem::replace(&mut self.has_received_all, true))
+                    .then_some(NetEvent::Received(Conn(self.id)))
             }
             Err(Errno::AGAIN) if !self.broken => {
                 self.readable = false;

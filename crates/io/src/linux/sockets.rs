@@ -21,7 +21,7 @@ use super::listener::Listener;
 use super::outbox::Outbox;
 use super::ration::{self, Ration};
 use super::tcp::{self, Delivery};
-use crate::{Conn, Net, NetEvent};
+use crate::{Conn, Net, NetEvent, Remote};
 
 /// A `Conn` is a serial number above the slot in the table. Serial 0 names what is not a connection.
 const SLOT_BITS: u32 = 20;
@@ -137,6 +137,7 @@ impl Sockets {
             }
             let Some(it) = self.table.get_mut(conn) else { continue };
             it.hung_up |= flags.intersects(HUNG_UP);
+            it.may_half_close &= !flags.intersects(EventFlags::HUP | EventFlags::ERR);
             if it.hung_up || flags.contains(EventFlags::IN) {
                 it.mark_readable(&mut self.active);
             }
@@ -290,8 +291,14 @@ impl Net for Sockets {
         self.table.get(conn).map_or(0, |it| it.outbox.len())
     }
 
-    fn has_hung_up(&self, conn: Conn) -> bool {
-        self.table.get(conn).is_none_or(|it| it.hung_up)
+    fn remote(&self, conn: Conn) -> Remote {
+        self.table.get(conn).map_or(Remote::Gone, Connection::remote)
+    }
+
+    fn allow_half_close(&mut self, conn: Conn) {
+        if let Some(it) = self.table.get_mut(conn) {
+            it.may_half_close = true;
+        }
     }
 
     fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut> {

@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use rand::seq::IndexedRandom;
 
 use super::network::{End, Network, Pid};
-use crate::{Conn, Net, NetEvent};
+use crate::{Conn, Net, NetEvent, Remote};
 
 /// One machine. A cut is silent: nothing is closed, and the bytes go on when it is mended.
 #[derive(Clone)]
@@ -115,6 +115,13 @@ impl VirtNet {
         self.network.borrow().processes.get(&self.pid).is_some_and(|process| !process.events.is_empty())
     }
 
+    /// Shuts a connection down for sending. Its socket must have room for all that is queued.
+    pub fn half_close(&mut self, conn: Conn) {
+        if self.with(conn, |_| ()).is_some() {
+            self.network.borrow_mut().half_close(conn);
+        }
+    }
+
     /// Acts on a connection of this process that is still open.
     fn with<T>(&self, conn: Conn, act: impl FnOnce(&mut End) -> T) -> Option<T> {
         let network = &mut *self.network.borrow_mut();
@@ -159,8 +166,12 @@ impl Net for VirtNet {
         self.with(conn, |end| end.queued.len()).unwrap_or(0)
     }
 
-    fn has_hung_up(&self, conn: Conn) -> bool {
-        self.with(conn, |end| end.has_lost_peer()).unwrap_or(true)
+    fn remote(&self, conn: Conn) -> Remote {
+        self.with(conn, |end| end.remote()).unwrap_or(Remote::Gone)
+    }
+
+    fn allow_half_close(&mut self, conn: Conn) {
+        self.with(conn, |end| end.may_half_close = true);
     }
 
     fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut> {

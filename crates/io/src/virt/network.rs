@@ -14,7 +14,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Clock, Latency};
-use crate::{Conn, NetEvent};
+use crate::{Conn, NetEvent, Remote};
 
 /// How the network behaves.
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +46,8 @@ pub(super) struct Process {
 enum Packet {
     Open(u16),
     Data(Bytes),
+    /// The sender will send no more, and still receives.
+    HalfClose,
     Close,
 }
 
@@ -76,6 +78,9 @@ pub(super) struct End {
     /// How long the front of the inbox was when the owner borrowed it.
     pub lent_bytes: usize,
     pub expected_bytes: usize,
+    pub may_half_close: bool,
+    is_half_closed: bool,
+    has_received_all: bool,
 }
 
 impl End {
@@ -94,11 +99,19 @@ impl End {
             inbox: BytesMut::new(),
             lent_bytes: 0,
             expected_bytes: 0,
+            may_half_close: false,
+            is_half_closed: false,
+            has_received_all: false,
         }
     }
 
-    pub fn has_lost_peer(&self) -> bool {
-        self.phase != Phase::Open
+    pub fn remote(&self) -> Remote {
+        match self.phase {
+            Phase::Open if self.has_received_all => Remote::Finished,
+            Phase::Open if self.is_half_closed => Remote::HalfClosed,
+            Phase::Open => Remote::Open,
+            Phase::Ending | Phase::Ended => Remote::Gone,
+        }
     }
 
     fn receivable_bytes(&self) -> usize {
@@ -207,6 +220,12 @@ impl Network {
             end.wire.truncate(sent);
         }
         self.launch(conn, Packet::Close);
+    }
+
+    pub fn half_close(&mut self, conn: Conn) {
+        self.transmit(conn);
+        assert!(self.ends[&conn].queued.is_empty(), "the socket must have taken all that is to be sent");
+        self.launch(conn, Packet::HalfClose);
     }
 
     /// Breaks a connection at both ends, losing what is on the wire.
@@ -318,6 +337,10 @@ impl Network {
                     Some(peer) if peer.phase == Phase::Open => peer.arrived.extend_from_slice(&bytes),
                     _ => self.end(conn),
                 },
+                Packet::HalfClose => match self.ends.get_mut(&peer(conn)) {
+                    Some(peer) if peer.may_half_close => peer.is_half_closed = true,
+                    _ => self.end(peer(conn)),
+                },
                 Packet::Close => self.reset(conn),
             }
         }
@@ -344,7 +367,8 @@ impl Network {
         if over {
             end.phase = Phase::Ended;
         }
-        if len > 0 {
+        let is_all = end.is_half_closed && end.arrived.is_empty();
+        if std::mem::replace(&mut end.has_received_all, is_all) != is_all || len > 0 {
             self.tell(conn, NetEvent::Received(conn));
             if let Some(sender) = self.ends.get_mut(&peer(conn)) {
                 sender.window_bytes -= len;

@@ -54,6 +54,16 @@ fn the_stalled_requests_of_a_closed_connection_hold_up_nothing() {
 }
 
 #[test]
+fn the_stalled_writes_of_a_half_closed_connection_hold_up_nothing() {
+    let (mut rig, other) = full();
+    let gone = rig.connect();
+    rig.send(gone, &write(1, 0, 4096, 1));
+    rig.clients.half_close(gone);
+    rig.pass(SECOND);
+    reads_the_first_sector_and_trims(&mut rig, other, 512);
+}
+
+#[test]
 fn a_close_is_noticed_behind_commands_that_there_is_no_room_for() {
     let (mut rig, other) = full();
     let gone = rig.connect();

@@ -3,6 +3,7 @@
 
 mod full;
 mod fuzz;
+mod half_close;
 mod misbehaviour;
 mod rig;
 #[path = "../../../client/tests/script/mod.rs"]

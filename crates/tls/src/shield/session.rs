@@ -28,6 +28,8 @@ pub struct Session {
     pub queued: bool,
     /// Whether a `Drained` is owed.
     pub backed_up: bool,
+    /// Whether the other end has half-closed the connection, and all that it sent is decrypted.
+    pub has_opened_all: bool,
     /// Still to be encrypted: these, and then `copied`.
     pieces: VecDeque<Bytes>,
     piece_bytes: usize,
@@ -61,6 +63,7 @@ impl Session {
             expected_bytes: 0,
             queued: false,
             backed_up: false,
+            has_opened_all: false,
             pieces: VecDeque::new(),
             piece_bytes: 0,
             copied: BytesMut::new(),
