@@ -78,12 +78,23 @@ With the defences on, 3,000 seeds of that quarter passed (every fourth from 1,00
 The model has no manager, so there old metadata is a takeover whose epoch repeats a number. With epochs compared by number alone,
 the search `old-metadata` finds a stale read and a fenced owner that is let read.
 
+## Confirmation during a move
+While chunk 0 is being moved, confirmation needs a majority both of its voters and of its target. A silent new node used to excuse the
+second. A seed then confirmed a growth by the leaving node and one other, ended the move under restored metadata, and told a gateway the
+old size. Without the excuse, a volume could not be attached while the new node and one of the two that stay were both down, although its chunk served.
+
+| Option | Outcome |
+|---|---|
+| Raise the chunk's generation with each growth, so that the group's log exposes old metadata | Not built. The move could still end with two members that never stored the size, and a recovery from those two would shrink the volume. |
+| Call the move off | **Chosen.** The chunk returns to the voters that it has, and any later member is made with the new size. It wastes the copy so far. |
+
+An independent review found two more gaps by reading. A new node whose disk had been replaced was still excused, though the old disk can return and
+end the move. And a group that had not yet committed the latest target could end at an earlier one, of which no majority had been asked. Now nothing
+is excused, and the group must have committed the record's generation.
+
 ## What remains
 - A volume that grew in the moment before the metadata was lost has chunks that no node made. A recovery cannot tell that from nodes that
   are silent, so it needs the operator's `--no-other-nodes`.
-- While chunk 0 is being moved, confirmation needs a majority both of its voters and of its target. A silent new node used to excuse the
-  second. A seed then confirmed a growth by the leaving node and one other, ended the move under restored metadata, and told a gateway the
-  old size. So a volume now stays unconfirmed while the new node and one of the two that stay are both silent.
 - A clean-shutdown mark outlives a node's start under old metadata, if the present metadata is put back and that run never reports to it.
   An outdated manager could refuse to answer, but it may not yet know that it is outdated, and nodes could then not restart under it.
   No rule in the manager is enough: an image and a backup from the same stop look exactly like an honest restart. [format.md](../docs/format.md) states the limit.

@@ -198,3 +198,19 @@ fn names_are_escaped_as_they_are_decoded_and_bounded() {
         Page { gateways: vec![("a\"} 1\nb".into(), VolumeMeters::default())], ..Page::default() }.render();
     assert!(page.contains(r#"{volume="a\"} 1\nb"} 0"#), "{page}");
 }
+
+#[test]
+fn a_growth_that_waits_for_confirmation_does_not_make_a_volume_unavailable() {
+    let mut world = World::new(6);
+    world.create("db", 1).unwrap();
+    world.settle();
+    let chunk = world.chunks("db").swap_remove(0);
+    let followers = chunk.replicas.iter().filter(|&&node| Some(node) != chunk.leader);
+    followers.for_each(|node| world.node(node.0).cut_off = true);
+    world.pass(Duration::from_secs(10));
+    world.decide(|cluster, now| cluster.resize(now, "db", 20 << 30)).unwrap();
+    world.pass(Duration::from_secs(10));
+    let status = world.status();
+    assert_eq!((status.health, status.chunks.leaderless), (Health::Degraded, 0), "{:?}", status.problems);
+    assert!(status.problems[0].contains("keeps its old size"), "{:?}", status.problems);
+}

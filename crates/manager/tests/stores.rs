@@ -44,6 +44,7 @@ on_both_stores!(
     a_record_that_is_damaged_missing_or_old_stops_the_manager,
     a_mark_that_a_backup_brings_back_is_not_handed_out,
     marks_left_and_taken_all_at_once_are_each_handed_out_once,
+    an_attach_that_waits_for_confirmation_is_woken_by_it,
 );
 
 fn with_embedded(test: fn(Arc<dyn Store>)) {
@@ -402,4 +403,35 @@ fn no_flipped_bit_in_the_file_changes_what_is_read() {
             }
         }
     }
+}
+
+fn an_attach_that_waits_for_confirmation_is_woken_by_it(store: Arc<dyn Store>) {
+    const LONGEST_WAIT: Duration = Duration::from_secs(2);
+    let (_server, address) = start(store);
+    let managers = reach(&[&address]);
+    create(&managers, "db", 1).unwrap();
+    let attach = || {
+        let start = Instant::now();
+        (managers.with_patience(Duration::ZERO).attach("db", &takeover(rand::random())), start.elapsed())
+    };
+    let grow = || {
+        hear_from_nodes(&managers);
+        managers.resize("db", managers.volume("db").unwrap().summary.size + GIB).unwrap();
+    };
+    grow();
+    let (answer, waited) = attach();
+    assert!(matches!(answer, Err(CallError::TooEarly(_))) && waited >= LONGEST_WAIT, "{answer:?}");
+
+    // Without the wake-up every attempt takes the whole wait. With it, only one on a busy machine does.
+    wait_until(|| {
+        let (answer, waited) = thread::scope(|scope| {
+            let attaching = scope.spawn(attach);
+            thread::sleep(LONGEST_WAIT / 10);
+            obey_as_nodes(&managers);
+            attaching.join().unwrap()
+        });
+        wait_until(|| attach().0.is_ok());
+        grow();
+        answer.is_ok() && waited < LONGEST_WAIT
+    });
 }

@@ -2,6 +2,7 @@
 
 mod world;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parvol_manager::api::{Attach, Create, Duty, Health, Owner};
@@ -131,27 +132,72 @@ fn a_growth_that_one_node_has_stored_is_not_used_and_pins_the_first_chunk() {
     assert_ne!(world.chunks("db")[0].replicas, before);
 }
 
-#[test]
-fn a_growth_during_a_move_to_a_silent_node_needs_both_replicas_that_stay() {
+/// Chunk 0 of `db` is moving from the third of these nodes to the fourth, and its copy does not end.
+fn amid_a_move() -> (World, VolumeId, [NodeId; 4]) {
     let mut world = World::new(4);
     world.create("db", 1).unwrap();
     world.settle();
     let (id, before) = (world.cluster.lookup("db").unwrap(), world.chunks("db")[0].replicas.clone());
-    let newcomer = (1..=4).find(|&node| !before.contains(&NodeId(node))).unwrap();
+    let newcomer = (1..=4).map(NodeId).find(|node| !before.contains(node)).unwrap();
     world.copying = false;
     world.decide(|cluster, _| cluster.set_duty(before[2], Duty::Drain)).unwrap();
     world.settle();
+    (world, id, [before[0], before[1], before[2], newcomer])
+}
 
+/// The nodes of chunk 0's target, as this node is told it.
+fn target_of_chunk_0(world: &World, node: NodeId) -> BTreeSet<NodeId> {
+    let orders = world.cluster.orders(node, 0).unwrap();
+    orders.assignments[0].target.voters.iter().map(|voter| voter.node).collect()
+}
+
+#[test]
+fn a_growth_during_a_move_to_a_silent_node_needs_both_replicas_that_stay() {
+    let (mut world, id, [leader, stayer, _, newcomer]) = amid_a_move();
     // The manager hears only the leader and the replica that leaves.
-    for node in [newcomer, before[1].0] {
-        world.node(node).cut_off = true;
-    }
+    [newcomer, stayer].iter().for_each(|node| world.node(node.0).cut_off = true);
     world.decide(|cluster, now| cluster.resize(now, "db", 20 * GIB)).unwrap();
-    world.pass(Duration::from_secs(10));
+    world.pass(Duration::from_secs(3));
     assert_eq!(world.cluster.check_confirmed(id), Err(Rejection::Unconfirmed));
-    world.node(before[1].0).cut_off = false;
+    world.node(stayer.0).cut_off = false;
     world.settle();
     assert_eq!(world.cluster.check_confirmed(id), Ok(()));
+    assert!(target_of_chunk_0(&world, leader).contains(&newcomer));
+}
+
+#[test]
+fn a_move_that_keeps_a_volume_unconfirmed_is_called_off() {
+    for is_new_disk in [false, true] {
+        let (mut world, id, [leader, stayer, leaver, newcomer]) = amid_a_move();
+        world.node(stayer.0).up = false;
+        if is_new_disk {
+            world.wipe(newcomer.0);
+        } else {
+            world.node(newcomer.0).up = false;
+        }
+        world.decide(|cluster, now| cluster.resize(now, "db", 20 * GIB)).unwrap();
+        world.now = world.now + Duration::from_secs(10);
+        world.round();
+
+        // The group could still end the move by itself, until it has committed the new target.
+        assert_eq!(target_of_chunk_0(&world, leader), [leader, stayer, leaver].into());
+        world.cluster.hear(world.now, world.heartbeat(leader));
+        assert_eq!(world.cluster.check_confirmed(id), Err(Rejection::Unconfirmed));
+        world.copying = true;
+        world.settle();
+        assert!(attach(&mut world, "ann", false).is_ok());
+    }
+}
+
+#[test]
+fn a_new_manager_calls_off_a_move_that_keeps_a_volume_unconfirmed() {
+    let (mut world, id, [_, stayer, _, newcomer]) = amid_a_move();
+    [newcomer, stayer].iter().for_each(|node| world.node(node.0).up = false);
+    world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(9)))).unwrap();
+    assert_eq!(world.cluster.check_confirmed(id), Err(Rejection::Unconfirmed));
+    world.copying = true;
+    world.pass(Duration::from_secs(10));
+    assert!(attach(&mut world, "ann", false).is_ok());
 }
 
 #[test]

@@ -482,3 +482,26 @@ fn a_file_that_cannot_be_opened_is_not_taken_for_a_damaged_one() {
     assert!(cluster.fail_to_recover().contains("cannot open"));
     assert!(!cluster.path("manager.redb.before-recovery").exists());
 }
+
+#[test]
+fn a_volume_is_attached_at_a_new_manager_while_a_move_of_its_first_chunk_has_lost_two_nodes() {
+    let mut cluster = Cluster::start("--nodes 4");
+    cluster.run(&format!("volume create db {SMALL}"));
+    let mut owner = cluster.attach("db", "");
+    qemu_io(&owner.uri, &["write -P 0x11 0 8k"]);
+    owner.process.stop();
+    cluster.wait_healthy();
+    let holders = cluster.holders(0);
+    let newcomer = (1..=4).map(|id| format!("node-{id}")).find(|it| !holders.contains(it)).unwrap();
+
+    // The manager takes a paused node to be up for a few seconds, so the move begins and cannot end.
+    cluster.signal(&newcomer, Signal::STOP);
+    cluster.run(&format!("node drain {} --no-wait", &holders[0]["node-".len()..]));
+    wait_until("the move has begun", || cluster.holders(0) != holders);
+    cluster.signal(&newcomer, Signal::KILL);
+    cluster.signal(&holders[1], Signal::KILL);
+    cluster.signal("manager", Signal::KILL);
+    cluster.restart("manager");
+
+    let _owner = take_over_and_overwrite(&cluster);
+}

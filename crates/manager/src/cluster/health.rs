@@ -40,6 +40,8 @@ pub(super) enum Fault {
     Electing,
     /// A node that does not report may be leading it.
     Unseen,
+    /// A growth added it, and it is not made until that is confirmed. No gateway knows of it.
+    Unassigned,
     /// It serves with fewer than three replicas in sync.
     OutOfSync,
     /// It serves, and a replica is on a node that has no room for new writes.
@@ -51,7 +53,7 @@ pub(super) enum Fault {
 impl Fault {
     pub fn health(&self) -> Health {
         match self {
-            Self::OutOfSync | Self::OnFullNode | Self::OnSilentNode => Health::Degraded,
+            Self::Unassigned | Self::OutOfSync | Self::OnFullNode | Self::OnSilentNode => Health::Degraded,
             Self::Unseen => Health::Unknown,
             _ => Health::Unavailable,
         }
@@ -149,7 +151,9 @@ impl<'a> Assessment<'a> {
         let Self { cluster, now, .. } = *self;
         let serving = cluster.serving(now, chunk, record);
         let reports = record.members().map(|member| cluster.nodes[&member.replica.node].live(now));
+        let is_withheld = chunk.index >= cluster.volumes[&chunk.volume].record.assigned_chunks;
         let fault = match serving {
+            None if is_withheld && !record.unverified => Some(Fault::Unassigned),
             None if self.may_serve_unseen(chunk, record) => Some(Fault::Unseen),
             None if record.is_unknown() => Some(Fault::NotFound),
             None => Some(self.stall(chunk, record)),

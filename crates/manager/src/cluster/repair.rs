@@ -40,6 +40,10 @@ impl Cluster {
         if !released.is_empty() {
             return released;
         }
+        let called_off = self.call_off_blocking_moves(now);
+        if !called_off.is_empty() {
+            return called_off;
+        }
         let finished: Vec<_> = self.finished_moves(now).take(TRANSACTION_OPS).collect();
         let needs = self.needs(now);
         if !finished.is_empty() || needs.is_empty() {

@@ -13,6 +13,7 @@ use parvol_types::limits::{MAX_COUNTER, REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, VolumeId};
 
 use super::nodes::{DOWN_AFTER, Hearing, WARM_UP};
+use super::placement::Placer;
 use super::records::Member;
 use super::timelines::Timeline;
 use super::{Change, ChunkRecord, Cluster, Rejection, Topic, VolumeRecord};
@@ -149,7 +150,31 @@ impl Cluster {
 
     /// Confirms the volumes that are ready for it. Nearly always none is waiting.
     pub(super) fn confirm_volumes(&mut self, now: Time) {
-        let has_stored = |chunk: ChunkId, member: &Member, revision: u64| {
+        let is_confirmed = |&(volume, &revision): &(&VolumeId, &u64)| {
+            let (chunk, record) = (ChunkId { volume: *volume, index: 0 }, &self.volumes[volume].chunks[0]);
+            let has_majority = |replicas: &[ReplicaId]| self.has_majority_stored(chunk, replicas, revision);
+            if record.leaving.is_empty() {
+                return has_majority(&record.target().voters);
+            }
+            // A group ends a move without a manager, so both the voters and the target count. Until it has
+            // committed the present generation, it could also end up at an earlier target.
+            let leader =
+                self.serving(now, chunk, record).filter(|it| it.report.generation == record.generation);
+            leader.and_then(|it| it.report.voters.get(..REPLICAS)).is_some_and(has_majority)
+                && has_majority(&record.target().voters)
+        };
+        let confirmed: Vec<_> =
+            self.staleness.unconfirmed.iter().filter(is_confirmed).map(|it| *it.0).collect();
+        for volume in confirmed {
+            self.staleness.unconfirmed.remove(&volume);
+            self.news.insert(Topic::Layout(volume));
+            self.stirs += 1;
+        }
+    }
+
+    /// Whether a majority of these replicas of a chunk 0 have stored the volume's size, as of `revision`.
+    fn has_majority_stored(&self, chunk: ChunkId, replicas: &[ReplicaId], revision: u64) -> bool {
+        let has_stored = |member: &&Member| {
             let Some(heard) = &self.nodes[&member.replica.node].heard else { return false };
             if heard.report.version.timeline == self.timelines.current() {
                 return heard.report.version.revision >= revision;
@@ -160,29 +185,38 @@ impl Cluster {
             let replica = heard.replicas.get(&(chunk, member.replica));
             !heard.report.is_saving_orders && replica.is_some_and(|it| it.newest.volume_bytes == size_bytes)
         };
-        let is_confirmed = |&(volume, &revision): &(&VolumeId, &u64)| {
-            let (chunk, record) = (ChunkId { volume: *volume, index: 0 }, &self.volumes[volume].chunks[0]);
-            let has_majority = |replicas: &[ReplicaId]| {
-                let members =
-                    record.members().filter(|it| replicas.contains(&it.replica) && !self.is_lost(it));
-                members.filter(|member| has_stored(chunk, member, revision)).count() > REPLICAS / 2
-            };
-            if record.leaving.is_empty() {
-                return has_majority(&record.target().voters);
-            }
-            // During a move both the voters and the target count, unless the move can never end. One to a
-            // silent node can, and old metadata could then hear from that node and one that missed the growth.
-            let voters = self.serving(now, chunk, record).and_then(|it| it.report.voters.get(..REPLICAS));
-            let is_stuck = self.is_lost(record.newest());
-            voters.is_some_and(has_majority) && (is_stuck || has_majority(&record.target().voters))
+        let members =
+            self.chunk(chunk).members().filter(|it| replicas.contains(&it.replica) && !self.is_lost(it));
+        members.filter(has_stored).count() > REPLICAS / 2
+    }
+
+    /// Calls off each move of a chunk 0 that alone keeps its volume unconfirmed: a majority of the voters has
+    /// stored the size, but the new node is down and so the target has no such majority. The chunk goes back to
+    /// the voters that it has, so old metadata cannot choose nodes that know no better.
+    pub(super) fn call_off_blocking_moves(&self, now: Time) -> Vec<Change> {
+        let mut placer = None;
+        let call_off = |(&volume, &revision): (&VolumeId, &u64)| {
+            let chunk = ChunkId { volume, index: 0 };
+            let record = self.chunk(chunk);
+            let (newcomer, serving) = (record.newest(), self.serving(now, chunk, record)?);
+            let voters = &serving.report.voters;
+            // A group can tell that it has removed a member only if that is older than the rest.
+            let is_older = |member: &&Member| member.replica.serial < newcomer.replica.serial;
+            let leaver = record.leaving.iter().filter(is_older).find(|it| voters.contains(&it.replica))?;
+            let downtime = self.downtime(now, &self.nodes[&newcomer.replica.node]);
+            let is_blocking = (self.is_lost(newcomer) || downtime.is_some_and(|down| down >= DOWN_AFTER))
+                && !record.unverified
+                && !voters.contains(&newcomer.replica)
+                && self.has_majority_stored(chunk, voters, revision)
+                && !self.has_majority_stored(chunk, &record.target().voters, revision);
+            is_blocking.then(|| {
+                let placer = placer.get_or_insert_with(|| Placer::new(self, now));
+                let mut next = placer.replace_with(record, newcomer, serving.leader, *leaver);
+                next.leaving.retain(|member| member != leaver);
+                Change::Chunk(chunk, next)
+            })
         };
-        let confirmed: Vec<_> =
-            self.staleness.unconfirmed.iter().filter(is_confirmed).map(|it| *it.0).collect();
-        for volume in confirmed {
-            self.staleness.unconfirmed.remove(&volume);
-            self.news.insert(Topic::Layout(volume));
-            self.stirs += 1;
-        }
+        self.staleness.unconfirmed.iter().filter_map(call_off).take(TRANSACTION_OPS).collect()
     }
 
     /// The chunk that confirms a volume stays where it is until it has. Otherwise old metadata could move it

@@ -107,6 +107,9 @@ impl Cluster {
             Fault::Unseen => {
                 format!("{which} in an unknown state: a node that does not report may be leading.")
             }
+            Fault::Unassigned => format!(
+                "{which} not in use yet: the volume keeps its old size until most nodes of its chunk 0 have reported the new one."
+            ),
             Fault::OutOfSync => {
                 format!("{} can serve, but with fewer than three replicas in sync.", plural(count, "chunk"))
             }

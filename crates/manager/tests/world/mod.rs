@@ -12,7 +12,9 @@ use parvol_manager::cluster::{Change, Cluster, Policy, Rejection};
 use parvol_manager::reporter::Reporter;
 use parvol_types::control::{Assignment, LeaderReport, NodeCounters, NodeReport, ReplicaReport, Target};
 use parvol_types::limits::{GIB, REPLICAS, TRANSACTION_OPS};
-use parvol_types::{ChunkId, ClusterId, DiskId, Incarnation, Index, NodeId, ReplicaId, Term, Time, TrustId};
+use parvol_types::{
+    ChunkId, ClusterId, DiskId, Incarnation, Index, MetadataVersion, NodeId, ReplicaId, Term, Time, TrustId,
+};
 
 pub const REPAIR_WAIT: Duration = Duration::from_secs(60);
 
@@ -29,8 +31,8 @@ pub struct Node {
     pub trust: TrustId,
     pub disk: Disk,
     reporter: Reporter,
-    /// The disk and the revision of the orders that it last obeyed.
-    obeyed: (DiskId, u64),
+    /// The disk and the version of the orders that it last obeyed.
+    obeyed: (DiskId, MetadataVersion),
 }
 
 #[derive(Clone, Default)]
@@ -269,11 +271,12 @@ impl World {
 
     fn obey(&mut self, id: NodeId) {
         let Node { disk, obeyed, reserve_released, .. } = self.nodes.get_mut(&id).unwrap();
-        let orders = self.cluster.orders(id, if obeyed.0 == disk.id { obeyed.1 } else { 0 }).unwrap();
+        let orders =
+            self.cluster.orders(id, if obeyed.0 == disk.id { obeyed.1.revision } else { 0 }).unwrap();
         if orders.disk != disk.id {
             return;
         }
-        (*obeyed, *reserve_released) = ((disk.id, orders.version.revision), orders.reserve_released);
+        (*obeyed, *reserve_released) = ((disk.id, orders.version), orders.reserve_released);
         for (chunk, replica) in orders.removals {
             let is_deleted = self.cluster.attachment(self.now, chunk.volume).is_err();
             assert!(
@@ -372,18 +375,23 @@ impl World {
         (beat.report.trust, beat.report.capacity_bytes) = (node.trust, node.capacity_bytes);
         (beat.report.used_bytes, beat.report.room_bytes) = (node.used_bytes(), node.room_bytes());
         (beat.report.reserve_bytes, beat.report.full) = (node.reserve_bytes(), node.room_bytes() == 0);
-        beat.report.version.revision = node.obeyed.1;
+        beat.report.version = node.obeyed.1;
         beat.report.reachable_peers =
             self.nodes.iter().filter(|(_, node)| node.up).map(|(&id, _)| id).collect();
         for (&chunk, held) in &node.disk.replicas {
-            let (reached, in_sync) = (&self.groups[&chunk].reached, self.in_sync(chunk));
+            let (Group { reached, latest, .. }, in_sync) = (&self.groups[&chunk], self.in_sync(chunk));
+            // A group commits the generation of a target with a joiner at once, and makes that a learner.
+            let is_refused = reached.generation == latest.generation;
+            let joiners = latest.voters.iter().filter(|it| !is_refused && !reached.voters.contains(it));
+            let learners: Vec<_> = joiners.copied().collect();
+            let generation = if learners.is_empty() { reached.generation } else { latest.generation };
             let leader =
                 held.preferred_leader.filter(|leader| in_sync.contains(leader)).or(in_sync.first().copied());
             let leading = (in_sync.len() >= 2 && leader == Some(held.replica)).then(|| LeaderReport {
-                members_index: Index(reached.generation),
-                generation: reached.generation,
+                members_index: Index(reached.generation + generation),
+                generation,
                 voters: reached.voters.clone(),
-                learners: Vec::new(),
+                learners,
                 in_sync,
                 copy_bytes_left: 0,
             });

@@ -1,7 +1,7 @@
 //! Volumes, for operators and for gateways.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
@@ -23,7 +23,6 @@ use crate::server::tenure::{Tenure, lock};
 
 /// How long an attach waits before it is answered with 425. Callers wait 3 s for an answer.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
-const CONFIRMATION_POLL: Duration = Duration::from_millis(10);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -85,14 +84,11 @@ async fn attach(
     Path(name): Path<String>,
     Json(request): Json<Attach>,
 ) -> Answer {
-    // A volume that was created a moment ago is usually confirmed by the nodes' next reports.
-    let deadline = Instant::now() + CONFIRMATION_WAIT;
-    let is_early = |cluster: &Cluster, _| {
-        let volume = caller.check_name(cluster, &name).and_then(|()| cluster.lookup(&name));
-        volume.and_then(|id| cluster.check_confirmed(id)) == Err(Rejection::Unconfirmed)
-    };
-    while active.0.read(is_early) && Instant::now() < deadline {
-        tokio::time::sleep(CONFIRMATION_POLL).await;
+    // After a growth or a change of manager, the nodes' next reports usually confirm the volume.
+    let volume =
+        active.0.read(|cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.lookup(&name)));
+    if let Ok(volume) = volume {
+        tokio::time::timeout(CONFIRMATION_WAIT, await_confirmation(&active.0, volume)).await.ok();
     }
     let attach = move |tenure: &Tenure| {
         let mut attachment = tenure.decide(
@@ -110,6 +106,16 @@ async fn attach(
         Ok(attachment)
     };
     json(active.informed()?.block(attach).await?)
+}
+
+/// Returns once waiting no longer helps: the volume is confirmed or gone, or this manager cannot act.
+async fn await_confirmation(tenure: &Tenure, volume: VolumeId) {
+    // Subscribing comes before the first look, so that no change falls between the two.
+    let mut changes = tenure.follow(Topic::Layout(volume));
+    let is_early = |cluster: &Cluster, now| {
+        cluster.check_metadata(now).is_ok() && cluster.check_confirmed(volume) == Err(Rejection::Unconfirmed)
+    };
+    while tenure.read(is_early) && changes.changed().await.is_ok() {}
 }
 
 /// A new grant for the caller's credential
