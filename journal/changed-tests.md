@@ -145,3 +145,13 @@ removed and no assertion was dropped. The seeds are the same, but each now runs 
 | `sim`: every node | has 0, 64 KiB or 1 GiB of index memory, chosen from the seed and the node's id without drawing a random number | Reads, copies and the scrub then meet leaves that are not cached. |
 | The virtual drive | has an allocation, modelled as an unsynced write of zeroes to its last sector, and can be made to refuse it. It reports its free space. | The store now grows by allocating. The model has no cost for the first write to allocated space, and that write cannot fail for lack of room. |
 | The store's benchmark | Its two disks report free space: that of the real disk, or an unlimited amount. | The `Disk` trait now requires it. |
+
+## Changed with the repairs to old disk copies and to confirmation
+These await an independent review.
+
+| Test | The change | Why |
+|---|---|---|
+| Scenario `holes` | The second follower also misses a large write in each chunk, and the leader can open no new connection to either follower. Every earlier step and assertion stays. | It did not always make the hole that it asserts. On a busy machine every append is late, and the leader repeats it on the spare connection. The second follower then has a whole log, wins, and has nothing to fill. With six clusters on four cores the old form failed 4 runs of 18, each with `filled=0 skipped=2` in all eight elections. The new form passed 18 of 18 against the same binary, and in five of those the large write was the only hole filled. |
+| `manager`: `a_growth_during_a_move_to_a_silent_node_needs_both_replicas_that_stay` | The volume must be unconfirmed after 3 s, not 10 s. It now also checks that the move is kept. | From 3.5 s on the manager calls such a move off. `a_move_that_keeps_a_volume_unconfirmed_is_called_off` takes over there, and demands that the volume stay unconfirmed until the group has committed that. |
+| `manager`: the model of a group | reports a new target's generation and its learner at once, and a node reports the whole version that it obeyed | A real group and a real node do so, and confirmation now depends on it. |
+| `sim`: every seed | fails if a peer refuses a node as an old copy | The seeds are the same, but each runs a different history, since nodes draw one random number fewer and save their peers' trust ids. |

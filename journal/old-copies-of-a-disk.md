@@ -30,7 +30,7 @@ The first two were reproduced on real processes; the third was found by reading.
 | Ask a manager at every start, and wait for the answer | It would close the crash case completely, but a node must restart while the managers are down (C12) |
 | Distrust a disk whenever its trust id differs from the manager's record | A record can be the older of the two, after an outage or a restore of the metadata. Healthy nodes would then be stopped |
 | The managers remember earlier trust ids, and a node tries them once before it serves | **Chosen.** Only a trust id that was seen, and then seen replaced on the same disk, is refused |
-| Peers remember each other's trust ids | Not built. It would need no manager, so it could close what remains. It needs an order on trust ids, because a delayed greeting from a dead process must not depose a live one, and a way to tell the old copy |
+| Peers remember each other's trust ids | **Added later**, since with the managers down an old copy still voted. See below |
 
 ## What it costs
 - If the mark is lost between the node and the managers, for example because the manager stops at the same moment, the node now
@@ -40,11 +40,29 @@ The first two were reproduced on real processes; the third was found by reading.
 
 In return, a store that is moved to another path keeps its vote, and so does a disk that is put back after an empty one was tried.
 
+## Without a manager
+One case was left at first. After a crash the disk runs on another machine, and then an old copy starts on the first machine, which has not
+rebooted, while no manager can be reached. Nothing on that machine can know of the other run, so the chunk's other voters must.
+
+| Option | Verdict |
+|---|---|
+| Put each voter's trust id in the group's members | Not built. It is exact, and would cover new members and joiners too. But it changes the checked protocol, and adds an entry in each of 400 groups to every power loss |
+| Number the trust ids of a disk, and refuse a lower number | A disk that is restored from an older image draws a low number honestly, and would need a second restart |
+| Each node stores its peers' trust ids in the order heard, and a hello lists the caller's earlier ones | **Chosen.** A hello that is overtaken by a later connection's is ignored, so a dead process cannot displace a live one |
+
+Remembering was not enough. A leader clears a suspect on the third voter's confirmation, which that voter gives without ever hearing from the
+suspect. So the suspect's node now delays the leader's word until every other voter has said that the trust id is stored.
+
+It costs one synced write on each peer for each new trust id, and up to one ping interval of 50 ms before a replica votes again. A replica that is cut
+off from one voter now stays a suspect until that heals. A copy that is started by mistake while no manager is up displaces the running original,
+which stops and has to catch up.
+
 ## What remains
-[format.md](../docs/format.md#what-the-proof-of-trust-assumes) lists it. The case to know: after a crash the disk runs on another
-machine, then an old copy starts on the first machine, which has not rebooted, while no manager can be reached. It votes until one can.
+[format.md](../docs/format.md#what-the-proof-of-trust-assumes) lists it. The case to know: the later run got its vote from `parvol node trust`
+while another voter was down, and that voter and the old copy then meet with no manager.
 
 ## Evidence
-Five of the eight tests in `parvol/tests/disks/copies.rs` were run against the old binary, and all five failed. The simulator gives each
+Five of the first eight tests in `parvol/tests/disks/copies.rs` were run against the old binary, and all five failed. The simulator gives each
 machine one witness and never moves a disk, so it cannot find these cases. It checks only that the managers never refuse a legitimate
 node, which held for 600 seeds.
+It makes the same check of the peers' refusals. `node/tests/scenarios/old_copies.rs` has the cases without a manager.

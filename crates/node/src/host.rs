@@ -12,6 +12,7 @@ use parvol_types::{ChunkId, DiskId, EntryId, Histogram, Index, Range, ReplicaId,
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::disk_history::CopyGuard;
 use crate::links::GroupLinks;
 use crate::peers::Peers;
 use crate::replica::Client;
@@ -29,6 +30,7 @@ pub(crate) struct Host {
     pub space: Space,
     pub disk: DiskId,
     pub trust: TrustId,
+    pub copy_guard: CopyGuard,
     pub peers: Peers,
     pub counters: NodeCounters,
     pub started: Time,

@@ -9,14 +9,15 @@ use parvol_types::limits::{
     STRANGERS,
 };
 use parvol_types::request::Refusal;
-use parvol_types::{ClusterId, NodeId, ReplicaId, Time, VolumeId};
+use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Time, TrustId, VolumeId};
 use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Payload, Request};
 
 use crate::access::{self, Quotas};
+use crate::disk_history;
 use crate::host::Turn;
 use crate::replica::Client;
 use crate::replicas::Replicas;
-use crate::{Grant, PeerMessage, Talk};
+use crate::{Grant, PeerMessage, Recognition, Talk};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
 
@@ -24,7 +25,7 @@ const HELLO_WITHIN: Duration = Duration::from_secs(10);
 /// rest stays unread, which is how TCP comes to push back.
 enum Calling {
     Stranger,
-    Peer(NodeId, Option<Box<Frame<PeerMessage>>>),
+    Peer((NodeId, DiskId, TrustId), Option<Box<Frame<PeerMessage>>>),
     Client(VolumeId, Option<Box<Frame<Request>>>),
 }
 
@@ -39,6 +40,8 @@ enum Offence {
     Impostor,
     #[error("it does not read its pongs")]
     Deaf,
+    #[error("a later connection has named another copy of its disk")]
+    Overtaken,
 }
 
 #[derive(Default)]
@@ -71,7 +74,7 @@ impl Inbound {
         self.held.remove(&conn);
         self.strangers.remove(&conn);
         self.quotas.leave(conn);
-        if let Some(Calling::Peer(node, _)) = self.connections.remove(&conn)
+        if let Some(Calling::Peer((node, ..), _)) = self.connections.remove(&conn)
             && turn.host.peers.is_up(node)
         {
             turn.host.peers.changed.push(node);
@@ -157,21 +160,26 @@ impl Calling {
                     }
                     *self = match hello.from {
                         Caller::Client { volume } => Self::Client(volume, None),
-                        Caller::Node { node, .. } => {
+                        Caller::Node { node, disk } => {
+                            if !turn.host.copy_guard.admit(conn, node, &disk) {
+                                return Err(Offence::Overtaken);
+                            }
                             turn.host.peers.on_hello(node, turn.host.now);
-                            Self::Peer(node, None)
+                            Self::Peer((node, disk.disk, disk.trust), None)
                         }
                     };
                     return Ok(Flow::Introduced(hello.from));
                 }
-                Self::Peer(node, held) => {
+                // What a frame makes the node save must be durable no earlier than the caller's trust id.
+                Self::Peer(..) if turn.host.copy_guard.is_unsaved => return Ok(Flow::Held { had_turn }),
+                Self::Peer(caller, held) => {
                     let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
                     let is_repair = matches!(frame.header, PeerMessage::Group { talk: Talk::Copy(..), .. });
                     if !disk_can_take(turn, &frame.payload, is_repair) {
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
                     }
-                    from_peer(turn, replicas, conn, *node, frame)?;
+                    from_peer(turn, replicas, conn, *caller, frame)?;
                 }
                 Self::Client(volume, held) => {
                     let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
@@ -213,29 +221,32 @@ fn from_peer(
     turn: &mut Turn,
     replicas: &mut Replicas,
     conn: Conn,
-    node: NodeId,
+    (node, disk, trust): (NodeId, DiskId, TrustId),
     frame: Frame<PeerMessage>,
 ) -> Result<(), Offence> {
+    let recognition = turn.host.copy_guard.recognise(node, disk, trust);
+    let is_old_copy = recognition == Recognition::Superseded;
     match frame.header {
         PeerMessage::Ping(_) if turn.net.unsent_bytes(conn) as u64 > SMALL_LANE_BYTES => {
             return Err(Offence::Deaf);
         }
         PeerMessage::Ping(claim) => {
             let host = &mut *turn.host;
-            let grant = if host.peers.knows(node) {
+            let grant = if host.peers.knows(node) && !is_old_copy {
                 host.space.grant(&host.store, node, claim, host.peers.count(), host.now)
             } else {
                 Grant::default()
             };
-            let pong = PeerMessage::Pong { node: host.config.id, stalled: host.is_stalled(), grant };
+            let pong =
+                PeerMessage::Pong { node: host.config.id, stalled: host.is_stalled(), grant, recognition };
             parvol_wire::send(turn.net, conn, &pong);
         }
         PeerMessage::RecallCredit => turn.host.peers.ping_now(node, turn.host.now),
         PeerMessage::Pong { .. } => return Err(FrameError::Malformed.into()),
+        PeerMessage::Group { .. } if is_old_copy => {}
         PeerMessage::Group { chunk, from, to, talk } => {
-            if let Some(replica) = replicas.touch(chunk).filter(|replica| replica.id() == to) {
-                replica.on_talk(turn, ReplicaId { node, serial: from }, talk, frame.payload);
-            }
+            let from = ReplicaId { node, serial: from };
+            disk_history::deliver(turn, replicas, chunk, (from, to), talk, frame.payload);
         }
     }
     Ok(())

@@ -12,6 +12,7 @@ mod access;
 mod config;
 mod credit;
 mod detour;
+mod disk_history;
 mod host;
 mod inbound;
 mod links;
@@ -26,7 +27,7 @@ mod scrub;
 mod space;
 
 pub use config::Config;
-pub use message::{Claim, CopyMessage, Grant, MendMessage, PeerMessage, Piece, Talk};
+pub use message::{Claim, CopyMessage, Grant, MendMessage, PeerMessage, Piece, Recognition, Talk};
 pub use node::{Node, OpenError};
 pub use orders::Disobeyed;
 pub use parvol_consensus::Ordering;

@@ -17,6 +17,8 @@ pub enum PeerMessage {
         stalled: bool,
         /// The answer to the ping's claim.
         grant: Grant,
+        /// What it knows of the disk that the caller's hello named.
+        recognition: Recognition,
     },
     /// You have more credit than I can spare: ping me now.
     RecallCredit,
@@ -37,6 +39,17 @@ impl PeerMessage {
     pub(crate) fn is_ack(&self) -> bool {
         matches!(self, Self::Group { talk: Talk::Consensus(Message { body: Body::Ack(_), .. }), .. })
     }
+}
+
+/// What a node knows of the trust id under which a peer has called it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recognition {
+    /// It is the disk's latest, but a crash could still make the node forget that.
+    Saving,
+    /// It is durably stored as the disk's latest.
+    Stored,
+    /// The disk has since run under another, so the caller has an old copy of it (C9).
+    Superseded,
 }
 
 /// What the leaders on one node need of another node's disk.

@@ -10,11 +10,12 @@ use parvol_store::{CleanMark, Event, RecoveredChunk, Ticket};
 use parvol_types::control::{Assignment, NodeCounters};
 use parvol_types::limits::{KIB, NODE_RETAIN_BYTES};
 use parvol_types::request::Refusal;
-use parvol_types::{ChunkId, ClusterId, Incarnation, MetadataVersion, NodeId, Time};
+use parvol_types::{ChunkId, ClusterId, MetadataVersion, NodeId, Time};
 use parvol_wire::{Caller, Hello, Payload};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::disk_history::{self, CopyGuard};
 use crate::host::{Host, Purpose, Store, Turn};
 use crate::inbound::Inbound;
 use crate::peers::Lane;
@@ -52,7 +53,6 @@ pub enum OpenError {
 pub struct Node {
     pub(crate) host: Host,
     pub(crate) replicas: Replicas,
-    pub(crate) incarnation: Incarnation,
     /// Absent until a new disk first obeys orders.
     pub(crate) saved: Option<SavedNode>,
     /// The last `saved.version` that is known to be durable, and the save of a later one.
@@ -90,8 +90,8 @@ impl Node {
         if let Some(other) = saved.as_ref().filter(|saved| saved.id != config.id) {
             return Err(OpenError::OtherNode(other.id));
         }
+        let disks = saved.as_ref().map(|saved| saved.disks.clone()).unwrap_or_default();
         let mut node = Self {
-            incarnation: Incarnation(rng.random()),
             host: Host {
                 config,
                 now,
@@ -100,6 +100,7 @@ impl Node {
                 space: Default::default(),
                 disk: found.disk,
                 trust: found.trust,
+                copy_guard: CopyGuard::new(disks, config.id, found.disk, found.trust),
                 peers: Default::default(),
                 counters: NodeCounters::default(),
                 started: now,
@@ -150,7 +151,8 @@ impl Node {
 
     pub(crate) fn configure_peers(&mut self) {
         if let Some(saved) = &self.saved {
-            let from = Caller::Node { node: saved.id, incarnation: self.incarnation };
+            let disk = self.host.copy_guard.history.identity(saved.id, self.host.disk);
+            let from = Caller::Node { node: saved.id, disk };
             self.host.peers.configure(Hello { cluster: saved.cluster, from }, &saved.peers, self.host.now);
         }
     }
@@ -169,6 +171,7 @@ impl Node {
             {
                 self.durable_version = self.saved.as_ref().expect("it has just been saved").version;
                 self.report_version += 1;
+                turn.host.copy_guard.is_saving = false;
             }
             on_store_event(turn, &mut self.replicas, &mut self.scrub, event)?;
         }
@@ -178,6 +181,16 @@ impl Node {
         self.inbound.advance(turn, &mut self.replicas, cluster);
         while let Some(event) = turn.net.poll() {
             on_net_event(turn, &mut self.replicas, &mut self.inbound, cluster, event);
+        }
+        if std::mem::take(&mut turn.host.copy_guard.is_unsaved)
+            && let Some(saved) = &mut self.saved
+        {
+            let Host { copy_guard, peers, store, .. } = &mut *turn.host;
+            copy_guard.shrink(|node| peers.knows(node));
+            saved.disks = copy_guard.history.clone();
+            self.saving = Some(store.save_node(saved::encode(saved), true));
+            copy_guard.is_saving = true;
+            self.inbound.advance(turn, &mut self.replicas, cluster);
         }
         let reservations = || self.replicas.reservations(&mut turn.host.reserving);
         turn.host.peers.advance(turn.net, now, turn.host.config.peer_timeout, reservations);
@@ -239,6 +252,12 @@ impl Node {
     pub fn is_streaming(&self) -> bool {
         self.host.store.backlog_bytes() >= STREAM_BYTES
             && self.host.now - self.host.last_awaited >= AWAITED_FOR
+    }
+
+    /// Whether a peer knows that another copy of this disk has run since this one did. That peer ignores
+    /// the node, which must be opened again without its witness (C9).
+    pub fn is_superseded(&self) -> bool {
+        self.host.peers.is_superseded
     }
 
     /// Finishes the disk's work and stops. The mark lets the next start vote at once, even after the
@@ -326,6 +345,7 @@ fn on_net_event(
         NetEvent::Received(conn) if turn.host.peers.has_dialled(conn) => {
             let stalled = turn.host.store.oldest_write_age(now) >= turn.host.config.disk_timeout / 2;
             turn.host.peers.on_received(turn.net, now, conn, stalled);
+            disk_history::deliver_delayed(turn, replicas);
         }
         NetEvent::Received(conn) | NetEvent::Drained(conn) => {
             inbound.on_received(turn, replicas, cluster, conn)

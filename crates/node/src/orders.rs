@@ -42,7 +42,8 @@ impl Node {
         let peers = peers.into_values().filter(|peer| peer.node != id).collect();
         let record =
             Some(orders.record).filter(|record| record.len() <= MAX_RECORD_BYTES).unwrap_or_default();
-        let saved = SavedNode { id, cluster: orders.cluster, peers, version: orders.version, record };
+        let disks = self.host.copy_guard.history.clone();
+        let saved = SavedNode { id, cluster: orders.cluster, peers, version: orders.version, record, disks };
         if self.saved.as_ref() != Some(&saved) {
             // The store keeps changes in order, so the version is durable before anything below is.
             self.saving = Some(self.host.store.save_node(saved::encode(&saved), true));

@@ -18,7 +18,7 @@ use parvol_wire::{Hello, Payload};
 
 use crate::credit::Credit;
 use crate::detour::Detour;
-use crate::{PeerMessage, Talk};
+use crate::{PeerMessage, Recognition, Talk};
 
 const BUSY_PING: Duration = Duration::from_millis(50);
 const IDLE_PING: Duration = Duration::from_secs(2);
@@ -85,6 +85,8 @@ struct Peer {
     /// The payload of entries that groups were allowed to send and that is not yet queued, by lane.
     reserved: [u64; LANES],
     credit: Credit,
+    /// Whether its last pong said that it has durably stored this disk's trust id.
+    has_stored_trust_id: bool,
 }
 
 #[derive(Default)]
@@ -97,6 +99,8 @@ pub(crate) struct Peers {
     next_due: Option<Time>,
     /// Peers whose health has changed, or to which messages may have been lost.
     pub changed: Vec<NodeId>,
+    /// Whether a peer has said that this is an old copy of the disk.
+    pub is_superseded: bool,
 }
 
 impl Peers {
@@ -138,6 +142,10 @@ impl Peers {
 
     pub fn knows(&self, node: NodeId) -> bool {
         self.peers.contains_key(&node)
+    }
+
+    pub fn has_stored_trust_id(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.has_stored_trust_id)
     }
 
     /// Whether a peer was refusing writes when it last answered a ping.
@@ -253,7 +261,7 @@ impl Peers {
     pub fn on_received(&mut self, net: &mut dyn Net, now: Time, conn: Conn, self_stalled: bool) {
         let Some(&from) = self.dialled.get(&conn) else { return };
         while let Some(frame) = parvol_wire::receive::<PeerMessage>(net, conn).transpose() {
-            let (Ok(PeerMessage::Pong { node, stalled, grant }), Some(peer)) =
+            let (Ok(PeerMessage::Pong { node, stalled, grant, recognition }), Some(peer)) =
                 (frame.map(|frame| frame.header), self.peers.get_mut(&from))
             else {
                 return self.hang_up(net, now, from);
@@ -263,7 +271,10 @@ impl Peers {
             }
             (peer.asked, peer.redial_after) = (None, FIRST_REDIAL);
             peer.credit.on_grant(grant);
-            let is_busy = peer.is_hot(now) || stalled || peer.credit.is_unsettled();
+            peer.has_stored_trust_id = recognition == Recognition::Stored;
+            self.is_superseded |= recognition == Recognition::Superseded;
+            let is_busy =
+                peer.is_hot(now) || stalled || peer.credit.is_unsettled() || !peer.has_stored_trust_id;
             peer.next_ping = on_the_beat(now, if is_busy { BUSY_PING } else { IDLE_PING });
             self.set_health(from, if stalled && !self_stalled { Health::Stalled } else { Health::Up });
             self.next_due = Some(now);
@@ -372,6 +383,7 @@ impl Peer {
             redial_after: FIRST_REDIAL,
             reserved: [0; LANES],
             credit: Credit::default(),
+            has_stored_trust_id: false,
         }
     }
 

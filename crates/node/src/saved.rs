@@ -7,6 +7,8 @@ use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::disk_history::DiskHistory;
+
 const VERSION: u8 = 1;
 
 /// All that a node needs to start without a manager.
@@ -18,6 +20,7 @@ pub(crate) struct SavedNode {
     /// Of the last orders that it obeyed.
     pub version: MetadataVersion,
     pub record: Vec<u8>,
+    pub disks: DiskHistory,
 }
 
 /// What a replica keeps of its last assignment, so that the metadata can be checked and rebuilt.

@@ -190,6 +190,7 @@ impl Machine {
         act_as("node", self.id.0.into());
         let result = node.step(process.clock(now), net);
         process.stepped(now, node.deadline());
+        assert!(!node.is_superseded(), "node {} has one witness, so it cannot return to a trust id", self.id);
         if process.is_spinning() {
             return Err(Violation::Spinning(format!("node {}", self.id)));
         }

@@ -11,7 +11,7 @@ use parvol_io::{Conn, Net};
 use parvol_node::{CopyMessage, MendMessage, PeerMessage, Talk};
 use parvol_sim::{Fault, Plan, Probe, Simulation, Violation};
 use parvol_types::limits::{KIB, MAX_COUNTER, MAX_MARKS_SPAN, MIB, MIN_CHUNK_BYTES, SECTOR_BYTES};
-use parvol_types::{ChunkId, Incarnation, Index, NodeId, Term, VolumeId};
+use parvol_types::{ChunkId, Index, NodeId, Term, VolumeId};
 use parvol_wire::{Ask, Caller, Payload, Request};
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 use rand::{Rng, SeedableRng};
@@ -136,7 +136,7 @@ impl Liar {
         let to = group.id();
         (self.term, self.applied) = (group.term().0, group.applied().prefix().0);
         let callers =
-            [Caller::Node { node: other, incarnation: Incarnation(1) }, Caller::Client { volume: RUINED }];
+            [Caller::Node { node: other, disk: Default::default() }, Caller::Client { volume: RUINED }];
         let caller = callers.get([0, 0, 0, 1, 2][self.rng.random_range(0..5)]).copied();
         let conn = self.probe.connect(cluster, node, caller);
         for _ in 0..self.rng.random_range(1..40) {

@@ -218,6 +218,10 @@ pub const MAX_VOLUME_CHUNKS: u64 = 8192;
 pub const MAX_NAME_BYTES: usize = 128;
 /// How many of a node's earlier trust ids the metadata keeps, to recognise an old copy of its disk.
 pub const EARLIER_TRUST_IDS: usize = 32;
+/// How many trust ids of one peer a node keeps for the same purpose.
+pub const PEER_TRUST_IDS: usize = 8;
+/// How many it keeps of all its peers together, which bounds the state that it stores.
+pub const NODE_TRUST_IDS: usize = 4096;
 /// The longest error message from another process that is shown in full.
 pub const MAX_MESSAGE_BYTES: usize = 2048;
 /// The copy of a manager's record that a node stores.

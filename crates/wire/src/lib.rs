@@ -10,6 +10,6 @@ mod payload;
 mod stream;
 
 pub use frame::{Decoded, Frame, FrameError, PREFIX_BYTES, VERSION, decode, encode_head};
-pub use message::{Answer, Ask, Caller, Hello, Request, Response};
+pub use message::{Answer, Ask, Caller, DiskIdentity, Hello, Request, Response};
 pub use payload::Payload;
 pub use stream::{receive, receive_hello, send, send_with};

@@ -1,7 +1,8 @@
 //! What callers say first, and what gateways and nodes say after that. Ranges are relative to the chunk.
 
+use parvol_types::limits::PEER_TRUST_IDS;
 use parvol_types::request::{Command, Outcome, Refusal};
-use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, Index, NodeId, Range, VolumeId};
+use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, TrustId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 /// The first frame of every connection. It has no reply: a node that dislikes it hangs up.
@@ -20,14 +21,25 @@ pub enum Caller {
     Node {
         /// Which one.
         node: NodeId,
-        /// Which run of its process.
-        incarnation: Incarnation,
+        /// Which copy of which disk it runs on.
+        disk: DiskIdentity,
     },
     /// A gateway, or a tool such as `volume verify`.
     Client {
         /// The only volume that its requests may name.
         volume: VolumeId,
     },
+}
+
+/// What lets a node's peers recognise an old copy of its disk (C9).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskIdentity {
+    /// The same in every copy.
+    pub disk: DiskId,
+    /// The trust id under which it runs.
+    pub trust: TrustId,
+    /// Those under which this copy ran before, newest first.
+    pub earlier: [Option<TrustId>; PEER_TRUST_IDS - 1],
 }
 
 /// From a client to a node. It may be repeated at any time, on any connection.

@@ -3,6 +3,7 @@
 mod cluster;
 mod full_and_failed;
 mod full_follower;
+mod old_copies;
 mod space;
 
 use std::time::Duration;

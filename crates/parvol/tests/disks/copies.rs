@@ -83,6 +83,23 @@ fn an_old_copy_does_not_vote_on_the_machine_that_the_disk_left() {
 }
 
 #[test]
+fn an_old_copy_that_reaches_no_manager_is_refused_by_a_peer() {
+    let ((mut cluster, attachment), (_memory, machine)) = (with_data(), another_machine());
+    cluster.signal("node-2", Signal::KILL);
+    copy_node_2(&cluster, &[machine]);
+    cluster.restart("node-2-copy");
+    write_to_the_copy(&cluster, &attachment);
+    cluster.signal("manager", Signal::KILL);
+    cluster.restart("node-2");
+    cluster.restart("node-3");
+    wait_until("it stops", || cluster.pid("node-2").is_none());
+    wait_until("it says why", || cluster.log("node-2").contains("another copy of this disk has taken over"));
+    cluster.signal("node-3", Signal::KILL);
+    cluster.restart("manager");
+    assert_the_original_does_not_vote(&mut cluster, &attachment);
+}
+
+#[test]
 fn a_store_that_is_moved_and_given_a_new_address_votes_at_once() {
     let (mut cluster, attachment) = with_data();
     cluster.signal("node-2", Signal::KILL);

@@ -14,7 +14,7 @@ use parvol_types::request::{Command, Op, Refusal};
 use parvol_types::{Epoch, Incarnation, NodeId, Range, Seq};
 use parvol_wire::{Ask, Caller, Hello, Payload};
 
-use crate::clients::program;
+use crate::clients::{program, script};
 use crate::harness::{Cluster, qemu_io, succeed};
 use crate::intruder::{Intruder, as_user_of, load, nbds};
 
@@ -108,7 +108,7 @@ fn only_a_node_speaks_as_that_node() {
     let client = cluster.issue("client", "client mine");
     let (mine, grant) = (cluster.key("mine"), cluster.take(&client, "mine").unwrap().grant);
     let passes_for = |credential: &Path, grant: Option<&Grant>, id| {
-        let from = Caller::Node { node: NodeId(id), incarnation: Incarnation(1) };
+        let from = Caller::Node { node: NodeId(id), disk: Default::default() };
         let hello = Hello { cluster: mine.cluster, from };
         let mut peer = Intruder::call(&cluster, load(credential).client_config(), grant, hello);
         peer.send(&PeerMessage::Ping(Default::default()));
@@ -197,6 +197,16 @@ fn a_manager_keeps_each_role_to_its_own_business() {
     cluster.run("volume delete mine --force");
     cluster.run("volume create mine --size 64M");
     assert_forbidden(cluster.take(&client, "mine"));
+}
+
+#[test]
+fn a_client_that_half_closes_under_tls_gets_every_reply() {
+    let cluster = two_volumes();
+    let credential = cluster.issue("user", "client mine");
+    let (_gateway, address) = cluster.serve(&credential, "mine");
+    succeed(
+        script("half_close.py").args([address.ip().to_string(), address.port().to_string()]).arg(credential),
+    );
 }
 
 #[test]

@@ -114,6 +114,9 @@ fn serve(
             }
         }
         node.step(now(), &mut shield.over(reactor.net()))?;
+        if node.is_superseded() {
+            return Ok(End::Replaced);
+        }
         if std::mem::replace(&mut announced, node.report_version()) != announced {
             control.announce();
         }

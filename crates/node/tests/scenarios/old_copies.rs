@@ -1,0 +1,76 @@
+//! An old copy of a disk returns to a witness that still matches it, and no manager says so (C9).
+
+use parvol_client::Request;
+use parvol_io::virt::{Image, VirtWitness};
+use parvol_types::Range;
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+
+/// Crashes machine 1, and takes its disk to a machine with another witness. Gives what is left behind.
+fn move_the_disk(cluster: &mut Cluster) -> (Image, VirtWitness) {
+    cluster.kill(1);
+    let machine = &mut cluster.machines[1];
+    let left_behind = (machine.drive.snapshot(), std::mem::take(&mut machine.witness));
+    cluster.boot(1);
+    left_behind
+}
+
+fn is_suspect(cluster: &Cluster, at: usize) -> bool {
+    cluster.report(at).replicas[0].suspect
+}
+
+/// Has page 0 overwritten on machine 0 and the moved disk alone, and leaves the old copy with machine 2.
+fn assert_the_old_copy_does_not_vote(mut cluster: Cluster, (image, witness): (Image, VirtWitness)) {
+    cluster.run_until(|cluster| !is_suspect(cluster, 1));
+    cluster.kill(2);
+    cluster.write([0]);
+    (0..2).for_each(|at| cluster.kill(at));
+    cluster.machines[1].drive.restore(&image);
+    cluster.machines[1].witness = witness;
+    (1..3).for_each(|at| cluster.boot(at));
+    assert!(!is_suspect(&cluster, 1), "its witness vouches for the old copy");
+
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(10 * SECOND).is_none(), "a read was served from the old copy");
+    assert!(cluster.machines[1].running.as_ref().unwrap().0.is_superseded());
+
+    cluster.kill(1);
+    cluster.machines[1].witness.clear();
+    (0..2).for_each(|at| cluster.boot(at));
+    assert!(cluster.reply_within(10 * SECOND).is_some());
+    cluster.check();
+}
+
+#[test]
+fn a_peer_refuses_an_old_copy() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write([0]);
+    cluster.settle();
+    let left_behind = move_the_disk(&mut cluster);
+    assert_the_old_copy_does_not_vote(cluster, left_behind);
+}
+
+#[test]
+fn a_peer_refuses_an_old_copy_that_it_never_heard_from() {
+    let mut cluster = Cluster::new(1, |_| {});
+    cluster.machines[2].is_paused = true;
+    cluster.write([0]);
+    cluster.kill(2);
+    let left_behind = move_the_disk(&mut cluster);
+    cluster.machines[2].is_paused = false;
+    cluster.boot(2);
+    assert_the_old_copy_does_not_vote(cluster, left_behind);
+}
+
+#[test]
+fn a_moved_disk_regains_its_vote_only_when_every_voter_has_heard_of_it() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write([0]);
+    cluster.settle();
+    cluster.machines[1].host.cut_to(&cluster.machines[2].host);
+    let left_behind = move_the_disk(&mut cluster);
+    assert!(!cluster.run_within(10 * SECOND, |cluster| !is_suspect(cluster, 1)));
+    cluster.machines[1].host.mend_to(&cluster.machines[2].host);
+    assert_the_old_copy_does_not_vote(cluster, left_behind);
+}
