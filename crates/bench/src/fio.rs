@@ -13,7 +13,7 @@ use crate::report::Figures;
 use crate::target::Target;
 use crate::verify::Issued;
 use crate::windows::Windows;
-use crate::workload::{Job, Stream};
+use crate::workload::{Job, Stream, log_offset};
 
 /// Every 4 KiB written is new random data under a header that names its place and its write, and
 /// every read is checked against that header.
@@ -102,9 +102,9 @@ impl<'a> Fio<'a> {
         self.scratch.join(format!("{}-{stream}.iolog", self.label))
     }
 
-    fn describe(&self, Job { stream, depth, per_second }: Job) -> String {
-        let (pages, log) = (self.size_bytes / 4 * 3, self.size_bytes / 4);
-        let mut text = format!(" --name={stream} --iodepth={depth} --bs={} ", stream.request_bytes());
+    fn describe(&self, Job { stream, depth, per_second, kib: (least, most) }: Job) -> String {
+        let (pages, log) = (log_offset(self.size_bytes), self.size_bytes / 4);
+        let mut text = format!(" --name={stream} --iodepth={depth} --bsrange={least}k-{most}k ");
         text += &match stream {
             Stream::Log => format!("--rw=write --offset={pages} --size={log}"),
             Stream::Pages => format!("--rw=randwrite --size={pages} --random_distribution=zipf:0.9"),
@@ -118,7 +118,8 @@ impl<'a> Fio<'a> {
         }
         if let Some(rate) = per_second {
             let process = if stream == Stream::Log { "linear" } else { "poisson" };
-            text += &format!(" --rate_iops={rate} --rate_process={process}");
+            // fio paces by bytes, and would convert a rate of requests at the least size.
+            text += &format!(" --rate={} --rate_process={process}", u64::from(rate * (least + most)) * 512);
         }
         text
     }
@@ -145,6 +146,7 @@ fn figures(job: Job, report: &Value) -> Option<Figures> {
     Some(Figures {
         stream: job.stream,
         requests: side["total_ios"].as_u64().filter(|&count| count > 0)?,
+        bytes: side["io_bytes"].as_u64()?,
         offered_per_second: job.per_second,
         per_second: side["iops"].as_f64()?,
         p50_us: percentile("50.000000")?,

@@ -19,6 +19,8 @@ pub const DELIVERED: f64 = 0.98;
 pub struct Figures {
     pub stream: Stream,
     pub requests: u64,
+    #[serde(default)]
+    pub bytes: u64,
     pub offered_per_second: Option<u32>,
     pub per_second: f64,
     pub p50_us: f64,

@@ -5,6 +5,7 @@ fn steady(target: &str, p99_us: f64, pages_per_second: f64) -> Run {
     let figures = |stream, offered, per_second| Figures {
         stream,
         requests: 1,
+        bytes: 0,
         offered_per_second: Some(offered),
         per_second,
         p50_us: 1.0,

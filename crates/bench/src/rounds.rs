@@ -123,7 +123,7 @@ impl<'a> Rounds<'a> {
         let (cpu, written) = (cpu_before.zip(target.cpu()?), written_before.zip(target.written_bytes()));
 
         let requests: u64 = streams.iter().map(|it| it.requests).sum();
-        let bytes: u64 = streams.iter().map(|it| it.requests * it.stream.request_bytes()).sum();
+        let bytes: u64 = streams.iter().map(|it| it.bytes).sum();
         let cpu_us = cpu.map(|(before, after)| after.per_request_since(before, requests));
         let mut run = Run { cpu_us, ..Run::new(workload, &target.name, streams) };
         if workload != Workload::Read {

@@ -23,7 +23,11 @@ pub enum Headline {
 impl Headline {
     pub fn of(workload: Workload) -> Self {
         match workload {
-            Workload::Commit | Workload::Steady | Workload::Busy => Self::P99,
+            Workload::Commit
+            | Workload::Steady
+            | Workload::Busy
+            | Workload::SmallPages
+            | Workload::LargeAppends => Self::P99,
             Workload::Pages | Workload::Uniform | Workload::First => Self::Rate,
             Workload::Read => Self::P50,
         }

@@ -6,12 +6,16 @@ use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize, ValueEnum)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Workload {
     /// 4 KiB appends, one at a time
     Commit,
     /// 1,000 appends a second beside 12,000 skewed 16 KiB page writes
     Steady,
+    /// Like steady, with 16,000 page writes of 8 KiB
+    SmallPages,
+    /// Like steady, with appends of 4 to 64 KiB
+    LargeAppends,
     /// 2,000 appends a second beside 38,000 page writes, 64 in flight
     Busy,
     /// Skewed page writes, 64 in flight, flat out; many overlap
@@ -41,28 +45,38 @@ pub struct Job {
     pub depth: u32,
     /// `None` is flat out.
     pub per_second: Option<u32>,
+    /// The least and the most in one request. Every multiple of the least in that range is equally likely.
+    pub kib: (u32, u32),
 }
 
-impl Stream {
-    pub fn request_bytes(self) -> u64 {
-        if self == Self::Log { 4 << 10 } else { 16 << 10 }
+impl Job {
+    fn new(stream: Stream, depth: u32, per_second: Option<u32>) -> Self {
+        let kib = if stream == Stream::Log { 4 } else { 16 };
+        Self { stream, depth, per_second, kib: (kib, kib) }
     }
+}
+
+/// A target's last quarter is for the log, and the rest for pages.
+pub fn log_offset(size_bytes: u64) -> u64 {
+    size_bytes / 4 * 3
 }
 
 impl Workload {
     /// Whether it overwrites pages, and so is faster while a store has space that it freed when idle.
     pub fn has_ramp(self) -> bool {
-        matches!(self, Self::Steady | Self::Busy | Self::Pages | Self::Uniform)
+        !matches!(self, Self::Commit | Self::First | Self::Read)
     }
 
     pub fn jobs(self) -> Vec<Job> {
-        let job = |stream, depth, per_second| Job { stream, depth, per_second };
-        let paced =
-            |appends, pages| vec![job(Stream::Log, 1, Some(appends)), job(Stream::Pages, 63, Some(pages))];
+        let job = Job::new;
+        let (log, pages) =
+            (|rate| job(Stream::Log, 1, Some(rate)), |rate| job(Stream::Pages, 63, Some(rate)));
         match self {
             Self::Commit => vec![job(Stream::Log, 1, None)],
-            Self::Steady => paced(1_000, 12_000),
-            Self::Busy => paced(2_000, 38_000),
+            Self::Steady => vec![log(1_000), pages(12_000)],
+            Self::SmallPages => vec![log(1_000), Job { kib: (8, 8), ..pages(16_000) }],
+            Self::LargeAppends => vec![Job { kib: (4, 64), ..log(1_000) }, pages(12_000)],
+            Self::Busy => vec![log(2_000), pages(38_000)],
             Self::Pages => vec![job(Stream::Pages, 64, None)],
             Self::Uniform => vec![job(Stream::Uniform, 64, None)],
             Self::First => vec![job(Stream::First, 64, None)],
@@ -73,7 +87,7 @@ impl Workload {
 
 impl fmt::Display for Workload {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&format!("{self:?}").to_lowercase())
+        f.pad(self.to_possible_value().expect("no workload is hidden").get_name())
     }
 }
 

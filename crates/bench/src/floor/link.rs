@@ -32,13 +32,14 @@ struct Request {
     _flags: U16,
     command: U16,
     cookie: Cookie,
-    _offset: U64,
+    offset: U64,
     len: U32,
 }
 
 /// A write that has arrived in full.
 pub struct Write {
     pub cookie: Cookie,
+    pub offset: u64,
     /// With its header.
     pub len: usize,
 }
@@ -105,7 +106,11 @@ impl Link {
             request.command == NBD_CMD_WRITE && len <= WRITE_BYTES,
             "it takes only writes of up to 1 MiB"
         );
-        Ok((data.len() >= len).then_some(Write { cookie: request.cookie, len: size_of::<Request>() + len }))
+        Ok((data.len() >= len).then_some(Write {
+            cookie: request.cookie,
+            offset: request.offset.get(),
+            len: size_of::<Request>() + len,
+        }))
     }
 
     pub fn consume(&mut self, len: usize) -> &[u8] {

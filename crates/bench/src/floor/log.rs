@@ -15,14 +15,12 @@ const BATCHES: usize = 2;
 /// A batch takes no further write once it is this long.
 const BATCH_BYTES: usize = 512 << 10;
 pub const BUFFER_BYTES: usize = 2 * WRITE_BYTES;
-/// A write that is shorter, with its header, is taken for a log append.
-const PAGE_BYTES: usize = 16 << 10;
 
 struct Batch {
     buffer: Arc<Buffer>,
     /// Empty unless it is in flight.
     cookies: Vec<Cookie>,
-    is_small: bool,
+    is_append: bool,
 }
 
 /// Lends a batch's buffer to the disk, so that no memory is allocated for a batch.
@@ -40,17 +38,19 @@ pub struct Log<'a> {
     reactor: Reactor,
     head: u64,
     batches: [Batch; BATCHES],
-    /// The node's batches of small writes in flight, for all connections. Pages wait until there is none.
-    small_writes: &'a AtomicUsize,
+    /// The node's batches of log appends in flight, for all connections. Pages wait until there is none.
+    appends: &'a AtomicUsize,
+    /// Where the database's log begins. Knowing that, the floor never mistakes a page for an append.
+    appends_offset: u64,
 }
 
 impl<'a> Log<'a> {
-    pub fn open(path: &Path, small_writes: &'a AtomicUsize) -> Result<Self> {
+    pub fn open(path: &Path, appends: &'a AtomicUsize, appends_offset: u64) -> Result<Self> {
         let mut reactor = Reactor::new()?;
         let batch =
-            |_| Batch { buffer: Buffer::zeroed(BUFFER_BYTES).into(), cookies: Vec::new(), is_small: false };
+            |_| Batch { buffer: Buffer::zeroed(BUFFER_BYTES).into(), cookies: Vec::new(), is_append: false };
         let (disk, batches) = (reactor.open_disk(path)?, std::array::from_fn(batch));
-        Ok(Self { disk, reactor, head: 0, batches, small_writes })
+        Ok(Self { disk, reactor, head: 0, batches, appends, appends_offset })
     }
 
     pub fn collect_synced(&mut self, synced: &mut Vec<Cookie>) -> Result<()> {
@@ -58,8 +58,8 @@ impl<'a> Log<'a> {
             done.result?;
             let batch = &mut self.batches[done.token as usize];
             synced.append(&mut batch.cookies);
-            if std::mem::take(&mut batch.is_small) {
-                self.small_writes.fetch_sub(1, Relaxed);
+            if std::mem::take(&mut batch.is_append) {
+                self.appends.fetch_sub(1, Relaxed);
             }
         }
         Ok(())
@@ -69,10 +69,10 @@ impl<'a> Log<'a> {
     pub fn write_from(&mut self, link: &mut Link) -> Result<()> {
         for (token, batch) in (0..).zip(&mut self.batches).filter(|(_, batch)| batch.cookies.is_empty()) {
             let Some(first) = link.write_at(0)? else { break };
-            batch.is_small = first.len < PAGE_BYTES;
-            if batch.is_small {
-                self.small_writes.fetch_add(1, Relaxed);
-            } else if self.small_writes.load(Relaxed) > 0 {
+            batch.is_append = first.offset >= self.appends_offset;
+            if batch.is_append {
+                self.appends.fetch_add(1, Relaxed);
+            } else if self.appends.load(Relaxed) > 0 {
                 break;
             }
             let mut len = 0;
@@ -101,6 +101,6 @@ impl<'a> Log<'a> {
 impl Drop for Log<'_> {
     /// The third copy of a client's last write may be in flight, and must not hold back the next client.
     fn drop(&mut self) {
-        self.small_writes.fetch_sub(self.batches.iter().filter(|batch| batch.is_small).count(), Relaxed);
+        self.appends.fetch_sub(self.batches.iter().filter(|batch| batch.is_append).count(), Relaxed);
     }
 }

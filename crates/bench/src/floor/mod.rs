@@ -25,6 +25,7 @@ use parvol_testbed::Process;
 
 use self::link::Link;
 use self::log::Log;
+use crate::workload::log_offset;
 
 const NODES: usize = 3;
 /// One for a database's log and one for its pages. Another client waits until one of them has left.
@@ -63,7 +64,7 @@ fn file_bytes(size_bytes: u64) -> u64 {
 
 /// Serves until the process is killed. Any failure ends the process, since two copies would be faster.
 pub fn serve(socket: &Path, dir: &Path, size_bytes: u64) -> Result<()> {
-    static SMALL_WRITES: [AtomicUsize; NODES] = [const { AtomicUsize::new(0) }; NODES];
+    static APPENDS: [AtomicUsize; NODES] = [const { AtomicUsize::new(0) }; NODES];
 
     fs::create_dir_all(dir)?;
     let (release, unused) = mpsc::channel();
@@ -75,7 +76,7 @@ pub fn serve(socket: &Path, dir: &Path, size_bytes: u64) -> Result<()> {
     for client in UnixListener::bind(socket)?.incoming() {
         let (client, files, release) = (client?, unused.recv()?, release.clone());
         thread::spawn(move || {
-            exit_on_failure(serve_client(client, &files, &SMALL_WRITES, size_bytes));
+            exit_on_failure(serve_client(client, &files, &APPENDS, size_bytes));
             release.send(files).ok();
         });
     }
@@ -85,7 +86,7 @@ pub fn serve(socket: &Path, dir: &Path, size_bytes: u64) -> Result<()> {
 fn serve_client(
     client: UnixStream,
     files: &[PathBuf; NODES],
-    small_writes: &[AtomicUsize; NODES],
+    appends: &[AtomicUsize; NODES],
     size_bytes: u64,
 ) -> Result<()> {
     let (to_leader, from_gateway) = Link::tcp_pair()?;
@@ -95,10 +96,12 @@ fn serve_client(
     thread::scope(|scope| {
         for (at, (upstream, followers)) in links.into_iter().enumerate() {
             scope.spawn(move || {
-                exit_on_failure(Log::open(&files[at], &small_writes[at]).and_then(|log| {
-                    opened.wait();
-                    node::run(upstream, followers, log)
-                }));
+                exit_on_failure(Log::open(&files[at], &appends[at], log_offset(size_bytes)).and_then(
+                    |log| {
+                        opened.wait();
+                        node::run(upstream, followers, log)
+                    },
+                ));
             });
         }
         opened.wait();

@@ -29,12 +29,12 @@ fn next_cookies(link: &mut Link) -> Vec<Cookie> {
 
 #[test]
 fn the_leader_acknowledges_a_write_at_its_second_copy_and_only_then() {
-    let (file, small_writes) = (log_file(), AtomicUsize::new(0));
+    let (file, appends) = (log_file(), AtomicUsize::new(0));
     thread::scope(|scope| {
         let [(mut gateway, upstream), (first, to_first), (second, to_second)] =
             std::array::from_fn(|_| Link::tcp_pair().unwrap());
-        let (path, small_writes) = (file.path(), &small_writes);
-        scope.spawn(move || node::run(upstream, vec![to_first, to_second], Log::open(path, small_writes)?));
+        let (path, appends) = (file.path(), &appends);
+        scope.spawn(move || node::run(upstream, vec![to_first, to_second], Log::open(path, appends, 0)?));
 
         gateway.send(&[write(1, 4096), write(2, 4096)].concat()).unwrap();
         first.send(&[2; 8]).unwrap();
@@ -45,10 +45,10 @@ fn the_leader_acknowledges_a_write_at_its_second_copy_and_only_then() {
 }
 
 #[test]
-fn pages_wait_for_a_small_write_and_are_then_written_in_sequence() {
-    let (file, small_writes) = (log_file(), AtomicUsize::new(1));
+fn pages_wait_for_an_append_and_are_then_written_in_sequence() {
+    let (file, appends) = (log_file(), AtomicUsize::new(1));
     let (mut log, (leader, mut link)) =
-        (Log::open(file.path(), &small_writes).unwrap(), Link::tcp_pair().unwrap());
+        (Log::open(file.path(), &appends, 1 << 20).unwrap(), Link::tcp_pair().unwrap());
     let pages = [write(1, 16 << 10), write(2, 16 << 10)].concat();
     leader.send(&pages).unwrap();
     wait_until("both pages arrive", || {
@@ -59,7 +59,7 @@ fn pages_wait_for_a_small_write_and_are_then_written_in_sequence() {
     log.write_from(&mut link).unwrap();
     assert!(link.write_at(0).unwrap().is_some(), "the pages were taken");
 
-    small_writes.store(0, Relaxed);
+    appends.store(0, Relaxed);
     log.write_from(&mut link).unwrap();
     let mut synced = Vec::new();
     wait_until("they are synced", || log.collect_synced(&mut synced).map(|()| !synced.is_empty())).unwrap();
