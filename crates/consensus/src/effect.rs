@@ -213,6 +213,11 @@ pub trait Links {
         self.room(node, Demand::Headroom(bytes)) == Room::Yes
     }
 
+    /// How much another node will still be able to store for the group once writes have filled it.
+    fn headroom_bytes(&self, _node: NodeId) -> u64 {
+        u64::MAX
+    }
+
     /// Uses up room on another node that [`room`](Self::room) has just said is there. It stays among
     /// the group's [`reservations`](crate::Group::reservations) until the entry is acknowledged.
     fn take_room(&mut self, _node: NodeId, _demand: Demand) {}

@@ -49,6 +49,10 @@ impl Credit {
         self.left = less(self.left, demand.bytes());
     }
 
+    pub fn headroom_bytes(&self) -> u64 {
+        self.left.headroom_bytes
+    }
+
     pub fn is_peer_full(&self) -> bool {
         self.left.is_full
     }

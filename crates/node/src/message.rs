@@ -76,6 +76,8 @@ pub struct Grant {
     pub spare_bytes: u64,
     /// The share of the spare room for writes that it would have to store only if another node failed.
     pub standby_bytes: u64,
+    /// The part of the spare room that no write will take.
+    pub headroom_bytes: u64,
     /// Whether it has lately refused anything for lack of room.
     pub is_full: bool,
 }

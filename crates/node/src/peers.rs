@@ -186,6 +186,11 @@ impl Peers {
         })
     }
 
+    /// The room that a peer keeps from writes, as of its last grant.
+    pub fn headroom_bytes(&self, node: NodeId) -> u64 {
+        self.peers.get(&node).map_or(0, |peer| peer.credit.headroom_bytes())
+    }
+
     /// Takes room for one entry in a peer's backlog, if there is any.
     pub fn reserve(&mut self, net: &dyn Net, node: NodeId, payload_bytes: u64) -> bool {
         let Some(peer) = self.peers.get_mut(&node) else { return false };

@@ -148,6 +148,7 @@ impl Space {
             writable_bytes,
             spare_bytes: spare_bytes(store),
             standby_bytes: spare_bytes(store) / peers.max(STANDBY_LEAST_SHARES) as u64,
+            headroom_bytes: spare_bytes(store).min(headroom_bytes(store) / 2),
             is_full: self.is_full(store, now),
         }
     }

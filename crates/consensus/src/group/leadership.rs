@@ -154,7 +154,7 @@ impl Group {
         }
         let before = leader.committed.clone();
         self.clear_leader();
-        self.commit();
+        self.commit(links);
         self.note_follower_copies();
         // It holds every entry, so only a commit can let it apply more.
         if !matches!(&self.role, Role::Leader(leader) if leader.serving && leader.committed == before) {

@@ -150,7 +150,7 @@ impl Group {
         !self.suspect && self.unsaved == 0
     }
 
-    pub(super) fn commit(&mut self) {
+    pub(super) fn commit(&mut self, links: &impl Links) {
         let (sealed, counts_itself) = (self.is_sealed(), self.counts_itself());
         let Role::Leader(leader) = &mut self.role else { return };
         if !leader.serving {
@@ -168,8 +168,17 @@ impl Group {
         };
 
         // A change of members commits only when a majority of the new ones holds all before it.
-        if self.settings.ordering == Ordering::Strict || !committed.contains(members.index) {
+        let is_parallel = self.settings.ordering == Ordering::Parallel && committed.contains(members.index);
+        let has_large_holes = |id| {
+            leader.followers.iter().any(|peer| peer.id == id && !peer.could_fill_holes(&self.log, links))
+        };
+        if !is_parallel {
             committed.extend(&Marks::through(members.majority(|id| stored(id).prefix())));
+        } else if members.voters.iter().any(|&id| has_large_holes(id)) {
+            let counted = |id| {
+                if has_large_holes(id) { Marks::through(stored(id).prefix()) } else { stored(id).clone() }
+            };
+            committed.extend_by_majority(members.seats().map(counted).each_ref());
         } else {
             committed.extend_by_majority(members.seats().map(stored));
         }

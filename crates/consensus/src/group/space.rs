@@ -28,6 +28,19 @@ impl Progress {
             && log.accepted.known.next_not_in(&self.stored, self.reserved).is_none()
     }
 
+    /// Whether its holes fit its node's headroom. If not, its acks beyond them do not count. It might lose
+    /// the room that it has reserved, and two full followers could each hold writes that the other lacks.
+    pub(super) fn could_fill_holes(&self, log: &Log, links: &impl Links) -> bool {
+        let last = self.stored.last();
+        if last == self.stored.prefix() {
+            return true;
+        }
+        let headroom_bytes = links.headroom_bytes(self.id.node);
+        let holes = || self.lacks(log, Index(0), MAX_COUNTER).take_while(|&(index, _)| index < last);
+        log.payload_bytes() <= headroom_bytes
+            || holes().filter_map(|(_, demand)| demand).map(Demand::bytes).sum::<u64>() <= headroom_bytes
+    }
+
     /// Whether it may have no room for what the others have stored.
     pub(super) fn is_short_of_room(&self) -> bool {
         self.is_full || self.copying || self.incomplete_after.is_some()

@@ -159,6 +159,20 @@ fn a_new_leader_knows_what_the_dead_one_held_even_after_its_own_restart() {
 }
 
 #[test]
+fn an_ack_beyond_a_hole_counts_only_if_the_hole_fits_the_headroom() {
+    for (capacity_mib, is_overtaken) in [(1024, true), (64, false)] {
+        let mut cluster = Cluster::with_capacities(1, [capacity_mib; 3]);
+        answers(&mut cluster, write(0, 4 * MIB), "a write that opens the connections");
+        answers(&mut cluster, write(8, PAGE), "another");
+        cluster.submit(write(0, 4 * MIB));
+        cluster.run_until(|cluster| group(cluster, 0, 0).unapplied_bytes() > 0);
+        cluster.submit(write(8, PAGE));
+        assert_eq!(cluster.reply_within(60 * SECOND), Some(Reply::Done));
+        assert_eq!(group(&cluster, 0, 0).unapplied_bytes() > 0, is_overtaken, "{capacity_mib} MiB");
+    }
+}
+
+#[test]
 fn a_copy_takes_no_room_for_zeroes_that_were_written() {
     let mut cluster = Cluster::with_capacities(1, [256, 256, 32]);
     cluster.kill(2);
