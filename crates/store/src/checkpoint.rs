@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Purpose};
 use crate::journal::Journal;
-use crate::layout::blocks_for;
+use crate::layout::{BLOCK_BYTES, blocks_for};
 use crate::page::Link;
 use crate::record::{Position, Record, encode};
 use crate::space::Space;
@@ -60,6 +60,11 @@ pub struct Checkpoints {
 /// the time.
 fn slack_pages(space: &Space) -> u64 {
     (space.total() / 128).clamp(16, 2048)
+}
+
+/// About how much of the reserve is there for this many bytes of state.
+pub fn reserve_blocks_for(state_bytes: u64) -> u64 {
+    8 * state_bytes / BLOCK_BYTES
 }
 
 impl Checkpoints {

@@ -4,7 +4,7 @@
 //! background. It is written, twice and to new places, when it has many changes or when all leaves
 //! together have more than a restart should replay.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +12,8 @@ use parvol_io::{Disk, Witness};
 use parvol_types::limits::MOST_INDEX_CHANGES;
 use parvol_types::{Index, Range, Time};
 
-use crate::index::{LayerId, Leaf, LeafChange, LeafExtents, LeafKey, LeafPage, Releases};
+use crate::checkpoint::reserve_blocks_for;
+use crate::index::{CHANGE_BYTES, LayerId, Leaf, LeafChange, LeafExtents, LeafKey, LeafPage, Releases};
 use crate::layout::{BLOCK_BYTES, Extent, Extents, Pieces, Run, Span, blocks_for, sectors};
 use crate::reads::Answer;
 use crate::record::Record;
@@ -36,12 +37,18 @@ const MOST_BACKLOG_BYTES: u64 = 1 << 20;
 const MOST_PENDING_RELEASES: usize = 1 << 14;
 /// A page is given up after this many failed reads, which take ten minutes if no client hurries them.
 const MOST_FAILED_READS: u16 = 3000;
-/// The pause after a leaf could not be read, or found no room.
+/// It is given up sooner if its leaf gets this many changes, none of which can release any space. So
+/// many also do not count towards the budget of changes, so that other leaves are not affected.
+const MOST_BLOCKED_CHANGES: usize = 1 << 14;
+/// The pause before an unreadable page is read again. All background work pauses for as long if the
+/// whole disk seems to fail, or a page finds no room.
 const REST: Duration = Duration::from_millis(200);
 /// The pause between the leaves whose copies a scrub checks.
 const SCRUB_PAUSE: Duration = Duration::from_millis(5);
 /// Both copies of a leaf whose every sector is an extent.
 const LARGEST_PAGES_BLOCKS: u64 = 64;
+/// No page is written that would leave the journal less than this, beyond what its backlog needs.
+const LEAST_FREE_BLOCKS: u64 = 64;
 /// How many changes are settled while a store opens, if it has room. A leaf counts as `OPEN_LEAF_WORK`.
 const OPEN_SETTLE_WORK: usize = 1 << 19;
 const OPEN_LEAF_WORK: usize = 128;
@@ -70,6 +77,10 @@ pub struct Paging {
     gathering: BTreeMap<ReadId, Gathering>,
     /// The leaves being read for which the disk has given an error.
     read_errors: BTreeSet<LeafKey>,
+    /// The leaves whose pages could not be read, and when each is tried again.
+    retries: VecDeque<(LeafKey, Time)>,
+    /// How many leaves have become unreadable since a page was last read.
+    newly_unreadable: u32,
     must_rest: bool,
     rests_until: Time,
     /// The next leaf that the scrub checks, and when.
@@ -202,7 +213,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
     }
 
     fn finish_load(&mut self, key: LeafKey, copy: usize, answer: Answer) {
-        let saved = &self.state.index.leaf(key).expect("a leaf stays while it is read").saved;
+        let leaf = self.state.index.leaf(key).expect("a leaf stays while it is read");
+        let (saved, failed_reads, changes) = (&leaf.saved, leaf.failed_reads, leaf.change_count());
         let (page, top_stamp) = (saved.page.as_ref().expect("so does its page"), saved.top_stamp);
         let decode = |bytes: Bytes| {
             LeafExtents::decode(
@@ -219,20 +231,29 @@ impl<D: Disk, W: Witness> Store<D, W> {
         }
         // Wrong bytes stay wrong, but a disk that gives errors may recover.
         let had_error = self.paging.read_errors.remove(&key);
-        let is_readable = extents.is_some();
-        if !is_readable {
+        let (is_readable, was_readable) = (extents.is_some(), failed_reads == 0);
+        let is_stand_in = !is_readable
+            && had_error
+            && failed_reads + 1 < MOST_FAILED_READS
+            && changes < MOST_BLOCKED_CHANGES;
+        if is_readable {
+            self.paging.newly_unreadable = 0;
+        } else if was_readable {
             tracing::warn!(
                 ?key,
                 "neither copy of a page of the index can be read, so its blocks count as damaged"
             );
-            self.paging.must_rest = true;
+            self.paging.newly_unreadable += u32::from(had_error);
+            self.paging.must_rest |= had_error && self.paging.newly_unreadable > 1;
         }
         self.state.index.edit(key, |leaf| {
-            leaf.failed_reads = if is_readable { 0 } else { leaf.failed_reads.saturating_add(1) };
-            let is_stand_in = !is_readable && had_error && leaf.failed_reads < MOST_FAILED_READS;
+            leaf.failed_reads = if is_readable { 0 } else { MOST_FAILED_READS.min(failed_reads + 1) };
             let lost = || LeafExtents::lost(key.first, top_stamp, leaf.released.to_vec());
             leaf.load(extents.unwrap_or_else(lost), is_stand_in);
             leaf.must_write |= copy > 0;
+            if !std::mem::replace(&mut leaf.awaits_retry, is_stand_in) && is_stand_in {
+                self.paging.retries.push_back((key, self.now + REST));
+            }
         });
 
         let position = self.journal.issued();
@@ -252,8 +273,10 @@ impl<D: Disk, W: Witness> Store<D, W> {
                 read.extents.iter().for_each(|extent| self.space.unpin(extent.piece.run()));
             }
         }
-        self.settle_leaf(key);
-        self.state.index.note_loaded(key);
+        if !is_stand_in {
+            self.settle_leaf(key);
+            self.state.index.note_loaded(key);
+        }
     }
 
     /// Does a little of the index's background work.
@@ -261,11 +284,20 @@ impl<D: Disk, W: Witness> Store<D, W> {
         if std::mem::take(&mut self.paging.must_rest) {
             self.paging.rests_until = now + REST;
         }
+        if let Some(&(key, _)) = self.paging.retries.front().filter(|(_, due)| *due <= now) {
+            self.paging.retries.pop_front();
+            if self.state.index.leaf(key).is_some_and(|leaf| leaf.awaits_retry) {
+                self.state.index.edit(key, |leaf| (leaf.awaits_retry, leaf.is_due) = (false, true));
+            }
+        }
         for _ in 0..LEAVES_PER_TURN {
             if now < self.paging.rests_until || !self.can_page() {
                 break;
             }
             let Some(key) = self.state.index.next_work(self.is_over_budget()) else { continue };
+            if self.state.index.leaf(key).is_some_and(|leaf| leaf.awaits_retry) {
+                continue;
+            }
             self.drop_stand_in(key);
             if self.settle_leaf(key).is_none() {
                 self.load(key);
@@ -290,21 +322,27 @@ impl<D: Disk, W: Witness> Store<D, W> {
 
     pub(crate) fn paging_deadline(&self) -> Option<Time> {
         let work = self.can_page().then_some(self.paging.rests_until);
-        work.into_iter().chain(self.paging.scrub.map(|(_, due)| due)).min()
+        let timers = self.paging.scrub.iter().chain(self.paging.retries.front()).map(|&(_, due)| due);
+        timers.chain(work).min()
     }
 
     /// What the owner should count as backlog, so that it slows down if leaves cannot be written as
     /// fast as they change.
     pub(crate) fn paging_backlog_bytes(&self) -> u64 {
-        let excess = self.state.index.totals().changes.saturating_sub(self.paging.most_changes() * 3 / 2);
+        let excess = self.budgeted_changes().saturating_sub(self.paging.most_changes() * 3 / 2);
         if excess > 0 && self.is_over_budget() { excess * BLOCK_BYTES } else { 0 }
+    }
+
+    fn budgeted_changes(&self) -> u64 {
+        let totals = self.state.index.totals();
+        totals.changes - totals.blocked_changes.min(MOST_BLOCKED_CHANGES as u64)
     }
 
     fn can_page(&self) -> bool {
         if !self.state.index.has_work(self.is_over_budget()) {
             return false;
         }
-        let is_behind = self.state.index.totals().changes > self.paging.most_changes() / 8 * 9;
+        let is_behind = self.budgeted_changes() > self.paging.most_changes() / 8 * 9;
         (is_behind || self.lanes.may_start_bulk())
             && self.paging.loading.len() < if is_behind { CATCH_UP_READS } else { BACKGROUND_READS }
             && self.journal.backlog_bytes() + self.lanes.index_bytes() < MOST_BACKLOG_BYTES
@@ -315,10 +353,21 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// their changes keep too much space from being released.
     fn is_over_budget(&self) -> bool {
         let index = &self.state.index;
-        index.totals().changes > self.paging.most_changes() && self.may_borrow(LARGEST_PAGES_BLOCKS)
+        self.budgeted_changes() > self.paging.most_changes() && self.may_borrow(LARGEST_PAGES_BLOCKS)
             || index.totals().unsettled_blocks > 0
                 && index.totals().unsettled_blocks > self.room_blocks() / 16
             || index.is_mostly_stale(index.changed().len())
+    }
+
+    /// Whether a settled leaf may have a new page of this many blocks. One that gives back more than it
+    /// takes may use nearly all of the reserve, or a store could stay full of what only that would free.
+    fn has_room_for_page(&self, leaf: &Leaf, blocks: u64) -> bool {
+        let old_page = leaf.saved.page.iter().flat_map(|page| &page.pieces);
+        let freed = old_page.map(|piece| u64::from(piece.run().len)).sum::<u64>()
+            + reserve_blocks_for(leaf.change_count() as u64 * CHANGE_BYTES);
+        let gains = blocks <= freed || leaf.current().is_some_and(LeafExtents::is_page_lost);
+        let least_free = LEAST_FREE_BLOCKS + 2 * blocks_for(self.journal.backlog_bytes());
+        self.may_borrow(blocks) || gains && self.free_blocks() >= least_free + blocks
     }
 
     /// Replaces the page and the changes of a leaf that has just been settled.
@@ -328,7 +377,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         let is_inline = extents.len() == 0
             || extents.len() <= MOST_INLINE_EXTENTS && !leaf.must_write && extents.are_separate();
         let blocks = if is_inline { 0 } else { 2 * blocks_for(extents.page_bytes() as u64) };
-        if !is_inline && !self.may_borrow(blocks) {
+        if !is_inline && !self.has_room_for_page(leaf, blocks) {
             self.paging.must_rest = true;
             return;
         }

@@ -25,6 +25,7 @@ use crate::record::{Entry, Position, Record};
 use crate::recount::Recount;
 use crate::space::{Growth, Space};
 use crate::state::State;
+use crate::superblock::COPIES;
 use crate::trust::Identity;
 use crate::{Change, Event, ReadId, Ticket, Usage, Walk};
 
@@ -222,6 +223,11 @@ impl<D: Disk, W: Witness> Store<D, W> {
             capacity_bytes: capacity * BLOCK_BYTES,
             full: self.room_blocks() + (capacity - self.space.total()) < self.growth.wanted_blocks().max(1),
         }
+    }
+
+    /// The part of [`Usage::used_bytes`] that is the superblocks and the journal, with what that has claimed.
+    pub fn journal_bytes(&self) -> u64 {
+        (COPIES.len() as u64 + self.journal.blocks()) * BLOCK_BYTES
     }
 
     /// What it has measured since it was opened.

@@ -129,6 +129,10 @@ impl LeafExtents {
         self.packed.len()
     }
 
+    pub fn is_page_lost(&self) -> bool {
+        self.is_page_lost
+    }
+
     pub fn base_stamp(&self) -> u64 {
         self.base_stamp
     }

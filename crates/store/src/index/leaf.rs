@@ -108,6 +108,8 @@ pub struct Leaf {
     pub must_write: bool,
     /// How often in a row the disk has failed to read its page.
     pub failed_reads: u16,
+    /// Whether background work leaves it alone until it is time to read its page again.
+    pub awaits_retry: bool,
     /// The pieces of its page that had been released when it was last evicted. If the page is lost, they
     /// must not be released again with the rest.
     pub released: Box<[Run]>,
@@ -216,7 +218,7 @@ impl Leaf {
     /// Describes its current extents by another page or other changes, and gives the old page.
     pub fn restate(&mut self, page: Option<LeafPage>, changes: Vec<LeafChange>) -> Option<LeafPage> {
         let cached = self.cached.as_mut().expect("it is current");
-        (cached.applied, self.released) = (changes.len(), Box::default());
+        (cached.applied, self.released, self.failed_reads) = (changes.len(), Box::default(), 0);
         (self.settled, self.must_write, self.saved.changes) = (changes.len() as u32, false, changes);
         std::mem::replace(&mut self.saved.page, page)
     }

@@ -30,7 +30,7 @@ use crate::record::Position;
 use crate::space::{Counts, Space};
 
 /// Generous guesses at the size of encodings, from which the journal's reserve is worked out.
-const CHANGE_BYTES: u64 = 24;
+pub const CHANGE_BYTES: u64 = 24;
 const LEAF_BYTES: u64 = 24;
 const PIECE_BYTES: u64 = 10;
 const STEP_BYTES: u64 = 32;
@@ -66,7 +66,10 @@ pub struct Releases<'a> {
 pub struct Totals {
     pub leaves: u64,
     pub changes: u64,
+    /// Those of `changes` that are in leaves whose pages cannot be read.
+    pub blocked_changes: u64,
     pub page_pieces: u64,
+    /// Without those of leaves whose pages cannot be read, which no work on the index would release.
     pub unsettled_blocks: u64,
     pub waste_sectors: u64,
     pub cached_bytes: u64,
@@ -74,11 +77,13 @@ pub struct Totals {
 
 impl Totals {
     fn of(leaf: &Leaf) -> Self {
+        let (changes, is_blocked) = (leaf.saved.changes.len() as u64, leaf.failed_reads > 0);
         Self {
             leaves: 1,
-            changes: leaf.saved.changes.len() as u64,
+            changes,
+            blocked_changes: if is_blocked { changes } else { 0 },
             page_pieces: leaf.saved.page.as_ref().map_or(0, |page| page.pieces.len() as u64),
-            unsettled_blocks: leaf.unsettled_blocks.into(),
+            unsettled_blocks: if is_blocked { 0 } else { leaf.unsettled_blocks.into() },
             waste_sectors: leaf.occupancy.waste_sectors.into(),
             cached_bytes: leaf.cached.as_ref().map_or(0, |cached| cached.extents.memory_bytes() as u64),
         }
@@ -87,6 +92,7 @@ impl Totals {
     fn replace(&mut self, old: Self, new: Self) {
         self.leaves = self.leaves + new.leaves - old.leaves;
         self.changes = self.changes + new.changes - old.changes;
+        self.blocked_changes = self.blocked_changes + new.blocked_changes - old.blocked_changes;
         self.page_pieces = self.page_pieces + new.page_pieces - old.page_pieces;
         self.unsettled_blocks = self.unsettled_blocks + new.unsettled_blocks - old.unsettled_blocks;
         self.waste_sectors = self.waste_sectors + new.waste_sectors - old.waste_sectors;

@@ -10,14 +10,12 @@ impl BlockIndex {
         &self.changed
     }
 
-    /// A leaf's page has been read, or has failed to be.
+    /// A leaf's page has been read, or has been given up.
     pub fn note_loaded(&mut self, key: LeafKey) {
         // Only a second use shows that it is worth keeping.
         self.edit(key, |leaf| leaf.cached.iter_mut().for_each(|cached| cached.was_used = false));
-        match self.leaf(key).filter(|leaf| leaf.should_be_written()) {
-            Some(leaf) if leaf.has_stand_in() => self.edit(key, |leaf| leaf.is_due = true),
-            Some(_) => self.writable.push_back(key),
-            None => {}
+        if self.leaf(key).is_some_and(|leaf| leaf.should_be_written()) {
+            self.writable.push_back(key);
         }
     }
 

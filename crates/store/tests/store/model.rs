@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops;
 
 use bytes::Bytes;
+use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use parvol_io::virt::{DriveConfig, Failure, Image, Latency};
 use parvol_store::{Event, OpenError, ReadId, Recovered, Ticket};
 use parvol_types::limits::{GIB, KIB, MIB};
@@ -18,24 +19,42 @@ use crate::twin::{Chunk, Chunks, DAMAGED, Entry, Op, SECTORS, Twin};
 /// The part of each chunk that is used lies across a border between two leaves of the map.
 const BASE: u64 = 3 * MIB;
 
+/// What a run does beyond the operations and faults that every run has.
+#[derive(Clone, Copy, Default)]
+struct Scope {
+    lost_pages: bool,
+}
+
 #[test]
 fn the_store_matches_its_twin_through_every_fault() {
+    check(0..60, Scope::default(), 11);
+}
+
+#[test]
+fn the_store_matches_its_twin_and_comes_to_rest_when_index_pages_are_lost() {
+    check(100..140, Scope { lost_pages: true }, 13);
+}
+
+/// Runs the seeds, which together must reach `cases` kinds of case three times each.
+fn check(seeds: ops::Range<u64>, scope: Scope, cases: usize) {
     let chosen = std::env::var("STORE_SEEDS").ok().map(|seeds| {
         let (from, to) = seeds.split_once("..").expect("STORE_SEEDS is FROM..TO");
         from.parse().unwrap()..to.parse().unwrap()
     });
     let mut reached = BTreeMap::new();
-    for seed in chosen.clone().unwrap_or(0..60) {
+    for seed in chosen.clone().unwrap_or(seeds) {
         println!("seed {seed}");
-        let mut run = Run::new(seed);
+        let mut run = Run::new(seed, scope);
         (0..25).for_each(|_| run.round());
+        run.remove_everything();
         run.reached.into_iter().for_each(|case| *reached.entry(case).or_insert(0) += 1);
     }
     println!("{reached:#?}");
-    assert!(chosen.is_some() || (reached.len() == 11 && reached.values().all(|&count| count >= 3)));
+    assert!(chosen.is_some() || (reached.len() == cases && reached.values().all(|&count| count >= 3)));
 }
 
 struct Run {
+    scope: Scope,
     rig: Rig,
     rng: ChaCha8Rng,
     twin: Twin,
@@ -48,6 +67,9 @@ struct Run {
     saves: VecDeque<(Ticket, usize)>,
     reads: BTreeMap<ReadId, Vec<u64>>,
     failed: bool,
+    /// Whether both copies of some index pages have been damaged in this round, and made to give errors.
+    has_lost_pages: bool,
+    has_bad_sectors: bool,
     reached: Vec<&'static str>,
 }
 
@@ -70,7 +92,7 @@ fn tags_of(bytes: &[u8]) -> Vec<u64> {
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, scope: Scope) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let tail = std::time::Duration::from_millis(*[1, 50].choose(&mut rng).unwrap());
         let config = DriveConfig {
@@ -88,6 +110,7 @@ impl Run {
         rig.drive.lose_power_after(None);
         let Recovered { disk, trust, .. } = found.unwrap_or_else(|_| rig.reopen());
         Self {
+            scope,
             rig,
             rng,
             twin: Twin::default(),
@@ -99,6 +122,8 @@ impl Run {
             saves: VecDeque::new(),
             reads: BTreeMap::new(),
             failed: false,
+            has_lost_pages: false,
+            has_bad_sectors: false,
             reached: Vec::new(),
         }
     }
@@ -110,8 +135,14 @@ impl Run {
             while self.rng.random_bool(pace) {
                 self.turn();
             }
-            if self.rng.random_bool(0.003) {
+            if self.rng.random_bool(0.003) && !self.has_lost_pages {
                 self.images.push((self.rig.drive.snapshot(), self.twin.clone()));
+            }
+            if self.scope.lost_pages && self.rng.random_bool(0.002) {
+                self.lose_pages();
+            }
+            if self.has_bad_sectors && self.rng.random_bool(0.01) {
+                self.heal();
             }
         }
         self.fault();
@@ -213,6 +244,10 @@ impl Run {
                     assert_eq!(ticket, expected);
                     self.twin.saved(step);
                 }
+                Event::Read { id, result: Err(_) } if self.has_lost_pages => {
+                    self.reads.remove(&id).expect("one event for each read");
+                    self.reached.push("a read met a lost page");
+                }
                 Event::Read { id, result } => {
                     assert!(Some(tags_of(&result.unwrap())) == self.reads.remove(&id))
                 }
@@ -226,7 +261,9 @@ impl Run {
     }
 
     fn settle(&mut self) {
-        assert!((0..100_000).any(|_| !self.turn()), "the store never rests");
+        // Each page that gives errors is read 3,000 times before it is given up.
+        let turns = if self.has_bad_sectors { 2_000_000 } else { 100_000 };
+        assert!((0..turns).any(|_| !self.turn()), "the store never rests");
         let unreported =
             self.appends.values().map(|(_, unreported)| unreported).sum::<usize>() + self.saves.len();
         assert!(self.reads.is_empty() && (self.failed || unreported == 0));
@@ -280,6 +317,7 @@ impl Run {
                 let recent = self.images.len().saturating_sub(*[1, 9].choose(&mut self.rng).unwrap());
                 let (image, twin) = self.images[recent..].choose(&mut self.rng).unwrap().clone();
                 self.rig.crash();
+                self.heal();
                 self.rig.drive.restore(&image);
                 (keeps_trust, older) = (None, Some(twin));
             }
@@ -292,7 +330,7 @@ impl Run {
                 self.save(chunk(0));
                 self.settle();
                 assert!(self.failed);
-                self.rig.drive.heal();
+                self.heal();
             }
             _ => {}
         }
@@ -308,6 +346,38 @@ impl Run {
         }
         let recovered = self.rig.reopen();
         self.judge(&recovered, keeps_trust, damaged, older);
+    }
+
+    fn heal(&mut self) {
+        self.rig.drive.heal();
+        self.has_bad_sectors = false;
+    }
+
+    /// Damages both copies of some pages of the index, or makes them unreadable, under the running store.
+    fn lose_pages(&mut self) {
+        let image = self.rig.drive.snapshot();
+        let mut copies: BTreeMap<Vec<u8>, Vec<u64>> = BTreeMap::new();
+        for page in image.written() {
+            let mut block = vec![0; BLOCK as usize];
+            image.read(page.start, &mut block);
+            let is_payload = block.starts_with(&sector(u64::from_le_bytes(block[..8].try_into().unwrap())));
+            let is_journal = block[..4] == (crc_fast::checksum(Crc32Iscsi, &block[4..]) as u32).to_le_bytes();
+            if !is_payload && !is_journal {
+                copies.entry(block).or_default().push(page.start);
+            }
+        }
+        let (share, gives_errors) = (*[0.3, 1.0].choose(&mut self.rng).unwrap(), self.rng.random_bool(0.3));
+        let pages = copies.into_values().filter(|copies| copies.len() > 1 && self.rng.random_bool(share));
+        for offset in pages.flatten() {
+            if gives_errors {
+                self.rig.drive.fail(Failure::BadSectors(offset..offset + SECTOR));
+            } else {
+                self.rig.drive.flip_bit(offset + 9, 0);
+            }
+        }
+        self.has_lost_pages = true;
+        self.has_bad_sectors |= gives_errors;
+        self.reached.extend(gives_errors.then_some("pages gave errors"));
     }
 
     /// Damages many blocks, but never both copies of one.
@@ -347,7 +417,10 @@ impl Run {
         let bad_blocks = found.values().any(|chunk| chunk.tags.contains(&DAMAGED));
         // An image may catch a batch half written that the witness later saw reported.
         let caught = |entry| older.as_ref().is_some_and(|older| older.awaits(entry));
-        assert!(damaged || (!bad_blocks && bad_entries.iter().all(caught)), "damage without a cause");
+        assert!(
+            damaged || ((self.has_lost_pages || !bad_blocks) && bad_entries.iter().all(caught)),
+            "damage without a cause"
+        );
 
         let twin = older.as_ref().filter(|_| !kept).unwrap_or(&self.twin);
         let (chunks, lost) =
@@ -366,9 +439,19 @@ impl Run {
         self.twin = Twin::starting_from(chunks);
         (self.appends, self.saves, self.reads, self.failed) = Default::default();
         found.keys().for_each(|&chunk| self.check_maps(chunk));
-        if damaged || !bad_entries.is_empty() {
+        if damaged || self.has_lost_pages || !bad_entries.is_empty() {
             self.drop_damage(&found, bad_entries);
         }
+        if std::mem::take(&mut self.has_lost_pages) {
+            self.heal();
+        }
+    }
+
+    /// Whatever has happened, no block may have leaked.
+    fn remove_everything(&mut self) {
+        (0..3).for_each(|index| self.rig.store().remove(chunk(index)));
+        self.settle();
+        assert_eq!(self.rig.store().usage().used_bytes, self.rig.store().journal_bytes(), "space has leaked");
     }
 
     fn read_back(&mut self, recovered: &Recovered) -> (Chunks, Vec<(ChunkId, EntryId)>) {

@@ -1,5 +1,7 @@
 //! An index of many leaves, with little memory or little room.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use parvol_io::virt::{DriveConfig, Failure, Latency};
@@ -192,4 +194,73 @@ fn a_piece_that_was_overwritten_before_its_page_was_lost_is_released_once() {
     rig.settle();
     assert!(rig.store().usage().used_bytes < 2 * MIB);
     assert!(rig.read(CHUNK, 0, PAGE) == Ok(later));
+}
+
+fn make_unreadable(rig: &Rig, copies: &[u64]) {
+    copies.iter().for_each(|&copy| rig.drive.fail(Failure::BadSectors(copy..copy + SECTOR)));
+}
+
+/// Writes single blocks as fast as the store's backlog allows, and gives the time that this took.
+fn time_writes(rig: &mut Rig, offsets: impl Iterator<Item = u64>) -> Duration {
+    let start = rig.world.now();
+    for offset in offsets {
+        while rig.store().backlog_bytes() > 16 * BLOCK || !rig.store().has_room(BLOCK) {
+            assert!(rig.turn() && rig.world.now() - start < Duration::from_secs(10), "writes have stalled");
+        }
+        let (id, _) = rig.append(BLOCK);
+        rig.store().apply(CHUNK, id, offset, id.index);
+        rig.store().release(CHUNK, id);
+    }
+    rig.world.now() - start
+}
+
+#[test]
+fn an_unreadable_page_does_not_slow_the_writes_to_other_leaves() {
+    let [sound, unreadable] = [false, true].map(|is_unreadable| {
+        let (mut rig, _, copies) = with_pages();
+        make_unreadable(&rig, if is_unreadable { &copies } else { &[] });
+        // More changes than the budget allows, which only that page could settle.
+        time_writes(&mut rig, (0..100).map(|block| block * BLOCK));
+        time_writes(&mut rig, (0..1000).map(|step| (1 + step % 50) * LEAF))
+    });
+    assert!(unreadable < sound * 5 / 4, "{unreadable:?} against {sound:?}");
+}
+
+#[test]
+fn a_page_that_stays_unreadable_is_given_up_although_the_cache_keeps_nothing() {
+    let (mut rig, _, copies) = with_pages();
+    make_unreadable(&rig, &copies);
+    let later = rig.write(0, PAGE);
+    // Other work wakes the store in each pause, which is when the cache evicts.
+    let end = rig.world.now() + Duration::from_secs(700);
+    while rig.world.now() < end {
+        rig.store().save(CHUNK, Bytes::new(), false);
+        rig.until(|event| matches!(event, Event::Saved { .. }));
+    }
+    assert!(rig.store().usage().used_bytes - rig.store().journal_bytes() < MIB + MIB / 4);
+    assert!(rig.read(CHUNK, 0, PAGE) == Ok(later));
+    assert_eq!(rig.read(CHUNK, 0, LEAF).err(), Some(Damage(vec![Range::new(PAGE, LEAF - PAGE)])));
+}
+
+#[test]
+fn an_unreadable_page_is_given_up_early_if_its_changes_pile_up() {
+    let (mut rig, _, copies) = with_pages();
+    make_unreadable(&rig, &copies);
+    let start = rig.world.now();
+    (0..1 << 14).for_each(|_| rig.store().zero(CHUNK, Range::new(0, SECTOR), Index(9)));
+    while rig.turn() {
+        assert!(rig.world.now() - start < Duration::from_secs(1));
+    }
+    assert!(rig.store().usage().used_bytes - rig.store().journal_bytes() < MIB + MIB / 4);
+}
+
+#[test]
+fn a_lost_page_is_replaced_on_a_full_store_whose_reserve_has_grown() {
+    let (mut rig, _, copies) = with_pages();
+    (0..).map_while(|page| rig.try_write(2 * LEAF + page * PAGE, PAGE)).count();
+    copies.iter().for_each(|copy| rig.drive.flip_bit(copy + 9, 0));
+    // Each change adds to the journal's reserve, and only a new page takes that back.
+    (0..LEAF / SECTOR - 1).for_each(|at| rig.store().zero(CHUNK, Range::new(at * SECTOR, SECTOR), Index(9)));
+    rig.settle();
+    assert!(rig.store().has_room(MIB / 2));
 }
