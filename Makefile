@@ -26,9 +26,10 @@ test: lint planted crates short-faults ## The four below
 lint: ## Formatting and clippy
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
-	cargo clippy --package parvol-model --package parvol-sim --all-targets --features planted-faults --locked -- -D warnings
+	cargo clippy --package parvol-store --package parvol-model --package parvol-sim --all-targets --features planted-faults --locked -- -D warnings
 
-planted: ## Known mistakes in the protocol, which the model check and the simulator must catch
+planted: ## Known mistakes in the store and the protocol, which their tests must catch
+	cargo test --package parvol-store --features planted-faults --test store --locked planted::
 	cargo test --package parvol-model --features planted-faults --test planted --locked -- --nocapture --test-threads 1
 	cargo test --package parvol-sim --features planted-faults --test seeds --test scenarios --locked -- --nocapture caught
 

@@ -22,7 +22,7 @@ const BACKLOG_BYTES: u64 = 256 << 10;
 const STEPS_PER_TURN: usize = 32;
 
 /// Ragged extents of one leaf that become one payload. Gaps of under a block between them are filled
-/// with zeroes.
+/// with zeroes, unless the layer has a parent, which shows through them.
 struct Patch {
     leaf: LeafKey,
     extents: Extents,
@@ -30,10 +30,11 @@ struct Patch {
 
 impl Patch {
     /// The first in a leaf from a sector on.
-    fn find(key: LeafKey, leaf: &LeafExtents, from: u32) -> Option<Self> {
+    fn find(key: LeafKey, leaf: &LeafExtents, from: u32, has_parent: bool) -> Option<Self> {
         let mut extents = leaf.within(from..key.span().end).skip_while(|extent| extent.waste() == 0);
         let mut patch = Self { leaf: key, extents: [extents.next()?][..].into() };
-        while let Some(extent) = extents.next().filter(|&extent| patch.takes(extent)) {
+        let most_gap = if has_parent && !planted!(CompactionFillsGaps) { 0 } else { BLOCK_SECTORS - 1 };
+        while let Some(extent) = extents.next().filter(|&extent| patch.takes(extent, most_gap)) {
             patch.extents.push(extent);
         }
         Some(patch)
@@ -43,9 +44,9 @@ impl Patch {
         self.extents[0].start..self.extents[self.extents.len() - 1].end()
     }
 
-    fn takes(&self, extent: Extent) -> bool {
+    fn takes(&self, extent: Extent, most_gap: u32) -> bool {
         let span = self.span();
-        extent.waste() > 0 && extent.start - span.end < BLOCK_SECTORS && span.len() < PATCH_SECTORS as usize
+        extent.waste() > 0 && extent.start - span.end <= most_gap && span.len() < PATCH_SECTORS as usize
     }
 
     fn blocks(&self) -> u64 {
@@ -119,12 +120,13 @@ impl<D: Disk, W: Witness> Store<D, W> {
             return None;
         }
         let sector = if key == from { sector } else { 0 };
+        let has_parent = self.state.index.parent(key.layer).is_some();
         let Some(extents) = self.settle_leaf(key) else {
             self.compaction.cursor = Some((key, sector));
             self.load(key);
             return None;
         };
-        let patch = Patch::find(key, extents, sector)?;
+        let patch = Patch::find(key, extents, sector, has_parent)?;
         self.compaction.cursor = Some((key, patch.span().end));
         Some(patch)
     }

@@ -337,7 +337,7 @@ impl Lanes {
     ) -> Vec<(ChunkId, EntryId)> {
         let flight = self.flights.get_mut(&key).expect("the batch is in flight");
         flight.writes -= 1;
-        if flight.writes == 0 && !flight.synced {
+        if flight.writes == 0 && !flight.synced && !planted!(ScatteredBatchUnsynced) {
             device.submit(DiskOp::Sync, Purpose::Batch(key), Some(flight.started));
             (flight.writes, flight.synced) = (1, true);
         }

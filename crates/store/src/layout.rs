@@ -116,6 +116,14 @@ impl Piece {
     /// Stands for blocks whose place is unknown. No piece begins at block 0, which is a superblock.
     pub const LOST: Self = Self { block: 0, sectors: PIECE_SECTORS as u8, checksum: [0; 4] };
 
+    /// Stands for no blocks at all, in a [zero extent](Extent::zero).
+    pub const NONE: Self = Self { block: 0, sectors: 0, checksum: [0; 4] };
+
+    /// Whether it is a place on the disk, and so neither [`Self::LOST`] nor [`Self::NONE`].
+    pub fn is_stored(self) -> bool {
+        self.block != 0
+    }
+
     pub fn run(self) -> Run {
         Run { start: self.block, len: u32::from(self.sectors).div_ceil(BLOCK_SECTORS) }
     }
@@ -141,7 +149,8 @@ impl Piece {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     pub start: u32,
-    pub len: u8,
+    /// At most that of a piece, or of a leaf for a zero extent.
+    pub len: u16,
     /// How many sectors of the piece come before it.
     pub skip: u8,
     pub piece: Piece,
@@ -149,16 +158,25 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// Sectors of one leaf that read as zeroes, whatever the layer's parent holds there.
+    pub fn zero(span: Span, stamp: Index) -> Self {
+        Self { start: span.start, len: span.len() as u16, skip: 0, piece: Piece::NONE, stamp }
+    }
+
+    pub fn is_zero(self) -> bool {
+        self.piece.sectors == 0
+    }
+
     /// Its share of the blocks that its piece occupies.
     pub fn share_bytes(self) -> u64 {
-        self.piece.run().len_bytes() as u64 * u64::from(self.len) / u64::from(self.piece.sectors)
+        self.piece.run().len_bytes() as u64 * u64::from(self.len) / u64::from(self.piece.sectors.max(1))
     }
 
     /// The extents of a whole payload that is put at `offset`.
     pub fn lay_out(pieces: &[Piece], offset: u64, stamp: Index) -> Extents {
         let mut start = sectors(Range::new(offset, 0)).start;
         let extents = pieces.iter().map(|&piece| {
-            let extent = Self { start, len: piece.sectors, skip: 0, piece, stamp };
+            let extent = Self { start, len: piece.sectors.into(), skip: 0, piece, stamp };
             start = extent.end();
             assert!(start <= CHUNK_SECTORS, "a payload passes the end of the largest chunk");
             extent
@@ -180,12 +198,12 @@ impl Extent {
     }
 
     pub fn is_whole(self) -> bool {
-        self.len == self.piece.sectors
+        self.len == self.piece.sectors.into()
     }
 
     /// The sectors that it pins and does not use, if it is cut or is under a block.
     pub fn waste(self) -> u64 {
-        let ragged = self.len < self.piece.sectors || u32::from(self.len) < BLOCK_SECTORS;
+        let ragged = !self.is_zero() && (!self.is_whole() || u32::from(self.len) < BLOCK_SECTORS);
         if ragged { (self.piece.run().len * BLOCK_SECTORS - u32::from(self.len)).into() } else { 0 }
     }
 
@@ -194,16 +212,17 @@ impl Extent {
         let (start, end) = (self.start.max(span.start), self.end().min(span.end));
         (start < end).then(|| Self {
             start,
-            len: (end - start) as u8,
-            skip: self.skip + (start - self.start) as u8,
+            len: (end - start) as u16,
+            skip: if self.is_zero() { 0 } else { self.skip + (start - self.start) as u8 },
             ..self
         })
     }
 
     pub fn is_within(self, blocks: u32) -> bool {
-        self.piece.is_within(blocks)
+        let fits_piece = self.piece.is_within(blocks)
+            && u32::from(self.skip) + u32::from(self.len) <= self.piece.sectors.into();
+        (fits_piece || self.piece == Piece::NONE && self.skip == 0)
             && self.len > 0
-            && self.skip.checked_add(self.len).is_some_and(|end| end <= self.piece.sectors)
             && (self.skip.into()..=CHUNK_SECTORS - u32::from(self.len)).contains(&self.start)
     }
 }

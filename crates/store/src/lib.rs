@@ -10,6 +10,9 @@
 //! ([`Options::index_memory_bytes`]), so a read may first wait for a leaf, and a [`Walk`] may stop at
 //! one. A change never waits, but the space that it replaces is freed only once its leaf has been read.
 //!
+//! A chunk's map is a chain of *layers*. [`Store::freeze`] makes the top one a snapshot and starts an empty
+//! one above it. A sector that a layer does not map reads as it does in the layer below, its *parent*.
+//!
 //! The owner's loop is: call the methods of [`Store`]; [`Store::poll`] until it gives `None`;
 //! [`Store::flush`]; sleep until the disk has news or [`Store::deadline`] passes.
 //!
@@ -17,6 +20,9 @@
 //! An append survives once [`Event::Appended`] says so, whatever happens to anything else. All other
 //! changes are *ordered*: they take effect in memory at once, and the survivors are a prefix of
 //! them, across all chunks, together with every append that was issued before the last survivor.
+
+#[macro_use]
+mod planted;
 
 mod appends;
 mod batch;
@@ -28,6 +34,7 @@ mod index;
 mod journal;
 mod lanes;
 mod layout;
+mod merge;
 mod page;
 mod paging;
 mod pump;
@@ -37,6 +44,7 @@ mod recount;
 mod recovery;
 mod replay;
 mod salvage;
+mod snapshots;
 mod space;
 mod state;
 mod store;
@@ -50,6 +58,8 @@ use bytes::Bytes;
 use parvol_types::{ChunkId, DiskId, EntryId, Index, NodeId, Range, TrustId, limits};
 use serde::{Deserialize, Serialize};
 
+#[cfg(feature = "planted-faults")]
+pub use planted::{Fault, PLANTED};
 pub use store::Store;
 
 /// How to open a store.
@@ -206,6 +216,28 @@ pub struct Change {
     pub range: Range,
     /// At least the highest stamp in the range, and one that the chunk was really given.
     pub stamp: Index,
+}
+
+/// Names a snapshot among those of its chunk. The owner chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SnapshotId(pub u64);
+
+/// A frozen layer of a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Snapshot {
+    /// As given to [`Store::freeze`].
+    pub id: SnapshotId,
+    /// About how much space the blocks take that were written between the snapshot before it and this one.
+    pub data_bytes: u64,
+}
+
+/// A range that one layer maps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LayerExtent {
+    /// Gaps of under 4 KiB may be counted in, as by [`Store::extents`].
+    pub range: Range,
+    /// Whether it was trimmed or zeroed, and so holds no data.
+    pub is_zero: bool,
 }
 
 /// How full a store is.

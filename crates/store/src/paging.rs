@@ -9,11 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::{Disk, Witness};
-use parvol_types::limits::MOST_INDEX_CHANGES;
+use parvol_types::limits::{MAX_CHUNK_BYTES, MAX_REQUEST_BYTES, MOST_INDEX_CHANGES};
 use parvol_types::{Index, Range, Time};
+use smallvec::SmallVec;
 
 use crate::checkpoint::reserve_blocks_for;
-use crate::index::{CHANGE_BYTES, LayerId, Leaf, LeafChange, LeafExtents, LeafKey, LeafPage, Releases};
+use crate::index::{
+    CHANGE_BYTES, LayerId, Leaf, LeafChange, LeafExtents, LeafKey, LeafPage, Releases, overlay,
+};
 use crate::layout::{BLOCK_BYTES, Extent, Extents, Pieces, Run, Span, blocks_for, sectors};
 use crate::reads::Answer;
 use crate::record::Record;
@@ -56,9 +59,18 @@ const OPEN_LEAF_WORK: usize = 128;
 /// A read of blocks whose extents are in leaves that are being read.
 struct Gathering {
     range: Range,
-    /// Those found so far, pinned.
-    extents: Extents,
+    /// Those found so far in each layer, top first. They are pinned.
+    layers: SmallVec<[Extents; 1]>,
     missing_leaves: usize,
+}
+
+/// A read that waits for a leaf.
+struct Waiter {
+    id: ReadId,
+    /// How many layers are above the leaf's.
+    depth: usize,
+    /// How many of the leaf's changes it is to see.
+    changes: usize,
 }
 
 /// What a read of a page is for.
@@ -72,8 +84,8 @@ enum PageRead {
 pub struct Paging {
     memory_bytes: u64,
     page_reads: BTreeMap<ReadId, (LeafKey, PageRead)>,
-    /// The leaves being read. Each has the reads that wait for it, and how many changes each is to see.
-    loading: BTreeMap<LeafKey, Vec<(ReadId, usize)>>,
+    /// The leaves being read. Each has the reads that wait for it.
+    loading: BTreeMap<LeafKey, Vec<Waiter>>,
     gathering: BTreeMap<ReadId, Gathering>,
     /// The leaves being read for which the disk has given an error.
     read_errors: BTreeSet<LeafKey>,
@@ -113,29 +125,50 @@ impl Paging {
     }
 }
 
+/// The blocks that both copies of a new page of a settled leaf take. None if the journal will describe it.
+fn page_blocks(leaf: &Leaf) -> u64 {
+    let extents = leaf.current().expect("it was just settled");
+    let is_inline = extents.len() == 0
+        || extents.len() <= MOST_INLINE_EXTENTS && !leaf.must_write && extents.are_separate();
+    if is_inline { 0 } else { 2 * blocks_for(extents.page_bytes() as u64) }
+}
+
 impl<D: Disk, W: Witness> Store<D, W> {
-    /// Starts a read of a layer's blocks as they are now.
-    pub(crate) fn read_layer(&mut self, layer: LayerId, range: Range) -> ReadId {
+    /// Starts a read of a layer's blocks as they are now. It reads the leaves that it may need of all layers
+    /// at once, so it waits for one round of reads however long the chain is.
+    pub(crate) fn read_layer(&mut self, top: LayerId, range: Range) -> ReadId {
+        assert!(range.len <= MAX_REQUEST_BYTES && range.end() <= MAX_CHUNK_BYTES, "a read is out of bounds");
         let (id, span) = (self.reads.next_id(), sectors(range));
-        let (mut extents, mut missing_leaves) = (Extents::new(), 0);
-        for first in
-            self.state.index.layer(layer).overlapping(&span).map(|(first, _)| first).collect::<Vec<_>>()
-        {
-            let key = LeafKey { layer, first };
-            self.drop_stand_in(key);
-            if let Some(found) = self.settle_leaf(key) {
-                extents.extend(found.within(span.clone()));
-            } else {
-                let changes = self.state.index.leaf(key).expect("it was just seen").change_count();
-                self.load(key).push((id, changes));
-                missing_leaves += 1;
+        let (mut layers, mut missing_leaves) = (SmallVec::<[Extents; 1]>::new(), 0);
+        let mut next = Some(top);
+        while let Some(layer) = next {
+            let leaves = self.state.index.layer(layer).overlapping(&span);
+            let mut extents = Extents::new();
+            for key in leaves.map(|(first, _)| LeafKey { layer, first }).collect::<SmallVec<[_; 2]>>() {
+                self.drop_stand_in(key);
+                if let Some(found) = self.settle_leaf(key) {
+                    extents.extend(found.within(span.clone()));
+                } else {
+                    let changes = self.state.index.leaf(key).expect("it was just seen").change_count();
+                    self.load(key);
+                    self.paging.loading.entry(key).or_default().push(Waiter {
+                        id,
+                        depth: layers.len(),
+                        changes,
+                    });
+                    missing_leaves += 1;
+                }
             }
+            let is_covered =
+                || extents.iter().map(|extent| usize::from(extent.len)).sum::<usize>() == span.len();
+            next = self.state.index.parent(layer).filter(|_| !is_covered()).map(|parent| parent.layer);
+            layers.push(extents);
         }
         if missing_leaves == 0 {
-            self.start_read(id, range, extents);
+            self.start_read(id, range, overlay(layers));
         } else {
-            extents.iter().for_each(|extent| self.space.pin(extent.piece.run()));
-            self.paging.gathering.insert(id, Gathering { range, extents, missing_leaves });
+            layers.iter().flatten().for_each(|extent| self.space.pin(extent.piece.run()));
+            self.paging.gathering.insert(id, Gathering { range, layers, missing_leaves });
         }
         id
     }
@@ -165,7 +198,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     }
 
     /// The disk may have recovered from whatever made the leaf's page unreadable.
-    fn drop_stand_in(&mut self, key: LeafKey) {
+    pub(crate) fn drop_stand_in(&mut self, key: LeafKey) {
         if self.state.index.leaf(key).is_some_and(Leaf::has_stand_in) {
             self.state.index.edit(key, |leaf| leaf.cached = None);
         }
@@ -179,21 +212,23 @@ impl<D: Disk, W: Witness> Store<D, W> {
     }
 
     /// Starts to read the first leaves from a sector on, for a walk that has stopped there.
-    pub(crate) fn read_ahead(&mut self, layer: LayerId, span: Span, is_wanted: impl Fn(Index) -> bool) {
-        let leaves = self.state.index.layer(layer).overlapping(&span).take(READ_AHEAD);
-        let missing = leaves.filter(|(_, leaf)| !leaf.is_loaded() && is_wanted(leaf.saved.top_stamp));
-        for key in missing.map(|(first, _)| LeafKey { layer, first }).collect::<Vec<_>>() {
-            self.load(key);
+    pub(crate) fn read_ahead(&mut self, layers: &[LayerId], span: Span, is_wanted: impl Fn(Index) -> bool) {
+        for &layer in layers {
+            let leaves = self.state.index.layer(layer).overlapping(&span).take(READ_AHEAD);
+            let missing = leaves.filter(|(_, leaf)| !leaf.is_loaded() && is_wanted(leaf.saved.top_stamp));
+            for key in missing.map(|(first, _)| LeafKey { layer, first }).collect::<Vec<_>>() {
+                self.load(key);
+            }
         }
     }
 
-    /// Starts to read a leaf that is not loaded, unless that has been done. Gives those who wait for it.
-    pub(crate) fn load(&mut self, key: LeafKey) -> &mut Vec<(ReadId, usize)> {
+    /// Starts to read a leaf that is not loaded, unless that has been done.
+    pub(crate) fn load(&mut self, key: LeafKey) {
         if !self.paging.is_loading(key) {
             self.paging.leaf_reads += 1;
+            self.paging.loading.insert(key, Vec::new());
             self.read_page(key, 0, PageRead::Load { copy: 0 });
         }
-        self.paging.loading.entry(key).or_default()
     }
 
     /// The answer comes with a later poll, even if the page is still in memory.
@@ -256,26 +291,33 @@ impl<D: Disk, W: Witness> Store<D, W> {
             }
         });
 
-        let position = self.journal.issued();
-        for (id, changes) in self.paging.loading.remove(&key).expect("it was being read") {
-            let mut read = self.paging.gathering.remove(&id).expect("it waits for this leaf");
-            let known = read.extents.len();
-            self.state.index.edit(key, |leaf| {
-                let extents = leaf.settle(key.first, changes, |run| self.space.release(run, position));
-                read.extents.extend(extents.within(sectors(read.range)));
-            });
-            read.extents[known..].iter().for_each(|extent| self.space.pin(extent.piece.run()));
-            read.missing_leaves -= 1;
-            if read.missing_leaves > 0 {
-                self.paging.gathering.insert(id, read);
-            } else {
-                self.start_read(id, read.range, read.extents.clone());
-                read.extents.iter().for_each(|extent| self.space.unpin(extent.piece.run()));
-            }
+        for waiter in self.paging.loading.remove(&key).expect("it was being read") {
+            self.gather(key, waiter);
         }
         if !is_stand_in {
             self.settle_leaf(key);
             self.state.index.note_loaded(key);
+        }
+    }
+
+    /// Gives a read the extents of a leaf that has arrived, and starts it if that was the last.
+    fn gather(&mut self, key: LeafKey, Waiter { id, depth, changes }: Waiter) {
+        let mut read = self.paging.gathering.remove(&id).expect("it waits for this leaf");
+        let (position, found) = (self.journal.issued(), &mut read.layers[depth]);
+        let known = found.len();
+        self.state.index.edit(key, |leaf| {
+            let changes = if planted!(WaitingReadSeesLaterChanges) { leaf.change_count() } else { changes };
+            let extents = leaf.settle(key.first, changes, |run| self.space.release(run, position));
+            found.extend(extents.within(sectors(read.range)));
+        });
+        found[known..].iter().for_each(|extent| self.space.pin(extent.piece.run()));
+        found.sort_by_key(|extent| extent.start);
+        read.missing_leaves -= 1;
+        if read.missing_leaves > 0 {
+            self.paging.gathering.insert(id, read);
+        } else {
+            self.start_read(id, read.range, overlay(read.layers.iter().cloned()));
+            read.layers.iter().flatten().for_each(|extent| self.space.unpin(extent.piece.run()));
         }
     }
 
@@ -305,6 +347,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
                 self.write_leaf(key);
             }
         }
+        self.advance_merge();
         if let Some((from, _)) = self.paging.scrub.take_if(|(_, due)| *due <= now)
             && let Some((key, leaf)) = self.state.index.leaf_from(from)
         {
@@ -323,7 +366,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     pub(crate) fn paging_deadline(&self) -> Option<Time> {
         let work = self.can_page().then_some(self.paging.rests_until);
         let timers = self.paging.scrub.iter().chain(self.paging.retries.front()).map(|&(_, due)| due);
-        timers.chain(work).min()
+        timers.chain(work).chain(self.can_merge().then(Time::default)).min()
     }
 
     /// What the owner should count as backlog, so that it slows down if leaves cannot be written as
@@ -345,7 +388,11 @@ impl<D: Disk, W: Witness> Store<D, W> {
         let is_behind = self.budgeted_changes() > self.paging.most_changes() / 8 * 9;
         (is_behind || self.lanes.may_start_bulk())
             && self.paging.loading.len() < if is_behind { CATCH_UP_READS } else { BACKGROUND_READS }
-            && self.journal.backlog_bytes() + self.lanes.index_bytes() < MOST_BACKLOG_BYTES
+            && self.is_index_output_short()
+    }
+
+    pub(crate) fn is_index_output_short(&self) -> bool {
+        self.journal.backlog_bytes() + self.lanes.index_bytes() < MOST_BACKLOG_BYTES
             && self.space.pending_releases() < MOST_PENDING_RELEASES
     }
 
@@ -359,28 +406,30 @@ impl<D: Disk, W: Witness> Store<D, W> {
             || index.is_mostly_stale(index.changed().len())
     }
 
-    /// Whether a settled leaf may have a new page of this many blocks. One that gives back more than it
-    /// takes may use nearly all of the reserve, or a store could stay full of what only that would free.
-    fn has_room_for_page(&self, leaf: &Leaf, blocks: u64) -> bool {
-        let old_page = leaf.saved.page.iter().flat_map(|page| &page.pieces);
+    /// Whether there is room for a page that gives back more than it takes. It may use nearly all of the
+    /// reserve, or a store could stay full of what only that page would free.
+    pub(crate) fn has_room_to_gain(&self, blocks: u64) -> bool {
+        self.free_blocks() >= LEAST_FREE_BLOCKS + 2 * blocks_for(self.journal.backlog_bytes()) + blocks
+    }
+
+    /// Replaces the page and the changes of a leaf that has just been settled, if there is room.
+    fn write_leaf(&mut self, key: LeafKey) {
+        let leaf = self.state.index.leaf(key).expect("it was just settled");
+        let (blocks, old_page) = (page_blocks(leaf), leaf.saved.page.iter().flat_map(|page| &page.pieces));
         let freed = old_page.map(|piece| u64::from(piece.run().len)).sum::<u64>()
             + reserve_blocks_for(leaf.change_count() as u64 * CHANGE_BYTES);
         let gains = blocks <= freed || leaf.current().is_some_and(LeafExtents::is_page_lost);
-        let least_free = LEAST_FREE_BLOCKS + 2 * blocks_for(self.journal.backlog_bytes());
-        self.may_borrow(blocks) || gains && self.free_blocks() >= least_free + blocks
+        if blocks == 0 || self.may_borrow(blocks) || gains && self.has_room_to_gain(blocks) {
+            self.replace_page(key);
+        } else {
+            self.paging.must_rest = true;
+        }
     }
 
-    /// Replaces the page and the changes of a leaf that has just been settled.
-    fn write_leaf(&mut self, key: LeafKey) {
-        let leaf = self.state.index.leaf(key).expect("it was just settled");
-        let extents = leaf.current().expect("it was just settled");
-        let is_inline = extents.len() == 0
-            || extents.len() <= MOST_INLINE_EXTENTS && !leaf.must_write && extents.are_separate();
-        let blocks = if is_inline { 0 } else { 2 * blocks_for(extents.page_bytes() as u64) };
-        if !is_inline && !self.has_room_for_page(leaf, blocks) {
-            self.paging.must_rest = true;
-            return;
-        }
+    /// Like [`Self::write_leaf`], for a caller that has seen to the room.
+    pub(crate) fn replace_page(&mut self, key: LeafKey) {
+        let blocks = page_blocks(self.state.index.leaf(key).expect("it was just settled"));
+        let is_inline = blocks == 0;
         self.make_room(blocks * BLOCK_BYTES);
 
         let position = self.journal.next_position();

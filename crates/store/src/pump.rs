@@ -154,6 +154,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
     }
 
     fn ready(&self) -> Position {
+        if planted!(JournalPassesPayloads) {
+            return self.journal.issued();
+        }
         self.lanes.ready(self.journal.issued())
     }
 

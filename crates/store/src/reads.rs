@@ -60,7 +60,7 @@ impl Reads {
             damage: Vec::new(),
         };
         let mut stored = Extents::new();
-        for extent in extents {
+        for extent in extents.into_iter().filter(|extent| !extent.is_zero()) {
             match lanes.unwritten(extent.piece) {
                 Some(piece) => read.copy(extent, piece),
                 None if extent.piece == Piece::LOST => read.damage.push(byte_range(extent.span())),

@@ -8,7 +8,7 @@ use parvol_types::{ChunkId, EntryId, Index, TrustId};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Progress;
-use crate::index::{LEAF_SECTORS, LayerId, LeafKey, SavedLeaf};
+use crate::index::{LEAF_SECTORS, LayerId, LeafKey, Parent, SavedLeaf};
 use crate::layout::{CHUNK_SECTORS, Extents, Pieces, Run, Span};
 use crate::space::{Counts, WORD_BLOCKS};
 
@@ -75,6 +75,10 @@ pub enum Record {
         references: Vec<(Run, u32)>,
     },
     References(References),
+    Parent {
+        layer: LayerId,
+        parent: Option<Parent>,
+    },
 }
 
 /// How often the leaves' pages refer to each of a range of blocks.
@@ -139,6 +143,7 @@ impl Record {
                         .all(|&(run, count)| run.is_within(blocks) && count <= MOST_REFERENCES)
             }
             Self::References(references) => references.is_within(blocks),
+            Self::Parent { layer, parent } => parent.is_none_or(|parent| parent.layer < *layer),
             Self::Save { .. } | Self::Release { .. } | Self::Remove { .. } | Self::Checkpoint { .. } => true,
         }
     }

@@ -45,6 +45,7 @@ impl Recount {
 impl<D: Disk, W: Witness> Store<D, W> {
     pub(crate) fn recount_deadline(&self) -> Option<Time> {
         match &self.recount {
+            _ if planted!(NoRecount) => None,
             Some(Recount { step: Step::CountFrom(key), .. }) if self.paging.is_loading(*key) => None,
             Some(recount) => Some(recount.rests_until),
             None => (self.state.index.page_references.get(LOST_PAGES.start) > 0).then(Time::default),

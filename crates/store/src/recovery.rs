@@ -56,7 +56,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
         let initial = options.initial_bytes.clamp(MIN_STORE_BYTES, options.capacity_bytes) / BLOCK_BYTES;
         let mut device = Device::new(disk);
         // A process that crashed may have left writes that can be read and are not durable.
-        device.run(DiskOp::Sync)?;
+        if !planted!(NoSyncAtOpen) {
+            device.run(DiskOp::Sync)?;
+        }
         let copies = if overwrite { Copies::default() } else { Copies::read(&mut device)? };
         let found = match copies.newest() {
             Some(superblock) => {
@@ -101,6 +103,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             answered: Vec::new(),
             paging: Paging::new(options.index_memory_bytes),
             recount: None,
+            merge: Default::default(),
             growth: Growth::new(capacity, initial),
             now: Time::default(),
             events: VecDeque::new(),
@@ -122,7 +125,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
             }
         }
         // A crash before that commit is durable must find the same batches again.
-        let headers = || salvage.header_blocks.iter().map(|&block| Run::block(block));
+        let blocks = if planted!(RecoveryOverwritesHeaders) { &[][..] } else { &salvage.header_blocks };
+        let headers = || blocks.iter().map(|&block| Run::block(block));
         headers().for_each(|run| self.space.pin(run));
         // A store that stopped for lack of room can be opened with a greater capacity.
         while self.room_blocks() == 0 && self.space.total() < self.growth.limit_blocks(&self.space) {

@@ -39,6 +39,7 @@ impl Held {
 pub struct Chunk {
     /// The position of the record that made it.
     pub born: Position,
+    /// Its top layer.
     pub layer: LayerId,
     pub state: Bytes,
     pub held: BTreeMap<EntryId, Held>,
@@ -95,7 +96,8 @@ impl State {
                 let Some(chunk) = self.chunks.remove(&chunk) else { return };
                 self.saved_bytes -= chunk.state.len() as u64;
                 if releases.is_some() {
-                    self.index.orphan(chunk.layer);
+                    let layers: Vec<_> = self.index.chain(chunk.layer).collect();
+                    layers.into_iter().for_each(|layer| self.index.orphan(layer));
                 }
                 self.release(chunk.held.into_values(), releases);
             }
@@ -104,13 +106,20 @@ impl State {
             }
             Record::Zero { layer, span, stamp } => self.index.zero(layer, span, stamp, releases),
             Record::Zeroed { layer, span, stamp } => {
-                self.index.edit_zeroed(layer, |layer| layer.zeroed.raise(span, stamp));
+                self.index.edit_zeroed(layer, |layer| {
+                    layer.zeroed.raise(span, stamp);
+                    // A checkpoint repeats a layer's stamps before the leaves that allow for them.
+                    if releases.is_some() {
+                        layer.bound_zeroed();
+                    }
+                });
             }
             Record::Leaf { key, leaf, references } => {
                 self.index.restore(key, leaf);
                 references.into_iter().for_each(|(run, count)| self.index.page_references.set(run, count));
             }
             Record::References(references) => references.restore(&mut self.index.page_references),
+            Record::Parent { layer, parent } => self.index.set_parent(layer, parent),
             Record::Checkpoint { .. } => {}
         }
     }
@@ -128,14 +137,15 @@ impl State {
         self.chunks.get(&chunk).unwrap_or_else(|| panic!("chunk {chunk} is used before its first save"))
     }
 
-    /// A chunk's layer. That of a chunk that does not exist is empty.
+    /// A chunk's top layer. That of a chunk that does not exist is empty.
     pub fn layer_of(&self, chunk: ChunkId) -> LayerId {
         self.chunks.get(&chunk).map_or(LayerId(u64::MAX), |chunk| chunk.layer)
     }
 
     /// Ends replay, and gives a count of all that the state refers to.
     pub fn resume(&mut self) -> Counts {
-        let layers: BTreeSet<LayerId> = self.chunks.values().map(|chunk| chunk.layer).collect();
+        let layers: BTreeSet<LayerId> =
+            self.chunks.values().flat_map(|chunk| self.index.chain(chunk.layer)).collect();
         let mut pins = self.index.resume(|layer| layers.contains(&layer));
         self.chunks
             .values()

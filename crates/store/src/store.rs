@@ -1,13 +1,11 @@
 //! What the owner of a store may ask of it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::{Disk, Witness};
-use parvol_types::limits::{
-    MAX_CHUNK_BYTES, MAX_ENTRY_HEADER_BYTES, MAX_REQUEST_BYTES, MAX_STATE_BYTES, SECTOR_BYTES,
-};
+use parvol_types::limits::{MAX_ENTRY_HEADER_BYTES, MAX_REQUEST_BYTES, MAX_STATE_BYTES, SECTOR_BYTES};
 use parvol_types::meters::StoreMeters;
 use parvol_types::{ChunkId, EntryId, Index, Range, Time};
 
@@ -15,10 +13,11 @@ use crate::appends::Appends;
 use crate::checkpoint::Checkpoints;
 use crate::compaction::Compaction;
 use crate::device::Device;
-use crate::index::{LayerId, Releases};
+use crate::index::{LEAF_SECTORS, LayerId, Releases};
 use crate::journal::Journal;
 use crate::lanes::Lanes;
-use crate::layout::{BLOCK_BYTES, CHUNK_SECTORS, Extent, blocks_for, sectors};
+use crate::layout::{BLOCK_BYTES, CHUNK_SECTORS, Extent, Span, blocks_for, byte_range, push_joined, sectors};
+use crate::merge::Merge;
 use crate::paging::Paging;
 use crate::reads::{Answer, Reads};
 use crate::record::{Entry, Position, Record};
@@ -49,6 +48,7 @@ pub struct Store<D, W> {
     pub(crate) answered: Vec<(ReadId, Answer)>,
     pub(crate) paging: Paging,
     pub(crate) recount: Option<Recount>,
+    pub(crate) merge: Merge,
     pub(crate) growth: Growth,
     /// As of the last flush.
     pub(crate) now: Time,
@@ -66,7 +66,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
         let position = self.journal.next_position();
         // Recovery could not tell a batch for a chunk that it has never heard of from one for an
         // earlier chunk of that name.
-        let known = self.state.existing(chunk).born <= self.journal.durable();
+        let known =
+            self.state.existing(chunk).born <= self.journal.durable() || planted!(BatchForUnknownChunk);
         let mut entry = Entry { chunk, id, header, pieces: Default::default() };
         if known && self.lanes.add_to_batch(position, &mut entry, &payload, &mut self.space) {
             self.issue(Record::Hold(entry));
@@ -89,9 +90,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// Makes a range read as zeroes, and frees its space in the background. Ordered. [`Range::ALL`] is
     /// allowed.
     pub fn zero(&mut self, chunk: ChunkId, range: Range, stamp: Index) {
-        let (layer, span) = (self.state.existing(chunk).layer, sectors(range));
-        let stamp = stamp.max(self.state.index.layer(layer).max_written_stamp(span.clone()));
-        self.issue(Record::Zero { layer, span, stamp });
+        self.zero_layer(self.state.existing(chunk).layer, sectors(range), stamp);
     }
 
     /// Makes `payload` the blocks at `offset`, yielding to appends. Ordered. [`Store::has_room`] must
@@ -107,7 +106,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
         }
     }
 
-    /// Destroys a chunk, if it exists, and frees its space in the background. It may be made again. Ordered.
+    /// Destroys a chunk and its snapshots, if it exists, and frees their space in the background. It may be
+    /// made again. Ordered.
     pub fn remove(&mut self, chunk: ChunkId) {
         if self.state.chunks.contains_key(&chunk) {
             self.issue(Record::Remove { chunk });
@@ -117,7 +117,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// Replaces a chunk's state, making the chunk if need be, and reports [`Event::Saved`]. Ordered.
     /// All that are `urgent` share one sync at the next [`Store::flush`]; others linger a little.
     pub fn save(&mut self, chunk: ChunkId, state: Bytes, urgent: bool) -> Ticket {
-        self.save_state(Some(chunk), state, urgent)
+        let layer =
+            self.state.chunks.get(&chunk).map_or(LayerId(self.journal.next_position().0), |it| it.layer);
+        self.save_state(Some((chunk, layer)), state, urgent)
     }
 
     /// Like [`Store::save`], for the state of the node itself.
@@ -128,7 +130,6 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// Reads the blocks as they are now, whatever changes later, and reports [`Event::Read`]. A chunk
     /// that does not exist reads as zeroes.
     pub fn read(&mut self, chunk: ChunkId, range: Range) -> ReadId {
-        assert!(range.len <= MAX_REQUEST_BYTES && range.end() <= MAX_CHUNK_BYTES, "a read is out of bounds");
         self.read_layer(self.state.layer_of(chunk), range)
     }
 
@@ -150,35 +151,37 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// The first written parts of `range`; the rest reads as zeroes. Gaps of under 4 KiB may be counted
     /// in, so replicas with equal bytes may differ here.
     pub fn extents(&mut self, chunk: ChunkId, range: Range) -> Walk<Range> {
-        let (layer, span) = (self.state.layer_of(chunk), sectors(range));
-        let releases = &mut Releases { space: &mut self.space, position: self.journal.issued() };
-        let walk = self.state.index.written(layer, span.clone(), releases);
-        if let Some(offset) = walk.resume {
-            self.read_ahead(layer, sectors(Range::new(offset, 0)).start..span.end, |_| true);
-        }
-        walk
+        let layers: Vec<_> = self.layers(chunk).collect();
+        let mut found = Vec::new();
+        let resume = self.walk_extents(&layers, sectors(range), |extent| {
+            if !extent.is_zero() {
+                push_joined(&mut found, byte_range(extent.span()));
+            }
+        });
+        Walk { found, resume }
     }
 
     /// False only if nothing in `range` is written. It reads nothing.
     pub fn may_hold_data(&self, chunk: ChunkId, range: Range) -> bool {
-        self.state.index.layer(self.state.layer_of(chunk)).may_hold_data(sectors(range))
+        self.layers(chunk).any(|layer| self.state.index.layer(layer).may_hold_data(sectors(range)))
     }
 
     /// The first ranges from `offset` on that an operation with a stamp above `stamp` may have
     /// written or zeroed.
     pub fn changed_since(&mut self, chunk: ChunkId, stamp: Index, offset: u64) -> Walk<Change> {
-        let (layer, sector) = (self.state.layer_of(chunk), |offset| sectors(Range::new(offset, 0)).start);
+        let layers: Vec<_> = self.layers(chunk).collect();
+        let sector = |offset| sectors(Range::new(offset, 0)).start;
         let releases = &mut Releases { space: &mut self.space, position: self.journal.issued() };
-        let walk = self.state.index.changed_since(layer, stamp, sector(offset), releases);
+        let walk = self.state.index.changed_since(&layers, stamp, sector(offset), releases);
         if let Some(offset) = walk.resume {
-            self.read_ahead(layer, sector(offset)..CHUNK_SECTORS, |top_stamp| top_stamp > stamp);
+            self.read_ahead(&layers, sector(offset)..CHUNK_SECTORS, |top_stamp| top_stamp > stamp);
         }
         walk
     }
 
     /// At least the highest stamp that `range` was ever given, or 0. It may be a neighbour's.
     pub fn max_stamp(&self, chunk: ChunkId, range: Range) -> Index {
-        self.state.index.layer(self.state.layer_of(chunk)).max_stamp(sectors(range))
+        self.state.index.max_stamp(self.layers(chunk), sectors(range))
     }
 
     /// Whether a payload may be appended or installed now. Everything else always may. A refusal
@@ -203,10 +206,10 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.growth.limit_blocks(&self.space) * BLOCK_BYTES
     }
 
-    /// About how much space a chunk's blocks take, without the entries that it holds. It lags changes
-    /// to leaves that are not in memory.
+    /// About how much space the blocks of a chunk and its snapshots take, without the entries that it holds.
+    /// It lags changes to leaves that are not in memory.
     pub fn data_bytes(&self, chunk: ChunkId) -> u64 {
-        self.state.index.layer(self.state.layer_of(chunk)).data_bytes
+        self.layers(chunk).map(|layer| self.state.index.layer(layer).data_bytes).sum()
     }
 
     /// How many bytes have been accepted and are not yet durable. The caller bounds this.
@@ -272,11 +275,51 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.issue(Record::Put { layer, extents: Extent::lay_out(&pieces, offset, stamp) });
     }
 
-    fn save_state(&mut self, chunk: Option<ChunkId>, state: Bytes, urgent: bool) -> Ticket {
+    /// A chunk's layers, top first.
+    fn layers(&self, chunk: ChunkId) -> impl Iterator<Item = LayerId> {
+        self.state.index.chain(self.state.layer_of(chunk))
+    }
+
+    pub(crate) fn zero_layer(&mut self, layer: LayerId, span: Span, stamp: Index) {
+        let index = &self.state.index;
+        let layers = || index.chain(layer).map(|layer| index.layer(layer));
+        let stamp = layers().map(|layer| layer.max_written_stamp(span.clone())).fold(stamp, Index::max);
+        if index.parent(layer).is_none() || planted!(TrimUncoversParent) {
+            return self.issue(Record::Zero { layer, span, stamp });
+        }
+        // Where no layer has a leaf, there is nothing to hide.
+        let leaves: BTreeSet<u32> =
+            layers().flat_map(|it| it.overlapping(&span)).map(|(first, _)| first).collect();
+        let part = |first: u32| span.start.max(first)..span.end.min(first + LEAF_SECTORS);
+        let extents = leaves.into_iter().map(|first| Extent::zero(part(first), stamp)).collect();
+        // A stamp is only an upper bound, so it does no harm if a crash keeps the first record alone.
+        self.issue(Record::Zeroed { layer, span, stamp });
+        self.issue(Record::Put { layer, extents });
+    }
+
+    /// One step of a walk over what is visible in some layers. Gives the offset to go on from.
+    pub(crate) fn walk_extents(
+        &mut self,
+        layers: &[LayerId],
+        span: Span,
+        note: impl FnMut(Extent),
+    ) -> Option<u64> {
+        let releases = &mut Releases { space: &mut self.space, position: self.journal.issued() };
+        let offset = self.state.index.visible(layers, span.clone(), releases, note)?;
+        self.read_ahead(layers, sectors(Range::new(offset, 0)).start..span.end, |_| true);
+        Some(offset)
+    }
+
+    pub(crate) fn save_state(
+        &mut self,
+        chunk: Option<(ChunkId, LayerId)>,
+        state: Bytes,
+        urgent: bool,
+    ) -> Ticket {
         assert!(state.len() <= MAX_STATE_BYTES, "a state is too long");
         let Position(position) = self.journal.next_position();
-        let layer = |chunk| self.state.chunks.get(&chunk).map_or(LayerId(position), |chunk| chunk.layer);
-        self.issue(Record::Save { chunk: chunk.map(|chunk| (chunk, layer(chunk))), state });
+        self.issue(Record::Save { chunk, state });
+        let chunk = chunk.map(|(chunk, _)| chunk);
         self.journal.report(Event::Saved { chunk, ticket: Ticket(position) }, urgent);
         Ticket(position)
     }

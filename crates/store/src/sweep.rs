@@ -21,6 +21,7 @@ pub enum Cursor {
     LeafFrom(LeafKey),
     ReferencesFrom(u32),
     Done,
+    ParentFrom(LayerId),
 }
 
 impl Cursor {
@@ -37,7 +38,7 @@ impl Cursor {
                         Some(Record::Save { chunk: Some((id, chunk.layer)), state: chunk.state.clone() }),
                         Self::EntryAfter(id, None),
                     ),
-                    None => (None, Self::LayerFrom(LayerId(0))),
+                    None => (None, Self::ParentFrom(LayerId(0))),
                 }
             }
             Self::EntryAfter(chunk, last) => {
@@ -49,6 +50,16 @@ impl Cursor {
                         (Some(Record::Hold(entry)), Self::EntryAfter(chunk, Some(id)))
                     }
                     None => (None, Self::ChunkAfter(Some(chunk))),
+                }
+            }
+            Self::ParentFrom(from) => {
+                match index.parent_from(from).filter(|_| !planted!(CheckpointOmitsParents)) {
+                    Some((layer, parent)) => {
+                        let next = layer.0.checked_add(1).map(LayerId);
+                        let next = next.map_or(Self::LayerFrom(LayerId(0)), Self::ParentFrom);
+                        (Some(Record::Parent { layer, parent: Some(parent) }), next)
+                    }
+                    None => (None, Self::LayerFrom(LayerId(0))),
                 }
             }
             Self::LayerFrom(from) => (

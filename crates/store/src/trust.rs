@@ -89,7 +89,9 @@ impl Mark {
             // A session that is still an heir crashed while opening, and reported nothing.
             return last.heir_of == Some(self.session);
         }
-        let found = |batch| batches.contains(&batch) || self.in_flight.contains(&batch);
+        let found = |batch| {
+            batches.contains(&batch) || self.in_flight.contains(&batch) || planted!(WitnessIgnoresBatches)
+        };
         self.durable <= last.position && (last.first_batch..self.next_batch).all(found)
     }
 }

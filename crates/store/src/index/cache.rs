@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use parvol_types::Time;
 
+use super::leaf::Cached;
 use super::queue::Queue;
 use super::{BlockIndex, Leaf, LeafKey};
 
@@ -35,6 +36,16 @@ impl Cache {
 }
 
 impl BlockIndex {
+    /// Lets a leaf stay for another [`LEAST_STAY`], if it is cached. Work on several layers calls this each
+    /// time that it waits, so it has all their leaves at once in the end, even with the smallest cache.
+    pub fn keep_cached(&mut self, key: LeafKey) {
+        self.cached_mut(key).into_iter().for_each(|cached| cached.is_awaited = true);
+    }
+
+    fn cached_mut(&mut self, key: LeafKey) -> Option<&mut Cached> {
+        self.layers.get_mut(&key.layer)?.leaves.get_mut(&key.first)?.cached.as_deref_mut()
+    }
+
     /// Drops some extents from memory if they take more than `most_bytes`.
     pub fn evict(&mut self, most_bytes: u64, now: Time) {
         let Cache { queue, arrived, .. } = &mut self.cache;
@@ -49,11 +60,12 @@ impl BlockIndex {
                 return;
             };
             self.cache.queue.pop_front();
-            let leaf = self.layers.get_mut(&key.layer).and_then(|layer| layer.leaves.get_mut(&key.first));
-            let Some(cached) = leaf.and_then(|leaf| leaf.cached.as_mut()) else { continue };
             // If all have been used, the cache must not go on growing for a whole round of the clock.
             let may_spare = self.totals.cached_bytes <= most_bytes + most_bytes / 64;
-            if may_spare && std::mem::take(&mut cached.was_used) {
+            let Some(cached) = self.cached_mut(key) else { continue };
+            if std::mem::take(&mut cached.is_awaited) {
+                self.cache.queue.push_back((key, now + LEAST_STAY));
+            } else if may_spare && std::mem::take(&mut cached.was_used) {
                 self.cache.queue.push_back((key, now));
             } else {
                 self.edit(key, Leaf::evict);

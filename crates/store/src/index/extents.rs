@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use super::parents::uncovered;
 use crate::layout::{Extent, PIECE_SECTORS, Piece, Run, Span};
 
 /// A leaf covers 4 MiB of a chunk.
@@ -17,6 +18,8 @@ pub const LOST_PAGES: Run = Run { start: Piece::LOST.block, len: 1 };
 
 /// The bit of a shape that marks an extent whose piece the leaf's page does not refer to.
 const NEW: u16 = 1 << 15;
+/// The bit of a start that marks a zero extent.
+const ZERO: u16 = 1 << 15;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -25,19 +28,24 @@ struct Packed {
     checksum: [u8; 4],
     /// Counted from the leaf's `base_stamp`.
     stamp: U32,
-    /// Counted from the start of the leaf.
+    /// Counted from the start of the leaf. Then `ZERO`.
     start: U16,
     /// Five bits each: the length less one, the skip, and the piece's length less one. Then `NEW`.
+    /// A zero extent has all fifteen for its length less one.
     shape: U16,
 }
 
 impl Packed {
     fn start(self) -> u32 {
-        self.start.get().into()
+        (self.start.get() & !ZERO).into()
+    }
+
+    fn is_zero(self) -> bool {
+        self.start.get() & ZERO != 0
     }
 
     fn end(self) -> u32 {
-        self.start() + u32::from(self.shape.get() & 31) + 1
+        self.start() + u32::from(self.shape.get() & if self.is_zero() { !NEW } else { 31 }) + 1
     }
 
     fn is_new(self) -> bool {
@@ -107,7 +115,7 @@ impl LeafExtents {
     pub fn lost(first_sector: u32, stamp: Index, dropped: Vec<Run>) -> Self {
         let mut leaf = Self { base_stamp: stamp.0, dropped, is_page_lost: true, ..Self::empty(first_sector) };
         for start in leaf.span().step_by(PIECE_SECTORS as usize) {
-            let extent = Extent { start, len: Piece::LOST.sectors, skip: 0, piece: Piece::LOST, stamp };
+            let extent = Extent { start, len: PIECE_SECTORS as u16, skip: 0, piece: Piece::LOST, stamp };
             leaf.packed.push(leaf.pack(extent, false));
             leaf.count(extent, true);
         }
@@ -122,7 +130,12 @@ impl LeafExtents {
     }
 
     pub fn page_bytes(&self) -> usize {
-        self.packed.as_bytes().len().next_multiple_of(SECTOR_BYTES as usize)
+        Self::page_bytes_for(self.len())
+    }
+
+    /// The size of a page for so many extents, or for as many as a leaf can have.
+    pub fn page_bytes_for(extents: usize) -> usize {
+        (extents.min(LEAF_SECTORS as usize) * size_of::<Packed>()).next_multiple_of(SECTOR_BYTES as usize)
     }
 
     pub fn len(&self) -> usize {
@@ -160,8 +173,8 @@ impl LeafExtents {
 
     /// Whether each extent has a piece of its own, and so could be a change of a leaf without a page.
     pub fn are_separate(&self) -> bool {
-        (0..self.len())
-            .all(|place| self.is_first_of_its_piece(place) && self.packed[place].block != Piece::LOST.block)
+        let is_lost = |place: usize| self.unpack(self.packed[place]).piece == Piece::LOST;
+        (0..self.len()).all(|place| self.is_first_of_its_piece(place) && !is_lost(place))
     }
 
     /// Empties `span`, then puts `new` there, with at least the highest stamp that it replaces.
@@ -173,7 +186,7 @@ impl LeafExtents {
             .map(|&packed| (self.unpack(packed), packed.is_new()))
             .collect();
         let stamp = old.iter().map(|(extent, _)| extent.stamp).fold(Index(0), Index::max);
-        let new = new.map(|new| (Extent { stamp: new.stamp.max(stamp), ..new }, true));
+        let new = new.map(|new| (Extent { stamp: new.stamp.max(stamp), ..new }, !new.is_zero()));
         let rest = |old: Option<&(Extent, bool)>, span| {
             old.and_then(|&(old, is_new)| Some((old.clip(span)?, is_new)))
         };
@@ -204,11 +217,42 @@ impl LeafExtents {
                 self.within(around).any(|other| is_of_piece(other) && !span.contains(&other.start))
             };
             let is_covered = extent.is_whole() && span.start <= extent.start && extent.end() <= span.end;
-            if extent.piece != Piece::LOST && (is_covered || !is_released() && !survives()) {
+            if extent.piece.is_stored() && (is_covered || !is_released() && !survives()) {
                 self.dropped.extend((!is_new).then(|| extent.piece.run()));
                 release(extent.piece.run());
             }
         }
+    }
+
+    /// Takes over the parts of a parent's extents that it does not cover. Its own extents take the stamps of
+    /// those that they hide. `pin` is given each piece that the leaf has thereby come to refer to.
+    pub fn inherit(&mut self, parent: &[Extent], mut pin: impl FnMut(Run)) {
+        for extent in parent {
+            self.admit(extent.stamp);
+            let (places, stamp) = (self.places(&extent.span()), self.pack(*extent, false).stamp);
+            self.packed[places].iter_mut().for_each(|own| own.stamp = own.stamp.max(stamp));
+        }
+        let parts = uncovered(&self.within(self.span()).collect::<Vec<_>>(), parent);
+        let mut packed = Vec::with_capacity(parts.len());
+        for (place, &part) in parts.iter().enumerate() {
+            let is_of_piece = |other: Extent| other.piece == part.piece && other.origin() == part.origin();
+            // An entry that was applied to both layers has one reference here already.
+            let around = self.places(&(part.origin()..part.origin() + PIECE_SECTORS));
+            let own = self.packed[around].iter().find(|&&own| is_of_piece(self.unpack(own)));
+            let mut earlier = parts[..place].iter().rev().take_while(|other| other.end() > part.origin());
+            if part.piece.is_stored() && own.is_none() && !earlier.any(|&other| is_of_piece(other)) {
+                pin(part.piece.run());
+            }
+            packed.push(self.pack(part, own.map_or(part.piece.is_stored(), |own| own.is_new())));
+            self.count(part, true);
+        }
+        self.packed.reserve_exact(packed.len());
+        self.packed.extend(packed);
+        self.packed.sort_by_key(|packed| packed.start());
+    }
+
+    pub fn drop_zero_extents(&mut self) {
+        self.packed.retain(|packed| !packed.is_zero());
     }
 
     /// Notes that the leaf's page now holds all extents, or that there is no page. Gives the pieces
@@ -217,7 +261,7 @@ impl LeafExtents {
         let (mut added, mut dropped) = (Vec::new(), std::mem::take(&mut self.dropped));
         added.extend(std::mem::take(&mut self.is_page_lost).then_some(LOST_PAGES));
         for place in 0..self.len() {
-            if self.packed[place].is_new() == is_paged {
+            if self.packed[place].is_new() == is_paged && !self.packed[place].is_zero() {
                 let run =
                     self.is_first_of_its_piece(place).then(|| self.unpack(self.packed[place]).piece.run());
                 (if is_paged { &mut added } else { &mut dropped }).extend(run);
@@ -232,7 +276,7 @@ impl LeafExtents {
         let paged = (0..self.len())
             .filter(|&place| !self.packed[place].is_new() && self.is_first_of_its_piece(place));
         let pieces = paged.map(|place| self.unpack(self.packed[place]).piece);
-        let runs = pieces.filter(|&piece| piece != Piece::LOST).map(Piece::run);
+        let runs = pieces.filter(|piece| piece.is_stored()).map(Piece::run);
         (!self.is_page_lost).then(|| runs.chain(self.dropped.iter().copied()).collect())
     }
 
@@ -277,24 +321,30 @@ impl LeafExtents {
     }
 
     fn pack(&self, extent: Extent, is_new: bool) -> Packed {
-        let [len, skip, sectors] = [extent.len - 1, extent.skip, extent.piece.sectors - 1].map(u16::from);
+        let [skip, sectors] = [extent.skip, extent.piece.sectors.saturating_sub(1)].map(u16::from);
         Packed {
             block: extent.piece.block.into(),
             checksum: extent.piece.checksum,
             stamp: (extent.stamp.0.saturating_sub(self.base_stamp) as u32).into(),
-            start: ((extent.start - self.first_sector) as u16).into(),
-            shape: (len | skip << 5 | sectors << 10 | if is_new { NEW } else { 0 }).into(),
+            start: ((extent.start - self.first_sector) as u16 | if extent.is_zero() { ZERO } else { 0 })
+                .into(),
+            shape: ((extent.len - 1) | skip << 5 | sectors << 10 | if is_new { NEW } else { 0 }).into(),
         }
     }
 
     fn unpack(&self, packed: Packed) -> Extent {
+        let start = self.first_sector + packed.start();
+        let stamp = Index(self.base_stamp.saturating_add(packed.stamp.get().into()));
+        if packed.is_zero() {
+            return Extent::zero(start..self.first_sector + packed.end(), stamp);
+        }
         let [len, skip, sectors] = [0, 5, 10].map(|shift| (packed.shape.get() >> shift & 31) as u8);
         Extent {
-            start: self.first_sector + packed.start(),
-            len: len + 1,
+            start,
+            len: u16::from(len) + 1,
             skip,
             piece: Piece { block: packed.block.get(), sectors: sectors + 1, checksum: packed.checksum },
-            stamp: Index(self.base_stamp.saturating_add(packed.stamp.get().into())),
+            stamp,
         }
     }
 }

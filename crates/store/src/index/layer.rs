@@ -7,14 +7,14 @@ use parvol_types::Index;
 use super::extents::LEAF_SECTORS;
 use super::leaf::Leaf;
 use super::steps::Steps;
-use crate::layout::Span;
+use crate::layout::{Extent, Span};
 
 /// The stamps of zeroed space take room in proportion to the data beside them, and this many steps
 /// more. Otherwise trims alone could fill a store.
 const FREE_STEPS: usize = 256;
 const STEPS_PER_LEAF: usize = 4;
 
-/// The block map of one chunk. Its queries read no page, so they give an upper bound wherever a leaf
+/// One layer of the block map of a chunk. Its queries read no page, so they give an upper bound wherever a leaf
 /// is not in memory.
 #[derive(Default)]
 pub struct Layer {
@@ -23,7 +23,7 @@ pub struct Layer {
     pub zeroed: Steps,
     /// The data that its settled changes map.
     pub data_bytes: u64,
-    /// Whether its chunk has been removed. It goes when its last leaf has.
+    /// Whether no chunk has it any more. It goes when its last leaf has.
     pub is_orphan: bool,
 }
 
@@ -48,7 +48,7 @@ impl Layer {
 
     pub fn may_hold_data(&self, span: Span) -> bool {
         self.overlapping(&span)
-            .any(|(_, leaf)| leaf.current().is_none_or(|it| it.within(span.clone()).next().is_some()))
+            .any(|(_, leaf)| leaf.current().is_none_or(|it| !it.within(span.clone()).all(Extent::is_zero)))
     }
 
     pub fn max_written_stamp(&self, span: Span) -> Index {

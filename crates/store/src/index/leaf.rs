@@ -86,6 +86,8 @@ pub struct Cached {
     pub is_stand_in: bool,
     /// The reference bit of the clock algorithm.
     pub was_used: bool,
+    /// Whether something needs them together with a leaf that is still being read.
+    pub is_awaited: bool,
 }
 
 #[derive(Default)]
@@ -178,7 +180,8 @@ impl Leaf {
 
     /// Takes the extents of its page.
     pub fn load(&mut self, extents: LeafExtents, is_stand_in: bool) {
-        self.cached = Some(Box::new(Cached { extents, applied: 0, is_stand_in, was_used: false }));
+        self.cached =
+            Some(Box::new(Cached { extents, applied: 0, is_stand_in, was_used: false, is_awaited: false }));
     }
 
     pub fn evict(&mut self) {
@@ -213,6 +216,13 @@ impl Leaf {
         }
         (cached.applied, cached.was_used) = (cached.applied.max(count), true);
         &cached.extents
+    }
+
+    /// Alters its current extents in a way that no change describes. It must then be restated at once.
+    pub fn rewrite(&mut self, alter: impl FnOnce(&mut LeafExtents)) {
+        let extents = &mut self.cached.as_mut().expect("it is current").extents;
+        alter(extents);
+        self.occupancy = extents.occupancy();
     }
 
     /// Describes its current extents by another page or other changes, and gives the old page.

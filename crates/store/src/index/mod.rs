@@ -1,6 +1,6 @@
 //! The block maps of all chunks, with a bounded part of them in memory.
 //!
-//! Each map is a [`Layer`] of leaves. The journal holds every leaf's place and recent changes, so
+//! Each map is a chain of [`Layer`]s of leaves. The journal holds every leaf's place and recent changes, so
 //! replay reads no leaf. It also holds how often the leaves' pages refer to each block, from which
 //! free space follows. This module does no I/O: `paging` reads and writes the pages.
 
@@ -8,13 +8,14 @@ mod cache;
 mod extents;
 mod layer;
 mod leaf;
+mod parents;
 mod queue;
 mod steps;
 mod walks;
 mod work;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use parvol_types::Index;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,7 @@ pub use self::extents::{LEAF_SECTORS, LOST_PAGES, LeafExtents};
 pub use self::layer::Layer;
 use self::layer::leaf_start;
 pub use self::leaf::{Leaf, LeafChange, LeafPage, SavedLeaf};
+pub use self::parents::{Parent, overlay};
 use self::queue::Queue;
 use crate::layout::{Extent, Run, Span};
 use crate::record::Position;
@@ -34,10 +36,11 @@ pub const CHANGE_BYTES: u64 = 24;
 const LEAF_BYTES: u64 = 24;
 const PIECE_BYTES: u64 = 10;
 const STEP_BYTES: u64 = 32;
+const PARENT_BYTES: u64 = 32;
 /// A trim of more leaves than this is settled in the background.
 const LEAVES_SETTLED_AT_ONCE: usize = 2;
 
-/// Names a block map by the position of the record that made it.
+/// Names a layer by the position of the record that made it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LayerId(pub u64);
 
@@ -103,6 +106,9 @@ impl Totals {
 #[derive(Default)]
 pub struct BlockIndex {
     layers: BTreeMap<LayerId, Layer>,
+    parents: BTreeMap<LayerId, Parent>,
+    /// The layers whose parents have been deleted.
+    merging: BTreeSet<LayerId>,
     /// How many references the leaves' pages have to each block.
     pub page_references: Counts,
     totals: Totals,
@@ -133,6 +139,7 @@ impl BlockIndex {
             + changes * CHANGE_BYTES
             + page_pieces * PIECE_BYTES
             + self.steps * STEP_BYTES
+            + self.parents.len() as u64 * PARENT_BYTES
             + (words + shared) * 8
     }
 
@@ -182,7 +189,8 @@ impl BlockIndex {
 
     /// Maps an extent. Without `releases`, as in replay, nothing is pinned or settled.
     pub fn put(&mut self, layer: LayerId, extent: Extent, mut releases: Option<&mut Releases>) {
-        let has_spare_memory = self.cache.has_room(self.totals.cached_bytes);
+        // The space that a trim replaces is wanted back.
+        let is_settled_soon = self.cache.has_room(self.totals.cached_bytes) || extent.is_zero();
         for first in (leaf_start(extent.start)..extent.end()).step_by(LEAF_SECTORS as usize) {
             let key = LeafKey { layer, first };
             self.edit(key, |leaf| {
@@ -192,7 +200,7 @@ impl BlockIndex {
                 if leaf.is_loaded() {
                     settle(key, leaf, releases);
                 }
-                leaf.is_due |= leaf.should_be_written() || has_spare_memory && !leaf.is_loaded();
+                leaf.is_due |= leaf.should_be_written() || is_settled_soon && !leaf.is_loaded();
             });
         }
     }
@@ -260,8 +268,9 @@ impl BlockIndex {
         self.drop_if_finished(key.layer);
     }
 
-    /// A layer's chunk is gone. Its leaves are released in the background.
+    /// No chunk has a layer any more. Its leaves are released in the background.
     pub fn orphan(&mut self, id: LayerId) {
+        self.set_parent(id, None);
         self.edit_zeroed(id, |layer| (layer.is_orphan, layer.zeroed) = (true, Default::default()));
         self.orphans.push_back(LeafKey { layer: id, first: 0 });
         self.drop_if_finished(id);
@@ -292,7 +301,8 @@ impl BlockIndex {
         changed.sort_by_key(|&(changes, _)| Reverse(changes));
         self.changed = Queue::default();
         self.changed.extend(changed.into_iter().map(|(_, key)| key));
-        let orphans: Vec<_> = self.layers.keys().copied().filter(|&id| !is_in_use(id)).collect();
+        let layers = self.layers.keys().chain(self.parents.keys()).copied();
+        let orphans: BTreeSet<_> = layers.filter(|&id| !is_in_use(id)).collect();
         orphans.into_iter().for_each(|id| self.orphan(id));
         pins
     }

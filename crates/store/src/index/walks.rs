@@ -1,9 +1,9 @@
-//! Walks over a layer. Each step does bounded work, and stops at a leaf that must be read first.
+//! Walks over a chain of layers. Each step does bounded work, and stops at a leaf that must be read first.
 
-use parvol_types::{Index, Range};
+use parvol_types::Index;
 
-use super::{BlockIndex, LEAF_SECTORS, LayerId, LeafKey, Releases};
-use crate::layout::{CHUNK_SECTORS, Span, byte_range, push_joined};
+use super::{BlockIndex, LEAF_SECTORS, LayerId, LeafKey, Releases, overlay};
+use crate::layout::{CHUNK_SECTORS, Extent, Extents, Span, byte_range};
 use crate::{Change, Walk};
 
 /// Changes are reported in grains of 64 KiB.
@@ -18,31 +18,56 @@ fn offset(sector: u32) -> u64 {
 }
 
 impl BlockIndex {
-    /// The first leaf of a layer that overlaps `span`, and its top stamp.
-    fn first_leaf(&self, layer: LayerId, span: Span) -> Option<(LeafKey, Index)> {
-        let (first, leaf) = self.layer(layer).overlapping(&span).next()?;
-        Some((LeafKey { layer, first }, leaf.saved.top_stamp))
+    /// The sectors of the first leaf that overlaps `span` in any of the layers.
+    fn first_leaf(&self, layers: &[LayerId], span: Span) -> Option<Span> {
+        let firsts = layers.iter().filter_map(|&layer| Some(self.layer(layer).overlapping(&span).next()?.0));
+        firsts.min().map(|first| first..first + LEAF_SECTORS)
     }
 
-    pub fn written(&mut self, layer: LayerId, mut span: Span, releases: &mut Releases) -> Walk<Range> {
-        let (mut found, mut work) = (Vec::new(), 0);
-        while let Some((key, _)) = self.first_leaf(layer, span.clone()) {
-            let extents = if work < WALK_EXTENTS { self.settle(key, releases) } else { None };
-            let Some(extents) = extents else {
-                return Walk { found, resume: Some(offset(span.start.max(key.first))) };
+    /// Those of the layers' leaves from sector `first` whose top stamp is wanted.
+    fn leaves_at(&self, layers: &[LayerId], first: u32, is_wanted: impl Fn(Index) -> bool) -> Vec<LeafKey> {
+        let keys = layers.iter().map(|&layer| LeafKey { layer, first });
+        keys.filter(|&key| self.leaf(key).is_some_and(|leaf| is_wanted(leaf.saved.top_stamp))).collect()
+    }
+
+    /// Settles the leaves and gives the number of their extents, unless one must be read first.
+    fn settle_all(&mut self, keys: &[LeafKey], releases: &mut Releases) -> Option<usize> {
+        let extents = keys.iter().map(|&key| Some(self.settle(key, releases)?.len())).sum::<Option<usize>>();
+        keys.iter().filter(|_| extents.is_none()).for_each(|&key| self.keep_cached(key));
+        extents
+    }
+
+    /// Gives `note` the first extents that are visible in `span`, and returns the offset to go on from.
+    pub fn visible(
+        &mut self,
+        layers: &[LayerId],
+        mut span: Span,
+        releases: &mut Releases,
+        mut note: impl FnMut(Extent),
+    ) -> Option<u64> {
+        let mut work = 0;
+        while let Some(leaf) = self.first_leaf(layers, span.clone()) {
+            let keys = self.leaves_at(layers, leaf.start, |_| true);
+            let extents = if work < WALK_EXTENTS { self.settle_all(&keys, releases) } else { None };
+            let Some(extents) = extents else { return Some(offset(span.start.max(leaf.start))) };
+            let within = |&key: &LeafKey| -> Extents {
+                let extents = self.leaf(key).and_then(|leaf| leaf.current()).expect("it was just settled");
+                extents.within(span.clone()).collect()
             };
-            extents
-                .within(span.clone())
-                .for_each(|extent| push_joined(&mut found, byte_range(extent.span())));
-            work += extents.len().max(LEAF_WORK);
-            span.start = span.end.min(key.span().end);
+            overlay(keys.iter().map(within)).into_iter().for_each(&mut note);
+            work += extents.max(LEAF_WORK);
+            span.start = span.end.min(leaf.end);
         }
-        Walk { found, resume: None }
+        None
+    }
+
+    pub fn max_stamp(&self, layers: impl Iterator<Item = LayerId>, span: Span) -> Index {
+        layers.map(|layer| self.layer(layer).max_stamp(span.clone())).max().unwrap_or_default()
     }
 
     pub fn changed_since(
         &mut self,
-        id: LayerId,
+        layers: &[LayerId],
         since: Index,
         mut from: u32,
         releases: &mut Releases,
@@ -57,25 +82,27 @@ impl BlockIndex {
         };
         let mut work = 0;
         while from < CHUNK_SECTORS && work < WALK_EXTENTS {
-            match self.first_leaf(id, from..CHUNK_SECTORS) {
-                Some((key, top_stamp)) if key.first <= from && top_stamp > since => {
-                    let Some(extents) = self.settle(key, releases) else { break };
-                    work += extents.len() + (LEAF_SECTORS / GRAIN_SECTORS) as usize * 8;
-                    while from < key.span().end {
-                        let grain = from..(from + 1).next_multiple_of(GRAIN_SECTORS);
-                        from = grain.end;
-                        note(grain.clone(), self.layer(id).max_stamp(grain));
-                    }
-                }
-                leaf => {
-                    let border = |span: Span| if span.start <= from { span.end } else { span.start };
-                    let end = leaf.map_or(CHUNK_SECTORS, |(key, _)| border(key.span()));
-                    let (step, stamp) =
-                        self.layer(id).zeroed.within(from..end).next().expect("the span is not empty");
-                    from = step.end;
-                    note(step, stamp);
-                    work += 4;
-                }
+            let leaf = self.first_leaf(layers, from..CHUNK_SECTORS).unwrap_or(CHUNK_SECTORS..CHUNK_SECTORS);
+            let keys =
+                self.leaves_at(layers, leaf.start, |top_stamp| leaf.start <= from && top_stamp > since);
+            if keys.is_empty() {
+                let span = from..if leaf.start <= from { leaf.end } else { leaf.start };
+                let steps =
+                    layers.iter().filter_map(|&layer| self.layer(layer).zeroed.within(span.clone()).next());
+                let (end, stamp) = steps.fold((span.end, Index(0)), |(end, most), (step, stamp)| {
+                    (end.min(step.end), most.max(stamp))
+                });
+                note(from..end, stamp);
+                from = end;
+                work += 4 * layers.len();
+                continue;
+            }
+            let Some(extents) = self.settle_all(&keys, releases) else { break };
+            work += extents + (LEAF_SECTORS / GRAIN_SECTORS) as usize * 8 * layers.len();
+            while from < leaf.end {
+                let grain = from..(from + 1).next_multiple_of(GRAIN_SECTORS);
+                from = grain.end;
+                note(grain.clone(), self.max_stamp(layers.iter().copied(), grain));
             }
         }
         Walk { found, resume: (from < CHUNK_SECTORS).then(|| offset(from)) }

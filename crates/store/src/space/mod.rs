@@ -100,6 +100,7 @@ impl Space {
 
     /// The state has dropped a reference, but a crash may bring it back until `position` is durable.
     pub fn release(&mut self, run: Run, position: Position) {
+        let position = if planted!(ReuseBeforeDurable) { Position(0) } else { position };
         self.releases.push_back((position, run));
     }
 

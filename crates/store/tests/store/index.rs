@@ -191,7 +191,7 @@ fn the_space_of_a_deleted_chunk_comes_back_wherever_a_crash_falls() {
 }
 
 #[test]
-fn a_read_that_waits_for_a_leaf_is_still_a_snapshot() {
+pub fn a_read_that_waits_for_a_leaf_is_still_a_snapshot() {
     let changes: [fn(&mut Rig); 3] = [
         |rig| install(rig, 0, &payload(3000, 2 * LEAF)),
         |rig| rig.store().zero(CHUNK, Range::ALL, Index(9)),

@@ -4,8 +4,11 @@ mod damage;
 mod format;
 mod garbage;
 mod index;
+mod layers;
 mod model;
 mod paging;
+#[cfg(feature = "planted-faults")]
+mod planted;
 mod rig;
 mod space;
 mod trust;

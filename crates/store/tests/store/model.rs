@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops;
 
-use bytes::Bytes;
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use parvol_io::virt::{DriveConfig, Failure, Image, Latency};
-use parvol_store::{Event, OpenError, ReadId, Recovered, Ticket};
+use parvol_store::{Event, OpenError, ReadId, Recovered, SnapshotId, Ticket};
 use parvol_types::limits::{GIB, KIB, MIB};
 use parvol_types::{ChunkId, DiskId, EntryId, Index, Range, TrustId};
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -19,30 +18,59 @@ use crate::twin::{Chunk, Chunks, DAMAGED, Entry, Op, SECTORS, Twin};
 /// The part of each chunk that is used lies across a border between two leaves of the map.
 const BASE: u64 = 3 * MIB;
 
-/// What a run does beyond the operations and faults that every run has.
-#[derive(Clone, Copy, Default)]
-struct Scope {
+/// Some seeds, and what their runs do beyond the operations and faults that every run has.
+#[derive(Clone, Copy)]
+pub struct Scope {
+    seeds: (u64, u64),
     lost_pages: bool,
+    layers: bool,
 }
+
+pub const PLAIN: Scope = Scope { seeds: (0, 60), lost_pages: false, layers: false };
+pub const LOST_PAGES: Scope = Scope { seeds: (100, 120), lost_pages: true, layers: false };
+pub const LAYERS: Scope = Scope { seeds: (200, 230), lost_pages: false, layers: true };
+const BOTH: Scope = Scope { seeds: (300, 316), lost_pages: true, layers: true };
 
 #[test]
 fn the_store_matches_its_twin_through_every_fault() {
-    check(0..60, Scope::default(), 11);
+    let Some(reached) = run(PLAIN) else { return };
+    assert!(reached.len() == 11 && reached.values().all(|&count| count >= 3));
 }
 
 #[test]
 fn the_store_matches_its_twin_and_comes_to_rest_when_index_pages_are_lost() {
-    check(100..140, Scope { lost_pages: true }, 13);
+    run_and_reach(LOST_PAGES, &["a read met a lost page", "pages gave errors", "full"]);
 }
 
-/// Runs the seeds, which together must reach `cases` kinds of case three times each.
-fn check(seeds: ops::Range<u64>, scope: Scope, cases: usize) {
+#[test]
+fn the_store_matches_its_twin_with_layers() {
+    run_and_reach(
+        LAYERS,
+        &["three snapshots", "damaged snapshots", "crash in a merge", "leaves read again", "full"],
+    );
+}
+
+#[test]
+fn the_store_matches_its_twin_with_layers_whose_pages_are_lost() {
+    run_and_reach(
+        BOTH,
+        &["a read met a lost page", "pages gave errors", "damaged snapshots", "crash in a merge"],
+    );
+}
+
+fn run_and_reach(scope: Scope, cases: &[&str]) {
+    let Some(reached) = run(scope) else { return };
+    assert!(cases.iter().all(|case| reached.get(case).is_some_and(|&count| count >= 3)));
+}
+
+/// Gives how often each case was reached, unless the environment chose other seeds.
+pub fn run(scope: Scope) -> Option<BTreeMap<&'static str, u32>> {
     let chosen = std::env::var("STORE_SEEDS").ok().map(|seeds| {
         let (from, to) = seeds.split_once("..").expect("STORE_SEEDS is FROM..TO");
         from.parse().unwrap()..to.parse().unwrap()
     });
     let mut reached = BTreeMap::new();
-    for seed in chosen.clone().unwrap_or(seeds) {
+    for seed in chosen.clone().unwrap_or(scope.seeds.0..scope.seeds.1) {
         println!("seed {seed}");
         let mut run = Run::new(seed, scope);
         (0..25).for_each(|_| run.round());
@@ -50,7 +78,7 @@ fn check(seeds: ops::Range<u64>, scope: Scope, cases: usize) {
         run.reached.into_iter().for_each(|case| *reached.entry(case).or_insert(0) += 1);
     }
     println!("{reached:#?}");
-    assert!(chosen.is_some() || (reached.len() == cases && reached.values().all(|&count| count >= 3)));
+    chosen.is_none().then_some(reached)
 }
 
 struct Run {
@@ -165,6 +193,9 @@ impl Run {
         let stamp =
             (self.serial / 3000) << 33 | self.serial.saturating_sub(self.rng.random_range(0..20)).max(1);
         let Some(contents) = self.twin.now.get(&chunk) else { return self.save(chunk) };
+        if self.scope.layers && self.rng.random_bool(0.1) {
+            return self.operate_on_snapshots(chunk, span);
+        }
         let held = contents.held.iter().choose(&mut self.rng).map(|(id, entry)| (*id, entry.tags.clone()));
         let (store, bytes) = (self.rig.store(), range(&span).len);
         let op = match (self.rng.random_range(0..1000), held) {
@@ -204,6 +235,50 @@ impl Run {
             }
         };
         self.twin.issue(chunk, op);
+    }
+
+    fn operate_on_snapshots(&mut self, chunk: ChunkId, span: ops::Range<u64>) {
+        let snapshot = SnapshotId(self.rng.random_range(0..5));
+        let tags = self.twin.now[&chunk].snapshots.iter().find(|(id, _)| *id == snapshot);
+        let expected = tags.map(|(_, tags)| tags[sectors(range(&span))].to_vec());
+        match self.rng.random_range(0..100) {
+            0..20 => {
+                let state = self.serial.to_le_bytes().to_vec();
+                let ticket = self.rig.store().freeze(chunk, snapshot, state.clone().into());
+                self.saves.push_back((ticket, self.twin.issue(chunk, Op::Freeze(snapshot, state))));
+            }
+            20..40 => {
+                self.rig.store().delete_snapshot(chunk, snapshot);
+                self.twin.issue(chunk, Op::Delete(snapshot));
+            }
+            40..50 => _ = expected.map(|tags| self.repair(chunk, snapshot, span.start, &tags)),
+            _ => {
+                let read = self.rig.store().read_snapshot(chunk, snapshot, range(&span));
+                assert_eq!(read.is_some(), expected.is_some());
+                self.reads.extend(read.zip(expected));
+            }
+        }
+    }
+
+    /// Gives a snapshot what it should hold from a sector on, which changes nothing else. False if it lacks room.
+    fn repair(&mut self, chunk: ChunkId, snapshot: SnapshotId, mut start: u64, tags: &[u64]) -> bool {
+        for tags in tags.chunk_by(|a, b| (*a == 0) == (*b == 0)) {
+            let (range, store) = (range(&(start..start + tags.len() as u64)), self.rig.store());
+            start += tags.len() as u64;
+            if tags[0] == 0 {
+                store.repair_snapshot_zeroes(chunk, snapshot, range);
+            } else if store.has_room(range.len) {
+                store.repair_snapshot(
+                    chunk,
+                    snapshot,
+                    range.offset,
+                    tags.iter().flat_map(|&tag| sector(tag)).collect(),
+                );
+            } else {
+                return false;
+            }
+        }
+        true
     }
 
     fn append(&mut self, chunk: ChunkId, mut bytes: u64) {
@@ -294,6 +369,29 @@ impl Run {
         for start in (0..SECTORS).step_by(64) {
             let highest = *twin.stamps[start as usize..][..64].iter().max().unwrap();
             assert!(self.rig.store().max_stamp(chunk, range(&(start..start + 64))).0 >= highest);
+        }
+        if self.scope.layers {
+            self.check_layers(chunk, &twin);
+        }
+    }
+
+    /// The extents of each layer must turn the snapshot before it into its own, as a backup needs.
+    fn check_layers(&mut self, chunk: ChunkId, twin: &Chunk) {
+        let snapshots = twin.snapshots.iter().map(|(id, tags)| (Some(*id), tags));
+        let mut restored = vec![0; SECTORS as usize];
+        for (snapshot, tags) in snapshots.chain([(None, &twin.tags)]) {
+            let mut next = Some(0);
+            while let Some(from) = next {
+                let walk =
+                    self.rig.store().layer_extents(chunk, snapshot, Range::new(from, u64::MAX)).unwrap();
+                assert!(walk.resume != Some(from) || self.turn());
+                for extent in walk.found {
+                    sectors(extent.range)
+                        .for_each(|at| restored[at] = if extent.is_zero { 0 } else { tags[at] });
+                }
+                next = walk.resume;
+            }
+            assert!(restored == *tags, "the extents of {snapshot:?} miss a change");
         }
     }
 
@@ -413,8 +511,11 @@ impl Run {
         assert!(keeps_trust.is_none_or(|keeps| keeps == kept), "trust kept: {kept}");
         assert!(kept || self.trusts.insert(recovered.trust), "an old trust came back");
         self.identity.1 = recovered.trust;
+        let is_merging = recovered.chunks.iter().any(|found| self.rig.store().is_merging(found.chunk));
         let (found, bad_entries) = self.read_back(recovered);
-        let bad_blocks = found.values().any(|chunk| chunk.tags.contains(&DAMAGED));
+        let snapshots = || found.values().flat_map(|chunk| &chunk.snapshots);
+        let bad_snapshots = snapshots().any(|(_, tags)| tags.contains(&DAMAGED));
+        let bad_blocks = bad_snapshots || found.values().any(|chunk| chunk.tags.contains(&DAMAGED));
         // An image may catch a batch half written that the witness later saw reported.
         let caught = |entry| older.as_ref().is_some_and(|older| older.awaits(entry));
         assert!(
@@ -434,6 +535,9 @@ impl Run {
             (!bad_entries.is_empty(), "damaged entries"),
             (self.rig.drive.size_bytes() > 4 * MIB, "grown"),
             (self.failed, "failed"),
+            (found.values().any(|chunk| chunk.snapshots.len() > 2), "three snapshots"),
+            (bad_snapshots, "damaged snapshots"),
+            (is_merging, "crash in a merge"),
         ];
         self.reached.extend(cases.into_iter().filter(|case| case.0).map(|case| case.1));
         self.twin = Twin::starting_from(chunks);
@@ -469,20 +573,30 @@ impl Run {
                     .held
                     .insert(entry.id, Entry { header: entry.header.to_vec(), tags: tags(serial, bytes) });
             }
-            let damage = self
-                .rig
-                .read(contents.chunk, BASE, SECTORS * SECTOR)
-                .err()
-                .map_or(Vec::new(), |damage| damage.0);
-            for bad in damage.into_iter().chain([range(&(SECTORS..SECTORS))]) {
-                let sound = range(&(chunk.tags.len() as u64..sectors(bad).start as u64));
-                let bytes: Bytes = self.rig.read(contents.chunk, sound.offset, sound.len).unwrap();
-                chunk.tags.extend(tags_of(&bytes));
-                chunk.tags.resize(sectors(bad).end, DAMAGED);
+            chunk.tags = self.read_tags(contents.chunk, None);
+            for snapshot in self.rig.store().snapshots(contents.chunk).into_iter().rev() {
+                chunk.snapshots.push((snapshot.id, self.read_tags(contents.chunk, Some(snapshot.id))));
             }
             found.insert(contents.chunk, chunk);
         }
         (found, bad_entries)
+    }
+
+    fn read_tags(&mut self, chunk: ChunkId, snapshot: Option<SnapshotId>) -> Vec<u64> {
+        let mut read = |range: Range| {
+            let read = match snapshot {
+                Some(snapshot) => self.rig.store().read_snapshot(chunk, snapshot, range).unwrap(),
+                None => self.rig.store().read(chunk, range),
+            };
+            self.rig.answer(read)
+        };
+        let damage = read(range(&(0..SECTORS))).err().map_or(Vec::new(), |damage| damage.0);
+        let mut tags = Vec::new();
+        for bad in damage.into_iter().chain([range(&(SECTORS..SECTORS))]) {
+            tags.extend(tags_of(&read(range(&(tags.len() as u64..sectors(bad).start as u64))).unwrap()));
+            tags.resize(sectors(bad).end, DAMAGED);
+        }
+        tags
     }
 
     /// Leaves no damage behind, so that the next rounds can be strict again.
@@ -492,6 +606,20 @@ impl Run {
             self.twin.issue(chunk, Op::Release(id));
         }
         for (&chunk, contents) in found {
+            for ((snapshot, found), (_, tags)) in
+                contents.snapshots.iter().zip(self.twin.now[&chunk].snapshots.clone())
+            {
+                let mut start = 0;
+                let is_repaired = found.chunk_by(|a, b| (*a == DAMAGED) == (*b == DAMAGED)).all(|run| {
+                    let places = start..start + run.len();
+                    start = places.end;
+                    run[0] != DAMAGED || self.repair(chunk, *snapshot, places.start as u64, &tags[places])
+                });
+                if !is_repaired {
+                    self.rig.store().delete_snapshot(chunk, *snapshot);
+                    self.twin.issue(chunk, Op::Delete(*snapshot));
+                }
+            }
             for sector in (0..SECTORS).filter(|&sector| contents.tags[sector as usize] == DAMAGED) {
                 self.rig.store().zero(chunk, range(&(sector..sector + 1)), Index(1));
                 self.twin.issue(chunk, Op::Zero(sector..sector + 1, 1));

@@ -12,9 +12,9 @@ use parvol_types::{Index, Range};
 use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR, chunk, payload};
 
 /// How much of a chunk one leaf maps.
-const LEAF: u64 = 4 * MIB;
+pub const LEAF: u64 = 4 * MIB;
 
-fn open(capacity_bytes: u64, index_memory_bytes: u64, config: DriveConfig) -> Rig {
+pub fn open(capacity_bytes: u64, index_memory_bytes: u64, config: DriveConfig) -> Rig {
     let mut rig = Rig::closed(1, capacity_bytes, config);
     rig.options.index_memory_bytes = index_memory_bytes;
     rig.reopen();
@@ -49,7 +49,7 @@ fn overwritten_space_is_free_when_a_store_opens_with_an_append_that_the_journal_
 }
 
 /// Two leaves whose pages are on the disk and not in memory, and the places of the first one's copies.
-fn with_pages() -> (Rig, Bytes, Vec<u64>) {
+pub fn with_pages() -> (Rig, Bytes, Vec<u64>) {
     let mut rig = open(16 * MIB, 0, DriveConfig::default());
     let written = rig.write(0, MIB);
     rig.write(LEAF, MIB);
@@ -196,7 +196,7 @@ fn a_piece_that_was_overwritten_before_its_page_was_lost_is_released_once() {
     assert!(rig.read(CHUNK, 0, PAGE) == Ok(later));
 }
 
-fn make_unreadable(rig: &Rig, copies: &[u64]) {
+pub fn make_unreadable(rig: &Rig, copies: &[u64]) {
     copies.iter().for_each(|&copy| rig.drive.fail(Failure::BadSectors(copy..copy + SECTOR)));
 }
 

@@ -19,7 +19,7 @@ fn a_crash_keeps_the_trust_and_power_loss_does_not() {
 }
 
 #[test]
-fn an_image_that_lacks_one_append_is_noticed() {
+pub fn an_image_that_lacks_one_append_is_noticed() {
     let (mut rig, first) = Rig::new(4 * MIB);
     let image = rig.drive.snapshot();
     rig.write(0, BLOCK);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use parvol_store::SnapshotId;
 use parvol_types::{ChunkId, EntryId};
 
 /// Stands for any tag in what was read back.
@@ -23,6 +24,8 @@ pub enum Op {
     Release(EntryId),
     Remove,
     Save(Vec<u8>),
+    Freeze(SnapshotId, Vec<u8>),
+    Delete(SnapshotId),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -32,6 +35,8 @@ pub struct Chunk {
     /// By sector, from the start of the part that the test uses.
     pub tags: Vec<u64>,
     pub stamps: Vec<u64>,
+    /// A whole copy of `tags` for each, oldest first.
+    pub snapshots: Vec<(SnapshotId, Vec<u64>)>,
 }
 
 pub const SECTORS: u64 = 4096;
@@ -52,6 +57,13 @@ fn change(chunks: &mut Chunks, id: ChunkId, op: &Op) {
         Op::Append(id, entry) => _ = chunk.held.insert(id, entry),
         Op::Release(id) => _ = chunk.held.remove(&id),
         Op::Save(state) => chunk.state = state,
+        Op::Freeze(id, state) => {
+            if chunk.snapshots.iter().all(|(other, _)| *other != id) {
+                chunk.snapshots.push((id, chunk.tags.clone()));
+            }
+            chunk.state = state;
+        }
+        Op::Delete(id) => chunk.snapshots.retain(|(other, _)| *other != id),
         Op::Remove => _ = chunks.remove(&id),
     }
 }
@@ -122,10 +134,18 @@ impl Twin {
 }
 
 fn same_blocks(expected: &Chunks, found: &Chunks) -> bool {
+    let same_tags =
+        |expected: &[u64], found: &[u64]| expected.iter().zip(found).all(|(a, b)| a == b || *b == DAMAGED);
     expected.keys().eq(found.keys())
         && expected.values().zip(found.values()).all(|(expected, found)| {
             expected.state == found.state
-                && expected.tags.iter().zip(&found.tags).all(|(a, b)| a == b || *b == DAMAGED)
+                && same_tags(&expected.tags, &found.tags)
+                && expected.snapshots.len() == found.snapshots.len()
+                && expected
+                    .snapshots
+                    .iter()
+                    .zip(&found.snapshots)
+                    .all(|(a, b)| a.0 == b.0 && same_tags(&a.1, &b.1))
         })
 }
 

@@ -50,7 +50,7 @@ fn a_log_append_overtakes_pages_large_writes_and_installs() {
 }
 
 #[test]
-fn a_crash_during_recovery_finds_the_same_batches_again() {
+pub fn a_crash_during_recovery_finds_the_same_batches_again() {
     for (capacity, appends) in [(4 * MIB, 330), (8 * MIB, 700), (16 * MIB, 2000)] {
         let mut rig = Rig::closed(1, capacity, DriveConfig::default());
         rig.options.initial_bytes = capacity;

@@ -1,0 +1,33 @@
+//! Each known mistake must fail a test that passes without it. `make planted` runs these.
+
+use parvol_store::{Fault, PLANTED};
+
+use crate::model::{LAYERS, LOST_PAGES, PLAIN, run};
+use crate::{index, layers, trust, writes};
+
+macro_rules! caught {
+    ($($name:ident: $fault:ident by $test:expr;)*) => {$(
+        #[test]
+        #[should_panic]
+        fn $name() {
+            PLANTED.set(Some(Fault::$fault));
+            $test;
+        }
+    )*};
+}
+
+caught! {
+    reuse_before_durable: ReuseBeforeDurable by run(PLAIN);
+    no_sync_at_open: NoSyncAtOpen by run(PLAIN);
+    journal_passes_payloads: JournalPassesPayloads by run(PLAIN);
+    scattered_batch_unsynced: ScatteredBatchUnsynced by run(PLAIN);
+    batch_for_unknown_chunk: BatchForUnknownChunk by run(PLAIN);
+    witness_ignores_batches: WitnessIgnoresBatches by trust::an_image_that_lacks_one_append_is_noticed();
+    recovery_overwrites_headers: RecoveryOverwritesHeaders by writes::a_crash_during_recovery_finds_the_same_batches_again();
+    waiting_read_sees_later_changes: WaitingReadSeesLaterChanges by index::a_read_that_waits_for_a_leaf_is_still_a_snapshot();
+    no_recount: NoRecount by run(LOST_PAGES);
+    trim_uncovers_parent: TrimUncoversParent by run(LAYERS);
+    merge_removes_parent_first: MergeRemovesParentFirst by layers::a_deletion_keeps_the_data_and_frees_the_rest_wherever_a_crash_falls();
+    checkpoint_omits_parents: CheckpointOmitsParents by run(LAYERS);
+    compaction_fills_gaps: CompactionFillsGaps by run(LAYERS);
+}
