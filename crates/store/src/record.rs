@@ -79,6 +79,14 @@ pub enum Record {
         layer: LayerId,
         parent: Option<Parent>,
     },
+    /// A `Zero` in a layer that has a parent. It names the leaves that get a zero extent, each by its first
+    /// sector, since replay may not yet know which the parent has.
+    Hide {
+        layer: LayerId,
+        span: Span,
+        stamp: Index,
+        leaves: Vec<u32>,
+    },
 }
 
 /// How often the leaves' pages refer to each of a range of blocks.
@@ -143,6 +151,13 @@ impl Record {
                         .all(|&(run, count)| run.is_within(blocks) && count <= MOST_REFERENCES)
             }
             Self::References(references) => references.is_within(blocks),
+            Self::Hide { span, leaves, .. } => {
+                let overlaps =
+                    |&first: &u32| span.start.max(first) < span.end.min(first.saturating_add(LEAF_SECTORS));
+                span.start <= span.end
+                    && span.end <= CHUNK_SECTORS
+                    && leaves.iter().all(|first| first.is_multiple_of(LEAF_SECTORS) && overlaps(first))
+            }
             Self::Parent { layer, parent } => parent.is_none_or(|parent| parent.layer < *layer),
             Self::Save { .. } | Self::Release { .. } | Self::Remove { .. } | Self::Checkpoint { .. } => true,
         }

@@ -105,6 +105,9 @@ impl State {
                 extents.into_iter().for_each(|extent| self.index.put(layer, extent, releases.as_deref_mut()));
             }
             Record::Zero { layer, span, stamp } => self.index.zero(layer, span, stamp, releases),
+            Record::Hide { layer, span, stamp, leaves } => {
+                self.index.hide(layer, span, stamp, &leaves, releases)
+            }
             Record::Zeroed { layer, span, stamp } => {
                 self.index.edit_zeroed(layer, |layer| {
                     layer.zeroed.raise(span, stamp);

@@ -13,7 +13,7 @@ use crate::appends::Appends;
 use crate::checkpoint::Checkpoints;
 use crate::compaction::Compaction;
 use crate::device::Device;
-use crate::index::{LEAF_SECTORS, LayerId, Releases};
+use crate::index::{LayerId, Releases};
 use crate::journal::Journal;
 use crate::lanes::Lanes;
 use crate::layout::{BLOCK_BYTES, CHUNK_SECTORS, Extent, Span, blocks_for, byte_range, push_joined, sectors};
@@ -290,11 +290,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         // Where no layer has a leaf, there is nothing to hide.
         let leaves: BTreeSet<u32> =
             layers().flat_map(|it| it.overlapping(&span)).map(|(first, _)| first).collect();
-        let part = |first: u32| span.start.max(first)..span.end.min(first + LEAF_SECTORS);
-        let extents = leaves.into_iter().map(|first| Extent::zero(part(first), stamp)).collect();
-        // A stamp is only an upper bound, so it does no harm if a crash keeps the first record alone.
-        self.issue(Record::Zeroed { layer, span, stamp });
-        self.issue(Record::Put { layer, extents });
+        self.issue(Record::Hide { layer, span, stamp, leaves: leaves.into_iter().collect() });
     }
 
     /// One step of a walk over what is visible in some layers. Gives the offset to go on from.

@@ -180,6 +180,13 @@ impl LeafExtents {
     /// Empties `span`, then puts `new` there, with at least the highest stamp that it replaces.
     /// `release` is given each piece that the leaf then no longer refers to.
     pub fn replace(&mut self, span: Span, new: Option<Extent>, mut release: impl FnMut(Run)) {
+        let (span, new) = match new.filter(|new| new.is_zero()) {
+            Some(zero) => {
+                let joined = self.with_zero_neighbours(span);
+                (joined.clone(), Some(Extent::zero(joined, zero.stamp)))
+            }
+            None => (span, new),
+        };
         let places = self.places(&span);
         let old: SmallVec<[(Extent, bool); 4]> = self.packed[places.clone()]
             .iter()
@@ -282,6 +289,13 @@ impl LeafExtents {
 
     pub fn into_dropped(self) -> Vec<Run> {
         self.dropped
+    }
+
+    /// Widens a span by the zero extents that touch it, so that a run of small trims is one extent.
+    fn with_zero_neighbours(&self, span: Span) -> Span {
+        let around = &self.packed[self.places(&(span.start.saturating_sub(1)..span.end + 1))];
+        let zeroes = around.iter().filter(|packed| packed.is_zero()).map(|&packed| self.unpack(packed));
+        zeroes.fold(span, |span, zero| span.start.min(zero.start)..span.end.max(zero.end()))
     }
 
     fn is_first_of_its_piece(&self, place: usize) -> bool {

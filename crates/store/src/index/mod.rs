@@ -231,6 +231,26 @@ impl BlockIndex {
                 }
             });
         }
+        self.note_zeroed(layer, span, stamp);
+    }
+
+    /// Covers a span with zero extents in the leaves that start at these sectors.
+    pub fn hide(
+        &mut self,
+        layer: LayerId,
+        span: Span,
+        stamp: Index,
+        leaves: &[u32],
+        mut releases: Option<&mut Releases>,
+    ) {
+        for &first in leaves {
+            let part = span.start.max(first)..span.end.min(first + LEAF_SECTORS);
+            self.put(layer, Extent::zero(part, stamp), releases.as_deref_mut());
+        }
+        self.note_zeroed(layer, span, stamp);
+    }
+
+    fn note_zeroed(&mut self, layer: LayerId, span: Span, stamp: Index) {
         self.edit_zeroed(layer, |layer| {
             layer.zeroed.raise(span, stamp);
             layer.bound_zeroed();
