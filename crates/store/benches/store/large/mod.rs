@@ -16,8 +16,9 @@ mod node;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use clap::ValueEnum;
-use parvol_store::Options;
+use parvol_store::{Options, SnapshotId};
 use parvol_types::limits::{GIB, INDEX_MEMORY_BYTES, MIB, MOST_INDEX_CHANGES};
 use parvol_types::{Index, Range};
 
@@ -28,6 +29,7 @@ use crate::driver::PAGE;
 
 const STEADY_UNIFORM: Load = Load { is_uniform: true, is_steady: true };
 const STEADY_SKEWED: Load = Load { is_uniform: false, is_steady: true };
+const SNAPSHOTS: u64 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum Phase {
@@ -45,6 +47,10 @@ enum Phase {
     Trim,
     /// Deletes the last 100 chunks, or half of them if that is fewer, under the skewed load.
     Delete,
+    /// Takes 20 snapshots of every chunk, a second apart, under the uniform load.
+    Freeze,
+    /// Deletes the oldest snapshot of every chunk, under the uniform load.
+    Merge,
     /// Crashes just before a checkpoint is published, when the journal is longest, saves the image and exits.
     Crash,
     /// Times the opening of the image. It comes first, so that the process is as new as after a crash.
@@ -116,6 +122,8 @@ pub fn run(args: &Args, data_bytes: u64, time: Duration, path: &Path) {
                 node.store.zero(chunk(index), Range::ALL, Index(1));
             }),
             Phase::Delete => free_chunks(&mut node, 100, |node, index| node.store.remove(chunk(index))),
+            Phase::Freeze => freeze(&mut node),
+            Phase::Merge => merge(&mut node),
             Phase::Crash => return crash(node).image.save(args.image.as_ref().expect("--image says where")),
             Phase::Open => {
                 let (reads, mib) = (open_traffic.reads, open_traffic.read_bytes / MIB);
@@ -154,6 +162,32 @@ fn free_chunks(node: &mut Node, most: u64, free: impl Fn(&mut Node, u64)) -> Str
         node.store.usage().used_bytes > goal_bytes
     });
     format!("{} GiB came back in {tally}", freed_bytes / GIB)
+}
+
+fn freeze(node: &mut Node) -> String {
+    let (chunks, mut taken) = (node.data_bytes.div_ceil(CHUNK_BYTES), 0);
+    let tally = node.run(STEADY_UNIFORM, |node, tally| {
+        if tally.time.as_secs() > taken {
+            (0..chunks)
+                .for_each(|index| _ = node.store.freeze(chunk(index), SnapshotId(taken), Bytes::new()));
+            taken += 1;
+        }
+        taken < SNAPSHOTS
+    });
+    tally.to_string()
+}
+
+fn merge(node: &mut Node) -> String {
+    let mut merging: Vec<_> = (0..node.data_bytes.div_ceil(CHUNK_BYTES)).map(chunk).collect();
+    for &chunk in &merging {
+        let oldest = node.store.snapshots(chunk).pop().expect("the phase `freeze` comes first");
+        node.store.delete_snapshot(chunk, oldest.id);
+    }
+    let tally = node.run(STEADY_UNIFORM, |node, _| {
+        merging.pop_if(|chunk| !node.store.is_merging(*chunk));
+        !merging.is_empty()
+    });
+    tally.to_string()
 }
 
 fn crash(mut node: Node) -> Hardware {
