@@ -198,7 +198,7 @@ impl Extent {
     }
 
     pub fn is_whole(self) -> bool {
-        self.len == self.piece.sectors.into()
+        self.len == u16::from(self.piece.sectors)
     }
 
     /// The sectors that it pins and does not use, if it is cut or is under a block.
@@ -220,7 +220,7 @@ impl Extent {
 
     pub fn is_within(self, blocks: u32) -> bool {
         let fits_piece = self.piece.is_within(blocks)
-            && u32::from(self.skip) + u32::from(self.len) <= self.piece.sectors.into();
+            && u32::from(self.skip) + u32::from(self.len) <= u32::from(self.piece.sectors);
         (fits_piece || self.piece == Piece::NONE && self.skip == 0)
             && self.len > 0
             && (self.skip.into()..=CHUNK_SECTORS - u32::from(self.len)).contains(&self.start)

@@ -5,16 +5,20 @@
 //! two records, and to repeat a step changes nothing, so a crash needs no cursor. When the parent has no
 //! leaf left, the child takes over its stamps and its parent. No payload is read or moved.
 
+use std::time::Duration;
+
 use parvol_io::{Disk, Witness};
-use parvol_types::Index;
+use parvol_types::{Index, Time};
 
 use crate::Store;
-use crate::index::{LayerId, LeafChange, LeafExtents, LeafKey, Releases};
-use crate::layout::{CHUNK_SECTORS, Extent, blocks_for};
+use crate::index::{LayerId, LeafChange, LeafExtents, LeafKey};
+use crate::layout::{CHUNK_SECTORS, Extent, Run, blocks_for};
 use crate::record::Record;
 
 /// How many stamps of zeroed space one step copies.
 const STAMPS_PER_STEP: usize = 64;
+/// The pause after a leaf. A full one takes a few hundred microseconds, which clients' writes wait for.
+const PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Merge {
@@ -22,6 +26,7 @@ pub struct Merge {
     stamps_from: Option<((LayerId, LayerId), u32)>,
     /// The room that the last step wanted and did not find.
     wanted_blocks: u64,
+    pauses_until: Time,
 }
 
 enum Step {
@@ -30,16 +35,17 @@ enum Step {
 }
 
 impl<D: Disk, W: Witness> Store<D, W> {
-    /// Whether a step can be taken at once.
-    pub(crate) fn can_merge(&self) -> bool {
+    /// When the next step can be taken, unless it waits for the disk or for room.
+    pub(crate) fn merge_deadline(&self) -> Option<Time> {
         let is_loading = |step: Step| match step {
             Step::Leaf { child, parent } => self.paging.is_loading(child) || self.paging.is_loading(parent),
             Step::Finish { .. } => false,
         };
-        self.next_merge_step().is_some_and(|step| !is_loading(step))
+        let can_go_on = self.next_merge_step().is_some_and(|step| !is_loading(step))
             && self.lanes.may_start_bulk()
             && self.is_index_output_short()
-            && self.has_room_to_gain(self.merge.wanted_blocks)
+            && self.has_room_to_gain(self.merge.wanted_blocks);
+        can_go_on.then_some(self.merge.pauses_until)
     }
 
     pub(crate) fn advance_merge(&mut self) {
@@ -48,7 +54,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             [child, parent].into_iter().for_each(|key| self.state.index.keep_cached(key));
         }
         match step {
-            _ if !self.can_merge() => {}
+            _ if self.merge_deadline().is_none_or(|due| self.now < due) => {}
             Step::Leaf { child, parent } => self.merge_leaf(child, parent),
             Step::Finish { child, parent } => self.finish_merge(child, parent),
         }
@@ -78,20 +84,19 @@ impl<D: Disk, W: Witness> Store<D, W> {
             self.merge.wanted_blocks = blocks;
             return;
         }
-        self.merge.wanted_blocks = 0;
+        (self.merge.wanted_blocks, self.merge.pauses_until) = (0, self.now + PAUSE);
 
         let top_stamp = self.state.index.leaf(parent).expect("it was just settled").saved.top_stamp;
         self.state.index.edit(child, |leaf| leaf.saved.top_stamp = leaf.saved.top_stamp.max(top_stamp));
         self.settle_leaf(child);
-        self.state
-            .index
-            .edit(child, |leaf| leaf.rewrite(|it| it.inherit(&inherited, |run| self.space.pin(run))));
+        let mut moved = Vec::new();
+        self.state.index.edit(child, |leaf| leaf.rewrite(|it| it.inherit(&inherited, |run| moved.push(run))));
         if planted!(MergeRemovesParentFirst) {
-            self.empty_leaf(parent);
+            self.empty_leaf(parent, moved);
             return self.replace_page(child);
         }
         self.replace_page(child);
-        self.empty_leaf(parent);
+        self.empty_leaf(parent, moved);
 
         // Zero extents can go only now: until the last record, a crash would have uncovered the parent's data.
         let extents = self.state.index.leaf(child).and_then(|leaf| leaf.current());
@@ -117,11 +122,21 @@ impl<D: Disk, W: Witness> Store<D, W> {
         extents
     }
 
-    /// Removes a leaf that is settled, and releases all that it refers to.
-    fn empty_leaf(&mut self, key: LeafKey) {
-        self.state.index.edit(key, |leaf| leaf.push(LeafChange::Zero(key.span())));
-        let position = self.journal.next_position();
-        self.state.index.settle(key, &mut Releases { space: &mut self.space, position });
+    /// Removes a leaf that is settled. It releases all that it refers to but the `moved` pieces, whose pins
+    /// have passed to its child.
+    fn empty_leaf(&mut self, key: LeafKey, mut moved: Vec<Run>) {
+        let mut runs = Vec::new();
+        self.state.index.edit(key, |leaf| {
+            leaf.push(LeafChange::Zero(key.span()));
+            leaf.settle(key.first, leaf.change_count(), |run| runs.push(run));
+        });
+        runs.sort_unstable();
+        moved.sort_unstable();
+        let mut moved = moved.into_iter().peekable();
+        for run in runs.into_iter().filter(|run| moved.next_if_eq(run).is_none()) {
+            self.space.release(run, self.journal.next_position());
+        }
+        assert!(moved.next().is_none(), "a child inherits only what its parent refers to");
         self.replace_page(key);
     }
 

@@ -366,7 +366,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     pub(crate) fn paging_deadline(&self) -> Option<Time> {
         let work = self.can_page().then_some(self.paging.rests_until);
         let timers = self.paging.scrub.iter().chain(self.paging.retries.front()).map(|&(_, due)| due);
-        timers.chain(work).chain(self.can_merge().then(Time::default)).min()
+        timers.chain(work).chain(self.merge_deadline()).min()
     }
 
     /// What the owner should count as backlog, so that it slows down if leaves cannot be written as

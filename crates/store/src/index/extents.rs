@@ -232,8 +232,8 @@ impl LeafExtents {
     }
 
     /// Takes over the parts of a parent's extents that it does not cover. Its own extents take the stamps of
-    /// those that they hide. `pin` is given each piece that the leaf has thereby come to refer to.
-    pub fn inherit(&mut self, parent: &[Extent], mut pin: impl FnMut(Run)) {
+    /// those that they hide. `note` is given each piece that the leaf has thereby come to refer to.
+    pub fn inherit(&mut self, parent: &[Extent], mut note: impl FnMut(Run)) {
         for extent in parent {
             self.admit(extent.stamp);
             let (places, stamp) = (self.places(&extent.span()), self.pack(*extent, false).stamp);
@@ -248,7 +248,7 @@ impl LeafExtents {
             let own = self.packed[around].iter().find(|&&own| is_of_piece(self.unpack(own)));
             let mut earlier = parts[..place].iter().rev().take_while(|other| other.end() > part.origin());
             if part.piece.is_stored() && own.is_none() && !earlier.any(|&other| is_of_piece(other)) {
-                pin(part.piece.run());
+                note(part.piece.run());
             }
             packed.push(self.pack(part, own.map_or(part.piece.is_stored(), |own| own.is_new())));
             self.count(part, true);

@@ -43,7 +43,7 @@ enum Phase {
     Uniform,
     /// The same with Zipf 0.9.
     Skewed,
-    /// Trims the whole of the last chunk, under the skewed load.
+    /// Trims the whole of the last chunk, under the skewed load. It must have no snapshot.
     Trim,
     /// Deletes the last 100 chunks, or half of them if that is fewer, under the skewed load.
     Delete,
