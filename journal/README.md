@@ -12,6 +12,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [store-layout.md](store-layout.md): an append is one synced write, and a mirrored journal follows behind.
 - [contiguous-writes.md](contiguous-writes.md): batches go into the longest free runs, and wait for log appends.
 - [paged-index.md](paged-index.md): the index is paged, so that memory, restart and a turn of the loop stay bounded at 4 TB.
+- [layers.md](layers.md): a snapshot is a frozen layer of a chunk's map, and deleting it is a merge.
 - [space-reuse.md](space-reuse.md): new writes go into the gaps; cleaning segments lost.
 - [old-copies-of-a-disk.md](old-copies-of-a-disk.md): one proof for each disk, wherever its copies are.
 - [formatting-a-device.md](formatting-a-device.md): what counts as blank, and how other contents are recognised.

@@ -155,3 +155,11 @@ These await an independent review.
 | `manager`: `a_growth_during_a_move_to_a_silent_node_needs_both_replicas_that_stay` | The volume must be unconfirmed after 3 s, not 10 s. It now also checks that the move is kept. | From 3.5 s on the manager calls such a move off. `a_move_that_keeps_a_volume_unconfirmed_is_called_off` takes over there, and demands that the volume stay unconfirmed until the group has committed that. |
 | `manager`: the model of a group | reports a new target's generation and its learner at once, and a node reports the whole version that it obeyed | A real group and a real node do so, and confirmation now depends on it. |
 | `sim`: every seed | fails if a peer refuses a node as an old copy | The seeds are the same, but each runs a different history, since nodes draw one random number fewer and save their peers' trust ids. |
+
+## Changed with layers
+No assertion was dropped or loosened, and no independent review has judged these yet ([layers.md](layers.md)).
+
+| Test | The change | Why |
+|---|---|---|
+| `store`: `the_store_matches_its_twin_through_every_fault` | Each run ends by removing every chunk, and no block may then be in use beyond the journal's. Its seeds draw the same random numbers as before. | It had no check for leaked space. |
+| The same harness, in three new tests | In a round that has lost pages, a read may report damage and no image is taken. While sectors give errors, the store has 2,000,000 turns to come to rest, not 100,000. | A page that gives errors is read 3,000 times before it is given up. The old test never loses a page, so none of this applies to it. |

@@ -68,6 +68,17 @@ The 4 GiB store is given as much room, since at 80% full it needs 1.2 disk write
 
 Seven bugs were planted in paging, eviction, trims and recovery, and the tests in `tests/store/index.rs` caught each.
 
+## Lost pages
+The model test now also damages both copies of pages under a running store, or makes them give errors. Three of its first 67 seeds never came to rest.
+
+| Found | Cause | Now |
+|---|---|---|
+| One unreadable leaf slowed all writes, for up to ten minutes. | Each retry paused all background work for 200 ms, and the leaf's changes counted towards the budget that slows writes. | Each leaf has its own retry timer, and its changes do not count. It is given up early at 16,384 changes, which bounds the memory and space that they hold. |
+| The store read a lost page for ever. | The same pause followed the read that gave the page up. The cache keeps a leaf for 20 ms, so the leaf was evicted before it could be written, and had to be read again. | A page that is given up causes no pause, and is replaced at once. |
+| A full store tried to replace a lost page for ever. | The leaf's changes had enlarged the journal's reserve, so no page was allowed any room. Only the new page would have removed those changes and freed the lost page's blocks. | A page that frees more than it takes may use nearly all of the reserve. |
+
+Each has a named test in `tests/store/paging.rs`.
+
 ## What is still missed
 - **The log's p99 under uniform writes** is 1.43 times that of a small store, and the skewed figure passes by less than the runs differ. The processor
   explains under 10 µs of the gap, so the rest is probably the disk's: 2,300 reads of leaves a second, and 20 MB a second of pages. The reads have not been
@@ -76,6 +87,6 @@ Seven bugs were planted in paging, eviction, trims and recovery, and the tests i
   page faults in such turns, as the heap grew. Each write also reads its leaf then, and the log's real latency in that state was not measured.
 - **Flat out**, at 69,000 pages a second, 19 turns in 744,000 took 1 to 1.5 ms. Such a turn also takes in and applies dozens of writes.
 - **Skew saves few leaf writes**, since changes that replace each other all count towards the budget.
-- **One unreadable leaf** pauses all background work on the index for 200 ms at each retry, for up to ten minutes.
+- **The space of a lost page** comes back only when every other page has been read or given up, so one that gives errors can delay it for ten minutes.
 - **A restart** is within its goal by a fifth to a third, and is bound by the processor: about a quarter of it is cache misses as changes are added to leaves. It was
   not measured with 4 KiB extents, nor with data spread over a device of 8 TB.

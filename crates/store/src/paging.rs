@@ -145,6 +145,10 @@ impl<D: Disk, W: Witness> Store<D, W> {
             let leaves = self.state.index.layer(layer).overlapping(&span);
             let mut extents = Extents::new();
             for key in leaves.map(|(first, _)| LeafKey { layer, first }).collect::<SmallVec<[_; 2]>>() {
+                if let Some(found) = self.state.index.use_cached(key) {
+                    extents.extend(found.within(span.clone()));
+                    continue;
+                }
                 self.drop_stand_in(key);
                 if let Some(found) = self.settle_leaf(key) {
                     extents.extend(found.within(span.clone()));

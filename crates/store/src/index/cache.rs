@@ -6,7 +6,7 @@ use parvol_types::Time;
 
 use super::leaf::Cached;
 use super::queue::Queue;
-use super::{BlockIndex, Leaf, LeafKey};
+use super::{BlockIndex, Leaf, LeafExtents, LeafKey};
 
 /// A leaf stays cached at least this long. A walk that waited for it is retried sooner, so it
 /// advances even with the smallest cache.
@@ -40,6 +40,13 @@ impl BlockIndex {
     /// time that it waits, so it has all their leaves at once in the end, even with the smallest cache.
     pub fn keep_cached(&mut self, key: LeafKey) {
         self.cached_mut(key).into_iter().for_each(|cached| cached.is_awaited = true);
+    }
+
+    /// A leaf's extents, if they can be used as they are. This is much quicker than to settle it.
+    pub fn use_cached(&mut self, key: LeafKey) -> Option<&LeafExtents> {
+        let leaf = self.layers.get_mut(&key.layer)?.leaves.get_mut(&key.first)?;
+        leaf.cached.as_mut().filter(|cached| !cached.is_stand_in)?.was_used = true;
+        leaf.current()
     }
 
     fn cached_mut(&mut self, key: LeafKey) -> Option<&mut Cached> {

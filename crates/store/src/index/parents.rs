@@ -77,7 +77,7 @@ pub fn uncovered(upper: &[Extent], lower: &[Extent]) -> Vec<Extent> {
 
 /// What is visible of the extents of a chain, given top first. Each list is in order, and so is the result.
 pub fn overlay(layers: impl IntoIterator<Item = Extents>) -> Extents {
-    let visible = layers.into_iter().reduce(|mut upper, lower| {
+    let visible = layers.into_iter().filter(|extents| !extents.is_empty()).reduce(|mut upper, lower| {
         upper.extend(uncovered(&upper, &lower));
         upper.sort_by_key(|extent| extent.start);
         upper

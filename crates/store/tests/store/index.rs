@@ -222,7 +222,7 @@ fn a_trim_of_many_leaves_holds_before_they_are_read_and_through_a_checkpoint() {
     rig.store().zero(CHUNK, Range::ALL, Index(2));
     assert!(is_zero(&mut rig, LEAVES - 1) && is_zero(&mut rig, 0));
 
-    // The store pauses after a leaf that it cannot read, so the checkpoint overtakes the trim.
+    // The store pauses when several leaves cannot be read, so the checkpoint overtakes the trim.
     let (mut rig, _) = with_leaves(LEAVES);
     rig.drive.fail(Failure::Reads);
     rig.store().zero(CHUNK, Range::ALL, Index(2));
