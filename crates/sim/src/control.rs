@@ -238,7 +238,7 @@ impl Control {
             if !compares {
                 orders.ancestor = MetadataVersion { revision: u64::MAX, ..running.node.report().version };
             }
-            running.node.obey(orders).ok();
+            running.has_refused_orders = running.node.obey(orders).is_err();
             running.process.wake();
         }
         let version = running.node.report_version();

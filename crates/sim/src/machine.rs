@@ -52,6 +52,8 @@ pub(crate) struct Running {
     /// The manager's tenure and the revision of the last orders that it was sent.
     pub ordered: (u64, u64),
     pub wants_orders: bool,
+    /// Whether it refused the last orders. The manager must send others by itself.
+    pub has_refused_orders: bool,
     /// Orders that are on their way.
     pub orders: Option<Orders>,
 }
@@ -116,6 +118,7 @@ impl Machine {
                     ordered: (0, 0),
                     reported: None,
                     wants_orders: true,
+                    has_refused_orders: false,
                     orders: None,
                 });
             }

@@ -186,9 +186,9 @@ impl Simulation {
         let mut nodes =
             self.machines.iter().filter(|machine| machine.id != but).map(|machine| &machine.running);
         nodes.all(|running| {
-            running
-                .as_ref()
-                .is_some_and(|it| it.reported.is_some() && !it.wants_orders && it.orders.is_none())
+            running.as_ref().is_some_and(|it| {
+                it.reported.is_some() && !it.wants_orders && it.orders.is_none() && !it.has_refused_orders
+            })
         })
     }
 
