@@ -132,6 +132,7 @@ These followed once the remaining stalls had been examined.
 | `sim`: the limit of two full replicas that are both behind | The second counts as behind if it lacks a write, and not only while it receives a copy | An incomplete leader sends no copy. In seed 2,005,580 the only complete replica that was up had 152 KiB of room for 544 KiB of committed writes |
 | The same limit | It also applies if the third replica, the only current one, is damaged | `docs/guarantees.md` stated this limit, and the simulator lacked it. In seed 2,005,952 no replica could supply the damaged block that the copy needed |
 | `sim`: stopping the manager while a node is broken | It first waits until every other node has accepted its orders, and not only received them | In seed 4,050,956 a node refused orders that crossed its report, so it never made its replica and the chunk had no majority. The manager must now be seen to send them again |
+| `sim`: a stall of 60 s after a damaged store failed to open, in a chunk with a suspect | The operator vouches for the other disks, as already happened after a storm | C9 says that such a chunk waits for the operator. In seed 4,061,467 the store was lost in the restarts that follow a storm |
 | `sim`: a round begins by making a volume if there is none | added | The operator may have deleted the last volume at a limit, and the next fault then crashed the simulator. No run that had a volume changes |
 
 ## Changed with the paged index

@@ -159,6 +159,7 @@ impl Simulation {
         self.compare_replicas()?;
         for machine in &mut self.machines {
             machine.is_doubted &= machine.running.is_none();
+            machine.has_lost_its_store = false;
         }
         count("audits", 1);
         Ok(())

@@ -16,6 +16,16 @@ const LEAST_SPARE_BYTES: u64 = 16 * KIB;
 impl Simulation {
     /// Takes the operator's next step if a stall is at a limit. Returns whether there was one.
     pub(crate) fn relieve_exhaustion(&mut self) -> Result<bool, Violation> {
+        // A restart of full nodes may find a store too damaged to open, while a full replica is still a suspect.
+        let lost = self.machines.iter().find(|machine| machine.has_lost_its_store).map(|machine| machine.id);
+        if let Some(lost) = lost.filter(|&lost| self.has_suspect_beside(lost)) {
+            count("limit of C9: a store was lost beside a suspect", 1);
+            self.machine(lost).has_lost_its_store = false;
+            self.cure(Fault::StopManager, NodeId(1));
+            self.demand_manager()?;
+            self.vouch_for_all_but(Some(lost));
+            return Ok(true);
+        }
         let blocked = self.blocked_volume();
         if blocked.is_none() && !self.is_short_trim_refused() {
             return Ok(false);
@@ -110,6 +120,14 @@ impl Simulation {
                     })
             })
         })
+    }
+
+    /// Whether some chunk has a voter on this node, and a suspect on another.
+    fn has_suspect_beside(&self, node: NodeId) -> bool {
+        let has_voter_there = |it: &Group| it.latest_members().voters.iter().any(|voter| voter.node == node);
+        let replicas = self.groups().into_values().flatten();
+        let mut suspects = replicas.filter(|it| it.suspect && it.replica.node != node);
+        suspects.any(|it| self.group(it.replica.node, it.chunk).is_some_and(has_voter_there))
     }
 
     fn has_suspect_to_vouch_for(&self, volume: VolumeId) -> bool {

@@ -36,6 +36,8 @@ pub(crate) struct Machine {
     pub is_isolated: bool,
     /// Whether its disk may be unable to prove itself, since the last audit.
     pub is_doubted: bool,
+    /// Whether damage has kept its store from opening since the last audit.
+    pub has_lost_its_store: bool,
     /// Whether its disk has ever been damaged, which may keep it from opening.
     pub is_damaged: bool,
 }
@@ -72,6 +74,7 @@ impl Machine {
             backup: Image::default(),
             is_isolated: false,
             is_doubted: false,
+            has_lost_its_store: false,
             is_damaged: false,
         }
     }
@@ -135,6 +138,7 @@ impl Machine {
             {
                 tracing::warn!(%error, "a store was too damaged to open");
                 self.drive.restore(&Image::default());
+                self.has_lost_its_store = true;
             }
             Err(error) => return Err(Violation::Unstartable(self.id, error.to_string())),
         }

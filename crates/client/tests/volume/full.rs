@@ -64,6 +64,20 @@ fn a_trim_is_served_over_the_stalled_writes_that_it_covers() {
 }
 
 #[test]
+fn a_write_is_not_cancelled_for_a_trim_that_another_chunk_holds_up() {
+    let mut rig = Rig::new(1, 2, None);
+    assert_eq!(rig.ask(write(0, 4096, 1)), DONE);
+    fill(&mut rig, &[0, 1], |_| false);
+    let (across, within) = (rig.submit(write(CHUNK - 512, 1024, 2)), rig.submit(write(CHUNK + MIB, 512, 3)));
+    let trim = rig.submit(trim(CHUNK, 2 * MIB));
+    assert!(is_waiting(&mut rig, &[across, within, trim]));
+
+    fill(&mut rig, &[0], |_| false);
+    assert_eq!(rig.ending(within), DONE);
+    assert!(is_waiting(&mut rig, &[across, trim]));
+}
+
+#[test]
 fn a_covered_write_is_answered_only_after_its_own_chunks_part_of_the_trim() {
     let mut rig = Rig::new(1, 2, None);
     fill(&mut rig, &[0], is_trim);
