@@ -11,7 +11,7 @@ use parvol_testbed::Process;
 use crate::cluster::Cluster;
 use crate::database::Database;
 use crate::engine::{Commits, Engine};
-use crate::local::{self, MountedFile};
+use crate::local;
 use crate::probe::{Probe, p99};
 use crate::site::Site;
 
@@ -33,7 +33,7 @@ type Run = [f64; 3];
 pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
     let cluster = Cluster::start(site, "10G")?;
     let (directory, file, host) =
-        (local::directory(site)?, MountedFile::new(site)?, cluster.mount("--format")?);
+        (local::directory(site)?, local::mounted_file(site)?, cluster.mount("--format")?);
     let roots = [&directory.0, &file.path, host.path()];
     roots.iter().try_for_each(|root| Database::create(site, engine, root))?;
 

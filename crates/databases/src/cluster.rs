@@ -1,7 +1,7 @@
 //! Three nodes and one volume, run and mounted as a user would.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
@@ -44,11 +44,17 @@ impl<'a> Cluster<'a> {
         Ok(Host { process, point })
     }
 
-    /// Runs a program with the volume's device as its last argument.
-    pub fn run_on_device(&self, command: &mut Command) -> Result<()> {
+    /// Gives a gateway and its NBD socket.
+    pub fn attach(&self) -> Result<(Process, PathBuf)> {
         let (mut attach, socket) = (self.dev.command("attach db --socket"), self.site.fresh("socket"));
         let mut gateway = Process::start(attach.arg(&socket), &self.site.fresh("attach.log"))?;
         gateway.await_that("the volume is attached", |it| it.log().contains("is ready at"))?;
+        Ok((gateway, socket))
+    }
+
+    /// Runs a program with the volume's device as its last argument.
+    pub fn run_on_device(&self, command: &mut Command) -> Result<()> {
+        let (mut gateway, socket) = self.attach()?;
         Driver::Fuse.connect(&socket).and_then(|device| run(command.arg(device.path())))?;
         gateway.stop(Signal::TERM).map(drop)
     }

@@ -4,11 +4,13 @@ mod bench;
 mod cluster;
 mod database;
 mod engine;
+mod extents;
 mod faults;
 mod local;
 mod pages;
 mod probe;
 mod site;
+mod trace;
 
 use std::env;
 use std::os::unix::process::CommandExt;
@@ -38,6 +40,8 @@ enum Task {
     Bench(bench::Options),
     /// Count the pages that reach the gateway in more than one request
     Pages(pages::Options),
+    /// Record the requests that reach the volume under a steady load
+    Trace(trace::Options),
 }
 
 #[derive(Args, Clone)]
@@ -95,6 +99,7 @@ fn run(Cli { task, options }: &Cli) -> Result<()> {
             Task::Faults(options) => faults::run(&site, &*engine, options),
             Task::Bench(options) => bench::run(&site, &*engine, options),
             Task::Pages(options) => pages::run(&site, &*engine, options),
+            Task::Trace(options) => trace::run(&site, &*engine, options),
         };
         done.inspect_err(|_| site.print_logs()).context(engine.name())?;
     }

@@ -1,21 +1,19 @@
 //! A volume writes each request wholly or not at all (C4). That keeps a page whole only if the page
 //! arrives in one request, so this compares the gateway's trace with where the pages lie.
 
-use std::collections::BTreeMap;
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::cluster::Cluster;
 use crate::database::Database;
 use crate::engine::{Commits, Engine};
+use crate::extents::{BLOCK_BYTES, Extents, files, locate};
 use crate::site::Site;
-
-const BLOCK_BYTES: u64 = 4096;
 
 #[derive(Args)]
 pub struct Options {
@@ -29,15 +27,6 @@ pub struct Options {
     #[arg(long)]
     fragment: bool,
 }
-
-/// A piece of a file that is contiguous on the volume.
-struct Extent {
-    file_offset: u64,
-    bytes: u64,
-}
-
-/// By their offsets on the volume.
-type Extents = BTreeMap<u64, Extent>;
 
 pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
     let cluster = Cluster::start(site, "10G")?;
@@ -53,6 +42,7 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
     let (data, before) = (database.home.data.clone(), host.process.log().len());
     parvol_testbed::run(&mut engine.timed_load(&database.home, options.seconds))?;
     database.stop()?;
+    rustix::fs::syncfs(File::open(&data)?)?;
 
     let mut extents = Extents::new();
     for file in files(&data)?.into_iter().filter(|file| engine.holds_pages(file)) {
@@ -104,33 +94,4 @@ fn in_files(extents: &Extents, offset: u64, bytes: u64) -> impl Iterator<Item = 
         let (start, end) = (offset.saturating_sub(at), extent.bytes.min(offset + bytes - at));
         (extent.file_offset + start, extent.file_offset + end)
     })
-}
-
-/// ext4 also ends an extent where written blocks meet unwritten ones; such neighbours are joined.
-fn locate(file: &Path) -> Result<Vec<(u64, Extent)>> {
-    let listing =
-        parvol_testbed::run(Command::new("/usr/sbin/filefrag").args(["-v", "-s", "-b4096"]).arg(file))?;
-    let mut extents: Vec<(u64, Extent)> = Vec::new();
-    for line in listing.lines().filter(|line| line.contains("..")) {
-        // Its number, its first and last block in the file and on the device, and its length.
-        let fields = line.split([':', '.', ' ']).filter_map(|field| field.parse::<u64>().ok());
-        let fields: Vec<_> = fields.map(|blocks| blocks * BLOCK_BYTES).collect();
-        let &[_, file_offset, _, at, _, bytes] = fields.first_chunk().context("filefrag has changed")?;
-        match extents.last_mut() {
-            Some((start, last))
-                if (*start + last.bytes, last.file_offset + last.bytes) == (at, file_offset) =>
-            {
-                last.bytes += bytes;
-            }
-            _ => extents.push((at, Extent { file_offset, bytes })),
-        }
-    }
-    Ok(extents)
-}
-
-fn files(path: &Path) -> Result<Vec<PathBuf>> {
-    if !path.is_dir() {
-        return Ok(vec![path.to_owned()]);
-    }
-    Ok(path.read_dir()?.map(|entry| files(&entry?.path())).collect::<Result<Vec<_>>>()?.concat())
 }

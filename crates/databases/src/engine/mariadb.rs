@@ -1,7 +1,7 @@
 //! MariaDB under sysbench.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -88,6 +88,10 @@ impl Engine for Mariadb {
         self.sysbench(home, "oltp_write_only", &format!("--percentile=99 --time={seconds} run"))
     }
 
+    fn mixed_load(&self, home: &Home, seconds: u64) -> Command {
+        self.sysbench(home, "oltp_read_write", &format!("--percentile=99 --time={seconds} run"))
+    }
+
     fn figures(&self, _: &Home, output: &str) -> Result<Figures> {
         let seconds = number_after("total time:", &output.replace("s\n", "\n"))?;
         Ok(Figures {
@@ -128,6 +132,10 @@ impl Engine for Mariadb {
 
     fn holds_pages(&self, file: &Path) -> bool {
         file.extension().is_some_and(|it| it == "ibd") || file.ends_with("ibdata1")
+    }
+
+    fn log_files(&self, home: &Home) -> Result<Vec<PathBuf>> {
+        Ok(vec![home.data.join("ib_logfile0")])
     }
 }
 

@@ -68,6 +68,10 @@ pub trait Engine {
 
     /// The usual load, unchanged.
     fn timed_load(&self, home: &Home, seconds: u64) -> Command;
+    /// The usual load that reads as well as writes.
+    fn mixed_load(&self, home: &Home, seconds: u64) -> Command {
+        self.timed_load(home, seconds)
+    }
     fn figures(&self, home: &Home, output: &str) -> Result<Figures>;
 
     /// The same load until the server dies. Each client numbers its transactions from 1, puts a
@@ -80,6 +84,8 @@ pub trait Engine {
 
     fn page_bytes(&self) -> u64;
     fn holds_pages(&self, file: &Path) -> bool;
+    /// The files that a commit waits for.
+    fn log_files(&self, home: &Home) -> Result<Vec<PathBuf>>;
 }
 
 /// The number that follows a label in a report.

@@ -141,6 +141,11 @@ impl Engine for Postgresql {
         file.ancestors().nth(2).is_some_and(|above| above.ends_with("base"))
             && file.file_name().and_then(|name| name.to_str()).is_some_and(numbered)
     }
+
+    /// A segment's name begins with its timeline. One that is still being zeroed has another name.
+    fn log_files(&self, home: &Home) -> Result<Vec<PathBuf>> {
+        Ok(files_named(&home.data.join("pg_wal"), "0000")?.into_iter().map(|(_, file)| file).collect())
+    }
 }
 
 /// The client and the duration of each transaction that pgbench saw confirmed.
