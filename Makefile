@@ -77,7 +77,7 @@ prove: ## The model check's deep searches and long walks
 	cargo run --release --package parvol-model --example walk --locked 1000000000 1000020000
 
 ##@ Measure it
-.PHONY: bench bench-databases failover scale need-databases
+.PHONY: bench bench-databases trace-databases failover scale need-databases
 
 # docs/performance.md has the command for each figure.
 # Beside Ceph, with a plot: make bench ARGS="--ceph --save target/all.json", then ARGS="--draw target/all.json"
@@ -90,6 +90,10 @@ bench: ## The headline run, against a local disk and the floor        ARGS="--fu
 
 bench-databases: need-databases ## PostgreSQL and MariaDB against a local disk                 ARGS="--engine mariadb --rounds 5"
 	exec target/release/parvol-databases bench $(ARGS)
+
+trace-databases: need-databases ## Record their requests to a volume, in target/*.csv          ARGS="--clients 16"
+	scripts/need nbdkit
+	exec target/release/parvol-databases trace $(ARGS)
 
 failover: ## How long clients wait when things fail                      ARGS="failover takeover --repeats 9"
 	scripts/need $(FAULT_TOOLS)

@@ -11,6 +11,7 @@ mod floor;
 mod options;
 mod plot;
 mod probe;
+mod replay;
 mod report;
 mod rounds;
 mod summary;
@@ -58,6 +59,8 @@ fn draw(file: &Path) -> Result<()> {
 }
 
 fn bench(options: &Options) -> Result<()> {
+    let has_trace = options.workloads.iter().any(|workload| workload.trace().is_some());
+    ensure!(!(options.ceph && has_trace), "a trace cannot be replayed to Ceph");
     if options.blocking.is_wanted {
         blocking::isolate()?;
     }

@@ -102,21 +102,18 @@ fn rows(workload: Workload) -> Vec<Row> {
     let row = |label, value| Row { label, value, decimals: 0, has_ratios: true };
     let quotient =
         |label: &str, decimals, value| Row { label: label.into(), value, decimals, has_ratios: false };
-    let jobs = workload.jobs();
-    let first = jobs[0].stream;
+    let streams = workload.streams();
+    let first = streams[0];
     let mut rows = vec![
         row(format!("{first} p50, us"), Box::new(|run| Some(run.streams[0].p50_us))),
         row(format!("{first} p99, us"), Box::new(|run| Some(run.streams[0].p99_us))),
         row(format!("{first} p99.9, us"), Box::new(|run| Some(run.streams[0].p999_us))),
         row(format!("{first} max, us"), Box::new(|run| Some(run.streams[0].max_us))),
     ];
-    for (at, job) in jobs.iter().enumerate() {
-        rows.push(row(
-            format!("{} per second", job.stream),
-            Box::new(move |run| Some(run.streams[at].per_second)),
-        ));
+    for (at, stream) in streams.iter().enumerate() {
+        rows.push(row(format!("{stream} per second"), Box::new(move |run| Some(run.streams[at].per_second))));
     }
-    if jobs[0].per_second.is_some() {
+    if workload.is_paced() {
         // Rounded down, so that a near miss of the offered rate never reads as a hit.
         rows.push(quotient("delivered, %", 1, Box::new(|run| Some((run.delivered() * 1e3).floor() / 10.0))));
     }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use crate::fio::{Fio, Length};
 use crate::options::Options;
 use crate::probe::Probe;
+use crate::replay::Replay;
 use crate::report::Run;
 use crate::target::Target;
 use crate::verify::Issued;
@@ -113,13 +114,21 @@ impl<'a> Rounds<'a> {
     /// so nothing slow may come between it and the run.
     fn measure(&self, workload: Workload, target: &mut Target, ramp_seconds: u64) -> Result<Run> {
         let jobs = workload.jobs();
-        let ramp = (ramp_seconds > 0)
+        let ramp = (ramp_seconds > 0 && !jobs.is_empty())
             .then(|| Fio { label: "ramp", ..self.fio.lasting(Length::Seconds(ramp_seconds)) });
         if let Some(ramp) = ramp {
             ramp.run(target, &jobs)?;
         }
+        let mut replay = workload.trace().map(|trace| Replay::new(trace, self.options.size)).transpose()?;
+        if let Some(replay) = replay.as_mut().filter(|_| ramp_seconds > 0) {
+            replay.run(&target.destination()?, ramp_seconds, None)?;
+        }
         let (cpu_before, written_before) = (target.cpu()?, target.written_bytes());
-        let streams = Fio { window_seconds: Some(self.options.window), ..self.fio }.run(target, &jobs)?;
+        let window_seconds = Some(self.options.window);
+        let streams = match &mut replay {
+            Some(replay) => replay.run(&target.destination()?, self.options.seconds, window_seconds)?,
+            None => Fio { window_seconds, ..self.fio }.run(target, &jobs)?,
+        };
         let (cpu, written) = (cpu_before.zip(target.cpu()?), written_before.zip(target.written_bytes()));
 
         let requests: u64 = streams.iter().map(|it| it.requests).sum();
@@ -130,7 +139,8 @@ impl<'a> Rounds<'a> {
             let written = written.filter(|_| self.durable);
             run.write_amplification = written.map(|(before, after)| (after - before) / bytes as f64);
             let issued = ramp.map(|ramp| ramp.issued(&jobs)).transpose()?.unwrap_or_default();
-            target.check(&issued.followed_by(self.fio.issued(&jobs)?))?;
+            let later = replay.map_or_else(|| self.fio.issued(&jobs), |replay| Ok(replay.issued))?;
+            target.check(&issued.followed_by(later))?;
         }
         Ok(run)
     }

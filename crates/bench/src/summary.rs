@@ -27,7 +27,9 @@ impl Headline {
             | Workload::Steady
             | Workload::Busy
             | Workload::SmallPages
-            | Workload::LargeAppends => Self::P99,
+            | Workload::LargeAppends
+            | Workload::Postgresql
+            | Workload::Mariadb => Self::P99,
             Workload::Pages | Workload::Uniform | Workload::First => Self::Rate,
             Workload::Read => Self::P50,
         }

@@ -3,12 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 use crate::ceph::Ceph;
 use crate::cluster::{Cluster, Cpu};
 use crate::floor::Floor;
 use crate::options::{Build, Options};
+use crate::replay::Destination;
 use crate::verify::{Contents, Issued};
 
 /// The two targets that every ratio is to.
@@ -29,7 +30,7 @@ pub struct Target {
 
 enum Kind {
     /// It promises no order among overlapping writes, so what it holds is not checked.
-    Local,
+    Local(PathBuf),
     /// It cannot be read.
     Floor(Floor),
     Export {
@@ -96,7 +97,7 @@ impl Target {
             "--sync=dsync".into(),
             format!("--direct={}", u8::from(durable)),
         ];
-        Self { name: LOCAL.into(), fio_arguments, kind: Kind::Local }
+        Self { name: LOCAL.into(), fio_arguments, kind: Kind::Local(file.into()) }
     }
 
     pub fn export(name: String, uri: String, size_bytes: u64, cluster: Option<Cluster>) -> Self {
@@ -114,7 +115,18 @@ impl Target {
 
     /// Whether it manages space, so that its history affects its speed.
     pub fn is_volume(&self) -> bool {
-        !matches!(self.kind, Kind::Local | Kind::Floor(_))
+        !matches!(self.kind, Kind::Local(_) | Kind::Floor(_))
+    }
+
+    /// How to write to it without fio.
+    pub fn destination(&self) -> Result<Destination> {
+        match &self.kind {
+            Kind::Local(file) => Ok(Destination::File(file.clone())),
+            Kind::Floor(Floor { uri, .. }) | Kind::Export { uri, .. } => {
+                Ok(Destination::Export(uri.parse()?))
+            }
+            Kind::Ceph { .. } => bail!("a trace is replayed only to a file or an NBD export"),
+        }
     }
 
     pub fn fio_environment(&self) -> Option<(&str, PathBuf)> {
@@ -129,7 +141,7 @@ impl Target {
 
     pub fn check(&mut self, issued: &Issued) -> Result<()> {
         match &mut self.kind {
-            Kind::Local => Ok(()),
+            Kind::Local(_) => Ok(()),
             Kind::Floor(floor) => floor.ensure_running(),
             Kind::Export { uri, contents, .. } => {
                 contents.check(Command::new("nbdcopy").args(["--request-size=4194304", uri, "-"]), issued)

@@ -2,6 +2,8 @@
 //!
 //! fio cannot: after a timed run it accepts any intact block, so a lost write, or two overlapping
 //! writes in the wrong order, would pass. Its log of writes and its blocks' headers say enough.
+//!
+//! A replayed trace writes parts of blocks, which cannot carry a header, so each sector's checksum is kept instead.
 
 use std::collections::HashMap;
 use std::io::{BufReader, Read};
@@ -13,6 +15,7 @@ use parvol_testbed::Process;
 use zerocopy::{FromBytes, Immutable, KnownLayout};
 
 const BLOCK_BYTES: usize = 4096;
+pub const SECTOR_BYTES: usize = 512;
 
 /// What `--verify=crc32c` puts at the start of a block.
 #[derive(FromBytes, Immutable, KnownLayout)]
@@ -32,9 +35,17 @@ struct Header {
     crc: u32,
 }
 
-/// The number of the last write to each block that was written.
+/// The writes since the last check: all by fio, or all replayed.
 #[derive(Default)]
-pub struct Issued(HashMap<u64, u16>);
+pub struct Issued {
+    /// The number of fio's last write to each block that it wrote.
+    numbers: HashMap<u64, u16>,
+    /// Each replayed write's offset and its sectors' checksums, in the order of issue.
+    replayed: Vec<(u64, Vec<u32>)>,
+}
+
+/// The checksums of a block's sectors, for those that were written.
+type Sectors = [Option<u32>; BLOCK_BYTES / SECTOR_BYTES];
 
 impl Issued {
     /// Reads one job's `--write_iolog`, whose lines of interest end in `write OFFSET LENGTH`.
@@ -43,19 +54,40 @@ impl Issued {
         ensure!(writes.clone().next().is_some(), "fio logged no write");
         for (number, (offset, len)) in writes.enumerate() {
             let (offset, len): (u64, u64) = (offset.parse()?, len.parse()?);
-            self.0.extend((offset..offset + len).step_by(BLOCK_BYTES).map(|block| (block, number as u16)));
+            self.numbers
+                .extend((offset..offset + len).step_by(BLOCK_BYTES).map(|block| (block, number as u16)));
         }
         Ok(())
     }
 
     pub fn followed_by(mut self, later: Self) -> Self {
-        self.0.extend(later.0);
+        self.numbers.extend(later.numbers);
+        self.replayed.extend(later.replayed);
         self
+    }
+
+    pub fn add_replayed(&mut self, offset: u64, data: &[u8]) {
+        self.replayed.push((offset, data.chunks(SECTOR_BYTES).map(checksum).collect()));
+    }
+
+    fn replayed_blocks(&self) -> HashMap<u64, Sectors> {
+        let mut blocks = HashMap::<_, Sectors>::new();
+        for (start, checksums) in &self.replayed {
+            for (offset, &checksum) in (*start..).step_by(SECTOR_BYTES).zip(checksums) {
+                let within = offset % BLOCK_BYTES as u64;
+                blocks.entry(offset - within).or_default()[within as usize / SECTOR_BYTES] = Some(checksum);
+            }
+        }
+        blocks
     }
 }
 
-/// Tells one write's data from another's: its seed and its checksum.
-type Fingerprint = (u64, u32);
+/// Tells one write's data from another's.
+#[derive(Clone, Copy, PartialEq)]
+enum Fingerprint {
+    Fio { seed: u64, crc: u32 },
+    Replayed { crc: u32 },
+}
 
 /// What each block of an export held when it was last checked.
 #[derive(Clone)]
@@ -88,18 +120,40 @@ impl Contents {
     }
 
     fn check_stream(&mut self, mut stream: impl Read, issued: &Issued) -> Result<()> {
-        let mut block = [0; BLOCK_BYTES];
+        let (mut block, replayed) = ([0; BLOCK_BYTES], issued.replayed_blocks());
         for (offset, known) in (0..).step_by(BLOCK_BYTES).zip(&mut self.blocks) {
             stream.read_exact(&mut block).context("cannot read the data back")?;
-            if self.began_blank && known.is_none() && !issued.0.contains_key(&offset) {
+            let sectors = replayed.get(&offset);
+            if self.began_blank
+                && sectors.is_none()
+                && known.is_none()
+                && !issued.numbers.contains_key(&offset)
+            {
                 ensure!(block == [0; BLOCK_BYTES], "WRONG DATA at byte {offset}: it was never written");
                 continue;
             }
-            let found = check_block(&block, offset, *known, issued.0.get(&offset).copied(), self.is_ordered);
+            let found = match sectors {
+                Some(sectors) => check_sectors(&block, sectors),
+                None => {
+                    check_block(&block, offset, *known, issued.numbers.get(&offset).copied(), self.is_ordered)
+                }
+            };
             *known = Some(found.with_context(|| format!("WRONG DATA at byte {offset}"))?);
         }
         Ok(())
     }
+}
+
+fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}
+
+/// Of a block that was written only in part, the rest is not checked.
+fn check_sectors(block: &[u8], expected: &Sectors) -> Result<Fingerprint> {
+    for (at, (sector, expected)) in block.chunks(SECTOR_BYTES).zip(expected).enumerate() {
+        ensure!(expected.is_none_or(|it| it == checksum(sector)), "sector {at} does not hold its last write");
+    }
+    Ok(Fingerprint::Replayed { crc: checksum(block) })
 }
 
 fn check_block(
@@ -109,13 +163,17 @@ fn check_block(
     last_write: Option<u16>,
     is_ordered: bool,
 ) -> Result<Fingerprint> {
+    if let (Some(replayed @ Fingerprint::Replayed { crc }), None) = (before, last_write) {
+        ensure!(crc == checksum(block), "it changed without being written");
+        return Ok(replayed);
+    }
     let (&Header { magic, kind, seed, offset: place, number, crc, .. }, rest) =
         Header::ref_from_prefix(block).expect("a block is longer than its header");
     ensure!(magic == 0xacca, "fio did not write this block");
     ensure!(kind < 0x100, "or this fio writes headers of a form that is not known here; 3.33's is");
-    ensure!(crc == !(crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, rest) as u32), "the block is damaged");
+    ensure!(crc == !checksum(rest), "the block is damaged");
     ensure!(place == offset, "the block belongs at byte {place}");
-    let unchanged = before == Some((seed, crc));
+    let unchanged = before == Some(Fingerprint::Fio { seed, crc });
     if let Some(last) = last_write {
         ensure!(number == last || !is_ordered, "it holds write {number}, and the last one issued was {last}");
         // The number is not enough, since every run's appends have the same numbers.
@@ -123,7 +181,7 @@ fn check_block(
     } else {
         ensure!(unchanged || before.is_none(), "it changed without being written");
     }
-    Ok((seed, crc))
+    Ok(Fingerprint::Fio { seed, crc })
 }
 
 #[cfg(test)]

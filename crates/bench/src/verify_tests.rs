@@ -74,3 +74,27 @@ fn a_new_volume_holds_zeroes_where_it_was_not_written_and_nowhere_else() {
     assert_eq!(verdict_after(&mut blank, &data, Some(&log)), "right");
     assert!(verdict_after(&mut blank, &zeroes, None).contains("did not write"));
 }
+
+#[test]
+fn replayed_sectors_hold_their_last_write_and_keep_it() {
+    let ((mut data, log), mut issued) = (written(), Issued::default());
+    let mut contents = Contents::unknown(256 << 10);
+    assert_eq!(verdict_after(&mut contents, &data, Some(&log)), "right");
+    let mut write = |data: &mut [u8], offset: usize, len, byte| {
+        data[offset..][..len].fill(byte);
+        issued.add_replayed(offset as u64, &data[offset..][..len]);
+    };
+    write(&mut data, 3584, 1024, 1);
+    let mut overtaken = data.clone();
+    write(&mut data, 4096, 1536, 2);
+    overtaken[4608..5632].fill(2);
+
+    let error = contents.clone().check_stream(&overtaken[..], &issued).unwrap_err();
+    assert!(format!("{error:#}").contains("at byte 4096: sector 0 does not hold"));
+    contents.check_stream(&data[..], &issued).unwrap();
+    assert!(verdict_after(&mut contents.clone(), &overtaken, None).contains("without being written"));
+    assert_eq!(verdict_after(&mut contents, &data, None), "right");
+    let (rewritten, log) = written();
+    assert!(verdict_after(&mut contents.clone(), &data, Some(&log)).contains("WRONG DATA at byte 0"));
+    assert_eq!(verdict_after(&mut contents, &rewritten, Some(&log)), "right");
+}

@@ -18,11 +18,17 @@ impl Windows {
     /// From fio's log of latencies, whose lines begin `MILLISECONDS, NANOSECONDS,`. Only the first `count`
     /// windows are whole.
     pub fn from_log(log: &str, window_seconds: u64, count: u64) -> Result<Self> {
-        let mut windows = vec![Vec::new(); count as usize];
-        for line in log.lines() {
+        let parse = |line: &str| {
             let mut fields = line.split(',').map(|field| field.trim().parse::<u64>().ok());
-            let (millis, nanos) =
-                fields.next().flatten().zip(fields.next().flatten()).context("a bad latency log")?;
+            fields.next().flatten().zip(fields.next().flatten()).context("a bad latency log")
+        };
+        Self::new(&log.lines().map(parse).collect::<Result<Vec<_>>>()?, window_seconds, count)
+    }
+
+    /// From the millisecond in which each append completed, and the nanoseconds that it waited.
+    pub fn new(appends: &[(u64, u64)], window_seconds: u64, count: u64) -> Result<Self> {
+        let mut windows = vec![Vec::new(); count as usize];
+        for &(millis, nanos) in appends {
             if let Some(window) = windows.get_mut((millis / 1000 / window_seconds) as usize) {
                 window.push(nanos);
             }

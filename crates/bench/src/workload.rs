@@ -16,6 +16,10 @@ pub enum Workload {
     SmallPages,
     /// Like steady, with appends of 4 to 64 KiB
     LargeAppends,
+    /// The recorded writes of PostgreSQL under pgbench
+    Postgresql,
+    /// The recorded writes of MariaDB under sysbench
+    Mariadb,
     /// 2,000 appends a second beside 38,000 page writes, 64 in flight
     Busy,
     /// Skewed page writes, 64 in flight, flat out; many overlap
@@ -28,7 +32,7 @@ pub enum Workload {
     Read,
 }
 
-/// One of a workload's kinds of request. Each is an fio job with its own connection.
+/// One of a workload's kinds of request. Each has its own connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Stream {
@@ -67,6 +71,28 @@ impl Workload {
         !matches!(self, Self::Commit | Self::First | Self::Read)
     }
 
+    /// The recording that it replays, if it is not made by fio.
+    pub fn trace(self) -> Option<&'static str> {
+        match self {
+            Self::Postgresql => Some(include_str!("../traces/postgresql.writes")),
+            Self::Mariadb => Some(include_str!("../traces/mariadb.writes")),
+            _ => None,
+        }
+    }
+
+    pub fn streams(self) -> Vec<Stream> {
+        match self.trace() {
+            Some(_) => vec![Stream::Log, Stream::Pages],
+            None => self.jobs().iter().map(|job| job.stream).collect(),
+        }
+    }
+
+    /// Whether it offers a rate, which a target may fail to deliver.
+    pub fn is_paced(self) -> bool {
+        self.trace().is_some() || self.jobs()[0].per_second.is_some()
+    }
+
+    /// What fio runs, which is nothing for a trace.
     pub fn jobs(self) -> Vec<Job> {
         let job = Job::new;
         let (log, pages) =
@@ -76,6 +102,7 @@ impl Workload {
             Self::Steady => vec![log(1_000), pages(12_000)],
             Self::SmallPages => vec![log(1_000), Job { kib: (8, 8), ..pages(16_000) }],
             Self::LargeAppends => vec![Job { kib: (4, 64), ..log(1_000) }, pages(12_000)],
+            Self::Postgresql | Self::Mariadb => Vec::new(),
             Self::Busy => vec![log(2_000), pages(38_000)],
             Self::Pages => vec![job(Stream::Pages, 64, None)],
             Self::Uniform => vec![job(Stream::Uniform, 64, None)],

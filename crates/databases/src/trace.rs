@@ -2,7 +2,6 @@
 //! logs each request; where the files lie tells what each one was for.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -31,7 +30,7 @@ pub struct Options {
     /// How long the recording lasts
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=120))]
     seconds: u64,
-    /// Where to write postgresql.csv and mariadb.csv
+    /// Where to write NAME.csv, with every request, and NAME.writes, which `make bench` can replay
     #[arg(long, default_value = "target", value_name = "DIR")]
     out: PathBuf,
 }
@@ -46,7 +45,7 @@ impl Ranges {
     }
 }
 
-#[derive(Debug, PartialEq)]
+/// As nbdkit logged it.
 struct Request {
     issued_us: u64,
     completed_us: Option<u64>,
@@ -55,6 +54,16 @@ struct Request {
     len: u64,
     /// Where its line begins in nbdkit's log.
     position: usize,
+}
+
+/// A completed request. Its times count from the start of the recording.
+struct Record {
+    issued_us: u64,
+    completed_us: u64,
+    kind: String,
+    offset: u64,
+    len: u64,
+    target: &'static str,
 }
 
 pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
@@ -90,8 +99,8 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
     let since_start = |time_us: u64| (time_us + DAY_US - start_us) % DAY_US;
     requests.retain(|request| since_start(request.issued_us) < options.seconds * 1_000_000);
 
-    let mut csv = String::from("issued_us,completed_us,kind,offset,len,target\n");
-    for &Request { issued_us, completed_us, ref kind, offset, len, position } in &requests {
+    let mut records = Vec::new();
+    for Request { issued_us, completed_us, kind, offset, len, position } in requests {
         let mut around = logs.range(..=position).next_back().into_iter().chain(logs.range(position..).next());
         let target = match () {
             () if len == 0 => "none",
@@ -99,19 +108,52 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
             () if around.any(|(_, log)| log.contains(offset)) => "log",
             () => "data",
         };
-        let (issued, completed) = (since_start(issued_us), completed_us.context("a request got no reply")?);
-        writeln!(csv, "{issued},{},{kind},{offset},{len},{target}", since_start(completed))?;
+        let completed_us = since_start(completed_us.context("a request got no reply")?);
+        records.push(Record { issued_us: since_start(issued_us), completed_us, kind, offset, len, target });
     }
-    ensure!(csv.contains(",log\n"), "no request was for the database's log");
-    let file = options.out.join(engine.name().to_lowercase()).with_extension("csv");
-    fs::write(&file, csv).with_context(|| format!("cannot write {}", file.display()))?;
-    let (name, count) = (engine.name(), requests.len());
+    ensure!(records.iter().any(|record| record.target == "log"), "no request was for the database's log");
+    records.sort_by_key(|record| record.issued_us);
+
     println!(
-        "{name}: {:.0} transactions a second; {count} requests are in {}",
+        "{}: {:.0} transactions a second, {} requests",
+        engine.name(),
         figures.per_second,
-        file.display()
+        records.len()
     );
+    for (extension, text) in [("csv", csv(&records)), ("writes", writes(&records))] {
+        let file = options.out.join(engine.name().to_lowercase()).with_extension(extension);
+        fs::write(&file, text).with_context(|| format!("cannot write {}", file.display()))?;
+        println!("  {}", file.display());
+    }
     Ok(())
+}
+
+fn csv(records: &[Record]) -> String {
+    let lines = records.iter().map(|Record { issued_us, completed_us, kind, offset, len, target }| {
+        format!("{issued_us},{completed_us},{kind},{offset},{len},{target}\n")
+    });
+    format!("issued_us,completed_us,kind,offset,len,target\n{}", lines.collect::<String>())
+}
+
+/// What `make bench` replays. The log's writes and the others are separate streams, each with its own depth.
+fn writes(records: &[Record]) -> String {
+    let mut text =
+        String::from("# Log, Journal or Data; us since the line above; first sector; sectors; depth\n");
+    let (mut last_us, mut in_flight) = (0, [Vec::new(), Vec::new()]);
+    for record in records.iter().filter(|record| record.kind == "write") {
+        let completions = &mut in_flight[usize::from(record.target == "log")];
+        completions.retain(|&completed_us| completed_us > record.issued_us);
+        completions.push(record.completed_us);
+        let (letter, gap_us) = (record.target[..1].to_uppercase(), record.issued_us - last_us);
+        text += &format!(
+            "{letter} {gap_us} {} {} {}\n",
+            record.offset / 512,
+            record.len / 512,
+            completions.len()
+        );
+        last_us = record.issued_us;
+    }
+    text
 }
 
 fn log_ranges(database: &Database) -> Result<Ranges> {
@@ -191,5 +233,25 @@ mod tests {
             [(60_000_010, Some(60_000_030), "write", 4096, 512), (60_000_020, None, "flush", 0, 0)]
         );
         assert!(parse(&log.replace("return=0", "return=-1")).is_err());
+    }
+
+    #[test]
+    fn a_write_s_depth_counts_the_writes_of_its_own_stream() {
+        let record = |issued_us, completed_us, kind: &str, target| Record {
+            issued_us,
+            completed_us,
+            kind: kind.into(),
+            offset: 1024,
+            len: 4096,
+            target,
+        };
+        let records = [
+            record(0, 50, "write", "data"),
+            record(5, 50, "read", "data"),
+            record(10, 60, "write", "log"),
+            record(30, 40, "write", "journal"),
+            record(55, 70, "write", "data"),
+        ];
+        assert!(writes(&records).ends_with("\nD 0 2 8 1\nL 10 2 8 1\nJ 20 2 8 2\nD 25 2 8 1\n"));
     }
 }

@@ -26,7 +26,7 @@ pub mod scale;
 pub mod scenarios;
 mod tally;
 
-pub use nbd::Address;
+pub use nbd::{Address, Connection, raw_header};
 pub use tally::Tally;
 
 /// The unit of every request, and of every offset and length in this crate that does not say otherwise.

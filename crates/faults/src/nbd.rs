@@ -63,6 +63,7 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Connects, and completes the handshake.
     pub fn open(address: &Address) -> io::Result<Self> {
         let socket = match &address.endpoint {
             Endpoint::Unix(path) => OwnedFd::from(UnixStream::connect(path)?),
@@ -105,6 +106,7 @@ impl Connection {
         }
     }
 
+    /// Blocks until the socket has taken all of it.
     pub fn send(&self, bytes: &[u8]) -> io::Result<()> {
         (&self.socket).write_all(bytes)
     }
@@ -116,6 +118,7 @@ impl Connection {
         Ok((reply as u64, (reply >> 64) as u32))
     }
 
+    /// The data that follows the reply to a read.
     pub fn receive_data(&self, data: &mut [u8]) -> io::Result<()> {
         (&self.socket).read_exact(data)
     }
@@ -142,6 +145,7 @@ pub fn header(cookie: u64, Request(verb, span): &Request) -> Vec<u8> {
     raw_header(command, cookie, bytes(span.start), bytes(span.end - span.start) as u32)
 }
 
+/// A request without its data. The upper half of `command` holds its flags.
 pub fn raw_header(command: u32, cookie: u64, offset_bytes: u64, length_bytes: u32) -> Vec<u8> {
     let fields: [&[u8]; _] = [
         &REQUEST_MAGIC.to_be_bytes(),

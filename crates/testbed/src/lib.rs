@@ -8,4 +8,4 @@ mod wait;
 
 pub use dev::Dev;
 pub use process::{Process, run, tail};
-pub use wait::{catch_signals, pass, wait_until};
+pub use wait::{catch_signals, pass, wait_until, wait_within};

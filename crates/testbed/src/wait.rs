@@ -27,6 +27,7 @@ pub fn wait_until(what: &str, condition: impl FnMut() -> Result<bool>) -> Result
     wait_within(LIMIT, what, condition)
 }
 
+/// Waits for something that has a limit of its own.
 pub fn wait_within(limit: Duration, what: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
     let start = Instant::now();
     while !condition().with_context(|| format!("waiting until {what}"))? {
