@@ -117,6 +117,18 @@ a wrong answer. Those that we have examined are of five kinds, and all but the l
 - A write was cancelled for a trim that covers it, and that trim waits for a stalled write in another chunk.
 - The leader's copy of an intent is damaged, the only other holder is down, and the third replica needs a copy.
 
+## What a fourth review found
+It had the model count the durable copies of every applied entry after every step. About one in 750 of the walks that are short of space failed at first, some
+only because a rollback had already left one complete replica. None of the faults below gives a wrong answer without the loss of a further disk.
+
+| Finding | Change |
+|---|---|
+| An incomplete leader that could not read an entry released its log through that entry, as a complete one does before it sends a copy. | It keeps the log, and gives way. |
+| A follower's ack could say that it had joined before it named the entries that the lineage seals. Its copy was then cut short past them. | A follower that has joined counts as holding them. One that has yet to see the lineage is not cut short. |
+| A voter was removed while its successor still lacked what it held, since an incomplete voter could commit the removal. | The removal waits for the successor. |
+| With four voters, a copy was cut short without end, to free entries that the follower had to keep for the fourth. | It is cut short only if that frees something. |
+| An incomplete replica lost the old terms, and their entries, if the leader's lineage began in the middle of one. | The two parts of the term are joined. |
+
 ## Trims
 A trim added metadata in three ways, and each needed its own answer, because a long trim must never be refused.
 

@@ -84,10 +84,12 @@ impl Lineage {
         let Some(&(first, _)) = first else { return self };
         let terms = older.terms.iter().filter(|&&(_, before)| is_between(before)).chain(&self.terms);
         let skipped = older.skipped.iter().filter(|&&index| released < index && index <= self.base());
-        let longer = Self {
+        let mut longer = Self {
             terms: [(first, released)].into_iter().chain(terms.copied()).collect(),
             skipped: skipped.chain(&self.skipped).copied().collect(),
         };
+        // This account may itself begin in the middle of a term.
+        longer.terms.dedup_by_key(|&mut (term, _)| term);
         if longer.is_well_formed() { longer } else { self }
     }
 

@@ -112,6 +112,12 @@ impl Log {
         self.damaged.iter().copied().filter(|id| lineage.keeps(*id) && !self.applied.contains(id.index))
     }
 
+    /// The slot after which it can send every applied entry.
+    pub fn sendable_after(&self) -> Index {
+        let damaged = self.damaged.iter().map(|id| id.index);
+        damaged.filter(|&index| index <= self.applied.prefix()).fold(self.base, Index::max)
+    }
+
     pub fn is_damaged(&self, id: EntryId) -> bool {
         self.damaged.contains(&id)
     }

@@ -33,6 +33,10 @@ pub enum Fault {
     AdmitWithoutRoom,
     /// A replica whose copy was cut short counts as complete.
     IncompleteServes,
+    /// A copy is cut short before the leader has synced what the follower gives up.
+    CutShortBeforeOwnSync,
+    /// A copy is cut short although no other voter holds what the follower gives up.
+    CutShortWithoutOtherVoter,
 }
 
 #[cfg(feature = "planted-faults")]

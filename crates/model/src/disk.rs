@@ -77,6 +77,16 @@ pub fn span(range: Range) -> std::ops::Range<usize> {
 }
 
 impl Image {
+    /// The slot through which its blocks stand for every entry. Those of an incomplete replica stand for none.
+    pub fn complete_through(&self) -> Index {
+        if self.state.incomplete_after.is_some() { Index(0) } else { self.state.checkpoint.index }
+    }
+
+    /// Whether a replica that started from this image would keep the entry, if it found it.
+    pub fn keeps(&self, id: EntryId) -> bool {
+        id.index > self.state.base && self.state.lineage.keeps(id)
+    }
+
     fn apply(&mut self, change: Change) {
         match change {
             Change::Append(record) => drop(self.records.insert(record.entry.id, Shared::new(record))),
@@ -160,6 +170,11 @@ impl Disk {
     pub fn has_synced(&self, id: EntryId) -> bool {
         let appends = |queued: &Queued| matches!(&queued.change, Change::Append(new) if new.entry.id == id);
         self.durable.records.contains_key(&id) || self.queue.iter().any(|new| new.landed && appends(new))
+    }
+
+    /// Whether the entry would be in the log after a crash.
+    pub fn would_recover(&self, id: EntryId) -> bool {
+        self.durable.keeps(id) && self.has_synced(id)
     }
 
     /// The entries that are at rest, and so can rot.

@@ -141,9 +141,11 @@ pub struct Host {
     /// Whether its peers have yet to notice that it restarted.
     pub unannounced: bool,
     pub backup: Option<Shared<Image>>,
-    /// Whether it was rolled back and is not yet cleared, and the synced entries that it has lost so.
+    /// Whether it was rolled back and is not yet cleared.
     pub forgetful: bool,
+    /// The synced entries that it has lost to a rollback or to damage, and the slot through which it had blocks.
     pub forgotten: Vec<EntryId>,
+    pub forgotten_through: Index,
     /// The host whose place it was made to take.
     pub successor_to: Option<ReplicaId>,
     pub retired: bool,
@@ -169,6 +171,7 @@ impl Host {
             backup: None,
             forgetful: false,
             forgotten: Vec::new(),
+            forgotten_through: Index(0),
             successor_to: None,
             retired: false,
         }
@@ -188,10 +191,19 @@ impl Host {
     pub fn restore(&mut self, out: &mut Outbox) {
         let Some(mut backup) = self.backup.take() else { return };
         let before = self.forgotten.len();
-        self.forgotten.extend(self.disk.durable.records.keys().filter(|id| !backup.records.contains_key(id)));
+        let lost = &self.disk.durable;
+        let is_lost =
+            |id: &&EntryId| !backup.records.contains_key(id) || lost.keeps(**id) && !backup.keeps(**id);
+        self.forgotten.extend(lost.records.keys().filter(is_lost));
+        self.forgotten_through = self.forgotten_through.max(lost.complete_through());
         out.sights.note(Sight::Forgot, self.forgotten.len() > before);
         backup.state.suspect = true;
         (self.disk, self.forgetful) = (Disk::holding(backup, self.disk.capacity), true);
+    }
+
+    pub fn rot(&mut self, id: EntryId) {
+        self.disk.damage(id);
+        self.forgotten.push(id);
     }
 
     pub fn start(&mut self, settings: Settings, suspect: bool) {

@@ -1,5 +1,6 @@
 //! Hosts, the network between them, the owners, and every step that can happen to them.
 
+mod copies;
 mod full;
 mod heal;
 mod manager;
@@ -172,7 +173,7 @@ impl World {
             owners: Shared::new(Owners::new(chunks, settings.chunk_bytes)),
             targets: Shared::new(targets.collect()),
             oracle: Shared::new(Oracle::new(chunks, settings.chunk_bytes, Epoch::new(1))),
-            histories: Shared::new(vec![History::default(); chunks]),
+            histories: Shared::new((0..chunks).map(History::new).collect()),
             batching: false,
             sights: Sights::default(),
         };
@@ -183,7 +184,11 @@ impl World {
     /// Takes a step. A panic in a group is a violation too.
     pub fn step(&mut self, step: Step) -> Result<(), Violation> {
         catch_unwind(AssertUnwindSafe(|| self.take(step)))
-            .unwrap_or_else(|_| Promise::Invariant.require(false, || format!("{step:?} panicked")))
+            .unwrap_or_else(|_| Promise::Invariant.require(false, || format!("{step:?} panicked")))?;
+        if self.setup.black_box {
+            return Ok(());
+        }
+        (0..self.setup.chunks).try_for_each(|chunk| self.count_copies(chunk))
     }
 
     /// A step in words, before it is taken.
@@ -252,7 +257,7 @@ impl World {
                     host.restore(out);
                 });
             }
-            Step::Rot(at, id) => self.hosts[at].disk.damage(id),
+            Step::Rot(at, id) => self.hosts[at].rot(id),
             Step::Shrink(at) => self.hosts[at].disk.shrink(),
             Step::Replace(at) => return self.replace(at),
             Step::Reinstate(at) => return self.reinstate(at),

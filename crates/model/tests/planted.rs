@@ -3,7 +3,7 @@
 
 use parvol_consensus::Fault;
 use parvol_model::search::quick;
-use parvol_model::walk::{Walked, walk_all};
+use parvol_model::walk::{SHORT_OF_SPACE, Walked, walk_all};
 use parvol_model::{Promise, Setup, Violation, threads};
 
 fn plant(setup: &mut Setup, fault: Fault, promise: Promise) {
@@ -22,8 +22,12 @@ fn search(fault: Fault, name: &str, promise: Promise) {
 
 /// Walks the seeds of `make test`.
 fn walk(fault: Fault, promise: Promise) {
+    walk_from(0, fault, promise);
+}
+
+fn walk_from(first: u64, fault: Fault, promise: Promise) {
     let breaks = |walk: &Walked| walk.violation.as_ref().is_some_and(|found| found.promise == promise);
-    let walks = walk_all(0..3_000, threads(), |setup| plant(setup, fault, promise), breaks);
+    let walks = walk_all(first..first + 3_000, threads(), |setup| plant(setup, fault, promise), breaks);
     let walk = walks.into_iter().find(breaks);
     report(
         fault,
@@ -101,6 +105,16 @@ fn a_write_that_only_the_leader_has_room_for() {
 fn a_repeated_epoch_taken_for_the_same_owner() {
     search(Fault::EpochIsItsNumber, "old-metadata", Promise::Fresh);
     search(Fault::EpochIsItsNumber, "old-metadata", Promise::OneWriter);
+}
+
+#[test]
+fn a_copy_cut_short_before_the_leaders_own_sync() {
+    walk_from(SHORT_OF_SPACE, Fault::CutShortBeforeOwnSync, Promise::Durable);
+}
+
+#[test]
+fn a_copy_cut_short_although_the_other_voter_lacks_its_data() {
+    walk_from(SHORT_OF_SPACE, Fault::CutShortWithoutOtherVoter, Promise::Durable);
 }
 
 #[test]

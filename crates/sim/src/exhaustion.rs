@@ -5,7 +5,7 @@
 
 use parvol_consensus::Group;
 use parvol_types::limits::{EXTENT_BYTES, KIB, REPLICAS};
-use parvol_types::{ChunkId, NodeId, ReplicaId, VolumeId};
+use parvol_types::{ChunkId, Index, NodeId, ReplicaId, VolumeId};
 
 use crate::recorder::count;
 use crate::{Fault, Simulation, Violation};
@@ -46,14 +46,32 @@ impl Simulation {
             count("limit of C11: the operator had to vouch for disks", 1);
             self.vouch_for_all_but(self.victim);
         } else {
+            self.require_every_write(volume)?;
             count("limit of C11: a volume was blocked until a node is enlarged", 1);
             self.delete_blocked(volume);
         }
         Ok(true)
     }
 
-    /// A volume with a chunk that needs a full replica, because another cannot vote, while the full one
-    /// has no room for the entries that were in flight, or is behind while another is already incomplete.
+    /// Deleting a volume must not hide a loss: its applied writes must all be on undamaged disks.
+    fn require_every_write(&self, volume: VolumeId) -> Result<(), Violation> {
+        for (&chunk, holders) in self.holders().iter().filter(|(chunk, _)| chunk.volume == volume) {
+            let groups = || holders.iter().filter_map(|&node| self.group(node, chunk));
+            let sound = || groups().filter(|it| !self.is_damaged(it.id().node));
+            let in_blocks = sound().map(Group::blocks_through).max().unwrap_or_default();
+            // A hole before the last write may never have been committed.
+            let applied = groups().map(|it| it.applied().prefix().min(it.ledger().last_write)).max();
+            let mut later = (in_blocks.0 + 1..=applied.unwrap_or_default().0).map(Index);
+            if let Some(slot) = later.find(|&slot| !sound().any(|it| it.holds(slot))) {
+                return Err(Violation::Lost { chunk, slot });
+            }
+        }
+        Ok(())
+    }
+
+    /// A volume with a chunk that a request waits for, and that needs a full voter. Another voter cannot
+    /// vote, and the full one has no room for the entries that were in flight, or is behind while another is
+    /// already incomplete.
     /// In the second case it is enough that the third replica, the only current one, is damaged.
     fn blocked_volume(&self) -> Option<VolumeId> {
         let occupancy = self.occupancy();
@@ -67,27 +85,34 @@ impl Simulation {
             let members = groups().map(|group| group.latest_members()).max_by_key(|members| members.index);
             let voters = || members.into_iter().flat_map(|members| &members.voters);
             let last_write = groups().map(|group| group.ledger().last_write).max().unwrap_or_default();
+            let lacks_a_write =
+                |it: &Group| (it.blocks_through().0 + 1..=last_write.0).any(|slot| !it.holds(Index(slot)));
+            // Until the latest members are committed, a candidate may count by the applied ones.
+            let applied = groups().map(|group| &group.ledger().members).max_by_key(|members| members.index);
+            let is_voter = |id| members.into_iter().chain(applied).any(|members| members.has_voter(id));
             let is_second_behind = |node| {
-                let is_behind = |it: &Group| it.is_receiving_copy() || it.blocks_through() < last_write;
+                let is_behind = |it: &Group| it.is_receiving_copy() || lacks_a_write(it);
                 self.group(node, chunk).is_some_and(|it| is_behind(it) && !it.is_incomplete())
-                    && groups().any(|group| group.is_incomplete())
+                    && groups().any(|group| group.is_incomplete() && is_voter(group.id()))
             };
-            let is_damaged = |voter: &ReplicaId| self.machines[voter.node.0 as usize - 1].is_damaged;
-            holders.iter().any(|&full| {
+            groups().map(Group::id).filter(|&id| is_voter(id)).any(|ReplicaId { node: full, .. }| {
                 let lacks_headroom =
                     self.spare_bytes(full).is_some_and(|spare| spare < in_flight_bytes + LEAST_SPARE_BYTES);
                 let others = || voters().filter(|voter| voter.node != full);
                 let is_the_only_source = |voter: &ReplicaId| {
-                    self.group(voter.node, chunk).is_some_and(|it| !it.is_incomplete())
+                    self.group(voter.node, chunk).is_some_and(|it| !it.is_incomplete() && !lacks_a_write(it))
                         && is_second_behind(full)
                 };
                 !occupancy.has_room(full)
                     && ((lacks_headroom || is_second_behind(full)) && others().any(|voter| !can_vote(voter))
-                        || others().any(|voter| is_the_only_source(voter) && is_damaged(voter)))
+                        || others().any(|voter| is_the_only_source(voter) && self.is_damaged(voter.node)))
             })
         };
-        let mut chunks =
-            occupancy.holders.iter().filter(|(chunk, _)| self.histories.contains_key(&chunk.volume));
+        let is_awaited = |chunk: ChunkId| {
+            self.histories.contains_key(&chunk.volume)
+                && self.gateways.iter().any(|it| it.is_owed_by(chunk, |other| occupancy.may_stall(other)))
+        };
+        let mut chunks = occupancy.holders.iter().filter(|(chunk, _)| is_awaited(**chunk));
         let blocked =
             chunks.find(|(chunk, holders)| is_blocked(**chunk, &Vec::from_iter(holders.iter().copied())));
         blocked.map(|(chunk, _)| chunk.volume)
@@ -140,6 +165,10 @@ impl Simulation {
         if self.replace_volume(volume).is_none() {
             self.delete(volume);
         }
+    }
+
+    fn is_damaged(&self, node: NodeId) -> bool {
+        self.machines[node.0 as usize - 1].is_damaged
     }
 
     fn spare_bytes(&self, node: NodeId) -> Option<u64> {

@@ -121,23 +121,41 @@ impl Gateway {
     /// The first thing that it waits for although it neither is a write to a chunk that `may_stall`,
     /// nor has to wait behind one.
     pub fn first_unexcused(&self, may_stall: impl Fn(ChunkId) -> bool) -> Option<String> {
-        let may_stall = |offset| {
-            may_stall(ChunkId { volume: self.id, index: (offset / self.workload.chunk_bytes) as u32 })
-        };
         if self.volume.state() == State::Attaching {
             return Some("its takeover".into());
         }
         if self.in_flight.is_empty() && !self.volume.is_idle() {
             return Some("the cancellation of writes that nobody waits for".into());
         }
-        let unexcused = self.in_flight.iter().find(|&(id, request)| {
+        let first = self.unexcused(may_stall).next()?;
+        Some(format!("{}, a {}", first.turn, if first.is_write { "write" } else { "read or trim" }))
+    }
+
+    /// Whether something that it waits for without an excuse needs this chunk. A takeover and a
+    /// cancellation may need any. A request may wait for the decision on a write into the next chunk.
+    pub fn is_owed_by(&self, chunk: ChunkId, may_stall: impl Fn(ChunkId) -> bool) -> bool {
+        let needs_any =
+            self.volume.state() == State::Attaching || self.in_flight.is_empty() && !self.volume.is_idle();
+        let needs_it = |&InFlight { range, .. }: &InFlight| {
+            (self.chunk_at(range.offset).index..=self.chunk_at(range.end() - 1).index + 1)
+                .contains(&chunk.index)
+        };
+        chunk.volume == self.id && (needs_any || self.unexcused(may_stall).any(needs_it))
+    }
+
+    fn unexcused(&self, may_stall: impl Fn(ChunkId) -> bool) -> impl Iterator<Item = &InFlight> {
+        let may_stall = move |offset| may_stall(self.chunk_at(offset));
+        let unexcused = self.in_flight.iter().filter(move |&(id, request)| {
             let InFlight { range, is_write, is_read, .. } = *request;
             let mut earlier = self.in_flight.range(..id).map(|(_, earlier)| earlier);
             !(is_write && (may_stall(range.offset) || may_stall(range.end() - 1))
                 || earlier.any(|earlier| earlier.range.overlaps(range) && !(earlier.is_read && is_read)))
         });
-        unexcused
-            .map(|(_, it)| format!("{}, a {}", it.turn, if it.is_write { "write" } else { "read or trim" }))
+        unexcused.map(|(_, request)| request)
+    }
+
+    fn chunk_at(&self, offset: u64) -> ChunkId {
+        ChunkId { volume: self.id, index: (offset / self.workload.chunk_bytes) as u32 }
     }
 
     /// Leaves the requests in flight to stall, and drops the writes that it had yet to issue.

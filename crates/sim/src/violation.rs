@@ -1,6 +1,6 @@
 //! The ways in which a run can fail.
 
-use parvol_types::NodeId;
+use parvol_types::{ChunkId, Index, NodeId};
 
 use crate::{Turn, WriteId};
 
@@ -22,6 +22,8 @@ pub enum Violation {
     Refused(Turn),
     #[error("C7: waited in vain for {awaited}\n{state}")]
     Stuck { awaited: &'static str, state: String },
+    #[error("C1: no sound replica of chunk {chunk} holds {slot:?}, which was applied")]
+    Lost { chunk: ChunkId, slot: Index },
     #[error("C5: the replicas differ: {0}")]
     Diverged(String),
     #[error("node {0} does not start: {1}")]

@@ -50,6 +50,11 @@ impl Group {
         self.incomplete_after.is_some()
     }
 
+    /// Whether a slot's entry is in its log, or in blocks that are not out of date for it.
+    pub fn holds(&self, index: Index) -> bool {
+        index <= self.blocks_through() || index > self.log.base && self.log.accepted.known.contains(index)
+    }
+
     /// Whether the group can get no further until the copy to this follower has ended.
     pub fn waits_for_copy(&self, to: ReplicaId, links: &impl Links) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
@@ -69,7 +74,7 @@ impl Group {
         let Some(peer) = leader.progress(to) else { return false };
         let is_awaited = || (lacks_room || peer.incomplete_after.is_some()) && self.waits_for_copy(to, links);
         (is_awaited() || lacks_room && self.checkpoint_would_free_room(leader, peer))
-            && leader.may_skip_blocks(peer, &self.log, &self.ledger, &self.peer_copies)
+            && self.may_skip_blocks(leader, peer)
     }
 
     /// Whether the rest of a copy, which is at most `bytes_left`, may use the follower's headroom. It may if
@@ -100,8 +105,16 @@ impl Group {
     fn checkpoint_would_free_room(&self, leader: &Leader, peer: &Progress) -> bool {
         let applied = self.log.applied.prefix();
         let keeps_through = if peer.incomplete_after.is_some() { peer.base } else { peer.applied };
+        // With four voters, one may have all that it keeps while another still needs it.
+        let is_pinned = peer.incomplete_after.is_some()
+            && peer.applied >= applied
+            && leader.stored_by_others(peer, &self.log, &self.peer_copies) <= peer.base;
         let keeps_payloads = self.keeps_resolved_intent(peer)
-            || peer.stored.next_not_in(&Marks::default(), keeps_through).is_some_and(|slot| slot <= applied);
+            || !is_pinned
+                && peer
+                    .stored
+                    .next_not_in(&Marks::default(), keeps_through)
+                    .is_some_and(|slot| slot <= applied);
         let mut others = leader.voters().filter(|other| other.id != peer.id);
         if peer.incomplete_after.is_some() {
             let keeps_log_for_it = |other: &Progress| {
@@ -142,8 +155,8 @@ impl Group {
 
     pub(super) fn hand_over_if_incomplete(&mut self, links: &impl Links) {
         let (Role::Leader(leader), true) = (&self.role, self.is_incomplete()) else { return };
-        let successor =
-            leader.voters().find(|peer| peer.is_in_sync(links, self.log.base)).map(|peer| peer.id);
+        let base = self.log.sendable_after();
+        let successor = leader.voters().find(|peer| peer.is_in_sync(links, base)).map(|peer| peer.id);
         if let Some(to) = successor {
             self.transfer(to);
         }
@@ -152,8 +165,8 @@ impl Group {
     /// Whether this leader is incomplete, and has no follower that its log alone could make its successor.
     pub(super) fn lacks_a_successor(&self, links: &impl Links) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
-        let is_behind =
-            |peer: &Progress| peer.heard && (peer.stored.prefix() < self.log.base || peer.is_full);
+        let base = self.log.sendable_after();
+        let is_behind = |peer: &Progress| peer.heard && (peer.stored.prefix() < base || peer.is_full);
         // A suspect is cleared only when every other voter has joined, which may take a copy.
         let is_any_behind = leader.voters().any(is_behind);
         let is_hopeless = |peer: &Progress| {

@@ -112,8 +112,11 @@ impl Group {
         }
         next.voters.retain(|&id| id != removed);
         // A second complete replica must stay. A suspect will do, and may be waiting for this removal.
+        // An incomplete voter can commit the removal, and what the leaving one holds would then be on one disk.
+        let is_any_short = leader.voters().any(|peer| peer.id != removed && peer.is_short_of_room());
         let is_complete = |peer: &Progress| {
             peer.stage == Stage::Joined
+                && (!is_any_short || peer.stored.prefix() >= self.log.applied.prefix())
                 && peer.is_within_log(self.log.base, links)
                 && !peer.is_short_of_room()
                 && is_close(peer)

@@ -9,7 +9,7 @@ use parvol_types::Index;
 use super::leadership::{Leader, Progress};
 use super::{Group, Role};
 use crate::log::Log;
-use crate::{Ledger, Marks, PeerCopies, Stage};
+use crate::{Marks, PeerCopies, Stage};
 
 impl Progress {
     /// The slots that it is known to have synced. A suspect's acks are good for this, since they tell
@@ -38,37 +38,40 @@ impl Leader {
         let others = self.voters().filter(|other| other.id != peer.id);
         others.map(|other| other.held(copies).prefix()).fold(self.stored_here(log), Index::min)
     }
+}
 
+impl Group {
     /// Whether a follower may take a checkpoint at the applied prefix without the blocks that go with it.
-    pub(super) fn may_skip_blocks(
-        &self,
-        peer: &Progress,
-        log: &Log,
-        ledger: &Ledger,
-        copies: &PeerCopies,
-    ) -> bool {
+    pub(super) fn may_skip_blocks(&self, leader: &Leader, peer: &Progress) -> bool {
         let is_complete = peer.incomplete_after.is_none();
+        let mut stored = Marks::through(match peer.stage {
+            // Its acks do not yet say what it holds.
+            Stage::Unaware => return false,
+            Stage::Joining => Index(0),
+            // The seal counts on these entries, although its acks may have yet to name them.
+            Stage::Joined => self.log.accepted.lineage.sealed(),
+        });
+        stored.extend(&peer.stored);
         // The other voter may be lost for good, and this one is then the only other complete replica.
-        if is_complete && peer.stored.prefix() >= ledger.last_write {
+        if is_complete && stored.prefix() >= self.ledger.last_write {
             return false;
         }
         // A complete replica gives up all that it has. An incomplete one has only its log to give up.
         let after = if is_complete { Index(0) } else { peer.base };
         let has_it_all = |held: &Marks<Index>| {
-            peer.stored.next_not_in(held, after).is_none_or(|missing| missing > log.applied.prefix())
+            stored.next_not_in(held, after).is_none_or(|missing| missing > self.log.applied.prefix())
         };
         let can_replace = |other: &Progress| match other.incomplete_after {
             Some(_) if is_complete => has_it_all(&Marks::default()),
-            _ => has_it_all(&other.held(copies)),
+            _ => has_it_all(&other.held(&self.peer_copies)),
         };
+        let is_here = has_it_all(&self.log.accepted.stored) || planted!(self.settings, CutShortBeforeOwnSync);
+        let is_elsewhere = leader.voters().any(|other| other.id != peer.id && can_replace(other))
+            || planted!(self.settings, CutShortWithoutOtherVoter);
         // No entry is committed with the help of a learner.
-        !self.members.has_voter(peer.id)
-            || has_it_all(&log.accepted.stored)
-                && self.voters().any(|other| other.id != peer.id && can_replace(other))
+        !leader.members.has_voter(peer.id) || is_here && is_elsewhere
     }
-}
 
-impl Group {
     pub(super) fn note_follower_copies(&mut self) {
         let Role::Leader(leader) = &self.role else { return };
         for peer in &leader.followers {

@@ -76,8 +76,9 @@ impl Group {
             }
         }
         // The entry is applied, or this replica would have stepped down. Its blocks can be mended
-        // from any replica, so a copy succeeds where the log cannot.
-        if let Some(index) = unreadable.filter(|&index| index <= self.log.applied.prefix()) {
+        // from any replica, so a copy succeeds where the log cannot. An incomplete replica sends no copy,
+        // and its earlier entries may be on only one other disk.
+        if let Some(index) = unreadable.filter(|&index| is_complete && index <= self.log.applied.prefix()) {
             self.checkpoint_and_release(index);
             self.replicate(links);
         }

@@ -242,6 +242,7 @@ impl Group {
         }
         // The majority that had room has failed, or it was another leader's.
         for at in 0..leader.followers.len() {
+            let Role::Leader(leader) = &self.role else { return };
             let peer = &leader.followers[at];
             if is_any_short
                 && leader.members.has_voter(peer.id)
@@ -249,9 +250,9 @@ impl Group {
                 && !leader.can_finish(self.suspect, log, links)
             {
                 let lacks_applied = peer.stored.prefix() < log.applied.prefix();
-                let may_cut = lacks_applied
-                    && self.incomplete_after.is_none()
-                    && leader.may_skip_blocks(peer, log, &self.ledger, &self.peer_copies);
+                let may_cut =
+                    lacks_applied && self.incomplete_after.is_none() && self.may_skip_blocks(leader, peer);
+                let Role::Leader(leader) = &mut self.role else { return };
                 let peer = &mut leader.followers[at];
                 // The group cannot go on without it, so there is no point in waiting to copy.
                 peer.full_timeouts = u8::MAX;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use parvol_consensus::Asked;
+use parvol_consensus::{Asked, Members, State};
 use parvol_types::limits::REPLICAS;
 use parvol_types::{EntryId, Index, Range, Term};
 
@@ -13,11 +13,22 @@ use crate::shared::Shared;
 use crate::{Promise, Sight, Violation};
 
 /// What has been decided in one group, as no replica could know it.
-#[derive(Clone, Debug, Default, Hash)]
+#[derive(Clone, Debug, Hash)]
 pub(super) struct History {
     /// The terms that have had a leader, in rising order.
     terms: Vec<Term>,
-    slots: BTreeMap<Index, Option<EntryId>>,
+    pub slots: BTreeMap<Index, Option<EntryId>>,
+    /// The latest that any replica has applied.
+    pub members: Members,
+    /// The last slot that was applied while a loss had left only one replica complete.
+    pub on_one_disk_through: Index,
+}
+
+impl History {
+    pub fn new(chunk: usize) -> Self {
+        let members = State::founding(&super::founding(chunk)).checkpoint.ledger.members;
+        Self { terms: Vec::new(), slots: BTreeMap::new(), members, on_one_disk_through: Index(0) }
+    }
 }
 
 impl World {
@@ -70,6 +81,10 @@ impl World {
                 .require(first == entry, || format!("host {at} applied {entry:?} for {first:?}"));
         }
         self.histories[chunk].slots.insert(index, entry);
+        let members = self.group(at).map(|group| &group.ledger().members);
+        if let Some(members) = members.filter(|members| members.index == index).cloned() {
+            self.histories[chunk].members = members;
+        }
         let Some(id) = entry else { return Ok(()) };
         let hosts = self.hosts.iter().filter(|host| host.chunk == chunk);
         let copies = hosts.filter(|host| host.disk.has_synced(id) || host.forgotten.contains(&id)).count();

@@ -7,7 +7,7 @@ use parvol_types::{EntryId, Epoch, Index, Term};
 use super::{A, B, C, P, Q, carries, serves};
 
 /// A leads term 1, and C has room for this many payloads.
-fn world_with_room_on_c(payloads: usize) -> Result<World, Violation> {
+pub fn world_with_room_on_c(payloads: usize) -> Result<World, Violation> {
     let settings = Settings::new(Q.end(), Ordering::Parallel);
     let capacities = [None, None, Some(payloads), None, None];
     let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
@@ -15,7 +15,7 @@ fn world_with_room_on_c(payloads: usize) -> Result<World, Violation> {
     Ok(world)
 }
 
-fn crash_b_and_pause_the_copy_to_c(world: &mut World) -> Result<(), Violation> {
+pub fn crash_b_and_pause_the_copy_to_c(world: &mut World) -> Result<(), Violation> {
     world.step(Step::Crash(B))?;
     world.step(Step::Link(A, B, Link::Down))?;
     world.step(Step::BreakCopies(A))?;

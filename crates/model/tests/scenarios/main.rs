@@ -3,6 +3,7 @@
 //! Every step is checked against the promises, so each `?` is an assertion.
 
 mod full;
+mod two_copies;
 
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};
 use parvol_model::{Envelope, Link, Packet, Setup, Sight, Step, Violation, World, sectors};
