@@ -319,7 +319,8 @@ impl Node {
 
         if is_full || self.host.space.is_contended(self.host.now) {
             let turn = &mut Turn { host: &mut self.host, net };
-            self.replicas.touch_where(Replica::can_compact, |replica| replica.make_room(turn));
+            self.replicas
+                .touch_where(|replica| replica.group().can_make_room(), |replica| replica.make_room(turn));
         } else if retained_bytes > NODE_RETAIN_BYTES.min(self.host.store.capacity_bytes() / 4) {
             let greatest = self
                 .replicas

@@ -1,9 +1,9 @@
 //! Saving state, and letting go of entries that nobody needs.
 
-use parvol_types::{Index, Range};
+use parvol_types::{Index, Range, ReplicaId};
 
 use super::{Group, Role};
-use crate::{Checkpoint, Demand, Effect, Links, State};
+use crate::{Body, Checkpoint, Demand, Effect, Links, Stage, State};
 
 impl Group {
     /// The state at the applied prefix. Blocks that are read after this call go with it.
@@ -42,9 +42,26 @@ impl Group {
         self.log.base < self.log.applied.prefix() && !self.is_incomplete()
     }
 
+    /// Whether [`make_room`](Self::make_room) could do anything.
+    pub fn can_make_room(&self) -> bool {
+        self.can_compact() || self.leader_to_ask_for_commits().is_some()
+    }
+
+    /// An idle leader tells of its last commits only after a long wait, and until then a follower keeps
+    /// both those entries and the blocks that they replace.
+    fn leader_to_ask_for_commits(&self) -> Option<ReplicaId> {
+        let Role::Follower(follower) = &self.role else { return None };
+        let could_apply =
+            follower.copy.is_none() && self.log.applied.prefix() < self.log.accepted.stored.prefix();
+        follower.leader.filter(|_| could_apply && self.stage() == Stage::Joined)
+    }
+
     /// Like [`compact`](Self::compact), for a host that is short of space. It keeps the entries that
     /// are on their way to a follower.
     pub fn make_room(&mut self, links: &impl Links) {
+        if let Some(leader) = self.leader_to_ask_for_commits() {
+            self.send(leader, Body::Poll(self.standing().0));
+        }
         let followers = if let Role::Leader(leader) = &self.role { &leader.followers[..] } else { &[] };
         let served =
             followers.iter().filter(|peer| peer.is_within_log(self.log.base, links) && !peer.copying);
