@@ -8,7 +8,7 @@ use std::mem::take;
 
 use parvol_types::meters::VolumeMeters;
 use parvol_types::request::{BorderId, Command, Decision, Op, Outcome, Refusal};
-use parvol_types::{Range, Time};
+use parvol_types::{Range, Time, TrafficClass};
 use parvol_wire::{Answer, Ask, Payload};
 use smallvec::SmallVec;
 
@@ -76,6 +76,7 @@ impl Job {
     pub fn new(
         id: RequestId,
         request: Request,
+        class: TrafficClass,
         chunk_bytes: u64,
         now: Time,
         sessions: &mut Sessions,
@@ -96,7 +97,7 @@ impl Job {
         let mut pieces = SmallVec::new();
         for (chunk, range) in layout::split(range, chunk_bytes).take(most_pieces) {
             sessions.claim(chunk, id, range, access);
-            let data = Payload::new(data.split_to(data.len().min(range.len as usize)));
+            let data = Payload::new(data.split_to(data.len().min(range.len as usize))).with_class(class);
             pieces.push(Piece { range, stage: Stage::Waiting, data });
         }
         Self {

@@ -16,6 +16,7 @@
 //!
 //! A write that a chunk keeps refusing is cancelled if nobody waits for it or a trim covers it (`cover`).
 
+mod classifier;
 mod cover;
 mod job;
 mod layout;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use parvol_io::{Conn, Net};
 use parvol_types::control::Layout;
-use parvol_types::limits::{PAGE_LANE_BYTES, SMALL_LANE_BYTES};
-use parvol_types::{ChunkId, NodeId, Time, VolumeId};
+use parvol_types::limits::PAGE_LANE_BYTES;
+use parvol_types::{ChunkId, NodeId, Time, TrafficClass, VolumeId};
 use parvol_wire::{self as wire, Ask, Caller, Frame, Hello, Payload, Request, Response};
 use tracing::{debug, warn};
 
@@ -28,21 +28,21 @@ const HANG_UP_AFTER: Duration = Duration::from_secs(2);
 const SHORTEST_REDIAL: Duration = Duration::from_millis(5);
 const LONGEST_REDIAL: Duration = Duration::from_millis(200);
 
-/// A connection to a node. Each size of transfer has its own, so that none queues behind a larger.
+/// A connection to a node. Urgent transfers have their own, and so has each size of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lane {
     /// Fences, pings and the search for leaders.
     Control,
-    /// Log appends. It has a spare connection, for when the first waits for a lost packet.
-    Small,
+    /// It has a spare connection, for when the first waits for a lost packet.
+    Urgent,
     Pages,
     Bulk,
 }
 
 impl Lane {
-    pub fn for_bytes(bytes: u64) -> Self {
-        if bytes <= SMALL_LANE_BYTES {
-            Self::Small
+    pub fn for_transfer(class: TrafficClass, bytes: u64) -> Self {
+        if class == TrafficClass::Urgent {
+            Self::Urgent
         } else if bytes <= PAGE_LANE_BYTES {
             Self::Pages
         } else {
@@ -136,6 +136,9 @@ impl Links {
         link.quiet_since.get_or_insert(now);
         let conn = *link.lanes[lane as usize].get_or_insert_with(|| {
             let conn = net.connect_node(node, link.address);
+            if lane == Lane::Urgent {
+                net.set_class(conn, TrafficClass::Urgent);
+            }
             wire::send(net, conn, &self.hello);
             self.nodes.insert(conn, node);
             conn
@@ -147,9 +150,9 @@ impl Links {
     /// Sends a node's small requests over its spare connection from now on, if they use `slow`.
     pub fn avoid(&mut self, node: NodeId, slow: Conn) {
         if let Some(link) = self.links.get_mut(&node)
-            && link.lanes[Lane::Small as usize] == Some(slow)
+            && link.lanes[Lane::Urgent as usize] == Some(slow)
         {
-            std::mem::swap(&mut link.lanes[Lane::Small as usize], &mut link.spare);
+            std::mem::swap(&mut link.lanes[Lane::Urgent as usize], &mut link.spare);
         }
     }
 

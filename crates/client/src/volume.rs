@@ -9,10 +9,11 @@ use parvol_types::control::Layout;
 use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES, MAX_REQUEST_BYTES};
 use parvol_types::meters::VolumeMeters;
 use parvol_types::request::Refusal;
-use parvol_types::{Epoch, Time};
+use parvol_types::{Epoch, Time, TrafficClass};
 use parvol_wire::{Answer, Ask};
 use tracing::debug;
 
+use crate::classifier::Classifier;
 use crate::cover::Covers;
 use crate::job::Job;
 use crate::router::{Answered, CallId, Router};
@@ -73,6 +74,7 @@ pub struct Volume {
     sessions: Sessions,
     jobs: BTreeMap<RequestId, Job>,
     covers: Covers,
+    classifier: Classifier,
     next_id: RequestId,
     /// Jobs age in order, so each of these is a cursor: no earlier job needs the treatment.
     next_to_detach: RequestId,
@@ -104,6 +106,7 @@ impl Volume {
             sessions,
             jobs: BTreeMap::new(),
             covers: Covers::default(),
+            classifier: Classifier::new(),
             next_id: RequestId(0),
             next_to_detach: RequestId(0),
             next_to_time_out: RequestId(0),
@@ -193,7 +196,13 @@ impl Volume {
         self.check(&request)?;
         let id = self.next_id;
         self.next_id.0 += 1;
-        let job = Job::new(id, request, self.layout.chunk_bytes, now, &mut self.sessions);
+        let class = match &request {
+            Request::Write { .. } => self
+                .classifier
+                .classify(now, id, request.range(), |earlier| !self.jobs.contains_key(&earlier)),
+            _ => TrafficClass::Urgent,
+        };
+        let job = Job::new(id, request, class, self.layout.chunk_bytes, now, &mut self.sessions);
         self.awaited.add(&job);
         self.jobs.insert(id, job);
         Ok(id)

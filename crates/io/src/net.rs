@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use bytes::{Bytes, BytesMut};
-use parvol_types::NodeId;
 use parvol_types::access::Standing;
+use parvol_types::{NodeId, TrafficClass};
 
 /// One connection. Never used twice; calls that name a closed one do nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,6 +63,10 @@ pub trait Net {
     /// Answers a [`Standing::Stranger`] that has asked in the clear for TLS. What is queued still
     /// leaves in the clear, and what is in the inbox is taken for the start of the handshake.
     fn start_tls(&mut self, _conn: Conn) {}
+
+    /// Says what a connection carries from now on. An urgent one is served first, in both directions.
+    /// Otherwise only its short transfers are.
+    fn set_class(&mut self, _conn: Conn, _class: TrafficClass) {}
 
     /// Queues a copy of a few bytes. What is queued leaves together, on `flush`.
     fn send_copy(&mut self, conn: Conn, bytes: &[u8]);

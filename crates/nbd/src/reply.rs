@@ -4,7 +4,7 @@ use bytes::{BufMut, Bytes};
 use parvol_client::{Failure, Reply};
 use parvol_io::{Conn, Net};
 use parvol_types::Range;
-use parvol_types::limits::{MIB, SMALL_LANE_BYTES};
+use parvol_types::limits::{MIB, SMALL_WRITE_BYTES};
 
 use crate::handshake::ALLOCATION_ID;
 use crate::parse::{Command, Verb};
@@ -115,7 +115,7 @@ fn chunk(net: &mut impl Net, conn: Conn, command: &Command, kind: u16, body: &[u
 /// So it is copied if it is small, or if the client is slow to take it.
 fn send_data(net: &mut impl Net, conn: Conn, data: Bytes) {
     let len = data.len() as u64;
-    if len <= SMALL_LANE_BYTES || (len < MIB && net.unsent_bytes(conn) as u64 > MIB) {
+    if len <= SMALL_WRITE_BYTES || (len < MIB && net.unsent_bytes(conn) as u64 > MIB) {
         net.send_copy(conn, &data);
     } else {
         net.send(conn, data);

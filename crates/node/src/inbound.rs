@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use parvol_io::Conn;
 use parvol_types::limits::{
-    CLIENT_UNSENT_BYTES, DISK_BACKLOG_BYTES, NODE_CONNECTIONS, REPAIR_BACKLOG_BYTES, SMALL_LANE_BYTES,
+    CLIENT_UNSENT_BYTES, DISK_BACKLOG_BYTES, NODE_CONNECTIONS, REPAIR_BACKLOG_BYTES, SMALL_WRITE_BYTES,
     STRANGERS,
 };
 use parvol_types::request::Refusal;
-use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Time, TrustId, VolumeId};
+use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Time, TrafficClass, TrustId, VolumeId};
 use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Payload, Request};
 
 use crate::access::{self, Quotas};
@@ -201,7 +201,14 @@ fn next_frame<H: serde::de::DeserializeOwned>(
     conn: Conn,
     held: &mut Option<Box<Frame<H>>>,
 ) -> Result<Option<Frame<H>>, FrameError> {
-    held.take().map_or_else(|| parvol_wire::receive(turn.net, conn), |frame| Ok(Some(*frame)))
+    if let Some(frame) = held.take() {
+        return Ok(Some(*frame));
+    }
+    let frame = parvol_wire::receive(turn.net, conn)?;
+    if let Some(Frame { payload, .. }) = frame.as_ref().filter(|frame| !frame.payload.is_empty()) {
+        turn.net.set_class(conn, payload.class());
+    }
+    Ok(frame)
 }
 
 /// False while the disk is behind, or is growing to make room. A full one is no reason to wait here:
@@ -211,7 +218,7 @@ fn disk_can_take(turn: &Turn, payload: &Payload, is_repair: bool) -> bool {
     let backlog_limit = match bytes {
         0 => return true,
         _ if is_repair => REPAIR_BACKLOG_BYTES,
-        _ if bytes <= SMALL_LANE_BYTES => 2 * DISK_BACKLOG_BYTES,
+        _ if payload.class() == TrafficClass::Urgent => 2 * DISK_BACKLOG_BYTES,
         _ => DISK_BACKLOG_BYTES,
     };
     store.backlog_bytes() < backlog_limit && (store.has_room(bytes) || store.room_bytes() < bytes)
@@ -227,7 +234,7 @@ fn from_peer(
     let recognition = turn.host.copy_guard.recognise(node, disk, trust);
     let is_old_copy = recognition == Recognition::Superseded;
     match frame.header {
-        PeerMessage::Ping(_) if turn.net.unsent_bytes(conn) as u64 > SMALL_LANE_BYTES => {
+        PeerMessage::Ping(_) if turn.net.unsent_bytes(conn) as u64 > SMALL_WRITE_BYTES => {
             return Err(Offence::Deaf);
         }
         PeerMessage::Ping(claim) => {

@@ -12,8 +12,8 @@ use std::time::Duration;
 use parvol_consensus::{Body, Message};
 use parvol_io::{Conn, Net};
 use parvol_types::control::NodeAddress;
-use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_LANE_BYTES, SPARE_BACKLOG_BYTES};
-use parvol_types::{NodeId, Time};
+use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_WRITE_BYTES, SPARE_BACKLOG_BYTES};
+use parvol_types::{NodeId, Time, TrafficClass};
 use parvol_wire::{Hello, Payload};
 
 use crate::credit::Credit;
@@ -39,23 +39,33 @@ const GRACE: Duration = Duration::from_millis(100);
 pub(crate) enum Lane {
     /// Everything without a payload. The receiver never pushes back on it.
     Control,
-    Small,
+    Urgent,
     Page,
     Large,
     Repair,
     /// Where acks go during a [`Detour`].
     SpareAcks,
-    /// The same for small entries.
-    SpareSmall,
+    /// The same for urgent entries.
+    SpareUrgent,
 }
 
-const LANES: usize = Lane::SpareSmall as usize + 1;
+const LANES: usize = Lane::SpareUrgent as usize + 1;
 
 impl Lane {
-    pub fn for_payload(bytes: u64) -> Self {
+    pub fn for_payload(payload: &Payload) -> Self {
+        match (Self::by_size(payload.len() as u64), payload.class()) {
+            (Self::Control, _) => Self::Control,
+            (_, TrafficClass::Urgent) => Self::Urgent,
+            (Self::Urgent, TrafficClass::Bulk) => Self::Page,
+            (lane, TrafficClass::Bulk) => lane,
+        }
+    }
+
+    /// The lane on which room is reserved for an entry. A group does not know its entries' classes.
+    fn by_size(bytes: u64) -> Self {
         match bytes {
             0 => Self::Control,
-            _ if bytes <= SMALL_LANE_BYTES => Self::Small,
+            _ if bytes <= SMALL_WRITE_BYTES => Self::Urgent,
             _ if bytes <= PAGE_LANE_BYTES => Self::Page,
             _ => Self::Large,
         }
@@ -194,7 +204,7 @@ impl Peers {
     /// Takes room for one entry in a peer's backlog, if there is any.
     pub fn reserve(&mut self, net: &dyn Net, node: NodeId, payload_bytes: u64) -> bool {
         let Some(peer) = self.peers.get_mut(&node) else { return false };
-        let lane = Lane::for_payload(payload_bytes) as usize;
+        let lane = Lane::by_size(payload_bytes) as usize;
         let unsent = peer.lanes[lane].map_or(0, |conn| net.unsent_bytes(conn));
         let fits = unsent as u64 + peer.reserved[lane] < PEER_BACKLOG_BYTES;
         if fits {
@@ -227,7 +237,15 @@ impl Peers {
         }
     }
 
-    /// A small entry may be waiting for a lost packet. Those that follow take the other connection.
+    /// The lane for an entry that has room reserved: that of its class, unless that one is backed up.
+    pub fn lane_for_entry(&self, net: &dyn Net, to: NodeId, payload: &Payload) -> Lane {
+        let lane = Lane::for_payload(payload);
+        let conn = self.peers.get(&to).and_then(|peer| peer.lanes[lane as usize]);
+        let is_backed_up = conn.is_some_and(|conn| net.unsent_bytes(conn) as u64 >= PEER_BACKLOG_BYTES);
+        if is_backed_up { Lane::by_size(payload.len() as u64) } else { lane }
+    }
+
+    /// An urgent entry may be waiting for a lost packet. Those that follow take the other connection.
     pub fn divert_entries(&mut self, node: NodeId, now: Time) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.small.switch(now);
@@ -244,7 +262,7 @@ impl Peers {
     /// An entry for which room was [reserved](Self::reserve) is queued, or never will be.
     pub fn unreserve(&mut self, node: NodeId, payload_bytes: u64) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            let reserved = &mut peer.reserved[Lane::for_payload(payload_bytes) as usize];
+            let reserved = &mut peer.reserved[Lane::by_size(payload_bytes) as usize];
             *reserved = reserved.saturating_sub(payload_bytes);
         }
     }
@@ -343,6 +361,9 @@ impl Peers {
         let (peer, hello) = (self.peers.get_mut(&node)?, self.hello.as_ref()?);
         Some(*peer.lanes[lane as usize].get_or_insert_with(|| {
             let conn = net.connect_node(node, peer.address);
+            if matches!(lane, Lane::Urgent | Lane::SpareUrgent) {
+                net.set_class(conn, TrafficClass::Urgent);
+            }
             parvol_wire::send(net, conn, hello);
             self.dialled.insert(conn, node);
             conn
@@ -395,7 +416,7 @@ impl Peer {
     fn spare_for(&self, net: &dyn Net, now: Time, lane: Lane, message: &PeerMessage) -> Option<Lane> {
         let spare = match lane {
             Lane::Control if self.acks.is_taken(now) && message.is_ack() => Lane::SpareAcks,
-            Lane::Small if self.small.is_taken(now) => Lane::SpareSmall,
+            Lane::Urgent if self.small.is_taken(now) => Lane::SpareUrgent,
             _ => return None,
         };
         let unsent = self.lanes[spare as usize].map_or(0, |conn| net.unsent_bytes(conn));

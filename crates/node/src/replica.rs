@@ -134,10 +134,16 @@ impl Replica {
             Effect::Send { to, message } => self.send_message(turn, to, message),
             Effect::Append(entry) => {
                 assert_eq!(entry.payload_bytes(), payload.len() as u64);
-                if Lane::for_payload(entry.payload_bytes()) == Lane::Small {
+                if Lane::for_payload(payload) == Lane::Urgent {
                     turn.host.last_awaited = turn.host.now;
                 }
-                store.append(chunk, entry.id, saved::encode(&entry), payload.bytes().clone());
+                store.append_as(
+                    payload.class(),
+                    chunk,
+                    entry.id,
+                    saved::encode(&entry),
+                    payload.bytes().clone(),
+                );
             }
             Effect::Store { entry, range, stamp } => {
                 store.apply(chunk, entry, range.offset, stamp);
@@ -191,7 +197,8 @@ impl Replica {
         };
         if let Ok(at) = self.fresh.binary_search_by_key(&id, |(id, _)| *id) {
             turn.host.peers.unreserve(to.node, bytes);
-            self.send(turn, to, Lane::for_payload(bytes), Talk::Consensus(message), &self.fresh[at].1);
+            let lane = turn.host.peers.lane_for_entry(turn.net, to.node, &self.fresh[at].1);
+            self.send(turn, to, lane, Talk::Consensus(message), &self.fresh[at].1);
         } else {
             let read =
                 turn.host.store.read_entry(self.chunk, id).expect("a group sends only entries that it holds");
@@ -253,7 +260,7 @@ impl Replica {
                 return;
             }
             host.pace.note_foreground(host.now);
-            if Lane::for_payload(bytes) == Lane::Small && self.group.has_stored(entry.id) {
+            if Lane::for_payload(payload) == Lane::Urgent && self.group.has_stored(entry.id) {
                 host.peers.divert_acks(from.node, host.now);
             }
         }
@@ -291,13 +298,8 @@ impl Replica {
             (Purpose::Client, bytes) => self.requests.on_read(turn, id, bytes),
             (Purpose::Entry { to, message }, Some(bytes)) => {
                 turn.host.counters.entries_resent += 1;
-                self.send(
-                    turn,
-                    to,
-                    Lane::for_payload(bytes.len() as u64),
-                    Talk::Consensus(message),
-                    &Payload::new(bytes),
-                );
+                let payload = Payload::new(bytes);
+                self.send(turn, to, Lane::for_payload(&payload), Talk::Consensus(message), &payload);
             }
             (Purpose::Piece { copy, piece }, bytes) => self.on_piece_read(turn, copy, piece, bytes),
             (Purpose::Probe { copy, piece }, bytes) => self.on_probe_read(turn, copy, piece, bytes),

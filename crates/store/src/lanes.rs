@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parvol_io::{Disk, DiskOp};
 use parvol_types::limits::{BATCHES_IN_FLIGHT, KIB, SECTOR_BYTES};
-use parvol_types::{ChunkId, EntryId, Histogram, Time};
+use parvol_types::{ChunkId, EntryId, Histogram, Time, TrafficClass};
 
 use crate::batch::{self, Header};
 use crate::device::{Device, Purpose, joined};
@@ -18,16 +18,15 @@ use crate::layout::{BLOCK_BYTES, PIECE_BLOCKS, Piece, Pieces, Run, SEGMENT_BLOCK
 use crate::record::{Entry, Position, encode};
 use crate::space::{Intake, Pool, Space, WriteSize};
 
-const SMALL_BYTES: u64 = 8 * KIB;
 /// The most payload in a batch. A longer one takes so long that the journal's extra round is cheap.
 const BATCH_BYTES: u64 = 256 * KIB;
 
 /// A batch that is more scattered than this shares one sync, at the price of a second round.
 const MOST_SYNCED_WRITES: usize = 2;
 
-/// Payloads up to `SMALL_BYTES`, in batches with headers.
+/// Urgent payloads up to `BATCH_BYTES`, in batches with headers.
 const SMALL: usize = 0;
-/// Payloads up to `BATCH_BYTES`, in batches with headers.
+/// Other payloads up to `BATCH_BYTES`, in batches with headers.
 const PAGES: usize = 1;
 /// Appends that only the journal describes.
 const LARGE: usize = 2;
@@ -146,6 +145,7 @@ impl Lanes {
     /// Places the payload and fills in the entry's pieces, unless no batch can describe it.
     pub fn add_to_batch(
         &mut self,
+        class: TrafficClass,
         position: Position,
         entry: &mut Entry,
         payload: &Bytes,
@@ -155,7 +155,7 @@ impl Lanes {
         if payload_bytes > BATCH_BYTES {
             return false;
         }
-        let lane = if payload_bytes <= SMALL_BYTES { SMALL } else { PAGES };
+        let lane = if class == TrafficClass::Urgent { SMALL } else { PAGES };
         let blocks = blocks_for(payload_bytes);
         let joins = self.lanes[lane].queue.back().is_some_and(|batch| {
             batch.body.len() + batch::most_bytes(entry, blocks) <= batch::BODY_BYTES

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parvol_io::{Disk, Witness};
 use parvol_types::limits::{MAX_ENTRY_HEADER_BYTES, MAX_REQUEST_BYTES, MAX_STATE_BYTES, SECTOR_BYTES};
 use parvol_types::meters::StoreMeters;
-use parvol_types::{ChunkId, EntryId, Index, Range, Time};
+use parvol_types::{ChunkId, EntryId, Index, Range, Time, TrafficClass};
 
 use crate::appends::Appends;
 use crate::checkpoint::Checkpoints;
@@ -60,6 +60,18 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// Holds an entry, replacing any of that id, and reports [`Event::Appended`]. For a payload that
     /// is not empty, [`Store::has_room`] must just have said yes.
     pub fn append(&mut self, chunk: ChunkId, id: EntryId, header: Bytes, payload: Bytes) {
+        self.append_as(TrafficClass::by_size(payload.len() as u64), chunk, id, header, payload);
+    }
+
+    /// Like [`Store::append`], for a caller that knows better than the payload's size whether it is urgent.
+    pub fn append_as(
+        &mut self,
+        class: TrafficClass,
+        chunk: ChunkId,
+        id: EntryId,
+        header: Bytes,
+        payload: Bytes,
+    ) {
         assert!(header.len() <= MAX_ENTRY_HEADER_BYTES, "an entry's header is too long");
         self.make_room(payload.len() as u64);
         self.appends.started(chunk, id);
@@ -69,7 +81,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         let known =
             self.state.existing(chunk).born <= self.journal.durable() || planted!(BatchForUnknownChunk);
         let mut entry = Entry { chunk, id, header, pieces: Default::default() };
-        if known && self.lanes.add_to_batch(position, &mut entry, &payload, &mut self.space) {
+        if known && self.lanes.add_to_batch(class, position, &mut entry, &payload, &mut self.space) {
             self.issue(Record::Hold(entry));
         } else {
             entry.pieces = self.lanes.add_large(position, &payload, &mut self.space);

@@ -15,7 +15,7 @@ use bytes::{Bytes, BytesMut};
 use parvol_io::{Conn, Net, NetEvent, Reactor, Remote};
 use parvol_types::access::Standing;
 use parvol_types::limits::{HANDSHAKES_PER_TURN, SEAL_BYTES, SOCKET_TURN_BYTES};
-use parvol_types::{NodeId, Time};
+use parvol_types::{NodeId, Time, TrafficClass};
 
 pub use self::admission::Callers;
 use self::admission::Refused;
@@ -207,6 +207,10 @@ impl<N: Net> Net for Shielded<'_, N> {
         if self.net.inbox(conn).is_some_and(|early| !early.is_empty()) {
             self.translate(NetEvent::Received(conn));
         }
+    }
+
+    fn set_class(&mut self, conn: Conn, class: TrafficClass) {
+        self.net.set_class(conn, class);
     }
 
     fn send_copy(&mut self, conn: Conn, bytes: &[u8]) {

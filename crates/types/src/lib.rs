@@ -10,8 +10,10 @@ mod range;
 pub mod request;
 pub mod text;
 mod time;
+mod traffic;
 
 pub use histogram::Histogram;
 pub use ids::*;
 pub use range::Range;
 pub use time::Time;
+pub use traffic::TrafficClass;

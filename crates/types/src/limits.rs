@@ -168,9 +168,11 @@ pub const GATEWAY_REQUESTS: usize = 4096;
 pub const GATEWAY_WRITES: usize = 3072;
 /// The most data that those writes hold, but for the last one.
 pub const GATEWAY_DATA_BYTES: u64 = 256 * MIB;
-/// The longest transfer on a gateway's connection for log appends.
-pub const SMALL_LANE_BYTES: u64 = 8 * KIB;
-/// The longest transfer on its connection for pages.
+/// The longest transfer that is urgent unless something else is known about it.
+pub const SMALL_WRITE_BYTES: u64 = 8 * KIB;
+/// The longest write that can be urgent.
+pub const URGENT_WRITE_BYTES: u64 = 256 * KIB;
+/// The longest transfer on a gateway's connection for pages.
 pub const PAGE_LANE_BYTES: u64 = 128 * KIB;
 /// The most NBD connections to one attachment.
 pub const NBD_CONNECTIONS: usize = 64;

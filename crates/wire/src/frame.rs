@@ -8,11 +8,13 @@
 //! | 8 | 4 | the payload's length |
 //! | 12 | 4 | the header's CRC32C |
 //! | 16 | 4 | the payload's CRC32C |
-//! | 20 | 4 | the CRC32C of the 20 bytes above, which binds the payload to its header |
+//! | 20 | 4 | flags: bit 0 says that the payload is urgent, and the others are ignored |
+//! | 24 | 4 | the CRC32C of the 24 bytes above, which binds the payload to its header |
 
 use std::ops::Deref;
 
 use bytes::{Buf, BytesMut};
+use parvol_types::TrafficClass;
 use parvol_types::limits::{MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,11 +25,12 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 use crate::payload::{Payload, crc32c};
 
 /// The version of the frames and of every message in them.
-pub const VERSION: u16 = 1;
+pub const VERSION: u16 = 2;
 /// The length of the part that every frame begins with.
 pub const PREFIX_BYTES: usize = size_of::<Prefix>();
 
 const MAGIC: [u8; 2] = *b"pv";
+const URGENT: u32 = 1;
 
 /// One message.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,6 +86,7 @@ struct Fields {
     payload_bytes: U32,
     header_checksum: U32,
     payload_checksum: U32,
+    flags: U32,
 }
 
 /// The bytes that go before `payload` to make a frame. A small header allocates nothing.
@@ -102,6 +106,7 @@ pub fn encode_head<H: Serialize>(header: &H, payload: &Payload) -> impl Deref<Ta
         payload_bytes: (payload.len() as u32).into(),
         header_checksum: crc32c(header).into(),
         payload_checksum: payload.checksum().into(),
+        flags: if payload.class() == TrafficClass::Urgent { URGENT } else { 0 }.into(),
     };
     prefix.copy_from_slice(Prefix { checksum: crc32c(fields.as_bytes()).into(), fields }.as_bytes());
     head
@@ -128,12 +133,13 @@ pub fn decode<H: DeserializeOwned>(stream: &mut BytesMut) -> Result<Decoded<H>, 
     };
 
     let payload_checksum = fields.payload_checksum.get();
+    let class = if fields.flags.get() & URGENT == 0 { TrafficClass::Bulk } else { TrafficClass::Urgent };
     stream.advance(PREFIX_BYTES + header_bytes);
     // An empty slice of the stream would keep all of its memory alive.
     let payload = if payload_bytes == 0 {
         Payload::EMPTY
     } else {
-        Payload::new(stream.split_to(payload_bytes).freeze())
+        Payload::new(stream.split_to(payload_bytes).freeze()).with_class(class)
     };
     if payload.checksum() != payload_checksum {
         return Err(FrameError::Damaged);

@@ -1,22 +1,35 @@
 //! Bytes that carry their checksum with them.
 
 use bytes::Bytes;
-use parvol_types::limits::MIB;
+use parvol_types::TrafficClass;
+use parvol_types::limits::{MIB, URGENT_WRITE_BYTES};
 
 /// A frame's payload and its CRC32C, so that sending it again, or to a second peer, costs nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Payload {
     bytes: Bytes,
     checksum: u32,
+    class: TrafficClass,
 }
 
 impl Payload {
     /// No bytes.
-    pub const EMPTY: Self = Self { bytes: Bytes::new(), checksum: 0 };
+    pub const EMPTY: Self = Self { bytes: Bytes::new(), checksum: 0, class: TrafficClass::Urgent };
 
-    /// Checksums `bytes`.
+    /// Checksums `bytes`. Their size decides their class.
     pub fn new(bytes: Bytes) -> Self {
-        Self { checksum: crc32c(&bytes), bytes }
+        Self { checksum: crc32c(&bytes), class: TrafficClass::by_size(bytes.len() as u64), bytes }
+    }
+
+    /// The same bytes in another class. No bytes are always urgent, and very many never.
+    pub fn with_class(self, class: TrafficClass) -> Self {
+        let is_free = (1..=URGENT_WRITE_BYTES).contains(&(self.len() as u64));
+        Self { class: if is_free { class } else { self.class }, ..self }
+    }
+
+    /// The class, which travels with the bytes to every replica.
+    pub fn class(&self) -> TrafficClass {
+        self.class
     }
 
     /// The bytes.

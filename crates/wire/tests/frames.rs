@@ -3,7 +3,7 @@
 use bytes::{Bytes, BytesMut};
 use parvol_types::limits::{MAX_EXTENTS, MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES};
 use parvol_types::request::{Command, Op};
-use parvol_types::{ChunkId, Epoch, Range, Seq};
+use parvol_types::{ChunkId, Epoch, Range, Seq, TrafficClass};
 use parvol_wire::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -29,8 +29,8 @@ fn frames() -> impl Strategy<Value = Frame<Request>> {
 /// A prefix with a right checksum, as an attacker would make it.
 fn forged_prefix(header_bytes: u64, payload_bytes: u64, header: &[u8]) -> BytesMut {
     let checksum = |bytes: &[u8]| Payload::new(Bytes::copy_from_slice(bytes)).checksum();
-    let mut prefix = BytesMut::from(&b"pv\x01\x00"[..]);
-    for word in [header_bytes as u32, payload_bytes as u32, checksum(header), 0] {
+    let mut prefix = BytesMut::from(&b"pv\x02\x00"[..]);
+    for word in [header_bytes as u32, payload_bytes as u32, checksum(header), 0, 0] {
         prefix.extend(word.to_le_bytes());
     }
     prefix.extend(checksum(&prefix).to_le_bytes());
@@ -92,6 +92,18 @@ fn strangers_and_other_versions_are_told_apart() {
     let mut newer = forged_prefix(0, 0, &[]);
     newer[2] = 9;
     assert_eq!(decode::<Hello>(&mut newer), Err(FrameError::Version(9)));
+}
+
+#[test]
+fn a_payload_keeps_its_class_unless_it_is_too_long_to_be_urgent() {
+    let (urgent, bulk) = (TrafficClass::Urgent, TrafficClass::Bulk);
+    for (bytes, sent, received) in [(512, bulk, bulk), (64 << 10, urgent, urgent), (1 << 20, urgent, bulk)] {
+        let payload = Payload::new(vec![1; bytes].into()).with_class(sent);
+        let mut stream = BytesMut::from(&encode_head(&(), &payload)[..]);
+        stream.extend_from_slice(payload.bytes());
+        let Ok(Decoded::Frame(frame)) = decode::<()>(&mut stream) else { panic!("it is a whole frame") };
+        assert_eq!(frame.payload.class(), received);
+    }
 }
 
 #[test]

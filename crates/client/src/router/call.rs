@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use parvol_io::{Conn, Net};
-use parvol_types::limits::{MAX_EXTENTS, SECTOR_BYTES};
+use parvol_types::limits::{KIB, MAX_EXTENTS, SECTOR_BYTES};
 use parvol_types::request::{Op, Outcome};
-use parvol_types::{NodeId, Range, Time};
+use parvol_types::{NodeId, Range, Time, TrafficClass};
 use parvol_wire::{Answer, Ask, Payload, Request};
 
 use super::route::Route;
@@ -15,6 +15,8 @@ use crate::links::{Lane, Links};
 /// How often a small call is soon repeated, on alternate connections. A lost packet would otherwise
 /// cost it a timeout of TCP's.
 const QUICK_COPIES: u32 = 3;
+/// An urgent call counts as small up to this length. A longer one may be late just because it is long.
+const SMALL_CALL_BYTES: u64 = 32 * KIB;
 
 /// A node that is alive and keeps its connection owes an answer, however slow it is. But it answers
 /// only the last copy to arrive, and that can be an old one from a connection that we have closed.
@@ -57,8 +59,8 @@ pub(super) struct Call {
 impl Call {
     pub fn new(request: Option<RequestId>, message: Request, payload: Payload) -> Self {
         let lane = match message.ask {
-            Ask::Command(_) => Lane::for_bytes(payload.len() as u64),
-            Ask::Read { range, .. } => Lane::for_bytes(range.len),
+            Ask::Command(_) => Lane::for_transfer(payload.class(), payload.len() as u64),
+            Ask::Read { range, .. } => Lane::for_transfer(TrafficClass::by_size(range.len), range.len),
             Ask::Extents { .. } => Lane::Pages,
             _ => Lane::Control,
         };
@@ -90,12 +92,16 @@ impl Call {
     pub fn cancel_write(&mut self) {
         let Ask::Command(command) = &mut self.message.ask else { unreachable!("a write is a command") };
         command.op = command.op.cancelled().expect("a write is cancelled once");
-        (self.payload, self.lane) = (Payload::EMPTY, Lane::Small);
+        (self.payload, self.lane) = (Payload::EMPTY, Lane::Urgent);
+    }
+
+    fn is_small(&self) -> bool {
+        self.lane == Lane::Urgent && self.payload.len() as u64 <= SMALL_CALL_BYTES
     }
 
     /// How long a small call has been with its node.
     pub fn small_latency(&self, now: Time) -> Option<Duration> {
-        self.sent.filter(|_| self.lane == Lane::Small).map(|sent| now - sent.first)
+        self.sent.filter(|_| self.is_small()).map(|sent| now - sent.first)
     }
 
     /// Sends a copy, and says when to think about another.
@@ -109,7 +115,7 @@ impl Call {
     ) -> Time {
         let conn = links.send(now, net, (node, self.lane), &self.message, &self.payload);
         let (first, earlier) = self.sent.map_or((now, 0), |sent| (sent.first, sent.copies));
-        let wait = if self.lane == Lane::Small && self.copies < QUICK_COPIES {
+        let wait = if self.is_small() && self.copies < QUICK_COPIES {
             route.small_patience() * self.copies.max(1)
         } else {
             (if self.lane == Lane::Bulk { BULK_PATIENCE } else { PATIENCE })

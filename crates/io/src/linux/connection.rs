@@ -42,6 +42,8 @@ pub struct Connection {
     pub behind: bool,
     /// What it received last was bulk, as the next is likely to be.
     pub brings_bulk: bool,
+    /// None of its transfers count as bulk.
+    pub is_urgent: bool,
     /// We made it, so its owner can make another.
     pub dialled: bool,
     /// It is in `Sockets::watched`.
@@ -75,6 +77,11 @@ impl Connection {
         }
     }
 
+    /// Whether a transfer of this length waits for its share of a turn.
+    pub fn is_bulk(&self, bytes: usize) -> bool {
+        !self.is_urgent && ration::is_bulk(bytes)
+    }
+
     pub fn can_receive(&self) -> bool {
         self.readable && self.room() > 0
     }
@@ -93,7 +100,7 @@ impl Connection {
         match blocks.receive(socket, &mut self.inbox, room) {
             Ok(Received { bytes: bytes @ 1.., more }) => {
                 ration.note(bytes, self.brings_bulk);
-                self.brings_bulk = ration::is_bulk(bytes) || self.brings_bulk && more;
+                self.brings_bulk = self.is_bulk(bytes) || self.brings_bulk && more;
                 self.readable = more || self.hung_up;
                 Some(NetEvent::Received(Conn(self.id)))
             }

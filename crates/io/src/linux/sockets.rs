@@ -8,8 +8,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use parvol_types::Time;
 use parvol_types::limits::ACCEPTS_PER_TURN;
+use parvol_types::{Time, TrafficClass};
 use rustix::event::epoll::{self, Event, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::net::Shutdown;
@@ -19,7 +19,7 @@ use super::connection::{Connection, READABLE};
 use super::inbox::Blocks;
 use super::listener::Listener;
 use super::outbox::Outbox;
-use super::ration::{self, Ration};
+use super::ration::Ration;
 use super::tcp::{self, Delivery};
 use crate::{Conn, Net, NetEvent, Remote};
 
@@ -238,7 +238,7 @@ impl Sockets {
             it.mark_readable(&mut self.active);
         }
         let left = it.outbox.len();
-        self.ration.note(queued - left, ration::is_bulk(queued));
+        self.ration.note(queued - left, it.is_bulk(queued));
         if std::mem::replace(&mut it.behind, left > 0) && left == 0 {
             self.events.push_back(NetEvent::Drained(conn));
         }
@@ -260,6 +260,13 @@ impl Net for Sockets {
         conn
     }
 
+    fn set_class(&mut self, conn: Conn, class: TrafficClass) {
+        if let Some(it) = self.table.get_mut(conn) {
+            it.is_urgent = class == TrafficClass::Urgent;
+            it.brings_bulk &= !it.is_urgent;
+        }
+    }
+
     fn send_copy(&mut self, conn: Conn, bytes: &[u8]) {
         if let Some(outbox) = self.outbox(conn, bytes.len()) {
             outbox.push_copy(bytes);
@@ -273,7 +280,7 @@ impl Net for Sockets {
     }
 
     fn flush(&mut self) {
-        let is_short = |it: &Connection| !ration::is_bulk(it.outbox.len());
+        let is_short = |it: &Connection| !it.is_bulk(it.outbox.len());
         let table = &self.table;
         self.unflushed.make_contiguous().sort_by_key(|&conn| !table.get(conn).is_none_or(is_short));
         while let Some(&conn) = self.unflushed.front()

@@ -136,7 +136,7 @@ impl Replica {
         }
         let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
         self.note_standby_bytes(turn.host);
-        if admission == Admission::Pending && Lane::for_payload(bytes) == Lane::Small {
+        if admission == Admission::Pending && Lane::for_payload(payload) == Lane::Urgent {
             self.repeat(turn, command);
         }
         self.admit(turn, client, Asked::Command(command.epoch, command.seq), admission, payload);
