@@ -76,6 +76,7 @@ The model test now also damages both copies of pages under a running store, or m
 | One unreadable leaf slowed all writes, for up to ten minutes. | Each retry paused all background work for 200 ms, and the leaf's changes counted towards the budget that slows writes. | Each leaf has its own retry timer, and its changes do not count. It is given up early at 16,384 changes, which bounds the memory and space that they hold. |
 | The store read a lost page for ever. | The same pause followed the read that gave the page up. The cache keeps a leaf for 20 ms, so the leaf was evicted before it could be written, and had to be read again. | A page that is given up causes no pause, and is replaced at once. |
 | A full store tried to replace a lost page for ever. | The leaf's changes had enlarged the journal's reserve, so no page was allowed any room. Only the new page would have removed those changes and freed the lost page's blocks. | A page that frees more than it takes may use nearly all of the reserve. |
+| With those repaired, compaction never ended in one seed of 1,007. | Each retry left an entry in the cache's queue. Those entries then evicted the leaf as soon as it was read again, and compaction drops a patch whose leaf has gone. | An entry counts only for the load that made it, and a leaf stays cached while a patch of it is read. |
 
 Each has a named test in `tests/store/paging.rs`.
 

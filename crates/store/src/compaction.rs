@@ -88,6 +88,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
     }
 
     pub(crate) fn compact(&mut self) {
+        // A patch whose leaf has been evicted is dropped, and the next sweep would only read it again.
+        self.compaction.reading.values().for_each(|patch| self.state.index.keep_cached(patch.leaf));
         if self.compaction.cursor.is_none() && self.compaction.reading.is_empty() {
             let waste_sectors = self.state.index.totals().waste_sectors;
             self.compaction.stubborn = self.compaction.stubborn.min(waste_sectors);

@@ -49,31 +49,41 @@ impl BlockIndex {
         leaf.current()
     }
 
+    fn enqueue(&mut self, key: LeafKey, stays_until: Time) {
+        let Some(cached) = self.cached_mut(key) else { return };
+        cached.stays_until = Some(stays_until);
+        self.cache.queue.push_back((key, stays_until));
+    }
+
     fn cached_mut(&mut self, key: LeafKey) -> Option<&mut Cached> {
         self.layers.get_mut(&key.layer)?.leaves.get_mut(&key.first)?.cached.as_deref_mut()
     }
 
     /// Drops some extents from memory if they take more than `most_bytes`.
     pub fn evict(&mut self, most_bytes: u64, now: Time) {
-        let Cache { queue, arrived, .. } = &mut self.cache;
-        let visits = VISITS_PER_TURN + VISITS_PER_ARRIVAL * arrived.len();
-        queue.extend(arrived.drain(..).map(|key| (key, now + LEAST_STAY)));
+        let visits = VISITS_PER_TURN + VISITS_PER_ARRIVAL * self.cache.arrived.len();
+        for key in std::mem::take(&mut self.cache.arrived) {
+            self.enqueue(key, now + LEAST_STAY);
+        }
         self.cache.most_bytes = most_bytes;
         for _ in 0..visits {
             let is_too_large =
                 self.totals.cached_bytes > most_bytes || self.is_mostly_stale(self.cache.queue.len());
-            let Some(&(key, _)) = self.cache.queue.front().filter(|(_, stays)| is_too_large && *stays <= now)
+            let Some(&(key, stays)) =
+                self.cache.queue.front().filter(|(_, stays)| is_too_large && *stays <= now)
             else {
                 return;
             };
             self.cache.queue.pop_front();
             // If all have been used, the cache must not go on growing for a whole round of the clock.
             let may_spare = self.totals.cached_bytes <= most_bytes + most_bytes / 64;
-            let Some(cached) = self.cached_mut(key) else { continue };
+            let Some(cached) = self.cached_mut(key).filter(|it| it.stays_until == Some(stays)) else {
+                continue;
+            };
             if std::mem::take(&mut cached.is_awaited) {
-                self.cache.queue.push_back((key, now + LEAST_STAY));
+                self.enqueue(key, now + LEAST_STAY);
             } else if may_spare && std::mem::take(&mut cached.was_used) {
-                self.cache.queue.push_back((key, now));
+                self.enqueue(key, now);
             } else {
                 self.edit(key, Leaf::evict);
             }

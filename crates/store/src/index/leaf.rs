@@ -4,7 +4,7 @@
 //! which is when the pieces that it replaces are released. The extents in memory are only a cache,
 //! and can be dropped at any time.
 
-use parvol_types::Index;
+use parvol_types::{Index, Time};
 use serde::{Deserialize, Serialize};
 
 use super::extents::{LEAF_SECTORS, LeafExtents, Occupancy};
@@ -88,6 +88,8 @@ pub struct Cached {
     pub was_used: bool,
     /// Whether something needs them together with a leaf that is still being read.
     pub is_awaited: bool,
+    /// The time in their entry in the cache's queue. Other entries of this leaf are left from earlier loads.
+    pub stays_until: Option<Time>,
 }
 
 #[derive(Default)]
@@ -180,8 +182,14 @@ impl Leaf {
 
     /// Takes the extents of its page.
     pub fn load(&mut self, extents: LeafExtents, is_stand_in: bool) {
-        self.cached =
-            Some(Box::new(Cached { extents, applied: 0, is_stand_in, was_used: false, is_awaited: false }));
+        self.cached = Some(Box::new(Cached {
+            extents,
+            applied: 0,
+            is_stand_in,
+            was_used: false,
+            is_awaited: false,
+            stays_until: None,
+        }));
     }
 
     pub fn evict(&mut self) {

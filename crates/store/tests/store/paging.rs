@@ -264,3 +264,19 @@ fn a_lost_page_is_replaced_on_a_full_store_whose_reserve_has_grown() {
     rig.settle();
     assert!(rig.store().has_room(MIB / 2));
 }
+
+#[test]
+fn a_leaf_stays_cached_however_often_its_page_had_to_be_read() {
+    let (mut rig, _, copies) = with_pages();
+    rig.options.index_memory_bytes = GIB;
+    rig.reopen();
+    make_unreadable(&rig, &copies);
+    (0..2000).for_each(|_| assert!(rig.read(CHUNK, 0, PAGE).is_err()));
+    rig.drive.heal();
+    let before = rig.store().meters().index_reads;
+    for _ in 0..20 {
+        rig.read(CHUNK, 0, PAGE).unwrap();
+        rig.settle();
+    }
+    assert!(rig.store().meters().index_reads - before <= 2);
+}
