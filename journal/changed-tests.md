@@ -133,6 +133,8 @@ These followed once the remaining stalls had been examined.
 | The same limit | It also applies if the third replica, the only current one, is damaged | `docs/guarantees.md` stated this limit, and the simulator lacked it. In seed 2,005,952 no replica could supply the damaged block that the copy needed |
 | `sim`: stopping the manager while a node is broken | It first waits until every other node has accepted its orders, and not only received them | In seed 4,050,956 a node refused orders that crossed its report, so it never made its replica and the chunk had no majority. The manager must now be seen to send them again |
 | `sim`: a stall of 60 s after a damaged store failed to open, in a chunk with a suspect | The operator vouches for the other disks, as already happened after a storm | C9 says that such a chunk waits for the operator. In seed 4,061,467 the store was lost in the restarts that follow a storm |
+| The same stall, after a recovery of the metadata | The operator also vouches for a node whose replica is a suspect in term 0 | In seeds 83 and 8,425,000,023 a founder had never made its replica, so the recovery made it a suspect, and another founder's store was lost. Only one disk held the chunk's data |
+| `sim`: that excuse, and the one for short trims | now apply only to a chunk that an unexcused request waits for | Stricter. An independent review asked for it |
 | `sim`: a round begins by making a volume if there is none | added | The operator may have deleted the last volume at a limit, and the next fault then crashed the simulator. No run that had a volume changes |
 | `sim`: every limit that blocks a volume | Stricter. An unexcused request must wait for that chunk, the full and the incomplete replica must be voters, and a replica that has every write in its log is not behind. The volume is deleted only if undamaged replicas hold all its applied writes | An independent review found that any chunk at a limit excused a stall anywhere, and that deleting the volume could hide a loss |
 | `model`: C1 | Stricter. Every applied entry must stay durable on two members after every step | It was checked only when the entry was first applied |

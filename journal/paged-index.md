@@ -81,9 +81,6 @@ The model test now also damages both copies of pages under a running store, or m
 Each has a named test in `tests/store/paging.rs`.
 
 ## What is still missed
-- **Compaction never ends in one of 1,007 seeds with lost pages** (`STORE_SEEDS=680..681`). Each retry of an unreadable page leaves an entry in the cache's queue.
-  Beyond about a thousand, those entries evict the leaf as soon as it is read again, and compaction drops a patch whose leaf has gone. The repair is to let an entry
-  count only for the load that made it. With it the simulator's seed 83 stalls, for a reason that is not yet known, so it has not been made.
 - **The log's p99 under uniform writes** is 1.43 times that of a small store, and the skewed figure passes by less than the runs differ. The processor
   explains under 10 µs of the gap, so the rest is probably the disk's: 2,300 reads of leaves a second, and 20 MB a second of pages. The reads have not been
   grouped or paced. More memory would remove them: the whole index takes about 4 GiB. That was not timed.

@@ -4,9 +4,11 @@
 //! has lasted as long as any other may, and only if the limit's exact condition holds.
 
 use parvol_consensus::Group;
+use parvol_types::control::ReplicaReport;
 use parvol_types::limits::{EXTENT_BYTES, KIB, REPLICAS};
-use parvol_types::{ChunkId, Index, NodeId, ReplicaId, VolumeId};
+use parvol_types::{ChunkId, Index, NodeId, ReplicaId, Term, VolumeId};
 
+use crate::capacity::Occupancy;
 use crate::recorder::count;
 use crate::{Fault, Simulation, Violation};
 
@@ -18,11 +20,17 @@ impl Simulation {
     pub(crate) fn relieve_exhaustion(&mut self) -> Result<bool, Violation> {
         // A restart of full nodes may find a store too damaged to open, while a full replica is still a suspect.
         let lost = self.machines.iter().find(|machine| machine.has_lost_its_store).map(|machine| machine.id);
-        if let Some(lost) = lost.filter(|&lost| self.has_suspect_beside(lost)) {
+        let suspects = lost.map(|lost| self.suspects_beside(lost)).unwrap_or_default();
+        if let Some(lost) = lost.filter(|_| !suspects.is_empty()) {
             count("limit of C9: a store was lost beside a suspect", 1);
             self.machine(lost).has_lost_its_store = false;
             self.cure(Fault::StopManager, NodeId(1));
             self.demand_manager()?;
+            // A recovery cannot know that a founder never had its replica, so it makes that one a suspect.
+            for unused in suspects.iter().filter(|it| it.term == Term(0)) {
+                let has_recovered = self.plan.sets_metadata_back;
+                self.machine(unused.replica.node).is_doubted |= has_recovered;
+            }
             self.vouch_for_all_but(Some(lost));
             return Ok(true);
         }
@@ -108,11 +116,7 @@ impl Simulation {
                         || others().any(|voter| is_the_only_source(voter) && self.is_damaged(voter.node)))
             })
         };
-        let is_awaited = |chunk: ChunkId| {
-            self.histories.contains_key(&chunk.volume)
-                && self.gateways.iter().any(|it| it.is_owed_by(chunk, |other| occupancy.may_stall(other)))
-        };
-        let mut chunks = occupancy.holders.iter().filter(|(chunk, _)| is_awaited(**chunk));
+        let mut chunks = occupancy.holders.iter().filter(|(chunk, _)| self.is_awaited(**chunk, &occupancy));
         let blocked =
             chunks.find(|(chunk, holders)| is_blocked(**chunk, &Vec::from_iter(holders.iter().copied())));
         blocked.map(|(chunk, _)| chunk.volume)
@@ -136,7 +140,9 @@ impl Simulation {
                         && self.group(node, chunk).is_some_and(|it| !it.is_suspect())
                         && self.spare_bytes(node).is_some_and(|it| it >= LEAST_SPARE_BYTES)
                 };
-                holders().filter(|&&node| can_store(node)).count() <= holders().count().max(REPLICAS) / 2
+                self.is_awaited(chunk, &occupancy)
+                    && holders().filter(|&&node| can_store(node)).count()
+                        <= holders().count().max(REPLICAS) / 2
                     && holders().any(|&node| {
                         !occupancy.has_room(node)
                             && (len < EXTENT_BYTES
@@ -147,12 +153,20 @@ impl Simulation {
         })
     }
 
-    /// Whether some chunk has a voter on this node, and a suspect on another.
-    fn has_suspect_beside(&self, node: NodeId) -> bool {
+    /// Whether a request that may not stall waits for this chunk.
+    fn is_awaited(&self, chunk: ChunkId, occupancy: &Occupancy) -> bool {
+        self.histories.contains_key(&chunk.volume)
+            && self.gateways.iter().any(|it| it.is_owed_by(chunk, |other| occupancy.may_stall(other)))
+    }
+
+    /// The suspects on other nodes, in the awaited chunks that have a voter on this node.
+    fn suspects_beside(&self, node: NodeId) -> Vec<ReplicaReport> {
+        let occupancy = self.occupancy();
         let has_voter_there = |it: &Group| it.latest_members().voters.iter().any(|voter| voter.node == node);
-        let replicas = self.groups().into_values().flatten();
-        let mut suspects = replicas.filter(|it| it.suspect && it.replica.node != node);
-        suspects.any(|it| self.group(it.replica.node, it.chunk).is_some_and(has_voter_there))
+        let replicas =
+            self.groups().into_values().flatten().filter(|it| self.is_awaited(it.chunk, &occupancy));
+        let suspects = replicas.filter(|it| it.suspect && it.replica.node != node);
+        suspects.filter(|it| self.group(it.replica.node, it.chunk).is_some_and(has_voter_there)).collect()
     }
 
     fn has_suspect_to_vouch_for(&self, volume: VolumeId) -> bool {

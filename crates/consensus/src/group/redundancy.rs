@@ -5,6 +5,7 @@
 //! Then the loss of any one disk still loses no committed entry that the follower had.
 
 use parvol_types::Index;
+use parvol_types::limits::REPLICAS;
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role};
@@ -62,6 +63,8 @@ impl Group {
             stored.next_not_in(held, after).is_none_or(|missing| missing > self.log.applied.prefix())
         };
         let can_replace = |other: &Progress| match other.incomplete_after {
+            // Among four voters two may be behind, and each must not rely on the other.
+            _ if other.copying && other.id > peer.id && leader.members.voters.len() > REPLICAS => false,
             Some(_) if is_complete => has_it_all(&Marks::default()),
             _ => has_it_all(&other.held(&self.peer_copies)),
         };

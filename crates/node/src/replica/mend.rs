@@ -16,7 +16,7 @@ use parvol_wire::Payload;
 use rand::Rng;
 
 use super::Replica;
-use super::blocks::{nonzero_parts, slice_of};
+use super::blocks::{BLOCK_BYTES, nonzero_parts, slice_of};
 use crate::host::{Host, Purpose, Turn};
 use crate::peers::Lane;
 use crate::{MendMessage, Talk};
@@ -171,7 +171,9 @@ impl Replica {
             MendMessage::Data(stamp)
                 if stamp.0 <= MAX_COUNTER
                     && payload.len() as u64 == range.len
-                    && host.store.has_room(parts.iter().map(|part| part.len).sum()) =>
+                    && host
+                        .store
+                        .has_room(parts.iter().map(|part| part.len.next_multiple_of(BLOCK_BYTES)).sum()) =>
             {
                 tracing::info!(chunk = %self.chunk, ?range, source = %from, "mended");
                 range.gaps(&parts).for_each(|gap| host.store.zero(self.chunk, gap, stamp));
