@@ -135,6 +135,7 @@ These followed once the remaining stalls had been examined.
 | `sim`: a stall of 60 s after a damaged store failed to open, in a chunk with a suspect | The operator vouches for the other disks, as already happened after a storm | C9 says that such a chunk waits for the operator. In seed 4,061,467 the store was lost in the restarts that follow a storm |
 | The same stall, after a recovery of the metadata | The operator also vouches for a node whose replica is a suspect in term 0 | In seeds 83 and 8,425,000,023 a founder had never made its replica, so the recovery made it a suspect, and another founder's store was lost. Only one disk held the chunk's data |
 | `sim`: that excuse, and the one for short trims | now apply only to a chunk that an unexcused request waits for | Stricter. An independent review asked for it |
+| `sim`: the limit on short trims | A full replica that lacks a write counts as unable to store a trim while another is incomplete | This is the stated limit of two full replicas that are both behind. In seed 4,130,811 that replica had 164 KiB of room for 303 KiB of writes, and held the only second copy of older ones |
 | `sim`: a round begins by making a volume if there is none | added | The operator may have deleted the last volume at a limit, and the next fault then crashed the simulator. No run that had a volume changes |
 | `sim`: every limit that blocks a volume | Stricter. An unexcused request must wait for that chunk, the full and the incomplete replica must be voters, and a replica that has every write in its log is not behind. The volume is deleted only if undamaged replicas hold all its applied writes | An independent review found that any chunk at a limit excused a stall anywhere, and that deleting the volume could hide a loss |
 | `model`: C1 | Stricter. Every applied entry must stay durable on two members after every step | It was checked only when the entry was first applied |

@@ -92,9 +92,7 @@ impl Simulation {
             };
             let members = groups().map(|group| group.latest_members()).max_by_key(|members| members.index);
             let voters = || members.into_iter().flat_map(|members| &members.voters);
-            let last_write = groups().map(|group| group.ledger().last_write).max().unwrap_or_default();
-            let lacks_a_write =
-                |it: &Group| (it.blocks_through().0 + 1..=last_write.0).any(|slot| !it.holds(Index(slot)));
+            let lacks_a_write = |it: &Group| lacks_a_write(it, groups());
             // Until the latest members are committed, a candidate may count by the applied ones.
             let applied = groups().map(|group| &group.ledger().members).max_by_key(|members| members.index);
             let is_voter = |id| members.into_iter().chain(applied).any(|members| members.has_voter(id));
@@ -135,8 +133,17 @@ impl Simulation {
             parts.filter(|&(_, len)| len > 0).any(|(offset, len)| {
                 let chunk = ChunkId { volume: gateway.id, index: (offset / chunk_bytes) as u32 };
                 let holders = || occupancy.holders.get(&chunk).into_iter().flatten();
+                let groups = || holders().filter_map(|&node| self.group(node, chunk));
+                let is_second_behind = |node| {
+                    !occupancy.has_room(node)
+                        && self
+                            .group(node, chunk)
+                            .is_some_and(|it| !it.is_incomplete() && lacks_a_write(it, groups()))
+                        && groups().any(Group::is_incomplete)
+                };
                 let can_store = |node: NodeId| {
                     self.broken != Some(node)
+                        && !is_second_behind(node)
                         && self.group(node, chunk).is_some_and(|it| !it.is_suspect())
                         && self.spare_bytes(node).is_some_and(|it| it >= LEAST_SPARE_BYTES)
                 };
@@ -188,4 +195,10 @@ impl Simulation {
     fn spare_bytes(&self, node: NodeId) -> Option<u64> {
         Some(self.machines[node.0 as usize - 1].running.as_ref()?.node.spare_bytes())
     }
+}
+
+/// Whether a replica lacks a write that one of `groups` has applied.
+fn lacks_a_write<'a>(replica: &Group, groups: impl Iterator<Item = &'a Group>) -> bool {
+    let last_write = groups.map(|group| group.ledger().last_write).max().unwrap_or_default();
+    (replica.blocks_through().0 + 1..=last_write.0).any(|slot| !replica.holds(Index(slot)))
 }

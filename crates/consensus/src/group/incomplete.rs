@@ -78,7 +78,7 @@ impl Group {
     }
 
     /// Whether the rest of a copy, which is at most `bytes_left`, may use the follower's headroom. It may if
-    /// it adds no data, or if the group waits for it and it is likely to fit: a part would unblock nothing.
+    /// it adds no data, or if the group needs it and it is likely to fit: a part would unblock nothing.
     pub fn copy_may_use_headroom(&self, to: ReplicaId, bytes_left: u64, links: &mut impl Links) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
         let Some(peer) = leader.progress(to) else { return false };
@@ -86,8 +86,12 @@ impl Group {
         let missed_only_trims = has_writes_through(peer.applied) && !self.keeps_resolved_intent(peer);
         // The new blocks are then only those of the entries that it has yet to apply.
         let holds_every_write = has_writes_through(peer.stored.prefix());
+        // The incomplete voter keeps its log for this one, and trims wait once it can keep no more.
+        let is_second_behind = peer.incomplete_after.is_none()
+            && leader.members.has_voter(to)
+            && leader.voters().any(|other| other.incomplete_after.is_some());
         missed_only_trims
-            || self.waits_for_copy(to, links)
+            || (is_second_behind || self.waits_for_copy(to, links))
                 && (holds_every_write || links.room(to.node, Demand::Headroom(bytes_left)) == Room::Yes)
     }
 
