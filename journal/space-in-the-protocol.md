@@ -109,25 +109,58 @@ terms are now kept only for the slots that it applied from its log. Neither the 
 It also found two more ways in which cutting a copy short left a committed write on the leader alone. No copy is now cut short while its
 follower is known to hold the second copy of a committed entry.
 
-**The simulator still stalls in about one seed in 400**, which is one in 130 of those that are short of space, so `make soak` fails. None of those seeds gave
-a wrong answer. Those that we have examined are of five kinds, and all but the last need nodes that are full.
-- Both followers have holes and no headroom. The leader withdraws, and neither can store what it needs to be elected.
-- Two replicas have lost power, and one of them is full.
-- Short trims have used up one follower's headroom while the other is still being copied.
-- A write was cancelled for a trim that covers it, and that trim waits for a stalled write in another chunk.
-- The leader's copy of an intent is damaged, the only other holder is down, and the third replica needs a copy.
+The simulator then still stalled in about one seed in 400.
+
+## One rule for cutting a copy short
+One of those stalls was a loss of data. Two followers had committed three writes before the leader's own disk had them. The leader cut one
+follower short, the other was rolled back, and the leader lost power. The rules had grown one case at a time, and each assumed something: that the leader
+holds what it has applied, or that a voter about which a new leader knows nothing holds everything.
+
+They are now one rule: **a follower gives up data only if the leader has synced it and another voter is known to hold it.** The hard part is a
+voter that has been absent since before the election, which is the usual case, since its failure caused the election.
+
+| How a new leader knows what that voter holds | Result |
+|---|---|
+| It assumes the best, as before | An applied write can be left on one disk. |
+| It assumes the worst | Every failover beside a full replica stalls, against C11. |
+| It infers it: whoever stored a write a whole window later had everything before | True, but useless for a replica that is fewer than 1,024 entries behind. |
+| **Each replica saves the last slot through which each peer was complete** | Chosen. It costs one number in each append, and two in the saved state. |
+
+We first lowered that number when a peer came back with an older disk. A chunk whose lost voter was being replaced then waited for ever. It
+protected nothing: once one disk has lost data, a follower that is behind cannot make up for the loss of the leader as well.
+
+The other stalls had these causes. Each was found by reading the state of the stuck group in one seed.
+
+| Cause | Change |
+|---|---|
+| A follower that had missed only trims was refused its copy. The leader's store held zeroes where the follower had nothing, or the follower's index was not cached, so overwrites looked like new data. | A copy sends only the sectors that are not zeroes, and may use the headroom if it adds no data. |
+| A follower needed 7 KiB to finish a copy that could not be cut short, and had 404 KiB of headroom. | A copy that the group needs may use the headroom if the rest of it fits. |
+| A copy ended with a cross-chunk write that the follower already held, and asked for that room again. | It does not ask. |
+| The only other holder of a follower's entries was a suspect, which could be cleared only after that follower had joined. | A suspect's acks count as evidence of what it holds now. |
+| Two full followers each held writes that the other lacked, since each had lost its reservation for a hole. | An ack beyond a hole counts only while the hole fits the follower's headroom. A follower's headroom also pays for the applied entries alone. |
+| A full leader tried to hand over only to its first follower, which was being copied. | It tries each. |
+| An election waited for a replica that a full node had put off making. | A replica may be made in all but the last eighth of the headroom. |
+| A lost voter was not removed because its successor was a suspect, which could not be cleared until that removal. | A suspect will do as the second complete replica. |
+| A full follower kept one chunk's entries, and the blocks that they replace, until an idle leader told it of their commit. | It asks. |
+| A write was cancelled for a trim that was waiting for a cross-chunk write, which another chunk had stalled. | Such a trim cancels nothing. |
+| A write of the superblock took 250 ms while a full store went on committing, one journal page for each record. The journal ran out of room and the node stopped. | Commits wait for the superblock once half of the journal's reserve is gone. |
+
+We considered a larger least headroom, which would have made most of these rare on the simulator's nodes of 4 to 24 MiB. It would have hidden them, and was not done.
 
 ## What a fourth review found
-It had the model count the durable copies of every applied entry after every step. About one in 750 of the walks that are short of space failed at first, some
-only because a rollback had already left one complete replica. None of the faults below gives a wrong answer without the loss of a further disk.
+Nothing had checked the claim behind the rule, so the review added it to the model: after every step, each applied entry is durable on two
+members. That found three more ways to leave an entry on one disk, reading found a fourth, and all are fixed.
 
 | Finding | Change |
 |---|---|
-| An incomplete leader that could not read an entry released its log through that entry, as a complete one does before it sends a copy. | It keeps the log, and gives way. |
-| A follower's ack could say that it had joined before it named the entries that the lineage seals. Its copy was then cut short past them. | A follower that has joined counts as holding them. One that has yet to see the lineage is not cut short. |
-| A voter was removed while its successor still lacked what it held, since an incomplete voter could commit the removal. | The removal waits for the successor. |
-| With four voters, a copy was cut short without end, to free entries that the follower had to keep for the fourth. | It is cut short only if that frees something. |
-| An incomplete replica lost the old terms, and their entries, if the leader's lineage began in the middle of one. | The two parts of the term are joined. |
+| An incomplete leader that met a damaged entry released its log through that entry. | It keeps the log, and gives way. |
+| A follower's ack can say that it has joined before it names the sealed entries, so a copy was cut short past them. | A follower that has joined counts as holding them. |
+| An incomplete voter could commit the removal of a voter whose successor held nothing yet. | The removal waits for the successor. |
+| An incomplete replica lost its old terms, and their entries, when the leader's lineage began in the middle of a term. | The two accounts of that term are joined. |
+
+Five walks that are short of space still fail, about one in 10,000, all beyond the range that `make prove` runs. In 1,000,033,791 and 1,000,041,054 a voter has no room at all
+and the most current one has a damaged entry, which is a stated limit that the model does not excuse. In 1,000,056,771 the entry's second disk had been rolled back.
+1,000,024,324 and 1,000,068,815 stall during a copy, and are not explained; the model breaks every copy off at each timeout, which may be the cause.
 
 ## Trims
 A trim added metadata in three ways, and each needed its own answer, because a long trim must never be refused.
