@@ -139,7 +139,7 @@ The other stalls had these causes. Each was found by reading the state of the st
 | The only other holder of a follower's entries was a suspect, which could be cleared only after that follower had joined. | A suspect's acks count as evidence of what it holds now. |
 | Two full followers each held writes that the other lacked, since each had lost its reservation for a hole. | An ack beyond a hole counts only while the hole fits the follower's headroom. A follower's headroom also pays for the applied entries alone. |
 | A full leader tried to hand over only to its first follower, which was being copied. | It tries each. |
-| An election waited for a replica that a full node had put off making. | A replica may be made in all but the last eighth of the headroom. |
+| An election waited for a replica that a full node had put off making. | A replica may be made in all but the last eighth of the headroom, and in the journal's reserve if another founder is down. |
 | A lost voter was not removed because its successor was a suspect, which could not be cleared until that removal. | A suspect will do as the second complete replica. |
 | A full follower kept one chunk's entries, and the blocks that they replace, until an idle leader told it of their commit. | It asks. |
 | A write was cancelled for a trim that was waiting for a cross-chunk write, which another chunk had stalled. | Such a trim cancels nothing. |

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use parvol_consensus::State;
+use parvol_types::ReplicaId;
 use parvol_types::control::{Assignment, Inventory, NodeReport, Orders};
 use parvol_types::limits::{MAX_CHUNK_BYTES, MAX_RECORD_BYTES};
 use parvol_types::meters::NodeMeters;
@@ -73,16 +74,22 @@ impl Node {
     }
 
     pub(crate) fn make_deferred_replicas(&mut self) {
-        while has_room_for_replica(&self.host.store)
-            && let Some((_, assignment)) = self.deferred.pop_first()
-        {
+        for assignment in std::mem::take(&mut self.deferred).into_values() {
             self.assign(assignment);
         }
     }
 
+    /// Without a founder that is down, the chunk's first election needs this replica.
+    fn may_make(&self, assignment: &Assignment) -> bool {
+        let founders = &assignment.founding.voters;
+        let is_down = |id: &ReplicaId| *id != assignment.replica && !self.host.peers.is_up(id.node);
+        let is_needed = founders.contains(&assignment.replica) && founders.iter().any(is_down);
+        has_room_for_replica(&self.host.store) || is_needed && self.host.store.has_room_for_state()
+    }
+
     fn assign(&mut self, assignment: Assignment) {
         self.deferred.remove(&assignment.chunk);
-        if self.replicas.get(assignment.chunk).is_none() && !has_room_for_replica(&self.host.store) {
+        if self.replicas.get(assignment.chunk).is_none() && !self.may_make(&assignment) {
             self.deferred.insert(assignment.chunk, assignment);
             return;
         }

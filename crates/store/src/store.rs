@@ -213,6 +213,12 @@ impl<D: Disk, W: Witness> Store<D, W> {
         (self.free_blocks() + ungrown).saturating_sub(self.reserve_blocks()) * BLOCK_BYTES
     }
 
+    /// Whether one more chunk's state fits although payloads may not. It uses the first quarter of the
+    /// journal's reserve.
+    pub fn has_room_for_state(&self) -> bool {
+        self.room_bytes() > 0 || self.free_blocks() >= self.reserve_blocks() / 4 * 3
+    }
+
     /// As configured, or the size of the file while its file system refuses it more.
     pub fn capacity_bytes(&self) -> u64 {
         self.growth.limit_blocks(&self.space) * BLOCK_BYTES

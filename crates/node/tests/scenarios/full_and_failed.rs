@@ -173,6 +173,21 @@ fn an_ack_beyond_a_hole_counts_only_if_the_hole_fits_the_headroom() {
 }
 
 #[test]
+fn a_node_without_headroom_makes_a_replica_that_the_first_election_needs() {
+    let mut cluster = Cluster::with_capacities(1, [256, 256, 4]);
+    cluster.write(pages(0..8));
+    let mut chunks = 1;
+    while cluster.report(2).replicas.len() == chunks {
+        cluster.grow();
+        chunks += 1;
+        cluster.run_within(SECOND / 10, |_| false);
+    }
+    cluster.kill(1);
+    cluster.take_over();
+    answers(&mut cluster, Request::Read(Range::new((chunks as u64 - 1) * 64 * MIB, PAGE)), "a read");
+}
+
+#[test]
 fn a_copy_takes_no_room_for_zeroes_that_were_written() {
     let mut cluster = Cluster::with_capacities(1, [256, 256, 32]);
     cluster.kill(2);
