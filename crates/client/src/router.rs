@@ -14,18 +14,16 @@ use parvol_io::{Net, NetEvent};
 use parvol_types::control::Layout;
 use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
 use parvol_types::request::Refusal;
-use parvol_types::{ChunkId, Epoch, NodeId, Range, Time, TrafficClass, VolumeId};
+use parvol_types::{ChunkId, Epoch, NodeId, Range, Time, VolumeId};
 use parvol_wire::{Answer, Ask, Frame, Payload, Request, Response};
 use tracing::warn;
 
 use self::call::Call;
-use self::hold::Hold;
 use self::route::Route;
 use crate::RequestId;
 use crate::links::{IGNORED_TAG, Lane, Links, WATCH_EVERY};
 
 mod call;
-mod hold;
 mod route;
 
 /// Marks the tag of a probe. The other bits are its chunk.
@@ -56,7 +54,6 @@ pub(crate) struct Router {
     next_call: CallId,
     /// This call and all later ones have not yet been through `advance`.
     first_new: CallId,
-    hold: Hold,
     sweep_at: Option<Time>,
     answers: VecDeque<Answered>,
     /// The stalled writes that have been refused again since the last `poll_stalled`.
@@ -74,7 +71,6 @@ impl Router {
             calls: BTreeMap::new(),
             next_call: first,
             first_new: first,
-            hold: Hold::default(),
             sweep_at: None,
             answers: VecDeque::new(),
             stalled: BTreeSet::new(),
@@ -133,8 +129,7 @@ impl Router {
         if self.first_new < self.next_call {
             Some(Time::default())
         } else {
-            let release = self.hold.deadline(|id| self.calls.contains_key(&id));
-            self.sweep_at.filter(|_| !self.calls.is_empty()).into_iter().chain(release).min()
+            self.sweep_at.filter(|_| !self.calls.is_empty())
         }
     }
 
@@ -179,23 +174,9 @@ impl Router {
         if self.sweep_at.is_some_and(|due| due <= now) {
             self.sweep(now, net);
         }
-        let mut sending = self.hold.release(now, |id| self.calls.contains_key(&id));
-        let new = self.first_new..;
-        if let Some((&id, _)) =
-            self.calls.range(new.clone()).find(|(_, call)| call.write_class() == Some(TrafficClass::Urgent))
-        {
-            self.hold.note_urgent(id, now);
-        }
-        for (&id, call) in self.calls.range_mut(new) {
-            call.made = now;
-            if call.write_class() != Some(TrafficClass::Bulk) || !self.hold.keeps(id) {
-                sending.push(id);
-            }
-        }
         let mut due = None;
-        for id in sending {
-            // A sweep may have sent it while it was held.
-            let Some(call) = self.calls.get_mut(&id).filter(|call| call.node().is_none()) else { continue };
+        for (_, call) in self.calls.range_mut(self.first_new..) {
+            call.made = now;
             let route = &self.routes[call.chunk()];
             let again = match route.leader(now, &self.links) {
                 Some(leader) => call.send(now, net, &mut self.links, leader, route).min(now + WATCH_EVERY),

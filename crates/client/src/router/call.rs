@@ -72,11 +72,6 @@ impl Call {
         self.message.chunk.index as usize
     }
 
-    /// Absent unless it is a write.
-    pub fn write_class(&self) -> Option<TrafficClass> {
-        (!self.payload.is_empty()).then(|| self.payload.class())
-    }
-
     /// The node that owes the answer.
     pub fn node(&self) -> Option<NodeId> {
         self.sent.map(|sent| sent.node)
