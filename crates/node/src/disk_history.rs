@@ -31,13 +31,17 @@ impl DiskHistory {
     }
 
     /// Makes this the disk's latest trust id. Its earlier ones are added too, since this node may have been
-    /// down for as long as one of them was in use.
+    /// down for as long as one of them was in use. Those that it knows keep their places, or the past of a
+    /// restored image would displace the runs that followed the image.
     fn add(&mut self, node: NodeId, identity: &DiskIdentity) {
         let seen = self.0.entry(node).or_default();
-        for trust in identity.earlier.iter().rev().flatten().copied().chain([identity.trust]) {
-            seen.retain(|&pair| pair != (identity.disk, trust));
-            seen.push((identity.disk, trust));
+        for &trust in identity.earlier.iter().rev().flatten() {
+            if !seen.contains(&(identity.disk, trust)) {
+                seen.push((identity.disk, trust));
+            }
         }
+        seen.retain(|&pair| pair != (identity.disk, identity.trust));
+        seen.push((identity.disk, identity.trust));
         seen.drain(..seen.len().saturating_sub(PEER_TRUST_IDS));
     }
 

@@ -220,8 +220,11 @@ pub const MAX_VOLUME_CHUNKS: u64 = 8192;
 pub const MAX_NAME_BYTES: usize = 128;
 /// How many of a node's earlier trust ids the metadata keeps, to recognise an old copy of its disk.
 pub const EARLIER_TRUST_IDS: usize = 32;
-/// How many trust ids of one peer a node keeps for the same purpose.
-pub const PEER_TRUST_IDS: usize = 8;
+/// How many of its trust ids a node names when it calls a peer, for the same purpose.
+pub const HELLO_TRUST_IDS: usize = 8;
+/// How many trust ids of one peer a node keeps. A disk that is restored from an old image may name only
+/// forgotten ones, and those must not displace the latest.
+pub const PEER_TRUST_IDS: usize = 2 * HELLO_TRUST_IDS;
 /// How many it keeps of all its peers together, which bounds the state that it stores.
 pub const NODE_TRUST_IDS: usize = 4096;
 /// The longest error message from another process that is shown in full.

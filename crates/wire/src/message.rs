@@ -1,6 +1,6 @@
 //! What callers say first, and what gateways and nodes say after that. Ranges are relative to the chunk.
 
-use parvol_types::limits::PEER_TRUST_IDS;
+use parvol_types::limits::HELLO_TRUST_IDS;
 use parvol_types::request::{Command, Outcome, Refusal};
 use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, TrustId, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -39,7 +39,7 @@ pub struct DiskIdentity {
     /// The trust id under which it runs.
     pub trust: TrustId,
     /// Those under which this copy ran before, newest first.
-    pub earlier: [Option<TrustId>; PEER_TRUST_IDS - 1],
+    pub earlier: [Option<TrustId>; HELLO_TRUST_IDS - 1],
 }
 
 /// From a client to a node. It may be repeated at any time, on any connection.

@@ -3,6 +3,7 @@
 use parvol_client::Request;
 use parvol_io::virt::{Image, VirtWitness};
 use parvol_types::Range;
+use parvol_types::limits::PEER_TRUST_IDS;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
@@ -73,4 +74,29 @@ fn a_moved_disk_regains_its_vote_only_when_every_voter_has_heard_of_it() {
     assert!(!cluster.run_within(10 * SECOND, |cluster| !is_suspect(cluster, 1)));
     cluster.machines[1].host.mend_to(&cluster.machines[2].host);
     assert_the_old_copy_does_not_vote(cluster, left_behind);
+}
+
+#[test]
+fn a_peer_remembers_the_last_run_of_a_disk_that_is_restored_with_a_long_history() {
+    // The image is from the run just before the last, or from so long ago that the peer has forgotten it.
+    for runs_since_image in [1, PEER_TRUST_IDS] {
+        let mut cluster = Cluster::start(1, |_| {});
+        cluster.write([0]);
+        let reboot = |cluster: &mut Cluster| {
+            cluster.settle();
+            move_the_disk(cluster);
+            cluster.run_until(|cluster| !is_suspect(cluster, 1));
+        };
+        (0..PEER_TRUST_IDS).for_each(|_| reboot(&mut cluster));
+        let image = cluster.machines[1].drive.snapshot();
+        (0..runs_since_image).for_each(|_| reboot(&mut cluster));
+        cluster.settle();
+
+        cluster.kill(1);
+        let machine = &mut cluster.machines[1];
+        let left_behind = (machine.drive.snapshot(), std::mem::take(&mut machine.witness));
+        machine.drive.restore(&image);
+        cluster.boot(1);
+        assert_the_old_copy_does_not_vote(cluster, left_behind);
+    }
 }
