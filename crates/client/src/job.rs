@@ -256,7 +256,7 @@ impl Job {
     /// The trim that covers each piece of a write, if every piece has one.
     pub fn covers(&self, sessions: &Sessions, is_trim: impl Fn(RequestId) -> bool) -> Option<Vec<Cover>> {
         let cover = |chunk| {
-            let trim = sessions.overlaps(chunk).covering_trim(self.id, &is_trim)?;
+            let trim = sessions.covering_trim(chunk, self.id, &is_trim)?;
             Some(Cover { trim, chunk, write: self.id })
         };
         (self.first_chunk..self.first_chunk + self.pieces.len()).map(cover).collect()

@@ -111,7 +111,6 @@ impl Overlaps {
     }
 
     /// The first later trim that covers the whole claim, unless a read between the two overlaps the claim.
-    /// A trim that waits for a border write does not count, since another chunk may hold that up for good.
     pub fn covering_trim(&self, id: RequestId, is_trim: impl Fn(RequestId) -> bool) -> Option<RequestId> {
         let at = self.find(id).expect("an unfinished claim is held");
         let range = self.claims[at].range;
@@ -119,19 +118,16 @@ impl Overlaps {
         overlapping
             .take_while(|later| later.access != Access::Read)
             .find(|later| later.range.covers(range) && is_trim(later.id))
-            .filter(|trim| {
-                let first = self.first_obstacle(trim);
-                first.id == id || (first.access, first.stage) != (Access::Exclusive, Stage::Open)
-            })
             .map(|trim| trim.id)
     }
 
-    /// The claim at the head of the line in which this one waits, which may be this one.
-    fn first_obstacle<'a>(&'a self, mut claim: &'a Claim) -> &'a Claim {
+    /// The border write at the head of the line in which a claim waits, if that is one.
+    pub fn border_write_before(&self, id: RequestId) -> Option<RequestId> {
+        let mut claim = &self.claims[self.find(id).expect("an unfinished claim is held")];
         while let Stage::Behind(obstacle) = claim.stage {
             claim = &self.claims[self.find(obstacle).expect("a claim that ends wakes those behind it")];
         }
-        claim
+        ((claim.access, claim.stage) == (Access::Exclusive, Stage::Open)).then_some(claim.id)
     }
 
     fn find(&self, id: RequestId) -> Option<usize> {

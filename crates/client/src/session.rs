@@ -80,8 +80,20 @@ impl Sessions {
         session.overlaps.remove(id);
     }
 
-    pub fn overlaps(&self, chunk: usize) -> &Overlaps {
-        &self.sessions[chunk].overlaps
+    /// The trim for which a stalled write may be cancelled in this chunk. One that waits for another write
+    /// across a border does not count, since the other chunk may hold that up for good. It does count while
+    /// this chunk's window is full, because the write across the border may then be waiting for this one.
+    pub fn covering_trim(
+        &self,
+        chunk: usize,
+        id: RequestId,
+        is_trim: impl Fn(RequestId) -> bool,
+    ) -> Option<RequestId> {
+        let session = &self.sessions[chunk];
+        session.overlaps.covering_trim(id, is_trim).filter(|&trim| {
+            session.is_window_full(Burden::Data)
+                || session.overlaps.border_write_before(trim).is_none_or(|first| first == id)
+        })
     }
 
     /// Whether `next_clear` has anything to look at.

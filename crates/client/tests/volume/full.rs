@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use parvol_client::{Failure, Request, RequestId};
-use parvol_types::limits::{GATEWAY_DATA_BYTES, MAX_PREDECESSORS, MIB, SESSION_COMMANDS};
+use parvol_types::limits::{GATEWAY_DATA_BYTES, MAX_PREDECESSORS, MIB, SESSION_COMMANDS, SESSION_WRITES};
 use parvol_types::request::{Op, Refusal};
 use parvol_types::{Epoch, Range, Seq};
 use parvol_wire::{self as wire, Ask};
@@ -278,4 +278,37 @@ fn order_holds_while_chunks_fill_and_are_trimmed() {
         aborts += rig.count(|it| matches!(op_of(it), Some(Op::Abort(_))));
     }
     assert!(cancels > 0 && aborts > 0, "{cancels} {aborts}");
+}
+
+#[test]
+fn a_trim_of_the_whole_volume_is_served_over_any_stalled_writes_across_borders() {
+    const FULL: [&[u32]; 5] = [&[0, 1, 2, 3], &[0], &[1], &[0, 2], &[2, 3]];
+    for seed in 0..1000 {
+        let (mut rig, mut rng) = (Rig::new(seed, 4, None), ChaCha8Rng::seed_from_u64(seed));
+        assert_eq!(rig.ask(write(0, 512, 1)), DONE);
+        fill(&mut rig, FULL[seed as usize % FULL.len()], |_| false);
+        let near_a_border = |rng: &mut ChaCha8Rng| {
+            let offset = rng.random_range(1..4) * CHUNK + rng.random_range(0..8) * 512 - 2048;
+            write(offset, [512, 1024, 2048][rng.random_range(0..3)], 2)
+        };
+        let writes: Vec<_> =
+            (0..rng.random_range(1..20)).map(|_| rig.submit(near_a_border(&mut rng))).collect();
+        let trimming = rig.submit(trim(0, 4 * CHUNK));
+        rig.pass(millis(60_000));
+        assert!(writes.iter().chain([&trimming]).all(|id| rig.owner.ended.get(id) == Some(&DONE)), "{seed}");
+    }
+}
+
+#[test]
+fn a_trim_is_served_behind_a_write_across_a_border_that_waits_for_the_window() {
+    let mut rig = Rig::new(1, 2, None);
+    assert_eq!(rig.ask(write(0, 4096, 1)), DONE);
+    fill(&mut rig, &[0], |_| false);
+    let stalled = rig.submit(write(0, 512, 2));
+    for _ in 0..SESSION_WRITES {
+        assert_eq!(rig.ask(trim(MIB, 512)), DONE);
+    }
+    let across = rig.submit(write(CHUNK - 512, 1024, 3));
+    let trimming = rig.submit(trim(0, 2 * CHUNK));
+    [stalled, across, trimming].into_iter().for_each(|id| assert_eq!(rig.ending(id), DONE));
 }
