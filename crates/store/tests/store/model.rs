@@ -7,7 +7,7 @@ use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use parvol_io::virt::{DriveConfig, Failure, Image, Latency};
 use parvol_store::{Event, OpenError, ReadId, Recovered, SnapshotId, Ticket};
 use parvol_types::limits::{GIB, KIB, MIB};
-use parvol_types::{ChunkId, DiskId, EntryId, Index, Range, TrustId};
+use parvol_types::{ChunkId, DiskId, EntryId, Index, Range, TrafficClass, TrustId};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,12 +24,15 @@ pub struct Scope {
     seeds: (u64, u64),
     lost_pages: bool,
     layers: bool,
+    /// Whether a payload's traffic class is independent of its size.
+    classes: bool,
 }
 
-pub const PLAIN: Scope = Scope { seeds: (0, 60), lost_pages: false, layers: false };
-pub const LOST_PAGES: Scope = Scope { seeds: (100, 120), lost_pages: true, layers: false };
-pub const LAYERS: Scope = Scope { seeds: (200, 230), lost_pages: false, layers: true };
-const BOTH: Scope = Scope { seeds: (300, 316), lost_pages: true, layers: true };
+pub const PLAIN: Scope = Scope { seeds: (0, 60), lost_pages: false, layers: false, classes: false };
+pub const LOST_PAGES: Scope = Scope { seeds: (100, 120), lost_pages: true, ..PLAIN };
+pub const LAYERS: Scope = Scope { seeds: (200, 230), layers: true, ..PLAIN };
+const BOTH: Scope = Scope { seeds: (300, 316), lost_pages: true, layers: true, ..PLAIN };
+const CLASSES: Scope = Scope { seeds: (400, 430), classes: true, ..PLAIN };
 
 #[test]
 fn the_store_matches_its_twin_through_every_fault() {
@@ -56,6 +59,11 @@ fn the_store_matches_its_twin_with_layers_whose_pages_are_lost() {
         BOTH,
         &["a read met a lost page", "pages gave errors", "damaged snapshots", "crash in a merge"],
     );
+}
+
+#[test]
+fn the_store_matches_its_twin_when_long_payloads_are_urgent_and_short_ones_bulk() {
+    run_and_reach(CLASSES, &["full", "grown"]);
 }
 
 fn run_and_reach(scope: Scope, cases: &[&str]) {
@@ -289,7 +297,12 @@ impl Run {
         let id = id(self.rng.random_range(1..60));
         let mut header = [self.serial, bytes].map(u64::to_le_bytes).concat();
         header.resize(self.rng.random_range(16..300), 9);
-        self.rig.store().append(chunk, id, header.clone().into(), payload(self.serial, bytes));
+        let class = if self.scope.classes {
+            [TrafficClass::Urgent, TrafficClass::Bulk][self.rng.random_range(0..2)]
+        } else {
+            TrafficClass::by_size(bytes)
+        };
+        self.rig.store().append_as(class, chunk, id, header.clone().into(), payload(self.serial, bytes));
         let step = self.twin.issue(chunk, Op::Append(id, Entry { header, tags: tags(self.serial, bytes) }));
         let (steps, unreported) = self.appends.entry((chunk, id)).or_default();
         steps.push(step);
