@@ -111,7 +111,7 @@ creates the volume again until it is so. An independent review found it as stric
 ## Changed with finite space
 An independent review judged these as strict as before or justified, but for the conditions under which a stall is excused: those
 covered more than the guarantees stated. The simulator's condition for trims now requires that no majority can store them, and the
-guarantees state the other cases. The simulator still does not tie an excuse to the request that stalled. The review also noted that
+guarantees state the other cases. The simulator did not then tie an excuse to the request that stalled. The review also noted that
 the audit frees space and waits again, as often as it takes, while the manager moves replicas to nodes that have no room for them.
 
 | Test | The change | Why |
@@ -125,7 +125,14 @@ the audit frees space and waits again, as often as it takes, while the manager m
 | `sim`: what the fixed seeds must reach | a drain with a full replica is not among it | It was listed at first, and 400 seeds do not reach it. `full_followers_do_not_block_a_drain` covers it on real processes |
 | `model`: a change of members while full | is demanded only if two of the target have ample space | A group rightly keeps a voter whose removal would leave one complete replica |
 
-These followed once the remaining stalls had been examined.
+These followed once the remaining stalls had been examined. An independent review read them against the code. It found that no assertion was dropped,
+and that each excuse applies only after a full wait and is followed by the same demands. It has three reservations, and has changed nothing for them.
+- The excuse for a lost store accepts any suspect in an awaited chunk, although a learner that is a suspect blocks no vote. It can be used once for each lost store.
+- The excuse for a suspect in term 0 asks whether the seed ever sets the metadata back, and not whether a recovery has taken place.
+  No document stated that stall, and [C16](../docs/guarantees.md#c16-bad-metadata-causes-no-wrong-answer-and-no-deletion) now does.
+- The excuse for short trims accepts any incomplete replica, although the stated limit is about voters.
+
+The model's new count of copies has an exception of its own, for two replicas that a loss has left incomplete. [proof.md](../docs/proof.md) states it.
 
 | Test | The change | Why |
 |---|---|---|
@@ -154,7 +161,8 @@ removed and no assertion was dropped. The seeds are the same, but each now runs 
 | The store's benchmark | Its two disks report free space: that of the real disk, or an unlimited amount. | The `Disk` trait now requires it. |
 
 ## Changed with the repairs to old disk copies and to confirmation
-These await an independent review.
+An independent review found these as strict as before. The growth test's last seven seconds are covered by the new test that its row names.
+It also read `wire/tests/frames.rs`, whose forged prefix gained the word of flags and the new version, and whose assertions are unchanged.
 
 | Test | The change | Why |
 |---|---|---|
@@ -164,7 +172,8 @@ These await an independent review.
 | `sim`: every seed | fails if a peer refuses a node as an old copy | The seeds are the same, but each runs a different history, since nodes draw one random number fewer and save their peers' trust ids. |
 
 ## Changed with layers
-No assertion was dropped or loosened, and no independent review has judged these yet ([layers.md](layers.md)).
+No assertion was dropped or loosened, and an independent review agreed ([layers.md](layers.md)). It noted that in a round with lost pages the new tests
+accept damage anywhere, and not only under those pages. Wrong data still fails them.
 
 | Test | The change | Why |
 |---|---|---|
