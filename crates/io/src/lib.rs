@@ -8,6 +8,7 @@ mod buffer;
 mod disk;
 mod linux;
 mod net;
+mod slots;
 pub mod virt;
 
 pub use buffer::{ALIGN_BYTES, Buffer};

@@ -250,7 +250,8 @@ impl Node {
 
     /// Whether all its work is a queue of pages, which would gain nothing if the loop polled.
     pub fn is_streaming(&self) -> bool {
-        self.host.store.backlog_bytes() >= STREAM_BYTES
+        parvol_types::trial::knob(9) == 0
+            && self.host.store.backlog_bytes() >= STREAM_BYTES
             && self.host.now - self.host.last_awaited >= AWAITED_FOR
     }
 

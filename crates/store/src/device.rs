@@ -60,8 +60,13 @@ impl<D: Disk> Device<D> {
 
     /// Writes each part at its block, joining neighbours. Gives the number of writes.
     pub fn write(&mut self, parts: &[(u32, Bytes)], sync: bool, purpose: Purpose, now: Time) -> usize {
-        let ops =
-            joined(parts).map(|parts| write_op(parts[0].0, parts.iter().map(|(_, bytes)| &bytes[..]), sync));
+        let buffer = Buffer::padded(parts.iter().map(|(_, bytes)| &bytes[..]), BLOCK_BYTES as usize);
+        let mut rest = Bytes::from_owner(buffer);
+        let ops = joined(parts).map(|parts| {
+            let len = parts.iter().map(|(_, bytes)| blocks_for(bytes.len() as u64) as u32).sum();
+            let run = Run { start: parts[0].0, len };
+            DiskOp::Write { offset: run.offset_bytes(), bytes: rest.split_to(run.len_bytes()), sync }
+        });
         ops.map(|op| self.submit(op, purpose, Some(now))).count()
     }
 

@@ -16,7 +16,8 @@ use crate::batch::{self, Header};
 use crate::device::{Device, Purpose, joined};
 use crate::layout::{BLOCK_BYTES, PIECE_BLOCKS, Piece, Pieces, Run, SEGMENT_BLOCKS, blocks_for, checksum};
 use crate::record::{Entry, Position, encode};
-use crate::space::{Intake, Pool, Space, WriteSize};
+use crate::space::{HeaderReuse, Intake, Pool, Space, WriteSize};
+use parvol_types::trial::{count, knob, or};
 
 /// The most payload in a batch. A longer one takes so long that the journal's extra round is cheap.
 const BATCH_BYTES: u64 = 256 * KIB;
@@ -51,6 +52,18 @@ fn write_size(lane: usize) -> WriteSize {
     if lane == SMALL { WriteSize::Short } else { WriteSize::Long }
 }
 
+fn portion(parts: &[(u32, Bytes)]) -> usize {
+    let (mut cost, mut end) = (0, 0);
+    let fitting = parts.iter().take_while(|(block, bytes)| {
+        let fits = cost < knob(0);
+        let blocks = blocks_for(bytes.len() as u64);
+        cost += blocks + if u64::from(*block) == end { 0 } else { 4 };
+        end = u64::from(*block) + blocks;
+        fits
+    });
+    fitting.count()
+}
+
 /// How soon the journal needs the payloads that its records wait for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JournalNeed {
@@ -80,6 +93,8 @@ struct Flight {
     batch: Batch,
     number: Option<u64>,
     writes: usize,
+    /// The parts that have yet to be given to the disk.
+    unsent: VecDeque<(u32, Bytes)>,
     /// Whether it is durable once `writes` have ended.
     synced: bool,
     started: Time,
@@ -113,7 +128,10 @@ impl Lane {
     /// up, that costs the disk fewer operations, and so leaves fewer in the way of a log append.
     fn is_gathering(&self) -> bool {
         let joins_up = |batch: &Batch| 2 * joined(&batch.parts).count() <= batch.parts.len() + 1;
-        self.in_flight > 0 && self.queue.len() == 1 && self.queue.front().is_some_and(joins_up)
+        knob(3) == 0
+            && self.in_flight > 0
+            && self.queue.len() == 1
+            && self.queue.front().is_some_and(joins_up)
     }
 }
 
@@ -124,6 +142,7 @@ pub struct Lanes {
     has_append_ended: bool,
     appends_continue_until: Time,
     pub intake: Intake,
+    header_reuse: HeaderReuse,
     /// For headers that do not fit before their payload.
     lone_headers: Run,
     /// For payloads that have no use for the intake, or find it empty.
@@ -159,20 +178,28 @@ impl Lanes {
         let blocks = blocks_for(payload_bytes);
         let joins = self.lanes[lane].queue.back().is_some_and(|batch| {
             batch.body.len() + batch::most_bytes(entry, blocks) <= batch::BODY_BYTES
-                && batch.payload_bytes + payload_bytes <= BATCH_BYTES
+                && batch.payload_bytes + payload_bytes <= or(5, BATCH_BYTES)
         });
+        let mut header_follows = false;
         if !joins {
-            let Some(header) = self.place_header(lane, (blocks as u32).min(PIECE_BLOCKS), space) else {
+            let piece_blocks = (blocks as u32).min(PIECE_BLOCKS);
+            if !self.advance_cursor(lane, piece_blocks, space) {
+                count(8 + lane, 1);
                 return false;
-            };
-            self.lanes[lane].queue.push_back(Batch {
-                header: Some(header),
-                first: position,
-                ..Batch::default()
-            });
+            }
+            header_follows = lane == SMALL && space.is_tight() && self.lanes[lane].cursor.len > piece_blocks;
+            let header = if header_follows { None } else { self.place_header(lane, piece_blocks) };
+            if header.is_none() && !header_follows {
+                return false;
+            }
+            self.lanes[lane].queue.push_back(Batch { header, first: position, ..Batch::default() });
         }
         entry.pieces = self.place(lane, position, payload, space);
-        let batch = self.lanes[lane].queue.back_mut().expect("a batch is open");
+        let Lane { queue, cursor, .. } = &mut self.lanes[lane];
+        let batch = queue.back_mut().expect("a batch is open");
+        if header_follows {
+            batch.header = Some(cursor.take(1));
+        }
         encode(&(position, &*entry), &mut batch.body);
         batch.entries.push((entry.chunk, entry.id));
         batch.last = position;
@@ -194,17 +221,31 @@ impl Lanes {
         self.place(INDEX + copy, position, page, space)
     }
 
-    /// Right before the first piece if both fit, so that they are one write. Among pages it takes a
-    /// whole piece's room: a lone block, once freed, would be a gap that no page fits.
-    fn place_header(&mut self, lane: usize, piece_blocks: u32, space: &mut Space) -> Option<Run> {
+    /// Moves to the next named run unless a new batch can start in this one. False if there is none.
+    fn advance_cursor(&mut self, lane: usize, piece_blocks: u32, space: &mut Space) -> bool {
         let Lane { cursor, is_in_long_run, .. } = &mut self.lanes[lane];
         // A log append wastes a block or two to be one write. A page does not waste a page's worth.
         if cursor.len < piece_blocks + u32::from(lane == SMALL) {
             space.unpin(std::mem::take(cursor));
-            *cursor = self.intake.next_run(write_size(lane))?;
-            *is_in_long_run = cursor.len >= LONG_RUN_BLOCKS;
+            let mut reused =
+                std::iter::from_fn(|| if lane == SMALL { self.header_reuse.next_run() } else { None });
+            let reused = reused.find(|&run| {
+                run.len > piece_blocks || {
+                    space.unpin(run);
+                    false
+                }
+            });
+            let Some(run) = reused.or_else(|| self.intake.next_run(write_size(lane))) else { return false };
+            (*cursor, *is_in_long_run) = (run, run.len >= LONG_RUN_BLOCKS);
         }
-        let header_blocks = if lane == PAGES && !*is_in_long_run { PIECE_BLOCKS } else { 1 };
+        true
+    }
+
+    /// Right before the first piece if both fit, so that they are one write. Among pages it takes a
+    /// whole piece's room: a lone block, once freed, would be a gap that no page fits.
+    fn place_header(&mut self, lane: usize, piece_blocks: u32) -> Option<Run> {
+        let Lane { cursor, is_in_long_run, .. } = &mut self.lanes[lane];
+        let header_blocks = if lane == PAGES && knob(8) == 0 && !*is_in_long_run { PIECE_BLOCKS } else { 1 };
         if cursor.len >= header_blocks + piece_blocks {
             return Some(cursor.take(header_blocks));
         }
@@ -227,7 +268,7 @@ impl Lanes {
                 checksum: checksum(&bytes),
             });
             let queue = &mut self.lanes[lane].queue;
-            if queue.back().is_none_or(|batch| batch.payload_bytes + len > BATCH_BYTES) {
+            if queue.back().is_none_or(|batch| batch.payload_bytes + len > or(5, BATCH_BYTES)) {
                 queue.push_back(Batch { first: position, ..Batch::default() });
             }
             let batch = queue.back_mut().expect("a batch is open");
@@ -263,7 +304,7 @@ impl Lanes {
     /// Whether anything but a log append may start now. It waits for the appends in flight, but only
     /// until one of them ends, so a stream of appends cannot starve it.
     pub fn may_start_bulk(&self) -> bool {
-        self.lanes[SMALL].in_flight == 0 || self.has_append_ended
+        knob(1) == 1 || self.lanes[SMALL].in_flight == 0 || self.has_append_ended
     }
 
     /// The event loop's turn is over.
@@ -271,14 +312,24 @@ impl Lanes {
         self.has_append_ended = false;
     }
 
+    fn is_pacing(&self, now: Time) -> bool {
+        knob(0) > 0
+            && now < self.appends_continue_until
+            && self.lanes[PAGES].queue.len() <= or(11, 1) as usize
+    }
+
     fn may_start(&self, index: usize, need: JournalNeed, now: Time) -> bool {
         let lane = &self.lanes[index];
         let depth = DEPTHS[if need == JournalNeed::Awaited { index.min(LARGE) } else { index }];
+        let depth = if index == PAGES { or(4, depth as u64) as usize } else { depth };
         let has_depth =
             lane.in_flight < depth || index == PAGES && lane.is_falling_behind(&self.flights, now);
-        let has_full_batch = lane.queue.len() > 1;
+        let has_full_batch = lane.queue.len()
+            > if index == PAGES && now < self.appends_continue_until { or(11, 1) as usize } else { 1 };
         // A second batch in flight is as much again for the next append to wait behind.
-        let gathers = now < self.appends_continue_until && lane.in_flight > 0 && !has_full_batch;
+        let gathers = (knob(2) == 0 && now < self.appends_continue_until && lane.in_flight > 0
+            || lane.in_flight as u64 >= or(12, 99))
+            && !has_full_batch;
         has_depth
             && match index {
                 SMALL => true,
@@ -294,10 +345,20 @@ impl Lanes {
         session: u64,
         durable: Position,
         need: JournalNeed,
+        space: &mut Space,
         device: &mut Device<impl Disk>,
         now: Time,
     ) {
         self.landed.drain(..).for_each(|started| self.sync_times.record(now - started));
+        let (is_pacing, may_start_bulk) = (self.is_pacing(now), self.may_start_bulk());
+        for (&key, flight) in &mut self.flights {
+            if !flight.unsent.is_empty() && may_start_bulk && (flight.writes == 0 || !is_pacing) {
+                let parts = flight.unsent.make_contiguous();
+                let len = if is_pacing { portion(parts) } else { parts.len() };
+                flight.writes += device.write(&parts[..len], false, Purpose::Batch(key), now);
+                flight.unsent.drain(..len);
+            }
+        }
         for index in 0..self.lanes.len() {
             while !self.lanes[index].queue.is_empty()
                 && self.may_start(index, need, now)
@@ -313,14 +374,27 @@ impl Lanes {
                     self.next_number += 1;
                     self.unjournaled.push_back(Unjournaled { number, header, last: batch.last });
                     parts.push((block, Header { session, number, durable, block }.encode(&batch.body)));
+                    if index == SMALL && space.is_tight() {
+                        self.header_reuse.keep(block, batch.last, &mut self.lanes[SMALL].cursor, space);
+                    }
                     number
                 });
                 parts.extend_from_slice(&batch.parts);
-                let synced = index == SMALL || joined(&parts).count() <= MOST_SYNCED_WRITES;
+                parts.sort_unstable_by_key(|&(block, _)| block);
+                count(2 * index.min(2), 1);
+                count(2 * index.min(2) + 1, joined(&parts).count() as u64);
+                if index >= 2 {
+                    count(10, batch.payload_bytes / 1024);
+                }
+                let len = if index == PAGES && self.is_pacing(now) { portion(&parts) } else { parts.len() };
+                let unsent: VecDeque<_> = parts.split_off(len).into();
+                let synced = index == SMALL
+                    || unsent.is_empty()
+                        && joined(&parts).count() <= or(6, MOST_SYNCED_WRITES as u64) as usize;
                 let writes = device.write(&parts, synced, Purpose::Batch(self.next_flight), now);
                 self.flights.insert(
                     self.next_flight,
-                    Flight { lane: index, batch, number, writes, synced, started: now },
+                    Flight { lane: index, batch, number, writes, unsent, synced, started: now },
                 );
                 self.next_flight += 1;
                 self.lanes[index].in_flight += 1;
@@ -337,6 +411,9 @@ impl Lanes {
     ) -> Vec<(ChunkId, EntryId)> {
         let flight = self.flights.get_mut(&key).expect("the batch is in flight");
         flight.writes -= 1;
+        if !flight.unsent.is_empty() {
+            return Vec::new();
+        }
         if flight.writes == 0 && !flight.synced && !planted!(ScatteredBatchUnsynced) {
             device.submit(DiskOp::Sync, Purpose::Batch(key), Some(flight.started));
             (flight.writes, flight.synced) = (1, true);
@@ -406,7 +483,8 @@ impl Lanes {
             self.unjournaled.iter().skip_while(|batch| batch.last <= position).map(|batch| batch.header);
         let queued = self.lanes.iter().flat_map(|lane| &lane.queue).filter_map(|batch| batch.header);
         let cursors = [self.lanes[SMALL].cursor, self.lanes[PAGES].cursor, self.lone_headers];
-        let runs = written.chain(queued).chain(cursors).chain(self.intake.runs());
+        let runs =
+            written.chain(queued).chain(cursors).chain(self.intake.runs()).chain(self.header_reuse.runs());
         let mut segments: Vec<u32> = runs.filter(|run| run.len > 0).map(Run::segment).collect();
         segments.dedup();
         segments.sort_unstable();
@@ -416,6 +494,7 @@ impl Lanes {
 
     pub fn committed(&mut self, durable: Position, space: &mut Space) {
         self.intake.committed();
+        self.header_reuse.committed(durable);
         while let Some(batch) = self.unjournaled.front().filter(|batch| batch.last <= durable) {
             space.unpin(batch.header);
             self.unjournaled.pop_front();
@@ -425,13 +504,17 @@ impl Lanes {
     /// The blocks that are claimed and not used yet.
     pub fn idle_blocks(&self) -> u64 {
         let cursors = self.lanes.iter().map(|lane| lane.cursor).chain([self.lone_headers]);
-        cursors.map(|run| u64::from(run.len)).sum::<u64>() + self.intake.blocks() + self.unnamed.blocks()
+        cursors.map(|run| u64::from(run.len)).sum::<u64>()
+            + self.intake.blocks()
+            + self.header_reuse.blocks()
+            + self.unnamed.blocks()
     }
 
     pub fn surrender(&mut self, space: &mut Space) {
         let cursors = self.lanes.iter_mut().map(|lane| &mut lane.cursor).chain([&mut self.lone_headers]);
         cursors.for_each(|cursor| space.unpin(std::mem::take(cursor)));
         self.intake.surrender(space);
+        self.header_reuse.surrender(space);
         self.unnamed.surrender(space);
     }
 }

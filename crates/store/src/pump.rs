@@ -149,7 +149,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
 
     fn launch(&mut self, need: JournalNeed) {
         let (session, durable) = (self.identity.session, self.journal.durable());
-        self.lanes.launch(session, durable, need, &mut self.device, self.now);
+        self.lanes.launch(session, durable, need, &mut self.space, &mut self.device, self.now);
         self.checkpoints.publish(&mut self.device, self.now);
     }
 

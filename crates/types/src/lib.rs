@@ -11,6 +11,7 @@ pub mod request;
 pub mod text;
 mod time;
 mod traffic;
+pub mod trial;
 
 pub use histogram::Histogram;
 pub use ids::*;

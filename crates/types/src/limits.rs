@@ -36,6 +36,10 @@ pub const RECEIVE_BLOCK_BYTES: usize = 512 << 10;
 pub const RECEIVE_BLOCKS: usize = 8;
 /// How many of a disk's operations the kernel has at once. The rest wait their turn.
 pub const DISK_DEPTH: usize = 256;
+/// The size of the buffers in huge pages that a process writes from: a store's longest batch and its header.
+pub const WRITE_SLOT_BYTES: usize = 272 << 10;
+/// How many of those it has. Further writes use the heap.
+pub const WRITE_SLOTS: usize = 15;
 
 // Strangers
 

@@ -123,7 +123,10 @@ impl Connection {
     pub fn send(&mut self, epoll: &OwnedFd) -> Result<(), Errno> {
         let Some(socket) = &self.socket else { return Ok(()) };
         // With room for the headers that passing on a turn's worth adds.
-        let is_full = match self.outbox.send(socket, 2 * BULK_TURN_BYTES) {
+        let is_full = match self
+            .outbox
+            .send(socket, 2 * parvol_types::trial::or(10, BULK_TURN_BYTES as u64) as usize)
+        {
             Err(Errno::AGAIN) => true,
             result => result?,
         };

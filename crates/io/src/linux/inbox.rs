@@ -66,7 +66,7 @@ impl Blocks {
 
 fn append(socket: &OwnedFd, to: &mut BytesMut, room: usize) -> Result<Received> {
     let spare = to.spare_capacity_mut();
-    let asked = room.min(spare.len()).min(BULK_TURN_BYTES);
+    let asked = room.min(spare.len()).min(parvol_types::trial::or(10, BULK_TURN_BYTES as u64) as usize);
     let ((filled, _), _) = rustix::net::recv(socket, &mut spare[..asked], RecvFlags::empty())?;
     let bytes = filled.len();
     // SAFETY: the kernel has just filled that many bytes at the start of the spare capacity.

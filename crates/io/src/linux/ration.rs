@@ -36,7 +36,7 @@ impl Ration {
     }
 
     pub fn has_more(&self) -> bool {
-        self.spent_bytes < BULK_TURN_BYTES + self.short_bytes
+        self.spent_bytes < parvol_types::trial::or(10, BULK_TURN_BYTES as u64) as usize + self.short_bytes
     }
 
     /// Whether to take in the bulk that is waiting. It would delay the short messages of this turn,

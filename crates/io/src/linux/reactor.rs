@@ -58,6 +58,8 @@ impl Reactor {
 
     /// One that answers to a waker made before its thread was. A waker serves one reactor.
     pub fn with_waker(waker: Waker) -> io::Result<Self> {
+        static ONCE: std::sync::Once = std::sync::Once::new();
+        ONCE.call_once(parvol_types::trial::start);
         let sockets = Sockets::new()?;
         sockets.wake_on(&waker.0.eventfd)?;
         Ok(Self { sockets, rings: Vec::new(), waker, poller: Poller::new() })

@@ -11,6 +11,7 @@ mod growth;
 mod intake;
 mod max_tree;
 mod pool;
+mod reuse;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -19,6 +20,7 @@ pub use self::growth::{Growth, zeroes_op};
 pub use self::intake::Intake;
 use self::max_tree::MaxTree;
 pub use self::pool::Pool;
+pub use self::reuse::HeaderReuse;
 use crate::layout::{PIECE_BLOCKS, Run, SEGMENT_BLOCKS};
 use crate::record::Position;
 
@@ -72,6 +74,11 @@ impl Space {
 
     pub fn free(&self) -> u64 {
         self.total() - self.pins.used()
+    }
+
+    /// Whether so little is free that runs of free blocks are short.
+    pub fn is_tight(&self) -> bool {
+        parvol_types::trial::knob(15) == 0 && self.free() < self.total() / 3
     }
 
     /// Adds free blocks at the end. They are fresh unless `are_written` and none before them is.
@@ -145,7 +152,10 @@ impl Space {
         let least = if wanted < PIECE_BLOCKS {
             1
         } else {
-            (wanted * 2 / 3).next_multiple_of(PIECE_BLOCKS).min(wanted)
+            (wanted * parvol_types::trial::or(7, 66) as u32 / 100)
+                .max(1)
+                .next_multiple_of(PIECE_BLOCKS)
+                .min(wanted)
         };
         let segment = self.longest.first_at_least(wanted as u16) as u32;
         let mut left = most;
