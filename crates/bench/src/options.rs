@@ -24,7 +24,7 @@ pub struct Options {
     /// How long each run lasts
     #[arg(long, default_value_t = 10, default_value_if("is_wanted", "true", "5"), value_parser = clap::value_parser!(u64).range(1..))]
     pub seconds: u64,
-    /// Seconds of unmeasured load on a volume just before each run that overwrites pages
+    /// Seconds of unmeasured load on each target just before each run that overwrites pages
     #[arg(long, default_value_t = 15, value_name = "SECONDS")]
     pub ramp: u64,
     /// A run of twice this many seconds or more also reports the log's p99 in its worst and median window

@@ -69,7 +69,7 @@ impl<'a> Rounds<'a> {
             let target = &mut targets[(turn + round as usize - 1) % targets.len()];
             if workload != Workload::Read || target.is_readable() {
                 let is_calm = self.probe.await_calm()?;
-                let ramp = if target.is_volume() && workload.has_ramp() { self.options.ramp } else { 0 };
+                let ramp = if workload.has_ramp() { self.options.ramp } else { 0 };
                 self.record(round, workload, target, ramp, is_calm)?;
             }
         }
@@ -111,7 +111,8 @@ impl<'a> Rounds<'a> {
     }
 
     /// The ramp is the same load, unmeasured. It uses up whatever the target prepared while it was idle,
-    /// so nothing slow may come between it and the run.
+    /// so nothing slow may come between it and the run. Every target gets it, since a disk too can be faster
+    /// in its first seconds.
     fn measure(&self, workload: Workload, target: &mut Target, ramp_seconds: u64) -> Result<Run> {
         let jobs = workload.jobs();
         let ramp = (ramp_seconds > 0 && !jobs.is_empty())

@@ -35,7 +35,6 @@ impl Buffer {
     pub fn padded<'a>(parts: impl Iterator<Item = &'a [u8]> + Clone, unit: usize) -> Self {
         let len = parts.clone().map(|part| part.len().next_multiple_of(unit)).sum();
         if (ALIGN_BYTES + 1..=WRITE_SLOT_BYTES).contains(&len)
-            && parvol_types::trial::knob(13) == 1
             && let Some(mut slot) = Slot::take()
         {
             let mut end = 0;

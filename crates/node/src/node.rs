@@ -30,10 +30,10 @@ use crate::{Config, PeerMessage, StoreOptions};
 const HOUSEKEEPING: Duration = Duration::from_millis(25);
 /// How often it tries again to send to a peer that is behind, or to read from a caller that it holds.
 const BACKLOG_RETRY: Duration = Duration::from_millis(1);
-/// With this much waiting for the disk, a page waits far longer than it takes to wake the loop.
+/// With this much waiting for the disk, pages a second matter more than the wait of any one page.
 const STREAM_BYTES: u64 = 64 * KIB;
 /// How long after a log append or a read the node expects it to be under way, or another to come.
-const AWAITED_FOR: Duration = Duration::from_millis(5);
+const AWAITED_FOR: Duration = Duration::from_millis(100);
 
 /// Why a node did not start.
 #[derive(Debug, thiserror::Error)]
@@ -248,10 +248,9 @@ impl Node {
         .min()
     }
 
-    /// Whether all its work is a queue of pages, which would gain nothing if the loop polled.
+    /// Whether all its work is a queue of pages, so that the loop may take long turns.
     pub fn is_streaming(&self) -> bool {
-        parvol_types::trial::knob(9) == 0
-            && self.host.store.backlog_bytes() >= STREAM_BYTES
+        self.host.store.backlog_bytes() >= STREAM_BYTES
             && self.host.now - self.host.last_awaited >= AWAITED_FOR
     }
 

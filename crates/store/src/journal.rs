@@ -212,9 +212,6 @@ impl Journal {
                 writes += 1;
             }
         }
-        parvol_types::trial::count(6, 1);
-        parvol_types::trial::count(7, writes as u64);
-        parvol_types::trial::count(11, pages as u64 * 8);
         self.commit = Some(Commit { position: summary.position, writes, bytes: bytes.len() });
         Ok(())
     }

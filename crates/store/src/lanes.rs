@@ -15,9 +15,9 @@ use parvol_types::{ChunkId, EntryId, Histogram, Time, TrafficClass};
 use crate::batch::{self, Header};
 use crate::device::{Device, Purpose, joined};
 use crate::layout::{BLOCK_BYTES, PIECE_BLOCKS, Piece, Pieces, Run, SEGMENT_BLOCKS, blocks_for, checksum};
+use crate::pacing::{Pacing, portion_len};
 use crate::record::{Entry, Position, encode};
 use crate::space::{HeaderReuse, Intake, Pool, Space, WriteSize};
-use parvol_types::trial::{count, knob, or};
 
 /// The most payload in a batch. A longer one takes so long that the journal's extra round is cheap.
 const BATCH_BYTES: u64 = 256 * KIB;
@@ -37,8 +37,6 @@ const BACKGROUND: usize = 3;
 const INDEX: usize = 4;
 /// How many batches each lane may have in flight.
 const DEPTHS: [usize; 6] = [6, 4, 4, 1, 1, 1];
-/// For this long after a log append, another is expected.
-const APPENDS_CONTINUE: Duration = Duration::from_millis(10);
 /// After a run this long, a header takes only one block: the run is probably fresh space, in which
 /// blocks that are left unwritten would slow down a later write.
 const LONG_RUN_BLOCKS: u32 = SEGMENT_BLOCKS / 2;
@@ -50,18 +48,6 @@ const _: () = assert!(DEPTHS[SMALL] + SLOW_DISK_DEPTH <= BATCHES_IN_FLIGHT);
 
 fn write_size(lane: usize) -> WriteSize {
     if lane == SMALL { WriteSize::Short } else { WriteSize::Long }
-}
-
-fn portion(parts: &[(u32, Bytes)]) -> usize {
-    let (mut cost, mut end) = (0, 0);
-    let fitting = parts.iter().take_while(|(block, bytes)| {
-        let fits = cost < knob(0);
-        let blocks = blocks_for(bytes.len() as u64);
-        cost += blocks + if u64::from(*block) == end { 0 } else { 4 };
-        end = u64::from(*block) + blocks;
-        fits
-    });
-    fitting.count()
 }
 
 /// How soon the journal needs the payloads that its records wait for.
@@ -94,8 +80,8 @@ struct Flight {
     number: Option<u64>,
     writes: usize,
     /// The parts that have yet to be given to the disk.
-    unsent: VecDeque<(u32, Bytes)>,
-    /// Whether it is durable once `writes` have ended.
+    unsent: Vec<(u32, Bytes)>,
+    /// Whether it is durable once `writes` have ended. Never while a part is unsent.
     synced: bool,
     started: Time,
 }
@@ -123,16 +109,6 @@ impl Lane {
             && self.in_flight < SLOW_DISK_DEPTH
             && flights.first_key_value().is_some_and(|(_, oldest)| now - oldest.started > SLOW_DISK)
     }
-
-    /// Whether its only batch should grow until the one in flight has landed. While the pieces join
-    /// up, that costs the disk fewer operations, and so leaves fewer in the way of a log append.
-    fn is_gathering(&self) -> bool {
-        let joins_up = |batch: &Batch| 2 * joined(&batch.parts).count() <= batch.parts.len() + 1;
-        knob(3) == 0
-            && self.in_flight > 0
-            && self.queue.len() == 1
-            && self.queue.front().is_some_and(joins_up)
-    }
 }
 
 #[derive(Default)]
@@ -140,7 +116,7 @@ pub struct Lanes {
     lanes: [Lane; 6],
     /// Whether a log append has ended since the last turn of the event loop.
     has_append_ended: bool,
-    appends_continue_until: Time,
+    pacing: Pacing,
     pub intake: Intake,
     header_reuse: HeaderReuse,
     /// For headers that do not fit before their payload.
@@ -154,8 +130,8 @@ pub struct Lanes {
     /// What reads must take from memory, by block.
     unwritten: BTreeMap<u32, Bytes>,
     backlog_bytes: u64,
-    /// When the batches that have just ended began. Only the next launch is told the time.
-    landed: Vec<Time>,
+    /// The lane of each batch that has just ended, and when it began. Only the next launch is told the time.
+    landed: Vec<(usize, Time)>,
     pub sync_times: Histogram,
     pub written_bytes: u64,
 }
@@ -178,16 +154,17 @@ impl Lanes {
         let blocks = blocks_for(payload_bytes);
         let joins = self.lanes[lane].queue.back().is_some_and(|batch| {
             batch.body.len() + batch::most_bytes(entry, blocks) <= batch::BODY_BYTES
-                && batch.payload_bytes + payload_bytes <= or(5, BATCH_BYTES)
+                && batch.payload_bytes + payload_bytes <= BATCH_BYTES
         });
         let mut header_follows = false;
         if !joins {
             let piece_blocks = (blocks as u32).min(PIECE_BLOCKS);
             if !self.advance_cursor(lane, piece_blocks, space) {
-                count(8 + lane, 1);
                 return false;
             }
-            header_follows = lane == SMALL && space.is_tight() && self.lanes[lane].cursor.len > piece_blocks;
+            // See `HeaderReuse` for why.
+            header_follows =
+                lane == SMALL && space.is_tight() && u64::from(self.lanes[lane].cursor.len) > blocks;
             let header = if header_follows { None } else { self.place_header(lane, piece_blocks) };
             if header.is_none() && !header_follows {
                 return false;
@@ -227,14 +204,8 @@ impl Lanes {
         // A log append wastes a block or two to be one write. A page does not waste a page's worth.
         if cursor.len < piece_blocks + u32::from(lane == SMALL) {
             space.unpin(std::mem::take(cursor));
-            let mut reused =
-                std::iter::from_fn(|| if lane == SMALL { self.header_reuse.next_run() } else { None });
-            let reused = reused.find(|&run| {
-                run.len > piece_blocks || {
-                    space.unpin(run);
-                    false
-                }
-            });
+            let reused =
+                if lane == SMALL { self.header_reuse.next_run(piece_blocks + 1, space) } else { None };
             let Some(run) = reused.or_else(|| self.intake.next_run(write_size(lane))) else { return false };
             (*cursor, *is_in_long_run) = (run, run.len >= LONG_RUN_BLOCKS);
         }
@@ -245,7 +216,7 @@ impl Lanes {
     /// whole piece's room: a lone block, once freed, would be a gap that no page fits.
     fn place_header(&mut self, lane: usize, piece_blocks: u32) -> Option<Run> {
         let Lane { cursor, is_in_long_run, .. } = &mut self.lanes[lane];
-        let header_blocks = if lane == PAGES && knob(8) == 0 && !*is_in_long_run { PIECE_BLOCKS } else { 1 };
+        let header_blocks = if lane == PAGES && !*is_in_long_run { PIECE_BLOCKS } else { 1 };
         if cursor.len >= header_blocks + piece_blocks {
             return Some(cursor.take(header_blocks));
         }
@@ -268,7 +239,7 @@ impl Lanes {
                 checksum: checksum(&bytes),
             });
             let queue = &mut self.lanes[lane].queue;
-            if queue.back().is_none_or(|batch| batch.payload_bytes + len > or(5, BATCH_BYTES)) {
+            if queue.back().is_none_or(|batch| batch.payload_bytes + len > BATCH_BYTES) {
                 queue.push_back(Batch { first: position, ..Batch::default() });
             }
             let batch = queue.back_mut().expect("a batch is open");
@@ -304,7 +275,7 @@ impl Lanes {
     /// Whether anything but a log append may start now. It waits for the appends in flight, but only
     /// until one of them ends, so a stream of appends cannot starve it.
     pub fn may_start_bulk(&self) -> bool {
-        knob(1) == 1 || self.lanes[SMALL].in_flight == 0 || self.has_append_ended
+        self.lanes[SMALL].in_flight == 0 || self.has_append_ended
     }
 
     /// The event loop's turn is over.
@@ -312,34 +283,28 @@ impl Lanes {
         self.has_append_ended = false;
     }
 
-    fn is_pacing(&self, now: Time) -> bool {
-        knob(0) > 0
-            && now < self.appends_continue_until
-            && self.lanes[PAGES].queue.len() <= or(11, 1) as usize
+    fn is_paced(&self, index: usize, now: Time) -> bool {
+        index == PAGES && self.pacing.applies(self.lanes[PAGES].queue.len(), now)
     }
 
     fn may_start(&self, index: usize, need: JournalNeed, now: Time) -> bool {
         let lane = &self.lanes[index];
         let depth = DEPTHS[if need == JournalNeed::Awaited { index.min(LARGE) } else { index }];
-        let depth = if index == PAGES { or(4, depth as u64) as usize } else { depth };
         let has_depth =
             lane.in_flight < depth || index == PAGES && lane.is_falling_behind(&self.flights, now);
-        let has_full_batch = lane.queue.len()
-            > if index == PAGES && now < self.appends_continue_until { or(11, 1) as usize } else { 1 };
-        // A second batch in flight is as much again for the next append to wait behind.
-        let gathers = (knob(2) == 0 && now < self.appends_continue_until && lane.in_flight > 0
-            || lane.in_flight as u64 >= or(12, 99))
-            && !has_full_batch;
+        let has_full_batch = lane.queue.len() > 1;
+        // A batch costs a header and a sync whatever its length, so it grows until the disk is free.
+        let gathers = lane.in_flight > 0 && (!has_full_batch || self.is_paced(index, now));
         has_depth
             && match index {
                 SMALL => true,
-                PAGES => self.may_start_bulk() && !gathers && !lane.is_gathering(),
+                PAGES => self.may_start_bulk() && !gathers,
                 LARGE | BACKGROUND => self.may_start_bulk(),
                 _ => self.may_start_bulk() && (has_full_batch || need >= JournalNeed::Now),
             }
     }
 
-    /// Starts the batches that may start.
+    /// Starts the batches, and the portions of batches, that may start.
     pub fn launch(
         &mut self,
         session: u64,
@@ -349,24 +314,20 @@ impl Lanes {
         device: &mut Device<impl Disk>,
         now: Time,
     ) {
-        self.landed.drain(..).for_each(|started| self.sync_times.record(now - started));
-        let (is_pacing, may_start_bulk) = (self.is_pacing(now), self.may_start_bulk());
-        for (&key, flight) in &mut self.flights {
-            if !flight.unsent.is_empty() && may_start_bulk && (flight.writes == 0 || !is_pacing) {
-                let parts = flight.unsent.make_contiguous();
-                let len = if is_pacing { portion(parts) } else { parts.len() };
-                flight.writes += device.write(&parts[..len], false, Purpose::Batch(key), now);
-                flight.unsent.drain(..len);
+        for (lane, started) in self.landed.drain(..) {
+            self.sync_times.record(now - started);
+            if lane == SMALL {
+                self.pacing.append_ended(started, now);
             }
         }
         for index in 0..self.lanes.len() {
+            if index == PAGES && self.may_start_bulk() {
+                self.continue_pages(device, now);
+            }
             while !self.lanes[index].queue.is_empty()
                 && self.may_start(index, need, now)
                 && let Some(batch) = self.lanes[index].queue.pop_front()
             {
-                if index == SMALL {
-                    self.appends_continue_until = now + APPENDS_CONTINUE;
-                }
                 let mut parts = Vec::with_capacity(batch.parts.len() + 1);
                 let number = batch.header.map(|header| {
                     let block = header.end() - 1;
@@ -381,16 +342,10 @@ impl Lanes {
                 });
                 parts.extend_from_slice(&batch.parts);
                 parts.sort_unstable_by_key(|&(block, _)| block);
-                count(2 * index.min(2), 1);
-                count(2 * index.min(2) + 1, joined(&parts).count() as u64);
-                if index >= 2 {
-                    count(10, batch.payload_bytes / 1024);
-                }
-                let len = if index == PAGES && self.is_pacing(now) { portion(&parts) } else { parts.len() };
-                let unsent: VecDeque<_> = parts.split_off(len).into();
-                let synced = index == SMALL
-                    || unsent.is_empty()
-                        && joined(&parts).count() <= or(6, MOST_SYNCED_WRITES as u64) as usize;
+                let unsent =
+                    if self.is_paced(index, now) { parts.split_off(portion_len(&parts)) } else { Vec::new() };
+                let synced =
+                    index == SMALL || unsent.is_empty() && joined(&parts).count() <= MOST_SYNCED_WRITES;
                 let writes = device.write(&parts, synced, Purpose::Batch(self.next_flight), now);
                 self.flights.insert(
                     self.next_flight,
@@ -398,6 +353,18 @@ impl Lanes {
                 );
                 self.next_flight += 1;
                 self.lanes[index].in_flight += 1;
+            }
+        }
+    }
+
+    /// Starts the next portion of a batch whose last has ended, or all the rest if pacing has stopped.
+    fn continue_pages(&mut self, device: &mut Device<impl Disk>, now: Time) {
+        let is_paced = self.is_paced(PAGES, now);
+        for (&key, Flight { unsent, writes, .. }) in &mut self.flights {
+            if !unsent.is_empty() && (*writes == 0 || !is_paced) {
+                let len = if is_paced { portion_len(unsent) } else { unsent.len() };
+                *writes += device.write(&unsent[..len], false, Purpose::Batch(key), now);
+                unsent.drain(..len);
             }
         }
     }
@@ -422,7 +389,7 @@ impl Lanes {
             return Vec::new();
         }
         let Flight { lane, batch, started, .. } = self.flights.remove(&key).expect("the batch is in flight");
-        self.landed.push(started);
+        self.landed.push((lane, started));
         self.written_bytes += batch.payload_bytes;
         self.lanes[lane].in_flight -= 1;
         self.has_append_ended |= lane == SMALL;

@@ -35,6 +35,7 @@ mod journal;
 mod lanes;
 mod layout;
 mod merge;
+mod pacing;
 mod page;
 mod paging;
 mod pump;

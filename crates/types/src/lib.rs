@@ -11,7 +11,6 @@ pub mod request;
 pub mod text;
 mod time;
 mod traffic;
-pub mod trial;
 
 pub use histogram::Histogram;
 pub use ids::*;

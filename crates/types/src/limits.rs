@@ -30,6 +30,8 @@ pub const SOCKET_TURN_BYTES: usize = 256 << 10;
 pub const SHORT_TRANSFER_BYTES: usize = 12 << 10;
 /// A loop looks for short transfers again once its longer ones have moved this much.
 pub const BULK_TURN_BYTES: usize = 64 << 10;
+/// The same for a loop that expects nothing urgent.
+pub const LONG_BULK_TURN_BYTES: usize = 256 << 10;
 /// The size of the blocks of memory that a process's connections receive into.
 pub const RECEIVE_BLOCK_BYTES: usize = 512 << 10;
 /// How many used blocks a process keeps to use again.

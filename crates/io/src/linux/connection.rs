@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 
 use bytes::BytesMut;
-use parvol_types::limits::{BULK_TURN_BYTES, INBOX_BYTES};
+use parvol_types::limits::INBOX_BYTES;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 
@@ -97,7 +97,7 @@ impl Connection {
     pub fn receive(&mut self, blocks: &mut Blocks, ration: &mut Ration) -> Option<NetEvent> {
         let room = self.room();
         let socket = self.socket.as_ref().filter(|_| self.can_receive())?;
-        match blocks.receive(socket, &mut self.inbox, room) {
+        match blocks.receive(socket, &mut self.inbox, room, ration.turn_bytes()) {
             Ok(Received { bytes: bytes @ 1.., more }) => {
                 ration.note(bytes, self.brings_bulk);
                 self.brings_bulk = self.is_bulk(bytes) || self.brings_bulk && more;
@@ -120,13 +120,10 @@ impl Connection {
         }
     }
 
-    pub fn send(&mut self, epoll: &OwnedFd) -> Result<(), Errno> {
+    pub fn send(&mut self, epoll: &OwnedFd, turn_bytes: usize) -> Result<(), Errno> {
         let Some(socket) = &self.socket else { return Ok(()) };
         // With room for the headers that passing on a turn's worth adds.
-        let is_full = match self
-            .outbox
-            .send(socket, 2 * parvol_types::trial::or(10, BULK_TURN_BYTES as u64) as usize)
-        {
+        let is_full = match self.outbox.send(socket, 2 * turn_bytes) {
             Err(Errno::AGAIN) => true,
             result => result?,
         };

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 
 use bytes::BytesMut;
-use parvol_types::limits::{BULK_TURN_BYTES, RECEIVE_BLOCK_BYTES, RECEIVE_BLOCKS};
+use parvol_types::limits::{RECEIVE_BLOCK_BYTES, RECEIVE_BLOCKS};
 use rustix::io::Result;
 use rustix::net::RecvFlags;
 
@@ -32,19 +32,25 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    /// Appends up to `room` bytes from the socket.
-    pub fn receive(&mut self, socket: &OwnedFd, inbox: &mut BytesMut, room: usize) -> Result<Received> {
+    /// Appends up to `most` bytes from the socket, to an inbox that may grow by `room` in all.
+    pub fn receive(
+        &mut self,
+        socket: &OwnedFd,
+        inbox: &mut BytesMut,
+        room: usize,
+        most: usize,
+    ) -> Result<Received> {
         if inbox.len() > MOVE_BYTES {
             if inbox.len() == inbox.capacity() {
                 inbox.reserve(room.max(inbox.len()));
             }
-            return append(socket, inbox, room);
+            return append(socket, inbox, room.min(most));
         }
         self.make_room();
         if inbox.as_ptr_range().end != self.free.as_ptr() {
             self.free.extend_from_slice(&std::mem::take(inbox));
         }
-        let received = append(socket, &mut self.free, room);
+        let received = append(socket, &mut self.free, room.min(most));
         inbox.unsplit(self.free.split());
         received
     }
@@ -64,9 +70,9 @@ impl Blocks {
     }
 }
 
-fn append(socket: &OwnedFd, to: &mut BytesMut, room: usize) -> Result<Received> {
+fn append(socket: &OwnedFd, to: &mut BytesMut, most: usize) -> Result<Received> {
     let spare = to.spare_capacity_mut();
-    let asked = room.min(spare.len()).min(parvol_types::trial::or(10, BULK_TURN_BYTES as u64) as usize);
+    let asked = most.min(spare.len());
     let ((filled, _), _) = rustix::net::recv(socket, &mut spare[..asked], RecvFlags::empty())?;
     let bytes = filled.len();
     // SAFETY: the kernel has just filled that many bytes at the start of the spare capacity.

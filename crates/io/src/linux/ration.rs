@@ -4,7 +4,7 @@
 //! the loop is doing. Short transfers therefore go first and at once, and long ones take turns in
 //! small portions. `journal/hot-path.md` has the measurements.
 
-use parvol_types::limits::{BULK_TURN_BYTES, SHORT_TRANSFER_BYTES};
+use parvol_types::limits::{BULK_TURN_BYTES, LONG_BULK_TURN_BYTES, SHORT_TRANSFER_BYTES};
 
 /// Bulk is put off for this many turns in a row at most: enough to send the last to two followers
 /// and write it.
@@ -17,6 +17,8 @@ pub fn is_bulk(bytes: usize) -> bool {
 
 #[derive(Default)]
 pub struct Ration {
+    /// See [`Reactor::set_long_turns`](super::Reactor::set_long_turns).
+    pub is_long: bool,
     spent_bytes: usize,
     /// What was let through at once in this turn. Bulk gets as much again, so that a crowd of
     /// short messages cannot starve it.
@@ -35,8 +37,12 @@ impl Ration {
         *(if rationed { &mut self.spent_bytes } else { &mut self.short_bytes }) += bytes;
     }
 
+    pub fn turn_bytes(&self) -> usize {
+        if self.is_long { LONG_BULK_TURN_BYTES } else { BULK_TURN_BYTES }
+    }
+
     pub fn has_more(&self) -> bool {
-        self.spent_bytes < parvol_types::trial::or(10, BULK_TURN_BYTES as u64) as usize + self.short_bytes
+        self.spent_bytes < self.turn_bytes() + self.short_bytes
     }
 
     /// Whether to take in the bulk that is waiting. It would delay the short messages of this turn,

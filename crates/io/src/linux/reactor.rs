@@ -58,8 +58,6 @@ impl Reactor {
 
     /// One that answers to a waker made before its thread was. A waker serves one reactor.
     pub fn with_waker(waker: Waker) -> io::Result<Self> {
-        static ONCE: std::sync::Once = std::sync::Once::new();
-        ONCE.call_once(parvol_types::trial::start);
         let sockets = Sockets::new()?;
         sockets.wake_on(&waker.0.eventfd)?;
         Ok(Self { sockets, rings: Vec::new(), waker, poller: Poller::new() })
@@ -88,6 +86,12 @@ impl Reactor {
     /// Changes when it polls.
     pub fn set_polling(&mut self, policy: Polling) {
         self.poller.policy = policy;
+    }
+
+    /// Whether to move more bulk between looks for short transfers. That takes fewer system calls, and
+    /// keeps a short transfer waiting longer.
+    pub fn set_long_turns(&mut self, are_long: bool) {
+        self.sockets.ration.is_long = are_long;
     }
 
     /// Sends and starts what is queued, bulk a ration at a time, until the net or a disk has something

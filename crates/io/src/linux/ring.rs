@@ -79,12 +79,7 @@ impl Job {
             DiskOp::Write { offset, bytes, sync } => opcode::Write::new(fd, bytes[done..].as_ptr(), len)
                 .offset(*offset + done as u64)
                 .rw_flags(if *sync { libc::RWF_DSYNC } else { 0 })
-                .build()
-                .flags(if parvol_types::trial::or(14, 1 << 20) << 10 <= len as u64 {
-                    squeue::Flags::ASYNC
-                } else {
-                    squeue::Flags::empty()
-                }),
+                .build(),
             DiskOp::Allocate { offset, len } => opcode::Fallocate::new(fd, *len).offset(*offset).build(),
             DiskOp::Sync => opcode::Fsync::new(fd).flags(FsyncFlags::DATASYNC).build(),
         }

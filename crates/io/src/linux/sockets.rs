@@ -232,7 +232,7 @@ impl Sockets {
             self.watched.push_back((super::now() + DELIVERY, conn));
         }
         let queued = it.outbox.len();
-        if it.send(&self.epoll).is_err() {
+        if it.send(&self.epoll, self.ration.turn_bytes()).is_err() {
             (it.outbox, it.blocked, it.behind) = (Outbox::default(), false, false);
             (it.broken, it.hung_up) = (true, true);
             it.mark_readable(&mut self.active);

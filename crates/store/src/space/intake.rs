@@ -25,6 +25,16 @@ impl Share {
     fn blocks(&self) -> u64 {
         self.named.blocks() + self.coming.blocks()
     }
+
+    fn runs(&self) -> impl Iterator<Item = Run> {
+        self.named.runs().chain(self.coming.runs())
+    }
+
+    /// How many claims its runs came from, counting neighbours in one segment as one.
+    fn segments(&self) -> usize {
+        let mut last = None;
+        self.runs().filter(|run| last.replace(run.segment()) != Some(run.segment())).count()
+    }
 }
 
 #[derive(Default)]
@@ -40,7 +50,7 @@ impl Intake {
     }
 
     pub fn runs(&self) -> impl Iterator<Item = Run> {
-        self.shares.iter().flat_map(|share| share.named.runs().chain(share.coming.runs()))
+        self.shares.iter().flat_map(Share::runs)
     }
 
     /// A short write may take from the share of long ones.
@@ -71,7 +81,9 @@ impl Intake {
         for (share, (size, goal)) in self.shares.iter_mut().zip(goals) {
             let (before, most) = (share.blocks(), goal.min(share.blocks() + shortfall));
             let most_segments = INTAKE_SEGMENTS.min(match size {
-                WriteSize::Short => segments + INTAKE_SEGMENTS / SHORT_DIVISOR as usize,
+                WriteSize::Short => {
+                    segments + (INTAKE_SEGMENTS / SHORT_DIVISOR as usize).saturating_sub(share.segments())
+                }
                 WriteSize::Long => INTAKE_SEGMENTS,
             });
             while segments < most_segments && share.blocks() + LEAST_REFILL_BLOCKS <= most {

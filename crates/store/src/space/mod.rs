@@ -78,7 +78,7 @@ impl Space {
 
     /// Whether so little is free that runs of free blocks are short.
     pub fn is_tight(&self) -> bool {
-        parvol_types::trial::knob(15) == 0 && self.free() < self.total() / 3
+        self.free() < self.total() / 3
     }
 
     /// Adds free blocks at the end. They are fresh unless `are_written` and none before them is.
@@ -152,10 +152,7 @@ impl Space {
         let least = if wanted < PIECE_BLOCKS {
             1
         } else {
-            (wanted * parvol_types::trial::or(7, 66) as u32 / 100)
-                .max(1)
-                .next_multiple_of(PIECE_BLOCKS)
-                .min(wanted)
+            (wanted * 2 / 3).next_multiple_of(PIECE_BLOCKS).min(wanted)
         };
         let segment = self.longest.first_at_least(wanted as u16) as u32;
         let mut left = most;

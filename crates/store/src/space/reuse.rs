@@ -14,7 +14,7 @@ use crate::record::Position;
 /// The most free blocks that are kept behind a header.
 const MOST_KEPT_BLOCKS: u32 = 31;
 /// Each run may be in a segment of its own, and recovery searches only so many.
-const MOST_RUNS: usize = 48;
+const MOST_RUNS: usize = 32;
 
 /// Runs that start with a header. They come from the intake, and every commit must go on naming them.
 #[derive(Default)]
@@ -29,7 +29,8 @@ pub struct HeaderReuse {
 impl HeaderReuse {
     /// Keeps the header at `block` and some of `cursor`, if that follows it.
     pub fn keep(&mut self, block: u32, described_at: Position, cursor: &mut Run, space: &mut Space) {
-        if cursor.start == block + 1 && cursor.len > 0 && self.runs().count() < MOST_RUNS {
+        let follows = cursor.start == block + 1 && cursor.segment() == Run::block(block).segment();
+        if follows && cursor.len > 0 && self.runs().count() < MOST_RUNS {
             let kept = cursor.take(MOST_KEPT_BLOCKS);
             space.pin(Run::block(block));
             self.waiting.push_back((described_at, Run { start: block, len: 1 + kept.len }));
@@ -37,9 +38,16 @@ impl HeaderReuse {
         }
     }
 
-    /// A run whose header is no longer needed. Its pin passes to the caller.
-    pub fn next_run(&mut self) -> Option<Run> {
-        self.ready.take(SEGMENT_BLOCKS)
+    /// A run of at least this length whose header is no longer needed. Its pin passes to the caller.
+    /// Shorter ones on the way are freed.
+    pub fn next_run(&mut self, least_blocks: u32, space: &mut Space) -> Option<Run> {
+        loop {
+            let run = self.ready.take(SEGMENT_BLOCKS)?;
+            if run.len >= least_blocks {
+                return Some(run);
+            }
+            space.unpin(run);
+        }
     }
 
     pub fn committed(&mut self, durable: Position) {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parvol_io::virt::{DriveConfig, Latency};
 use parvol_store::{Change, Event, Walk};
 use parvol_types::limits::{GIB, KIB, MIB};
-use parvol_types::{Index, Range};
+use parvol_types::{EntryId, Index, Range};
 
 use crate::rig::{BLOCK, CHUNK, PAGE, Rig, chunk, payload};
 
@@ -160,4 +160,70 @@ fn the_report_of_an_append_does_not_vouch_for_a_later_one_of_the_same_entry() {
     rig.reopen();
     let read = rig.store().read_entry(CHUNK, id).expect("the entry was reported durable");
     assert!(rig.answer(read) == Ok(second));
+}
+
+/// Gives the store a batch of pages just after a log append, on a disk with this latency.
+fn pages_after_an_append(micros: u64, pages: u64) -> (Rig, Vec<EntryId>) {
+    let (mut rig, _) = Rig::new(64 * MIB);
+    rig.store().has_room(16 * MIB);
+    rig.settle();
+    rig.drive.set_latency(Latency::micros(micros, micros));
+    let (id, _) = rig.append(BLOCK);
+    rig.until_appended(id);
+    let ids = (0..pages).map(|_| rig.append(PAGE).0).collect();
+    (rig, ids)
+}
+
+#[test]
+fn pages_go_in_portions_between_log_appends_unless_the_disk_is_slow_or_behind() {
+    // Four portions and a sync; one synced write; and three whole batches that start together.
+    for (micros, pages, rounds) in [(100, 16, 5), (1000, 16, 1), (100, 64, 1)] {
+        let (mut rig, ids) = pages_after_an_append(micros, pages);
+        let start = rig.world.now();
+        rig.until_appended(ids[0]);
+        assert_eq!(
+            rig.world.now() - start,
+            Duration::from_micros(rounds * micros),
+            "{micros} µs, {pages} pages"
+        );
+    }
+}
+
+#[test]
+fn a_batch_in_portions_is_reported_only_when_all_of_it_is_durable() {
+    for turns in 1.. {
+        let (mut rig, ids) = pages_after_an_append(100, 16);
+        (0..turns).for_each(|_| _ = rig.turn());
+        let is_reported = !rig.events.is_empty();
+        rig.lose_power();
+        let entries = rig.reopen().chunks.remove(0).entries;
+        assert!(entries.iter().all(|entry| !entry.damaged));
+        if is_reported {
+            assert!(turns > 2 && ids.iter().all(|&id| entries.iter().any(|entry| entry.id == id)));
+            break;
+        }
+    }
+}
+
+#[test]
+fn log_appends_to_a_nearly_full_store_leave_few_gaps_of_one_block() {
+    let mut rig = Rig::closed(1, 64 * MIB, DriveConfig::default());
+    rig.options.initial_bytes = 64 * MIB;
+    rig.reopen();
+    rig.store().save(CHUNK, Bytes::new(), true);
+    (0..44).for_each(|at| _ = rig.write(at * MIB, MIB));
+    rig.settle();
+    rig.drive.set_latency(Latency::micros(1000, 1000));
+    // With a gap after each, these would take all the free space.
+    let log: Vec<_> = (0..2560).map(|at| rig.write(GIB + at * BLOCK, BLOCK)).collect();
+    rig.lose_power();
+    assert!(rig.reopen().chunks[0].entries.iter().all(|entry| !entry.damaged));
+    assert!(rig.read(CHUNK, GIB, 2000 * BLOCK).unwrap() == log[..2000].concat());
+
+    rig.settle();
+    let before = rig.drive.counts().completions;
+    (0..192).for_each(|_| _ = rig.append(PAGE));
+    rig.settle();
+    let operations = rig.drive.counts().completions - before;
+    assert!(operations < 96, "192 pages took {operations} operations");
 }

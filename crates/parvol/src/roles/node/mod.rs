@@ -10,7 +10,7 @@ mod start;
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Context, Result, bail};
-use parvol_io::{Polling, Reactor, now};
+use parvol_io::{Reactor, now};
 use parvol_manager::api::Location;
 use parvol_manager::metrics::{NodeFigures, Page};
 use parvol_manager::reporter::Reporter;
@@ -120,7 +120,7 @@ fn serve(
         if std::mem::replace(&mut announced, node.report_version()) != announced {
             control.announce();
         }
-        reactor.set_polling(if node.is_streaming() { Polling::Never } else { Polling::Adaptive });
+        reactor.set_long_turns(node.is_streaming());
         shield.wait(reactor, node.deadline());
     }
 }
