@@ -30,6 +30,7 @@ mod checkpoint;
 mod compaction;
 mod device;
 mod format;
+mod heat;
 mod index;
 mod journal;
 mod lanes;
