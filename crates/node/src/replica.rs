@@ -137,10 +137,6 @@ impl Replica {
                 if Lane::for_payload(payload) == Lane::Urgent {
                     turn.host.last_awaited = turn.host.now;
                 }
-                store.expect_offset(match &entry.action {
-                    parvol_consensus::Action::Command(_, op) => op.range().map(|range| range.offset),
-                    _ => None,
-                });
                 store.append_as(
                     payload.class(),
                     chunk,

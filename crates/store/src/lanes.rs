@@ -14,7 +14,6 @@ use parvol_types::{ChunkId, EntryId, Histogram, Time, TrafficClass};
 
 use crate::batch::{self, Header};
 use crate::device::{Device, Purpose, joined};
-use crate::heat::Heat;
 use crate::layout::{BLOCK_BYTES, PIECE_BLOCKS, Piece, Pieces, Run, SEGMENT_BLOCKS, blocks_for, checksum};
 use crate::pacing::{Pacing, portion_len};
 use crate::record::{Entry, Position, encode};
@@ -120,11 +119,6 @@ pub struct Lanes {
     pacing: Pacing,
     pub intake: Intake,
     header_reuse: HeaderReuse,
-    heat: Heat,
-    /// Where the payload of the next append belongs in its chunk, if that is known.
-    pub next_offset: Option<u64>,
-    /// For pages that will probably be overwritten soon. It holds no headers, so need not be named.
-    hot: Pool,
     /// For headers that do not fit before their payload.
     lone_headers: Run,
     /// For payloads that have no use for the intake, or find it empty.
@@ -177,9 +171,7 @@ impl Lanes {
             }
             self.lanes[lane].queue.push_back(Batch { header, first: position, ..Batch::default() });
         }
-        let is_hot = lane == PAGES
-            && self.next_offset.take().is_some_and(|offset| self.heat.note(entry.chunk, offset));
-        entry.pieces = self.place(lane, is_hot, position, payload, space);
+        entry.pieces = self.place(lane, position, payload, space);
         let Lane { queue, cursor, .. } = &mut self.lanes[lane];
         let batch = queue.back_mut().expect("a batch is open");
         if header_follows {
@@ -193,17 +185,17 @@ impl Lanes {
 
     /// Places the payload of an append that the record at `position` will describe.
     pub fn add_large(&mut self, position: Position, payload: &Bytes, space: &mut Space) -> Pieces {
-        self.place(LARGE, false, position, payload, space)
+        self.place(LARGE, position, payload, space)
     }
 
     /// Like [`Self::add_large`], for a payload that nobody is waiting for.
     pub fn add_background(&mut self, position: Position, payload: &Bytes, space: &mut Space) -> Pieces {
-        self.place(BACKGROUND, false, position, payload, space)
+        self.place(BACKGROUND, position, payload, space)
     }
 
     /// Places one copy of a page of the index. It is written when the journal needs it.
     pub fn add_index(&mut self, copy: usize, position: Position, page: &Bytes, space: &mut Space) -> Pieces {
-        self.place(INDEX + copy, false, position, page, space)
+        self.place(INDEX + copy, position, page, space)
     }
 
     /// Moves to the next named run unless a new batch can start in this one. False if there is none.
@@ -234,20 +226,11 @@ impl Lanes {
         Some(self.lone_headers.take(1))
     }
 
-    fn place(
-        &mut self,
-        lane: usize,
-        is_hot: bool,
-        position: Position,
-        payload: &Bytes,
-        space: &mut Space,
-    ) -> Pieces {
+    fn place(&mut self, lane: usize, position: Position, payload: &Bytes, space: &mut Space) -> Pieces {
         let mut pieces = Pieces::new();
         let mut rest = payload.clone();
         while !rest.is_empty() {
-            let blocks = (blocks_for(rest.len() as u64) as u32).min(PIECE_BLOCKS);
-            let hot = if is_hot { self.take_hot(blocks, space) } else { None };
-            let run = hot.unwrap_or_else(|| self.take(lane, blocks, space));
+            let run = self.take(lane, (blocks_for(rest.len() as u64) as u32).min(PIECE_BLOCKS), space);
             let bytes = rest.split_to(rest.len().min(run.len_bytes()));
             let len = bytes.len() as u64;
             pieces.push(Piece {
@@ -266,22 +249,6 @@ impl Lanes {
             self.unwritten.insert(run.start, bytes);
         }
         pieces
-    }
-
-    /// `blocks` in a row among the hot pages, if there is such a run.
-    fn take_hot(&mut self, blocks: u32, space: &mut Space) -> Option<Run> {
-        for may_claim in [true, false] {
-            while let Some(run) = self.hot.take(blocks) {
-                if run.len == blocks {
-                    return Some(run);
-                }
-                space.unpin(run);
-            }
-            if may_claim {
-                self.hot.add(space.claim_hot());
-            }
-        }
-        None
     }
 
     /// `blocks` in a row, or fewer if free space has no such run.
@@ -507,7 +474,6 @@ impl Lanes {
         cursors.map(|run| u64::from(run.len)).sum::<u64>()
             + self.intake.blocks()
             + self.header_reuse.blocks()
-            + self.hot.blocks()
             + self.unnamed.blocks()
     }
 
@@ -516,7 +482,6 @@ impl Lanes {
         cursors.for_each(|cursor| space.unpin(std::mem::take(cursor)));
         self.intake.surrender(space);
         self.header_reuse.surrender(space);
-        self.hot.surrender(space);
         self.unnamed.surrender(space);
     }
 }

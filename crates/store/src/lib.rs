@@ -30,7 +30,6 @@ mod checkpoint;
 mod compaction;
 mod device;
 mod format;
-mod heat;
 mod index;
 mod journal;
 mod lanes;

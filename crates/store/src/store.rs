@@ -90,11 +90,6 @@ impl<D: Disk, W: Witness> Store<D, W> {
         }
     }
 
-    /// Says where the payload of the next append will probably be applied.
-    pub fn expect_offset(&mut self, offset: Option<u64>) {
-        self.lanes.next_offset = offset;
-    }
-
     /// Makes a held entry's payload the blocks at `offset`. Ordered. The entry need not be durable
     /// yet, may be damaged, and may have been applied before.
     pub fn apply(&mut self, chunk: ChunkId, id: EntryId, offset: u64, stamp: Index) {

@@ -32,11 +32,6 @@ const LEAST_RELEASES_PER_TURN: usize = 16;
 /// While there is fresh space, this many written, empty segments are kept for short writes.
 const READY_SEGMENTS: u32 = 8;
 
-/// The most segments that are kept for hot pages.
-const MOST_HOT_SEGMENTS: u64 = 512;
-/// With no run this long among them, the oldest is exchanged for a better one.
-const LEAST_HOT_RUN_BLOCKS: u16 = 16;
-
 /// What a claim is for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum WriteSize {
@@ -56,10 +51,6 @@ pub struct Space {
     releases: VecDeque<(Position, Run)>,
     /// For each segment, its longest run of free blocks that are not fresh.
     longest: MaxTree,
-    /// The same for the segments that are kept for hot pages, which `longest` counts as full.
-    longest_hot: MaxTree,
-    hot: BTreeSet<u32>,
-    hot_by_age: VecDeque<u32>,
     /// The segments for which that is out of date.
     stale: BTreeSet<u32>,
     empty_segments: u32,
@@ -153,36 +144,7 @@ impl Space {
         if prefers_fresh && self.written < self.total {
             return vec![self.claim_fresh(most.max(PIECE_BLOCKS))];
         }
-        self.claim_longest(most, longest < PIECE_BLOCKS && u32::from(self.longest_hot.max()) > longest)
-    }
-
-    /// Pins free blocks in one segment for pages that will soon be overwritten. Kept together, they leave
-    /// long runs again at once.
-    pub fn claim_hot(&mut self) -> Vec<Run> {
-        self.measure_stale();
-        let most = MOST_HOT_SEGMENTS.min(self.free() / 2 / u64::from(SEGMENT_BLOCKS)) as usize;
-        let (hot, others) = (self.longest_hot.max(), self.longest.max());
-        let has_fresh = self.written < self.total;
-        let should_grow =
-            self.hot.len() < most && hot < SEGMENT_BLOCKS as u16 / 2 && (others > hot || has_fresh);
-        let should_exchange = hot < LEAST_HOT_RUN_BLOCKS && (others >= 2 * hot || has_fresh);
-        if most == 0 {
-            return Vec::new();
-        } else if !should_grow && !should_exchange {
-            return self.claim_longest(SEGMENT_BLOCKS, true);
-        }
-        let runs = self.claim(SEGMENT_BLOCKS, WriteSize::Long);
-        self.hot_by_age.extend(runs.first().map(|run| run.segment()).filter(|&it| self.hot.insert(it)));
-        for oldest in self.hot_by_age.drain(..self.hot.len().saturating_sub(most)) {
-            self.hot.remove(&oldest);
-            self.stale.insert(oldest);
-        }
-        runs
-    }
-
-    fn claim_longest(&mut self, most: u32, is_hot: bool) -> Vec<Run> {
-        let tree = if is_hot { &self.longest_hot } else { &self.longest };
-        let wanted = u32::from(tree.max()).min(most.max(PIECE_BLOCKS));
+        let wanted = longest.min(most.max(PIECE_BLOCKS));
         if wanted == 0 {
             return Vec::new();
         }
@@ -192,7 +154,7 @@ impl Space {
         } else {
             (wanted * 2 / 3).next_multiple_of(PIECE_BLOCKS).min(wanted)
         };
-        let segment = tree.first_at_least(wanted as u16) as u32;
+        let segment = self.longest.first_at_least(wanted as u16) as u32;
         let mut left = most;
         let mut runs = Vec::new();
         for mut gap in self.gaps(segment).filter(|gap| gap.len >= least) {
@@ -254,8 +216,6 @@ impl Space {
 
     fn measure(&mut self, segment: u32) {
         let longest = self.gaps(segment).map(|gap| gap.len).max().unwrap_or(0);
-        let (longest, hot) = if self.hot.contains(&segment) { (0, longest) } else { (longest, 0) };
-        self.longest_hot.set(segment as usize, hot as u16);
         let old = self.longest.set(segment as usize, longest as u16);
         self.empty_segments += u32::from(longest == SEGMENT_BLOCKS);
         self.empty_segments -= u32::from(u32::from(old) == SEGMENT_BLOCKS);
