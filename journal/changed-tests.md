@@ -126,11 +126,9 @@ the audit frees space and waits again, as often as it takes, while the manager m
 | `model`: a change of members while full | is demanded only if two of the target have ample space | A group rightly keeps a voter whose removal would leave one complete replica |
 
 These followed once the remaining stalls had been examined. An independent review read them against the code. It found that no assertion was dropped,
-and that each excuse applies only after a full wait and is followed by the same demands. It has three reservations, and has changed nothing for them.
-- The excuse for a lost store accepts any suspect in an awaited chunk, although a learner that is a suspect blocks no vote. It can be used once for each lost store.
-- The excuse for a suspect in term 0 asks whether the seed ever sets the metadata back, and not whether a recovery has taken place.
-  No document stated that stall, and [C16](../docs/guarantees.md#c16-bad-metadata-causes-no-wrong-answer-and-no-deletion) now does.
-- The excuse for short trims accepts any incomplete replica, although the stated limit is about voters.
+and that each excuse applies only after a full wait and is followed by the same demands. It found three excuses wider than needed, and
+they were narrowed: two now count only voters, and the one for a suspect in term 0 is given only just after a recovery. No document stated that stall, and
+[C16](../docs/guarantees.md#c16-bad-metadata-causes-no-wrong-answer-and-no-deletion) now does.
 
 The model's new count of copies has an exception of its own, for two replicas that a loss has left incomplete. [proof.md](../docs/proof.md) states it.
 
@@ -140,8 +138,8 @@ The model's new count of copies has an exception of its own, for two replicas th
 | The same limit | It also applies if the third replica, the only current one, is damaged | `docs/guarantees.md` stated this limit, and the simulator lacked it. In seed 2,005,952 no replica could supply the damaged block that the copy needed |
 | `sim`: stopping the manager while a node is broken | It first waits until every other node has accepted its orders, and not only received them | In seed 4,050,956 a node refused orders that crossed its report, so it never made its replica and the chunk had no majority. The manager must now be seen to send them again |
 | `sim`: a stall of 60 s after a damaged store failed to open, in a chunk with a suspect | The operator vouches for the other disks, as already happened after a storm | C9 says that such a chunk waits for the operator. In seed 4,061,467 the store was lost in the restarts that follow a storm |
-| The same stall, after a recovery of the metadata | The operator also vouches for a node whose replica is a suspect in term 0 | In seeds 83 and 8,425,000,023 a founder had never made its replica, so the recovery made it a suspect, and another founder's store was lost. Only one disk held the chunk's data |
-| `sim`: that excuse, and the one for short trims | now apply only to a chunk that an unexcused request waits for | Stricter. An independent review asked for it |
+| `sim`: the vouching that follows a recovery of the metadata | It includes a node whose replica is a suspect in term 0, if another voter has lost its store. This holds in every seed, and not only in those that are short of space | In seeds 83, 4,191,103, 4,200,571 and 8,425,000,023 a founder had never made its replica, so the recovery made it a suspect, and another founder's store was lost. |
+| `sim`: the excuse for a lost store, and the one for short trims | now apply only to a chunk that an unexcused request waits for | Stricter. An independent review asked for it |
 | `sim`: the limit on short trims | A full replica that lacks a write counts as unable to store a trim while another is incomplete | This is the stated limit of two full replicas that are both behind. In seed 4,130,811 that replica had 164 KiB of room for 303 KiB of writes, and held the only second copy of older ones |
 | `sim`: a round begins by making a volume if there is none | added | The operator may have deleted the last volume at a limit, and the next fault then crashed the simulator. No run that had a volume changes |
 | `sim`: every limit that blocks a volume | Stricter. An unexcused request must wait for that chunk, the full and the incomplete replica must be voters, and a replica that has every write in its log is not behind. The volume is deleted only if undamaged replicas hold all its applied writes | An independent review found that any chunk at a limit excused a stall anywhere, and that deleting the volume could hide a loss |

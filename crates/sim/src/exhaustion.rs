@@ -6,7 +6,7 @@
 use parvol_consensus::Group;
 use parvol_types::control::ReplicaReport;
 use parvol_types::limits::{EXTENT_BYTES, KIB, REPLICAS};
-use parvol_types::{ChunkId, Index, NodeId, ReplicaId, Term, VolumeId};
+use parvol_types::{ChunkId, Index, NodeId, ReplicaId, VolumeId};
 
 use crate::capacity::Occupancy;
 use crate::recorder::count;
@@ -20,17 +20,14 @@ impl Simulation {
     pub(crate) fn relieve_exhaustion(&mut self) -> Result<bool, Violation> {
         // A restart of full nodes may find a store too damaged to open, while a full replica is still a suspect.
         let lost = self.machines.iter().find(|machine| machine.has_lost_its_store).map(|machine| machine.id);
-        let suspects = lost.map(|lost| self.suspects_beside(lost)).unwrap_or_default();
-        if let Some(lost) = lost.filter(|_| !suspects.is_empty()) {
+        let occupancy = self.occupancy();
+        let is_any_awaited =
+            |lost| self.suspects_beside(lost).iter().any(|it| self.is_awaited(it.chunk, &occupancy));
+        if let Some(lost) = lost.filter(|&lost| is_any_awaited(lost)) {
             count("limit of C9: a store was lost beside a suspect", 1);
             self.machine(lost).has_lost_its_store = false;
             self.cure(Fault::StopManager, NodeId(1));
             self.demand_manager()?;
-            // A recovery cannot know that a founder never had its replica, so it makes that one a suspect.
-            for unused in suspects.iter().filter(|it| it.term == Term(0)) {
-                let has_recovered = self.plan.sets_metadata_back;
-                self.machine(unused.replica.node).is_doubted |= has_recovered;
-            }
             self.vouch_for_all_but(Some(lost));
             return Ok(true);
         }
@@ -139,7 +136,7 @@ impl Simulation {
                         && self
                             .group(node, chunk)
                             .is_some_and(|it| !it.is_incomplete() && lacks_a_write(it, groups()))
-                        && groups().any(Group::is_incomplete)
+                        && groups().any(|it| it.is_incomplete() && it.latest_members().has_voter(it.id()))
                 };
                 let can_store = |node: NodeId| {
                     self.broken != Some(node)
@@ -166,14 +163,15 @@ impl Simulation {
             && self.gateways.iter().any(|it| it.is_owed_by(chunk, |other| occupancy.may_stall(other)))
     }
 
-    /// The suspects on other nodes, in the awaited chunks that have a voter on this node.
-    fn suspects_beside(&self, node: NodeId) -> Vec<ReplicaReport> {
-        let occupancy = self.occupancy();
-        let has_voter_there = |it: &Group| it.latest_members().voters.iter().any(|voter| voter.node == node);
-        let replicas =
-            self.groups().into_values().flatten().filter(|it| self.is_awaited(it.chunk, &occupancy));
-        let suspects = replicas.filter(|it| it.suspect && it.replica.node != node);
-        suspects.filter(|it| self.group(it.replica.node, it.chunk).is_some_and(has_voter_there)).collect()
+    /// The voters on other nodes that are suspects, in the chunks that have a voter on this node.
+    pub(crate) fn suspects_beside(&self, node: NodeId) -> Vec<ReplicaReport> {
+        let votes_beside = |it: &Group| {
+            let members = it.latest_members();
+            members.has_voter(it.id()) && members.voters.iter().any(|voter| voter.node == node)
+        };
+        let suspects =
+            self.groups().into_values().flatten().filter(|it| it.suspect && it.replica.node != node);
+        suspects.filter(|it| self.group(it.replica.node, it.chunk).is_some_and(votes_beside)).collect()
     }
 
     fn has_suspect_to_vouch_for(&self, volume: VolumeId) -> bool {

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use parvol_manager::cluster::{Rejection, Survey};
-use parvol_types::NodeId;
 use parvol_types::control::NodeReport;
+use parvol_types::{NodeId, Term};
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
 
@@ -77,6 +77,12 @@ impl Simulation {
             self.rng.random_bool(0.5).then(|| NodeId(self.rng.random_range(1..=self.plan.nodes as u32)));
         self.recover_until_current(silent)?;
         self.heal()?;
+        // A recovery cannot know that a founder never made its replica, so it makes that one a suspect.
+        // If another founder's store is lost as well, the chunk waits for the operator (C16).
+        let lost = self.machines.iter().find(|machine| machine.has_lost_its_store).map(|machine| machine.id);
+        for suspect in lost.map(|lost| self.suspects_beside(lost)).unwrap_or_default() {
+            self.machine(suspect.replica.node).is_doubted |= suspect.term == Term(0);
+        }
         // A disk that the storm damaged may have failed to start again, while another lost its mark.
         self.recover(self.machines.iter().find(|machine| machine.is_damaged).map(|machine| machine.id))?;
         self.audit()
