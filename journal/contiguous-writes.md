@@ -74,7 +74,6 @@ with no local file or floor. Every round delivered 99.9%, and was read back.
 | CPU of three nodes for each page | 149 | 112 | 0.75x |
 
 ## What is left
-- There is no profile of `pages` on the new store. That goal, 0.75 times the floor, is missed.
-- In three of its six runs the new store stalled once for 143 to 404 ms. The old store never exceeded 45 ms. The cause is not known.
-- First writes, ten minutes on end, uniform offsets and raw devices have not been measured.
+[pacing-writes.md](pacing-writes.md) has the profiles, the likely cause of the stalls of 143 to 404 ms in these runs, and later figures.
+
 - The format names layers, but has no parents, explicit zeroes or frozen layers yet. Snapshots will need them.

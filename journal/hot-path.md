@@ -1,5 +1,7 @@
 # Short transfers first, and bulk in rations
 
+*A node under a stream of pages no longer sleeps, and takes longer turns: see [pacing-writes.md](pacing-writes.md).*
+
 ## The problem
 
 One thread in the gateway and one in each node serve both pages and log appends. Under `busy` on tmpfs an
