@@ -209,8 +209,14 @@ impl ChunkRecord {
         generation: u64,
         members: impl IntoIterator<Item = &'a ReplicaId>,
     ) -> bool {
-        let is_member = |replica: &ReplicaId| self.members().any(|member| member.replica == *replica);
-        generation < self.generation || generation == self.generation && members.into_iter().all(is_member)
+        let members: Vec<ReplicaId> = members.into_iter().copied().collect();
+        let is_known = |replica: &ReplicaId| self.members().any(|member| member.replica == *replica);
+        // Old metadata can give a generation a second target, which keeps a member that the first removed.
+        let mut staying = self.target.iter().filter(|&member| member != self.newest());
+        generation < self.generation
+            || generation == self.generation
+                && members.iter().all(is_known)
+                && staying.all(|member| members.contains(&member.replica))
     }
 
     /// Whether it only stands for a chunk of which a recovery found no replica.
@@ -220,5 +226,28 @@ impl ChunkRecord {
 
     pub(super) fn target(&self) -> Target {
         Target { generation: self.generation, voters: self.target.iter().map(|m| m.replica).collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_target_does_not_explain_a_group_that_has_removed_a_member_which_it_keeps() {
+        let replica = |serial| ReplicaId { node: NodeId(serial), serial };
+        let member = |serial| Member { replica: replica(serial), disk: DiskId(1), trust: TrustId(1) };
+        let record = ChunkRecord {
+            founding: Founding { voters: [1, 2, 3].map(replica).into(), epoch: Epoch::new(0) },
+            generation: 1,
+            target: [2, 3, 4].map(member).into(),
+            leaving: vec![member(1)],
+            preferred_leader: replica(2),
+            unverified: true,
+        };
+        assert!(
+            record.explains(1, &[1, 2, 3, 4].map(replica)) && record.explains(1, &[2, 3, 4].map(replica))
+        );
+        assert!(!record.explains(1, &[1, 2, 4].map(replica)));
     }
 }
