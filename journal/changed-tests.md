@@ -127,7 +127,8 @@ the audit frees space and waits again, as often as it takes, while the manager m
 
 These followed once the remaining stalls had been examined. An independent review read them against the code. It found that no assertion was dropped,
 and that each excuse applies only after a full wait and is followed by the same demands. It found three excuses wider than needed, and
-they were narrowed: two now count only voters, and the one for a suspect in term 0 is given only just after a recovery. No document stated that stall, and
+they were narrowed: two now ask for voters, and the one for a suspect in term 0 is given only just after a recovery. A second review noted that this last one
+now comes after 15 s and for any chunk, and that the excuse for short trims still counts learners among a chunk's holders. No document stated that stall, and
 [C16](../docs/guarantees.md#c16-bad-metadata-causes-no-wrong-answer-and-no-deletion) now does.
 
 The model's new count of copies has an exception of its own, for two replicas that a loss has left incomplete. [proof.md](../docs/proof.md) states it.

@@ -136,6 +136,7 @@ The other stalls had these causes. Each was found by reading the state of the st
 | A follower that had missed only trims was refused its copy. The leader's store held zeroes where the follower had nothing, or the follower's index was not cached, so overwrites looked like new data. | A copy sends only the sectors that are not zeroes, and may use the headroom if it adds no data. |
 | A follower needed 7 KiB to finish a copy that could not be cut short, and had 404 KiB of headroom. | A copy that the group needs may use the headroom if the rest of it fits. |
 | A copy ended with a cross-chunk write that the follower already held, and asked for that room again. | It does not ask. |
+| A follower had missed only the resolution of such a write, and its copy needed the room a second time. | It may be cut short, which releases the payload, while the others are current. |
 | The only other holder of a follower's entries was a suspect, which could be cleared only after that follower had joined. | A suspect's acks count as evidence of what it holds now. |
 | Two full followers each held writes that the other lacked, since each had lost its reservation for a hole. | An ack beyond a hole counts only while the hole fits the follower's headroom. A follower's headroom also pays for the applied entries alone. |
 | A full leader tried to hand over only to its first follower, which was being copied. | It tries each. |
@@ -157,6 +158,18 @@ members. That found three more ways to leave an entry on one disk, reading found
 | A follower's ack can say that it has joined before it names the sealed entries, so a copy was cut short past them. | A follower that has joined counts as holding them. |
 | An incomplete voter could commit the removal of a voter whose successor held nothing yet. | The removal waits for the successor. |
 | An incomplete replica lost its old terms, and their entries, when the leader's lineage began in the middle of a term. | The two accounts of that term are joined. |
+
+## What still stalls
+**`make soak` does not pass.** Its last full run had 4 failures in 10,000 seeds, against about 1 in 500 before these changes. All four were stalls, and none gave a wrong answer.
+Two causes were then fixed: the cross-chunk write above, and a recovered record whose target kept a voter that the group had removed. These remain:
+- **Both followers have no room at all, and each holds entries that the other lacks** (383,810,002,387). The leader has every entry, but a seal needs a follower with the whole log.
+  Letting a candidate drop the entries that a majority is known to lack would help only if one follower held all the rest.
+- **A follower holds entries whose term the leader's lineage has forgotten** (383,810,008,916). It cannot apply them, and its acks cannot name them. An incomplete leader had
+  released its own copies because that follower had stored them, so it could not bring it up to date. Releasing only what the others have *applied* should end that. The same hidden
+  entries can take the room that a full follower's copy needs.
+- **A learner's copy was still under way after a minute of repeated moves** (383,810,002,706, once its first stall was fixed). The cause is not known.
+
+A seed plays the same history only on the same code. These were found on cbb7b6e, and the last needs the next change to the protocol too.
 
 Five walks that are short of space still fail, about one in 10,000, all beyond the range that `make prove` runs. In 1,000,033,791 and 1,000,041,054 a voter has no room at all
 and the most current one has a damaged entry, which is a stated limit that the model does not excuse. In 1,000,056,771 the entry's second disk had been rolled back.

@@ -75,12 +75,14 @@ impl Simulation {
         self.cure(Fault::TakeOverFromPaused, NodeId(1));
         let silent =
             self.rng.random_bool(0.5).then(|| NodeId(self.rng.random_range(1..=self.plan.nodes as u32)));
-        self.recover_until_current(silent)?;
+        let has_recovered = self.recover_until_current(silent)?;
         self.heal()?;
         // A recovery cannot know that a founder never made its replica, so it makes that one a suspect.
         // If another founder's store is lost as well, the chunk waits for the operator (C16).
         let lost = self.machines.iter().find(|machine| machine.has_lost_its_store).map(|machine| machine.id);
-        for suspect in lost.map(|lost| self.suspects_beside(lost)).unwrap_or_default() {
+        for suspect in
+            lost.filter(|_| has_recovered).map(|lost| self.suspects_beside(lost)).unwrap_or_default()
+        {
             self.machine(suspect.replica.node).is_doubted |= suspect.term == Term(0);
         }
         // A disk that the storm damaged may have failed to start again, while another lost its mark.
@@ -112,11 +114,16 @@ impl Simulation {
         let mut volumes = reports.flat_map(|report| report.replicas).map(|replica| replica.chunk.volume);
         let is_any_unknown =
             volumes.any(|volume| cluster.attachment(now, volume) == Err(Rejection::VolumeUnknown));
-        if is_any_unknown && self.plan.sets_metadata_back { self.recover_until_current(None) } else { Ok(()) }
+        if is_any_unknown && self.plan.sets_metadata_back {
+            self.recover_until_current(None)?;
+        }
+        Ok(())
     }
 
     /// Does what `parvol status` and docs/operate.md tell the operator to do. The first recovery misses `silent`.
-    fn recover_until_current(&mut self, mut silent: Option<NodeId>) -> Result<(), Violation> {
+    /// Returns whether there was a recovery.
+    fn recover_until_current(&mut self, mut silent: Option<NodeId>) -> Result<bool, Violation> {
+        let mut has_recovered = false;
         for _ in 0..=MOST_RECOVERIES {
             self.control.hidden = silent.into_iter().collect();
             self.run_for(REPORTING + 4 * self.plan.control_pause)?;
@@ -124,6 +131,7 @@ impl Simulation {
             let cluster = self.control.cluster.as_ref().expect("the manager is up");
             let problems = cluster.status(now, String::new()).problems;
             if let Some(advice) = problems.iter().find(|problem| problem.contains("manager recover")) {
+                has_recovered = true;
                 let old = self.control.cluster.take();
                 self.run_for(REPORTING)?;
                 let mut survey = Survey::default();
@@ -141,7 +149,7 @@ impl Simulation {
             } else if silent.is_none()
                 && self.control.has_heard_all(now, self.plan.nodes - self.broken.iter().count())
             {
-                return self.forget_unused_volumes();
+                return self.forget_unused_volumes().map(|()| has_recovered);
             }
             if silent.take().is_some() {
                 self.run_for(REPORTING)?;

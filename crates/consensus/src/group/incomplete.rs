@@ -127,8 +127,7 @@ impl Group {
             return keeps_payloads || leader.was_short && others.any(keeps_log_for_it);
         }
         // Room alone is not worth a voter's blocks while another voter is behind.
-        let is_current = |other: &Progress| other.counts() && other.stored.prefix() >= applied;
-        keeps_payloads && (!leader.members.has_voter(peer.id) || others.all(is_current))
+        keeps_payloads && (!leader.members.has_voter(peer.id) || leader.are_others_current(peer, &self.log))
     }
 
     /// Like [`finish_copy`](Self::finish_copy), although blocks are missing, and so is any intent's payload.

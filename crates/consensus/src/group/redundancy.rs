@@ -31,6 +31,16 @@ impl Leader {
         log.accepted.stored.prefix().min(self.committed.prefix())
     }
 
+    /// Whether every other voter is in touch and complete, and has every applied entry.
+    pub(super) fn are_others_current(&self, peer: &Progress, log: &Log) -> bool {
+        self.voters().filter(|other| other.id != peer.id).all(|other| {
+            other.heard
+                && other.counts()
+                && other.incomplete_after.is_none()
+                && other.stored.prefix() >= log.applied.prefix()
+        })
+    }
+
     /// The slot through which an incomplete follower may release its entries.
     pub(super) fn stored_by_others(&self, peer: &Progress, log: &Log, copies: &PeerCopies) -> Index {
         if peer.incomplete_after.is_none() {
@@ -53,8 +63,9 @@ impl Group {
             Stage::Joined => self.log.accepted.lineage.sealed(),
         });
         stored.extend(&peer.stored);
-        // The other voter may be lost for good, and this one is then the only other complete replica.
-        if is_complete && stored.prefix() >= self.ledger.last_write {
+        // A voter that is absent may be lost for good, and this one is then the only other complete replica.
+        let holds_every_write = is_complete && stored.prefix() >= self.ledger.last_write;
+        if holds_every_write && !leader.are_others_current(peer, &self.log) {
             return false;
         }
         // A complete replica gives up all that it has. An incomplete one has only its log to give up.

@@ -188,6 +188,24 @@ fn a_node_without_headroom_makes_a_replica_that_the_first_election_needs() {
 }
 
 #[test]
+fn a_follower_that_missed_only_the_end_of_a_border_write_does_not_need_its_room_twice() {
+    let mut cluster = Cluster::tuned(2, [256, 256, 16], |config| config.group.retain_entries = 2);
+    cluster.kill(1);
+    cluster.submit(write(56, 8 * MIB + 512));
+    cluster.run_until(|cluster| group(cluster, 0, 0).ledger().intent.is_some());
+    // A pause leaves the leader its majority until the other follower is back.
+    cluster.machines[2].is_paused = true;
+    cluster.boot(1);
+    assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Done));
+    cluster.kill(2);
+    cluster.machines[2].is_paused = false;
+    (0..10).for_each(|page| cluster.trim(page..page + 1));
+    idle(&mut cluster, 5);
+    cluster.boot(2);
+    cluster.settle();
+}
+
+#[test]
 fn a_copy_takes_no_room_for_zeroes_that_were_written() {
     let mut cluster = Cluster::with_capacities(1, [256, 256, 32]);
     cluster.kill(2);
