@@ -336,7 +336,7 @@ impl Lanes {
                     self.unjournaled.push_back(Unjournaled { number, header, last: batch.last });
                     parts.push((block, Header { session, number, durable, block }.encode(&batch.body)));
                     if index == SMALL && space.is_tight() {
-                        self.header_reuse.keep(block, batch.last, &mut self.lanes[SMALL].cursor, space);
+                        self.header_reuse.keep(block, number, &mut self.lanes[SMALL].cursor, space);
                     }
                     number
                 });
@@ -461,11 +461,11 @@ impl Lanes {
 
     pub fn committed(&mut self, durable: Position, space: &mut Space) {
         self.intake.committed();
-        self.header_reuse.committed(durable);
         while let Some(batch) = self.unjournaled.front().filter(|batch| batch.last <= durable) {
             space.unpin(batch.header);
             self.unjournaled.pop_front();
         }
+        self.header_reuse.committed(self.first_batch_after(durable));
     }
 
     /// The blocks that are claimed and not used yet.

@@ -1,7 +1,8 @@
 //! Puts a log append on the block that an earlier append's header had.
 //!
-//! A header is needed only until the journal describes its batch. Between two payloads that stay, its block
-//! would then be a gap that no page fits, so each 4 KiB of a database's log would cost 8 KiB of useful space.
+//! A header is needed only until the journal describes its batch and all with lower numbers. Between two
+//! payloads that stay, its block would then be a gap that no page fits, so each 4 KiB of a database's log
+//! would cost 8 KiB of useful space.
 //! Where space is short, the header therefore follows its payload, and the free blocks behind it are kept. A
 //! later append starts on the header's block, so the run fills up with payloads alone.
 
@@ -9,7 +10,6 @@ use std::collections::VecDeque;
 
 use super::{Pool, Space};
 use crate::layout::{Run, SEGMENT_BLOCKS};
-use crate::record::Position;
 
 /// The most free blocks that are kept behind a header.
 const MOST_KEPT_BLOCKS: u32 = 31;
@@ -19,8 +19,8 @@ const MOST_RUNS: usize = 32;
 /// Runs that start with a header. They come from the intake, and every commit must go on naming them.
 #[derive(Default)]
 pub struct HeaderReuse {
-    /// Each with the position at which the journal describes its header's batch.
-    waiting: VecDeque<(Position, Run)>,
+    /// Each with the number of its header's batch.
+    waiting: VecDeque<(u64, Run)>,
     /// Without the headers.
     waiting_blocks: u64,
     ready: Pool,
@@ -28,12 +28,12 @@ pub struct HeaderReuse {
 
 impl HeaderReuse {
     /// Keeps the header at `block` and some of `cursor`, if that follows it.
-    pub fn keep(&mut self, block: u32, described_at: Position, cursor: &mut Run, space: &mut Space) {
+    pub fn keep(&mut self, block: u32, number: u64, cursor: &mut Run, space: &mut Space) {
         let follows = cursor.start == block + 1 && cursor.segment() == Run::block(block).segment();
         if follows && cursor.len > 0 && self.runs().count() < MOST_RUNS {
             let kept = cursor.take(MOST_KEPT_BLOCKS);
             space.pin(Run::block(block));
-            self.waiting.push_back((described_at, Run { start: block, len: 1 + kept.len }));
+            self.waiting.push_back((number, Run { start: block, len: 1 + kept.len }));
             self.waiting_blocks += u64::from(kept.len);
         }
     }
@@ -50,9 +50,10 @@ impl HeaderReuse {
         }
     }
 
-    pub fn committed(&mut self, durable: Position) {
-        while let Some(&(_, run)) = self.waiting.front().filter(|(described_at, _)| *described_at <= durable)
-        {
+    /// Recovery must find the header of every batch from `first_batch` on to keep the trust, even of one
+    /// whose entries the journal holds.
+    pub fn committed(&mut self, first_batch: u64) {
+        while let Some(&(_, run)) = self.waiting.front().filter(|(number, _)| *number < first_batch) {
             self.waiting.pop_front();
             self.waiting_blocks -= u64::from(run.len - 1);
             self.ready.add([run]);

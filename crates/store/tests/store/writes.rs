@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::virt::{DriveConfig, Latency};
-use parvol_store::{Change, Event, Walk};
+use parvol_store::{Change, Event, Recovered, Walk};
 use parvol_types::limits::{GIB, KIB, MIB};
-use parvol_types::{EntryId, Index, Range};
+use parvol_types::{EntryId, Index, Range, TrafficClass};
 
-use crate::rig::{BLOCK, CHUNK, PAGE, Rig, chunk, payload};
+use crate::rig::{BLOCK, CHUNK, PAGE, Rig, chunk, id, payload};
 
 #[test]
 fn an_append_is_one_synced_write() {
@@ -205,14 +205,20 @@ fn a_batch_in_portions_is_reported_only_when_all_of_it_is_durable() {
     }
 }
 
-#[test]
-fn log_appends_to_a_nearly_full_store_leave_few_gaps_of_one_block() {
+/// A store with less than a third of its space free.
+fn tight_store() -> (Rig, Recovered) {
     let mut rig = Rig::closed(1, 64 * MIB, DriveConfig::default());
     rig.options.initial_bytes = 64 * MIB;
-    rig.reopen();
+    let recovered = rig.reopen();
     rig.store().save(CHUNK, Bytes::new(), true);
     (0..44).for_each(|at| _ = rig.write(at * MIB, MIB));
     rig.settle();
+    (rig, recovered)
+}
+
+#[test]
+fn log_appends_to_a_nearly_full_store_leave_few_gaps_of_one_block() {
+    let (mut rig, _) = tight_store();
     rig.drive.set_latency(Latency::micros(1000, 1000));
     // With a gap after each, these would take all the free space.
     let log: Vec<_> = (0..2560).map(|at| rig.write(GIB + at * BLOCK, BLOCK)).collect();
@@ -226,4 +232,36 @@ fn log_appends_to_a_nearly_full_store_leave_few_gaps_of_one_block() {
     rig.settle();
     let operations = rig.drive.counts().completions - before;
     assert!(operations < 96, "192 pages took {operations} operations");
+}
+
+#[test]
+fn a_header_is_not_reused_while_the_journal_lacks_a_batch_with_a_lower_number() {
+    let (mut rig, Recovered { trust, .. }) = tight_store();
+    let start_writes = |rig: &mut Rig, micros| {
+        rig.drive.set_latency(Latency::micros(micros, micros));
+        let now = rig.world.now();
+        rig.store().flush(now);
+    };
+    // Six appends fill their lane, and the first ends before the others.
+    for micros in [100, 200, 200, 200, 200, 200] {
+        rig.append(BLOCK);
+        start_writes(&mut rig, micros);
+    }
+    // Of the two batches of appends that wait, the second starts after pages that are issued later.
+    rig.store().append_as(TrafficClass::Urgent, CHUNK, id(9000), Bytes::new(), payload(9000, 256 * KIB));
+    rig.append(BLOCK);
+    rig.store().save(CHUNK, Bytes::new(), true);
+    (0..16).for_each(|_| _ = rig.append(PAGE));
+    rig.drive.set_latency(Latency::micros(100, 100));
+    rig.until(|event| matches!(event, Event::Saved { .. }));
+    // The journal now holds all those appends, and cannot reach the pages.
+    start_writes(&mut rig, 1_000_000);
+    assert!(rig.store().backlog_bytes() >= 16 * PAGE);
+    rig.drive.set_latency(Latency::micros(100, 100));
+    for _ in 0..40 {
+        let (id, _) = rig.append(BLOCK);
+        rig.until_appended(id);
+    }
+    rig.crash();
+    assert_eq!(rig.reopen().trust, trust);
 }
