@@ -75,5 +75,4 @@ with no local file or floor. Every round delivered 99.9%, and was read back.
 
 ## What is left
 [pacing-writes.md](pacing-writes.md) has the profiles, the likely cause of the stalls of 143 to 404 ms in these runs, and later figures.
-
-- The format names layers, but has no parents, explicit zeroes or frozen layers yet. Snapshots will need them.
+[layers.md](layers.md) has the layers that snapshots will need.
