@@ -45,6 +45,19 @@ new one 701d8e5, so they differ in more than this change. Each figure is the log
 
 The traces carry only about 2,000 writes a second, so little is in the log's way in them.
 
+A second comparison, on the machine called B in [pacing-writes.md](pacing-writes.md), alternated ee59cb7 with 66ba202, which also has the changes described there.
+Each of its three runs had one round of 5 s on 2 GiB, aged by 4 GiB, and was read back. A share in brackets was delivered; all others delivered over 99%.
+
+| The log's p99, µs | ee59cb7 | 66ba202 | Medians |
+|---|---|---|---|
+| steady | 1,663, 1,663, 1,712 | 1,499, 1,466, 1,614 | 0.90x |
+| small-pages | 2,007, 3,031 (90%), 3,391 (92%) | 1,499, 1,368, 1,352 | 0.45x |
+| large-appends | 3,359 (80%), 5,407 (58%), 5,210 (50%) | 1,516, 1,548, 1,565 | 0.30x |
+| postgresql | 1,373, 1,495, 1,561 | 1,293, 1,310, 1,244 | 0.86x |
+| *pages a second* | 21,130, 20,120, 17,773 | 25,592, 26,101, 23,536 | 1.27x |
+
+Under PostgreSQL's trace the nodes used 9% more processor time for each write. In one run of `pages` the longest wait was 35 ms, where the old code's longest was 12.
+
 ## Holding pages in the gateway did not help
 A node holds pages back from its disk while an urgent write is in flight, but still receives and forwards them. We expected a gain from holding them in the gateway instead,
 for up to 1 ms. Commit 8e6d8b7 does that, with `PARVOL_TRIAL_HOLD_MICROS=1000`. In five alternating rounds of 3 s on 768 MiB, `steady` had a p50 of 528 µs against 481 without
