@@ -115,7 +115,9 @@ One more run on A, 80% full, was cut off after one round of 4 s: p99 was 2,605 b
 | large-appends at 84b2d7c, p99 | 1,614 and 1,532. The floor: 1,057 and 1,139 |
 
 ## The distance left
-[Performance](../docs/performance.md#the-headline-run) sets these against the goals. No run had the headline's five rounds of 10 s.
+[Performance](../docs/performance.md#the-headline-run) sets these against the goals. Only one run had the headline's five rounds of 10 s: on A, at 66ba202.
+Its p99 was 578, 602, 537, 692 and 725, against 428, 522, 412, 651 and 618 for the floor, and 309, 230, 309, 578 and 791 for the local file. So parvol did not beat the floor there,
+and the 1.16 times local of the shorter run became 1.95.
 - On a disk like B's, the headline's size is not carried at all.
 - First writes have 1.8 times the aged p99, against a goal of 1.5. The worst 10 s of ten minutes have 3.3 times the median's, against 1.5. Uniform pages at
   80% full reach 0.33 times the floor on B, against 0.55, and were not measured on A. None of the three has a profile or a design of its own.
