@@ -168,8 +168,10 @@ Two causes were then fixed: the cross-chunk write above, and a recovered record 
   released its own copies because that follower had stored them, so it could not bring it up to date. Releasing only what the others have *applied* should end that. The same hidden
   entries can take the room that a full follower's copy needs.
 - **A learner's copy was still under way after a minute of repeated moves** (383,810,002,706, once its first stall was fixed). The cause is not known.
+- **A recovery that hears only a removed voter can make up a target that keeps it.** A review found this by reading, and it has not been reproduced. The move would never end,
+  and the chunk would not be repaired after a later loss, since repair replaces only a target's newest member. It should replace any member that the group has refused.
 
-A seed plays the same history only on the same code. These were found on cbb7b6e, and the last needs the next change to the protocol too.
+A seed plays the same history only on the same code. These seeds were found on cbb7b6e, and the third needs the next change to the protocol too.
 
 Five walks that are short of space still fail, about one in 10,000, all beyond the range that `make prove` runs. In 1,000,033,791 and 1,000,041,054 a voter has no room at all
 and the most current one has a damaged entry, which is a stated limit that the model does not excuse. In 1,000,056,771 the entry's second disk had been rolled back.

@@ -82,17 +82,23 @@ impl Group {
     pub fn copy_may_use_headroom(&self, to: ReplicaId, bytes_left: u64, links: &mut impl Links) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
         let Some(peer) = leader.progress(to) else { return false };
-        let has_writes_through = |slot| peer.incomplete_after.is_none() && slot >= self.ledger.last_write;
-        let missed_only_trims = has_writes_through(peer.applied) && !self.keeps_resolved_intent(peer);
         // The new blocks are then only those of the entries that it has yet to apply.
-        let holds_every_write = has_writes_through(peer.stored.prefix());
+        let holds_every_write =
+            peer.incomplete_after.is_none() && peer.stored.prefix() >= self.ledger.last_write;
         // The incomplete voter keeps its log for this one, and trims wait once it can keep no more.
         let is_second_behind = peer.incomplete_after.is_none()
             && leader.members.has_voter(to)
             && leader.voters().any(|other| other.incomplete_after.is_some());
-        missed_only_trims
+        self.has_missed_only_trims(peer)
             || (is_second_behind || self.waits_for_copy(to, links))
                 && (holds_every_write || links.room(to.node, Demand::Headroom(bytes_left)) == Room::Yes)
+    }
+
+    /// Whether a copy would add no data to a follower's blocks.
+    pub(super) fn has_missed_only_trims(&self, peer: &Progress) -> bool {
+        peer.incomplete_after.is_none()
+            && peer.applied >= self.ledger.last_write
+            && !self.keeps_resolved_intent(peer)
     }
 
     fn keeps_resolved_intent(&self, peer: &Progress) -> bool {

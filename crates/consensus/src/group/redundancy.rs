@@ -64,8 +64,11 @@ impl Group {
         });
         stored.extend(&peer.stored);
         // A voter that is absent may be lost for good, and this one is then the only other complete replica.
+        // One that missed only trims can finish its copy in its headroom.
         let holds_every_write = is_complete && stored.prefix() >= self.ledger.last_write;
-        if holds_every_write && !leader.are_others_current(peer, &self.log) {
+        if holds_every_write && !leader.are_others_current(peer, &self.log)
+            || self.has_missed_only_trims(peer)
+        {
             return false;
         }
         // A complete replica gives up all that it has. An incomplete one has only its log to give up.
