@@ -120,6 +120,7 @@ Its p99 was 578, 602, 537, 692 and 725, against 428, 522, 412, 651 and 618 for t
 and the 1.16 times local of the shorter run became 1.95.
 - On a disk like B's, the headline's size is not carried at all.
 - First writes have 1.8 times the aged p99, against a goal of 1.5. The worst 10 s of ten minutes have 3.3 times the median's, against 1.5. Uniform pages at
-  80% full reach 0.33 times the floor on B, against 0.55, and were not measured on A. None of the three has a profile or a design of its own.
+  80% full reach 0.33 times the floor on B, against 0.55, and 0.74 on A (24,181, 23,805 and 22,620 a second against 36,238, 32,308 and 31,953, at 66ba202).
+  None of the three has a profile or a design of its own.
 - Under `steady` on A a node spends 2% of its time in stretches of over 100 µs advancing its replicas, and 1% on the index. An append that arrives then waits.
 - The leader's one thread probably still limits pages. A second thread for bulk was not built.
