@@ -74,12 +74,14 @@ impl Node {
     }
 
     pub(crate) fn make_deferred_replicas(&mut self) {
-        for assignment in std::mem::take(&mut self.deferred).into_values() {
+        let possible = self.deferred.values().filter(|assignment| self.may_make(assignment));
+        for assignment in possible.cloned().collect::<Vec<_>>() {
             self.assign(assignment);
         }
     }
 
-    /// Without a founder that is down, the chunk's first election needs this replica.
+    /// Whether there is room for a new replica. A founder may use the journal's reserve while another
+    /// founder is down, since the chunk's first election then needs it.
     fn may_make(&self, assignment: &Assignment) -> bool {
         let founders = &assignment.founding.voters;
         let is_down = |id: &ReplicaId| *id != assignment.replica && !self.host.peers.is_up(id.node);

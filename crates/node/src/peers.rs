@@ -84,7 +84,7 @@ struct Peer {
     address: SocketAddr,
     lanes: [Option<Conn>; LANES],
     acks: Detour,
-    small: Detour,
+    urgent_entries: Detour,
     health: Health,
     /// When the unanswered ping left.
     asked: Option<Time>,
@@ -248,7 +248,7 @@ impl Peers {
     /// An urgent entry may be waiting for a lost packet. Those that follow take the other connection.
     pub fn divert_entries(&mut self, node: NodeId, now: Time) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.small.switch(now);
+            peer.urgent_entries.switch(now);
         }
     }
 
@@ -401,7 +401,7 @@ impl Peer {
             address,
             lanes: [None; LANES],
             acks: Detour::default(),
-            small: Detour::default(),
+            urgent_entries: Detour::default(),
             health: Health::Up,
             asked: None,
             next_ping: now,
@@ -416,7 +416,7 @@ impl Peer {
     fn spare_for(&self, net: &dyn Net, now: Time, lane: Lane, message: &PeerMessage) -> Option<Lane> {
         let spare = match lane {
             Lane::Control if self.acks.is_taken(now) && message.is_ack() => Lane::SpareAcks,
-            Lane::Urgent if self.small.is_taken(now) => Lane::SpareUrgent,
+            Lane::Urgent if self.urgent_entries.is_taken(now) => Lane::SpareUrgent,
             _ => return None,
         };
         let unsent = self.lanes[spare as usize].map_or(0, |conn| net.unsent_bytes(conn));

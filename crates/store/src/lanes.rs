@@ -26,7 +26,7 @@ const BATCH_BYTES: u64 = 256 * KIB;
 const MOST_SYNCED_WRITES: usize = 2;
 
 /// Urgent payloads up to `BATCH_BYTES`, in batches with headers.
-const SMALL: usize = 0;
+const URGENT: usize = 0;
 /// Other payloads up to `BATCH_BYTES`, in batches with headers.
 const PAGES: usize = 1;
 /// Appends that only the journal describes.
@@ -44,10 +44,10 @@ const LONG_RUN_BLOCKS: u32 = SEGMENT_BLOCKS / 2;
 /// usual depth, a disk that needs 10 ms could take only 100 MB a second.
 const SLOW_DISK_DEPTH: usize = 14;
 const SLOW_DISK: Duration = Duration::from_millis(4);
-const _: () = assert!(DEPTHS[SMALL] + SLOW_DISK_DEPTH <= BATCHES_IN_FLIGHT);
+const _: () = assert!(DEPTHS[URGENT] + SLOW_DISK_DEPTH <= BATCHES_IN_FLIGHT);
 
 fn write_size(lane: usize) -> WriteSize {
-    if lane == SMALL { WriteSize::Short } else { WriteSize::Long }
+    if lane == URGENT { WriteSize::Short } else { WriteSize::Long }
 }
 
 /// How soon the journal needs the payloads that its records wait for.
@@ -150,7 +150,7 @@ impl Lanes {
         if payload_bytes > BATCH_BYTES {
             return false;
         }
-        let lane = if class == TrafficClass::Urgent { SMALL } else { PAGES };
+        let lane = if class == TrafficClass::Urgent { URGENT } else { PAGES };
         let blocks = blocks_for(payload_bytes);
         let joins = self.lanes[lane].queue.back().is_some_and(|batch| {
             batch.body.len() + batch::most_bytes(entry, blocks) <= batch::BODY_BYTES
@@ -164,7 +164,7 @@ impl Lanes {
             }
             // See `HeaderReuse` for why.
             header_follows =
-                lane == SMALL && space.is_tight() && u64::from(self.lanes[lane].cursor.len) > blocks;
+                lane == URGENT && space.is_tight() && u64::from(self.lanes[lane].cursor.len) > blocks;
             let header = if header_follows { None } else { self.place_header(lane, piece_blocks) };
             if header.is_none() && !header_follows {
                 return false;
@@ -202,10 +202,10 @@ impl Lanes {
     fn advance_cursor(&mut self, lane: usize, piece_blocks: u32, space: &mut Space) -> bool {
         let Lane { cursor, is_in_long_run, .. } = &mut self.lanes[lane];
         // A log append wastes a block or two to be one write. A page does not waste a page's worth.
-        if cursor.len < piece_blocks + u32::from(lane == SMALL) {
+        if cursor.len < piece_blocks + u32::from(lane == URGENT) {
             space.unpin(std::mem::take(cursor));
             let reused =
-                if lane == SMALL { self.header_reuse.next_run(piece_blocks + 1, space) } else { None };
+                if lane == URGENT { self.header_reuse.next_run(piece_blocks + 1, space) } else { None };
             let Some(run) = reused.or_else(|| self.intake.next_run(write_size(lane))) else { return false };
             (*cursor, *is_in_long_run) = (run, run.len >= LONG_RUN_BLOCKS);
         }
@@ -259,7 +259,7 @@ impl Lanes {
             space.unpin(std::mem::take(cursor));
             *cursor = match lane {
                 // These cursors may hold a header later, so they must stay within the intake.
-                SMALL | PAGES => match self.intake.next_run(size) {
+                URGENT | PAGES => match self.intake.next_run(size) {
                     Some(run) => run,
                     None => {
                         return self.unnamed.take_or_claim(blocks, SEGMENT_BLOCKS, size, space).expect(FULL);
@@ -275,7 +275,7 @@ impl Lanes {
     /// Whether anything but a log append may start now. It waits for the appends in flight, but only
     /// until one of them ends, so a stream of appends cannot starve it.
     pub fn may_start_bulk(&self) -> bool {
-        self.lanes[SMALL].in_flight == 0 || self.has_append_ended
+        self.lanes[URGENT].in_flight == 0 || self.has_append_ended
     }
 
     /// The event loop's turn is over.
@@ -297,7 +297,7 @@ impl Lanes {
         let gathers = lane.in_flight > 0 && (!has_full_batch || self.is_paced(index, now));
         has_depth
             && match index {
-                SMALL => true,
+                URGENT => true,
                 PAGES => self.may_start_bulk() && !gathers,
                 LARGE | BACKGROUND => self.may_start_bulk(),
                 _ => self.may_start_bulk() && (has_full_batch || need >= JournalNeed::Now),
@@ -316,7 +316,7 @@ impl Lanes {
     ) {
         for (lane, started) in self.landed.drain(..) {
             self.sync_times.record(now - started);
-            if lane == SMALL {
+            if lane == URGENT {
                 self.pacing.append_ended(started, now);
             }
         }
@@ -335,8 +335,8 @@ impl Lanes {
                     self.next_number += 1;
                     self.unjournaled.push_back(Unjournaled { number, header, last: batch.last });
                     parts.push((block, Header { session, number, durable, block }.encode(&batch.body)));
-                    if index == SMALL && space.is_tight() {
-                        self.header_reuse.keep(block, number, &mut self.lanes[SMALL].cursor, space);
+                    if index == URGENT && space.is_tight() {
+                        self.header_reuse.keep(block, number, &mut self.lanes[URGENT].cursor, space);
                     }
                     number
                 });
@@ -345,7 +345,7 @@ impl Lanes {
                 let unsent =
                     if self.is_paced(index, now) { parts.split_off(portion_len(&parts)) } else { Vec::new() };
                 let synced =
-                    index == SMALL || unsent.is_empty() && joined(&parts).count() <= MOST_SYNCED_WRITES;
+                    index == URGENT || unsent.is_empty() && joined(&parts).count() <= MOST_SYNCED_WRITES;
                 let writes = device.write(&parts, synced, Purpose::Batch(self.next_flight), now);
                 self.flights.insert(
                     self.next_flight,
@@ -392,7 +392,7 @@ impl Lanes {
         self.landed.push((lane, started));
         self.written_bytes += batch.payload_bytes;
         self.lanes[lane].in_flight -= 1;
-        self.has_append_ended |= lane == SMALL;
+        self.has_append_ended |= lane == URGENT;
         self.backlog_bytes -= batch.payload_bytes;
         for (block, bytes) in batch.parts {
             self.unwritten.remove(&block);
@@ -449,7 +449,7 @@ impl Lanes {
         let written =
             self.unjournaled.iter().skip_while(|batch| batch.last <= position).map(|batch| batch.header);
         let queued = self.lanes.iter().flat_map(|lane| &lane.queue).filter_map(|batch| batch.header);
-        let cursors = [self.lanes[SMALL].cursor, self.lanes[PAGES].cursor, self.lone_headers];
+        let cursors = [self.lanes[URGENT].cursor, self.lanes[PAGES].cursor, self.lone_headers];
         let runs =
             written.chain(queued).chain(cursors).chain(self.intake.runs()).chain(self.header_reuse.runs());
         let mut segments: Vec<u32> = runs.filter(|run| run.len > 0).map(Run::segment).collect();

@@ -15,6 +15,16 @@ pub fn world_with_room_on_c(payloads: usize) -> Result<World, Violation> {
     Ok(world)
 }
 
+/// Only C stores slot 1, and only B stores slot 2.
+fn commit_one_write_with_each_follower(world: &mut World) -> Result<(), Violation> {
+    let first = world.write(A, P)?;
+    world.run_among(&[A, C])?;
+    let second = world.write(A, Q)?;
+    world.run_among(&[A, B])?;
+    assert!(world.is_answered(first) && world.is_answered(second));
+    Ok(())
+}
+
 pub fn crash_b_and_pause_the_copy_to_c(world: &mut World) -> Result<(), Violation> {
     world.step(Step::Crash(B))?;
     world.step(Step::Link(A, B, Link::Down))?;
@@ -167,11 +177,7 @@ fn a_replica_that_took_a_checkpoint_does_not_describe_the_slots_that_it_missed()
 #[test]
 fn a_copy_is_not_cut_short_at_the_cost_of_the_second_copy_of_an_applied_write() -> Result<(), Violation> {
     let mut world = world_with_room_on_c(9)?;
-    let first = world.write(A, P)?;
-    world.run_among(&[A, C])?;
-    let second = world.write(A, Q)?;
-    world.run_among(&[A, B])?;
-    assert!(world.is_answered(first) && world.is_answered(second));
+    commit_one_write_with_each_follower(&mut world)?;
     world.write(A, Q)?;
     world.step(Step::Compact(A))?;
     world.run_among(&[A])?;
@@ -236,12 +242,7 @@ fn restart_a_without_b(world: &mut World) -> Result<(), Violation> {
 #[test]
 fn a_new_leader_keeps_the_second_copy_of_a_write_that_an_absent_voter_lacks() -> Result<(), Violation> {
     let mut world = world_with_room_on_c(9)?;
-    // C applies slot 1, which B misses. B alone stores slot 2.
-    let first = world.write(A, P)?;
-    world.run_among(&[A, C])?;
-    let second = world.write(A, Q)?;
-    world.run_among(&[A, B])?;
-    assert!(world.is_answered(first) && world.is_answered(second));
+    commit_one_write_with_each_follower(&mut world)?;
     restart_a_without_b(&mut world)?;
     assert_eq!((world.blocks(B)[0], world.blocks(C)[0]), (0, 1));
     assert!(!world.sights().contains(Sight::CutShort));
