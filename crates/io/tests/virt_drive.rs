@@ -1,6 +1,7 @@
 //! The virtual drive keeps what it promises, and really loses what it does not.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::virt::{Drive, DriveConfig, Failure, World};
@@ -121,6 +122,34 @@ fn faults_show_and_heal() {
 
     drive.restore(&image);
     assert_eq!(sectors(&drive), [1; 4]);
+}
+
+#[test]
+fn reads_can_hang_while_writes_go_on() {
+    let world = World::new(0);
+    let drive = world.drive(DriveConfig::default());
+    let mut disk = drive.open();
+    drive.hang_reads(true);
+    disk.submit(1, DiskOp::Read { offset: 0, buffer: Buffer::zeroed(512) });
+    disk.submit(2, write(0, 512, 1, true));
+    let mut finished = || {
+        while world.wait(None) {}
+        std::iter::from_fn(|| disk.poll()).map(|done| done.token).collect::<Vec<_>>()
+    };
+    assert_eq!(finished(), [2]);
+    drive.heal();
+    assert_eq!(finished(), [1]);
+}
+
+#[test]
+fn operations_queue_for_limited_bandwidth() {
+    let world = World::new(0);
+    let drive = world.drive(DriveConfig::default());
+    let (mut disk, start) = (drive.open(), world.now());
+    drive.set_bytes_per_second(Some(4096));
+    (0..4).for_each(|token| disk.submit(token, write(token * 2048, 2048, 1, true)));
+    while world.wait(None) {}
+    assert!((Duration::from_millis(2000)..Duration::from_millis(2010)).contains(&(world.now() - start)));
 }
 
 #[test]

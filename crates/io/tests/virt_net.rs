@@ -95,6 +95,47 @@ fn a_cut_is_silent_one_way_and_loses_nothing_once_mended() {
 }
 
 #[test]
+fn a_wrong_mtu_passes_small_packets_and_stops_a_connection_at_a_large_one() {
+    let (world, mut a, mut b) = pair(0);
+    a.host.cut_large_packets_to(&b.host);
+    a.net.send_copy(a.conn, b"x");
+    assert_eq!(news(&world, &mut b.net), [Received(b.conn)]);
+    a.net.send_copy(a.conn, &[7; 16 << 10]);
+    news(&world, &mut b.net);
+    assert!(b.net.inbox(b.conn).unwrap().len() < 8 << 10);
+    a.host.mend_to(&b.host);
+    news(&world, &mut b.net);
+    assert_eq!(b.net.inbox(b.conn).unwrap().len(), 1 + (16 << 10));
+}
+
+#[test]
+fn a_blocked_port_is_silent_and_its_host_can_still_call_out() {
+    let (world, mut a, mut b) = pair(0);
+    b.host.block_port(1, true);
+    a.net.send_copy(a.conn, b"x");
+    assert_eq!(news(&world, &mut b.net), []);
+    let mut called = a.host.listen(2);
+    b.net.connect(a.host.address(2));
+    assert!(matches!(news(&world, &mut called)[..], [Accepted(_)]));
+    b.host.block_port(1, false);
+    assert_eq!(news(&world, &mut b.net), [Received(b.conn)]);
+}
+
+#[test]
+fn without_descriptors_only_open_connections_work() {
+    let (world, mut a, mut b) = pair(0);
+    b.host.exhaust_descriptors(true);
+    a.net.send_copy(a.conn, b"x");
+    a.net.connect(b.host.address(1));
+    assert_eq!(news(&world, &mut b.net), [Received(b.conn)]);
+    let _called = a.host.listen(2);
+    let failed = b.net.connect(a.host.address(2));
+    assert_eq!(news(&world, &mut b.net), [Closed(failed)]);
+    b.host.exhaust_descriptors(false);
+    assert!(matches!(news(&world, &mut b.net)[..], [Accepted(_)]));
+}
+
+#[test]
 fn power_loss_is_noticed_only_by_sending_after_the_reboot() {
     let (world, mut a, b) = pair(0);
     b.host.lose_power();

@@ -82,6 +82,10 @@ struct State {
     powered: bool,
     completions_until_power_loss: Option<u64>,
     stalled: bool,
+    reads_hang: bool,
+    bytes_per_second: Option<u64>,
+    /// When a drive with limited bandwidth will have transferred all that has been submitted.
+    busy_until: Time,
     can_allocate: bool,
     failures: Vec<Failure>,
     counts: DriveCounts,
@@ -105,6 +109,9 @@ impl Drive {
             powered: true,
             completions_until_power_loss: None,
             stalled: false,
+            reads_hang: false,
+            bytes_per_second: None,
+            busy_until: Time::default(),
             can_allocate: true,
             failures: Vec::new(),
             counts: DriveCounts::default(),
@@ -171,9 +178,21 @@ impl Drive {
         self.0.borrow_mut().stalled = stalled;
     }
 
-    /// Ends every failure and stall.
+    /// Like [`Self::stall`], for reads alone.
+    pub fn hang_reads(&self, hanging: bool) {
+        self.0.borrow_mut().reads_hang = hanging;
+    }
+
+    /// Makes later reads and writes queue for one channel of this speed, in the order of submission.
+    /// Their latency comes on top. `None` lifts the limit.
+    pub fn set_bytes_per_second(&self, bytes_per_second: Option<u64>) {
+        self.0.borrow_mut().bytes_per_second = bytes_per_second;
+    }
+
+    /// Ends every failure, stall and hang. Latency and bandwidth stay as they are.
     pub fn heal(&self) {
         self.stall(false);
+        self.hang_reads(false);
         self.0.borrow_mut().failures.clear();
     }
 
@@ -214,8 +233,8 @@ impl Drive {
 
     pub(super) fn next_event(&self) -> Option<Time> {
         let state = self.0.borrow();
-        let (due, _) = state.flying.keys().next().filter(|_| !state.stalled)?;
-        Some(state.clock.get().max(*due))
+        let (due, _) = state.next_to_finish().filter(|_| !state.stalled)?;
+        Some(state.clock.get().max(due))
     }
 
     pub(super) fn run(&self) {
@@ -227,16 +246,34 @@ impl Drive {
 }
 
 impl State {
+    fn next_to_finish(&self) -> Option<(Time, u64)> {
+        let hangs = |flying: &Flying| self.reads_hang && matches!(flying.op, DiskOp::Read { .. });
+        self.flying.iter().find(|(_, flying)| !hangs(flying)).map(|(&key, _)| key)
+    }
+
+    /// Queues an operation for the drive's bandwidth, and returns when its bytes have been transferred.
+    fn transfer(&mut self, op: &DiskOp) -> Time {
+        let now = self.clock.get();
+        let Some(bytes_per_second) = self.bytes_per_second else { return now };
+        let bytes = match op {
+            DiskOp::Read { buffer, .. } => buffer.len(),
+            DiskOp::Write { bytes, .. } => bytes.len(),
+            DiskOp::Allocate { .. } | DiskOp::Sync => 0,
+        };
+        let takes = Duration::from_nanos(bytes as u64 * 1_000_000_000 / bytes_per_second);
+        self.busy_until = self.busy_until.max(now) + takes;
+        self.busy_until
+    }
+
+    /// Finishes a read that hangs only if nothing else is in flight, for [`Disk::wait`].
     fn finish_next(&mut self) {
-        if self.flying.is_empty() {
-            return;
-        }
+        let Some(key) = self.next_to_finish().or(self.flying.keys().next().copied()) else { return };
         match &mut self.completions_until_power_loss {
             Some(0) => return self.lose_power(),
             Some(left) => *left -= 1,
             None => {}
         }
-        let (_, Flying { token, op, writes_before }) = self.flying.pop_first().expect("not empty");
+        let Flying { token, op, writes_before } = self.flying.remove(&key).expect("it was just seen");
         let result = match op {
             DiskOp::Read { offset, buffer } => self.read(offset, buffer).map(Some),
             DiskOp::Write { offset, bytes, sync } => self.write(offset, bytes, sync).map(|()| None),
@@ -325,6 +362,7 @@ impl State {
     /// process that reads it after a crash must sync before it relies on it.
     fn interrupt(&mut self) {
         let mut lost = false;
+        self.busy_until = Time::default();
         for Flying { token, op, .. } in std::mem::take(&mut self.flying).into_values() {
             if let DiskOp::Write { offset, bytes, .. } = op
                 && self.has_room(offset + bytes.len() as u64)
@@ -390,7 +428,7 @@ impl Disk for VirtDisk {
         if !state.powered {
             return state.done.push_back(Completion { token, result: Err(eio()) });
         }
-        let due = state.clock.get() + state.config.latency.draw(&mut state.rng);
+        let due = state.transfer(&op) + state.config.latency.draw(&mut state.rng);
         // Operations due at one instant must not finish in the order given either.
         let order = u64::from(state.rng.random::<u16>()) << 48 | state.submitted;
         state.submitted += 1;

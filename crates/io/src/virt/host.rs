@@ -54,10 +54,17 @@ impl Host {
         self.network.borrow_mut().cuts.insert((self.ip, other.ip));
     }
 
-    /// Undoes [`Self::cut_to`].
+    /// Loses the packets of over 1,500 bytes that this host sends to `other`, as a wrong MTU does. A
+    /// connection stands still behind the first of them.
+    pub fn cut_large_packets_to(&self, other: &Host) {
+        self.network.borrow_mut().large_cuts.insert((self.ip, other.ip));
+    }
+
+    /// Undoes [`Self::cut_to`] and [`Self::cut_large_packets_to`].
     pub fn mend_to(&self, other: &Host) {
         let mut network = self.network.borrow_mut();
         network.cuts.remove(&(self.ip, other.ip));
+        network.large_cuts.remove(&(self.ip, other.ip));
         network.retransmit();
     }
 
@@ -67,6 +74,28 @@ impl Host {
         if isolated {
             network.isolated.insert(self.ip);
         } else if network.isolated.remove(&self.ip) {
+            network.retransmit();
+        }
+    }
+
+    /// Loses everything on the connections to one of its ports, as a firewall does, or stops doing so.
+    /// The connections that this host opens are not affected.
+    pub fn block_port(&self, port: u16, blocked: bool) {
+        let mut network = self.network.borrow_mut();
+        if blocked {
+            network.blocked_ports.insert(self.address(port));
+        } else if network.blocked_ports.remove(&self.address(port)) {
+            network.retransmit();
+        }
+    }
+
+    /// Leaves its processes without file descriptors, or stops doing so. Open connections go on, new
+    /// ones to it wait unaccepted, and its own attempts to connect fail.
+    pub fn exhaust_descriptors(&self, exhausted: bool) {
+        let mut network = self.network.borrow_mut();
+        if exhausted {
+            network.out_of_descriptors.insert(self.ip);
+        } else if network.out_of_descriptors.remove(&self.ip) {
             network.retransmit();
         }
     }

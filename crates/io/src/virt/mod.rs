@@ -122,7 +122,7 @@ impl World {
         self.network.borrow_mut().config = config;
     }
 
-    /// Ends every cut, refusal and stall of the network.
+    /// Ends every fault of the network.
     pub fn heal_net(&self) {
         self.network.borrow_mut().heal();
     }

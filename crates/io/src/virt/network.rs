@@ -16,6 +16,9 @@ use rand_chacha::ChaCha8Rng;
 use super::{Clock, Latency};
 use crate::{Conn, NetEvent, Remote};
 
+/// The largest fragment that passes a link with a wrong MTU.
+const SMALL_PACKET_BYTES: usize = 1500;
+
 /// How the network behaves.
 #[derive(Clone, Copy, Debug)]
 pub struct NetConfig {
@@ -44,7 +47,7 @@ pub(super) struct Process {
 }
 
 enum Packet {
-    Open(u16),
+    Open,
     Data(Bytes),
     /// The sender will send no more, and still receives.
     HalfClose,
@@ -63,6 +66,8 @@ enum Phase {
 pub(super) struct End {
     pub ip: IpAddr,
     pub peer_ip: IpAddr,
+    /// The address that was dialled.
+    server: SocketAddr,
     /// `None` once closed, while the wire empties.
     pub owner: Option<Pid>,
     phase: Phase,
@@ -84,10 +89,11 @@ pub(super) struct End {
 }
 
 impl End {
-    fn new(ip: IpAddr, peer_ip: IpAddr, owner: Pid) -> Self {
+    fn new(ip: IpAddr, peer_ip: IpAddr, server: SocketAddr, owner: Pid) -> Self {
         Self {
             ip,
             peer_ip,
+            server,
             owner: Some(owner),
             phase: Phase::Open,
             queued: BytesMut::new(),
@@ -137,6 +143,10 @@ pub(super) struct Network {
     agenda: BTreeSet<(Time, Conn)>,
     /// From whom to whom packets are lost.
     pub cuts: BTreeSet<(IpAddr, IpAddr)>,
+    /// From whom to whom large packets are lost.
+    pub large_cuts: BTreeSet<(IpAddr, IpAddr)>,
+    pub blocked_ports: BTreeSet<SocketAddr>,
+    pub out_of_descriptors: BTreeSet<IpAddr>,
     pub isolated: BTreeSet<IpAddr>,
     pub refusing: BTreeSet<IpAddr>,
     powerless: BTreeSet<IpAddr>,
@@ -154,6 +164,9 @@ impl Network {
             touched: BTreeSet::new(),
             agenda: BTreeSet::new(),
             cuts: BTreeSet::new(),
+            large_cuts: BTreeSet::new(),
+            blocked_ports: BTreeSet::new(),
+            out_of_descriptors: BTreeSet::new(),
             isolated: BTreeSet::new(),
             refusing: BTreeSet::new(),
             powerless: BTreeSet::new(),
@@ -199,8 +212,12 @@ impl Network {
         self.next_id += 2;
         let conn = Conn(self.next_id);
         if let Some(process) = self.processes.get(&pid) {
-            self.ends.insert(conn, End::new(process.ip, address.ip(), pid));
-            self.launch(conn, Packet::Open(address.port()));
+            self.ends.insert(conn, End::new(process.ip, address.ip(), address, pid));
+            if self.out_of_descriptors.contains(&process.ip) {
+                self.end(conn);
+            } else {
+                self.launch(conn, Packet::Open);
+            }
         }
         conn
     }
@@ -236,6 +253,9 @@ impl Network {
 
     pub fn heal(&mut self) {
         self.cuts.clear();
+        self.large_cuts.clear();
+        self.blocked_ports.clear();
+        self.out_of_descriptors.clear();
         self.isolated.clear();
         self.refusing.clear();
         self.ends.values_mut().for_each(|end| end.stalled_until = Time::default());
@@ -310,6 +330,18 @@ impl Network {
         !isolated && !self.powerless.contains(&to) && !self.cuts.contains(&(from, to))
     }
 
+    /// Whether a fault that spares other packets between the two hosts holds this one up.
+    fn holds_up(&self, end: &End, packet: &Packet) -> bool {
+        self.blocked_ports.contains(&end.server)
+            || match packet {
+                Packet::Open => self.out_of_descriptors.contains(&end.peer_ip),
+                Packet::Data(bytes) => {
+                    bytes.len() > SMALL_PACKET_BYTES && self.large_cuts.contains(&(end.ip, end.peer_ip))
+                }
+                Packet::HalfClose | Packet::Close => false,
+            }
+    }
+
     /// Hands the peer's socket the packets that are due.
     fn deliver(&mut self, conn: Conn) {
         while let Some(end) = self.ends.get(&conn)
@@ -321,14 +353,18 @@ impl Network {
                 return;
             }
             // Neither a handshake nor a reset happens without the way back.
-            let needs_answer = matches!(packet, Packet::Open(_)) || !self.ends.contains_key(&peer(conn));
-            if !self.passes(ip, peer_ip) || (needs_answer && !self.passes(peer_ip, ip)) {
+            let needs_answer = matches!(packet, Packet::Open) || !self.ends.contains_key(&peer(conn));
+            if !self.passes(ip, peer_ip)
+                || (needs_answer && !self.passes(peer_ip, ip))
+                || self.holds_up(end, packet)
+            {
                 return;
             }
+            let server = end.server;
             match self.ends.get_mut(&conn).and_then(|end| end.wire.pop_front()).expect("seen").1 {
-                Packet::Open(port) => match self.listener(peer_ip, port) {
+                Packet::Open => match self.listener(peer_ip, server.port()) {
                     Some(pid) if !self.refusing.contains(&peer_ip) => {
-                        self.ends.insert(peer(conn), End::new(peer_ip, ip, pid));
+                        self.ends.insert(peer(conn), End::new(peer_ip, ip, server, pid));
                         self.tell(peer(conn), NetEvent::Accepted(peer(conn)));
                     }
                     _ => self.end(conn),
