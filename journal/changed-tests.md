@@ -178,3 +178,7 @@ accept damage anywhere, and not only under those pages. Wrong data still fails t
 |---|---|---|
 | `store`: `the_store_matches_its_twin_through_every_fault` | Each run ends by removing every chunk, and no block may then be in use beyond the journal's. Its seeds draw the same random numbers as before. | It had no check for leaked space. |
 | The same harness, in three new tests | In a round that has lost pages, a read may report damage and no image is taken. While sectors give errors, the store has 2,000,000 turns to come to rest, not 100,000. | A page that gives errors is read 3,000 times before it is given up. The old test never loses a page, so none of this applies to it. |
+
+## Shared hosts must be asked for (bug 9)
+`replicas_share_a_host_only_where_there_are_fewer_than_three` now sets `allow_shared_hosts`, since its volume on one host is otherwise refused.
+Its assertions are unchanged.

@@ -31,6 +31,16 @@ groups:
         annotations:
           summary: "The manager cannot tell whether {{ $value }} chunks serve; their nodes are down or cut off from it."
 
+      # With lost metadata there is no chunk and no volume for the rules above to count.
+      - alert: ParvolHealthUnknown
+        expr: >
+          max(parvol_cluster_health) == 3
+          unless max(parvol_cluster_chunks_unknown) > 0 unless max(parvol_cluster_volume_owner_silent) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The manager cannot tell whether I/O is served, as when its metadata is lost; `parvol status` says why."
+
       # This needs no manager if gateways are scraped at their own ports.
       - alert: ParvolVolumeStalled
         expr: max by (volume) (parvol_gateway_oldest_wait_seconds) > 5
@@ -65,6 +75,13 @@ groups:
         annotations:
           summary: "Node {{ $labels.node }} is down; start it, or remove it."
 
+      - alert: ParvolNodeFailing
+        expr: max by (node) (parvol_cluster_node_failing) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.node }} reports, but its replicas stay out of sync; check its disk and its network."
+
       - alert: ParvolNodeUnknown
         expr: max by (node) (parvol_cluster_node_unknown) == 1
         for: 2m
@@ -78,6 +95,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} chunks still have fewer than three replicas in sync."
+
+      - alert: ParvolClusterDegraded
+        expr: max(parvol_cluster_health) == 1 unless max(parvol_cluster_chunks_degraded) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster stays degraded with every replica in sync, as when one host holds two; `parvol status` says why."
 
       - alert: ParvolRepairStuck
         expr: max(parvol_cluster_repair_replicas) + max(parvol_cluster_repair_bytes) > 0 unless max(parvol_cluster_repair_seconds)

@@ -262,3 +262,44 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "A credential expires within two weeks; `parvol status` names it."
+
+  # A manager on empty metadata counts no chunks.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_health', values: 3 3 3 3 3 }
+      - { series: 'parvol_cluster_chunks_unknown', values: 4 4 4 0 0 }
+    alert_rule_test:
+      - { alertname: ParvolHealthUnknown, eval_time: 2m }
+      - alertname: ParvolHealthUnknown
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The manager cannot tell whether I/O is served, as when its metadata is lost; `parvol status` says why."
+
+  # A node that is failing for a moment is no alarm.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_node_failing{node="2"}', values: 0 1 0 1 1 }
+    alert_rule_test:
+      - { alertname: ParvolNodeFailing, eval_time: 1m }
+      - alertname: ParvolNodeFailing
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: "2" }
+            exp_annotations:
+              summary: "Node 2 reports, but its replicas stay out of sync; check its disk and its network."
+
+  # Replicas that are out of sync have their own alert.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_health', values: 1x80 }
+      - { series: 'parvol_cluster_chunks_degraded', values: 3x40 0x39 }
+    alert_rule_test:
+      - { alertname: ParvolClusterDegraded, eval_time: 40m }
+      - alertname: ParvolClusterDegraded
+        eval_time: 75m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The cluster stays degraded with every replica in sync, as when one host holds two; `parvol status` says why."

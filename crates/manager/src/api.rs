@@ -276,6 +276,8 @@ pub enum NodeState {
     Down,
     /// It does not report, and may be running: a peer reaches it, or no peer reports either.
     Unknown,
+    /// It reports, but its replicas stay out of sync, as with a hung disk or a blocked data port.
+    Failing,
     /// Its replicas are moving to other nodes.
     Draining,
     /// It holds nothing and takes nothing.

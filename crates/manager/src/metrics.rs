@@ -145,6 +145,7 @@ const MANAGER: &[Metric<bool>] =
 #[rustfmt::skip]
 const MEMBER: &[Metric<NodeState>] = &[
     ("cluster_node_down", "Whether a node that should hold replicas is down", Gauge(|&n| (n == NodeState::Down).into())),
+    ("cluster_node_failing", "Whether it reports while its replicas stay out of sync", Gauge(|&n| (n == NodeState::Failing).into())),
     ("cluster_node_unknown", "Whether it does not report and may be running", Gauge(|&n| (n == NodeState::Unknown).into())),
 ];
 

@@ -4,12 +4,12 @@ mod world;
 
 use std::time::Duration;
 
-use parvol_manager::api::{Attach, GatewayReport, Health, NodeState, Obstacle, Owner};
+use parvol_manager::api::{Attach, Farewell, GatewayReport, Health, NodeState, Obstacle, Owner};
 use parvol_manager::cluster::Rejection;
 use parvol_manager::metrics::Page;
-use parvol_types::NodeId;
 use parvol_types::limits::GIB;
 use parvol_types::meters::VolumeMeters;
+use parvol_types::{Incarnation, NodeId};
 use serde_json::json;
 use world::{REPAIR_WAIT, World};
 
@@ -213,4 +213,27 @@ fn a_growth_that_waits_for_confirmation_does_not_make_a_volume_unavailable() {
     let status = world.status();
     assert_eq!((status.health, status.chunks.leaderless), (Health::Degraded, 0), "{:?}", status.problems);
     assert!(status.problems[0].contains("keeps its old size"), "{:?}", status.problems);
+}
+
+#[test]
+fn a_node_that_shut_down_and_runs_again_without_a_manager_is_unknown() {
+    let mut world = with_volume(3, 3);
+    let farewell = Farewell { disk: world.node(1).disk.id, incarnation: Incarnation(1), mark: vec![1] };
+    world.decide(|cluster, _| cluster.keep_farewell(NodeId(1), farewell)).unwrap();
+    world.node(1).cut_off = true;
+    world.pass(5 * SECOND);
+    assert_health(&world, Health::Unknown, "Node 1 has not reported");
+}
+
+#[test]
+fn a_chunk_that_waits_for_trust_says_so_also_after_a_second_new_disk() {
+    let mut world = with_volume(3, 1);
+    world.copying = false;
+    for _ in 0..2 {
+        world.wipe(1);
+        world.pass(SECOND);
+    }
+    world.node(3).suspect = true;
+    world.pass(SECOND);
+    assert_health(&world, Health::Unavailable, "parvol node trust 3");
 }

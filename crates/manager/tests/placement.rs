@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use parvol_manager::api::{Health, Location, NodeView};
+use parvol_manager::cluster::{Policy, Rejection};
 use parvol_types::NodeId;
 use parvol_types::limits::{CELL_NODES, GIB};
 use rand::rngs::StdRng;
@@ -115,7 +116,7 @@ fn replicas_follow_capacity() {
 #[test]
 fn replicas_share_a_host_only_where_there_are_fewer_than_three() {
     let on_hosts = |hosts: u32| {
-        let mut world = World::new(0);
+        let mut world = World::with_policy(0, Policy { allow_shared_hosts: true, ..Policy::default() });
         for id in 1..=6 {
             world.add(
                 id,
@@ -186,4 +187,22 @@ fn figures() {
             world.moves - moves
         );
     }
+}
+
+#[test]
+fn a_majority_on_one_host_is_refused_is_never_ok_and_is_spread_without_rebalancing() {
+    let mut world = World::with_policy(4, Policy { rebalance: false, ..Policy::default() });
+    world.create("db", 8).unwrap();
+    for id in 1..=4 {
+        world.relocate(id, Location { host: format!("machine-{}", id % 2), ..location(id, None) });
+    }
+    world.settle();
+    let status = world.status();
+    assert_eq!(status.health, Health::Degraded);
+    assert!(status.problems.concat().contains("kept twice on host machine-0"), "{:?}", status.problems);
+    assert_eq!(world.create("other", 1), Err(Rejection::TooFewHosts));
+
+    world.add(5, location(5, None), 4000 * GIB);
+    world.settle();
+    assert_eq!((world.status().health, most_sharing(&world, |it| Some(&it.host))), (Health::Ok, 1));
 }

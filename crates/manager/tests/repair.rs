@@ -311,3 +311,66 @@ fn any_run_of_faults_ends_whole() {
         assert_whole(&world);
     }
 }
+
+fn state_of(world: &World, id: u32) -> NodeState {
+    world.cluster.node_view(world.now, NodeId(id)).unwrap().state
+}
+
+#[test]
+fn a_node_that_reports_and_does_no_work_is_named_avoided_and_replaced() {
+    let mut world = with_volume(4, 12);
+    world.node(2).hung = true;
+    world.pass_slowly(2 * A_WHILE);
+    assert_eq!((world.moves, state_of(&world, 2)), (0, NodeState::Failing));
+    assert_says(&world, "Node 2 reports, but has 9 replicas out of sync");
+    world.create("new", 8).unwrap();
+    assert!(world.chunks("new").iter().all(|chunk| !chunk.replicas.contains(&NodeId(2))));
+
+    world.pass_slowly(REPAIR_WAIT);
+    assert_whole(&world);
+    assert_eq!((world.moves, state_of(&world, 2)), (9, NodeState::Failing));
+
+    // Each trial is called off, until the node works again.
+    world.pass_slowly(20 * REPAIR_WAIT);
+    assert!(world.moves > 9 && world.status().health == Health::Ok);
+    world.node(2).hung = false;
+    world.pass_slowly(11 * REPAIR_WAIT);
+    assert_whole(&world);
+    assert_eq!((state_of(&world, 2), world.node(2).disk.replicas.len()), (NodeState::Up, 15));
+}
+
+#[test]
+fn a_new_node_that_does_no_work_holds_up_no_repair_and_can_be_removed() {
+    for is_removed in [false, true] {
+        let mut world = with_volume(4, 24);
+        world.add(5, world::location(5, None), 4000 * GIB);
+        world.node(5).hung = true;
+        world.settle();
+        assert!(world.status().chunks.moving > 0);
+        if is_removed {
+            world.decide(|cluster, _| cluster.set_duty(NodeId(5), Duty::Leave)).unwrap();
+        }
+        world.node(1).up = false;
+        world.pass_slowly(REPAIR_WAIT + A_WHILE);
+        assert_whole(&world);
+        assert_eq!(state_of(&world, 5), if is_removed { NodeState::Removed } else { NodeState::Failing });
+    }
+}
+
+#[test]
+fn neither_slow_copies_nor_short_hangs_get_a_member_replaced() {
+    let mut world = with_volume(5, 10);
+    for _ in 0..10 {
+        world.node(2).hung = true;
+        world.pass_slowly(REPAIR_WAIT / 2);
+        world.node(2).hung = false;
+        world.pass_slowly(A_WHILE);
+        assert_eq!((world.moves, state_of(&world, 2)), (0, NodeState::Up));
+    }
+    world.copying = false;
+    world.decide(|cluster, _| cluster.set_duty(NodeId(1), Duty::Drain)).unwrap();
+    world.settle();
+    let moves = world.moves;
+    world.pass_slowly(3 * REPAIR_WAIT);
+    assert_eq!(world.moves, moves);
+}

@@ -109,6 +109,8 @@ impl Host {
 #[derive(Default)]
 pub(crate) struct CopyPace {
     pub active: usize,
+    /// Until then, some copy from this node counts as making progress.
+    pub progressing_until: Time,
     foreground_until: Time,
     paid_until: Time,
 }

@@ -90,6 +90,7 @@ pub struct ManagerConfig {
     pub repair_wait: Option<Duration>,
     pub copies_per_node: Option<std::num::NonZeroUsize>,
     pub rebalance: Option<bool>,
+    pub allow_shared_hosts: Option<bool>,
     pub pid_file: Option<PathBuf>,
 }
 
@@ -100,6 +101,7 @@ impl ManagerConfig {
             repair_wait: self.repair_wait.unwrap_or(default.repair_wait),
             copies_per_node: self.copies_per_node.map_or(default.copies_per_node, usize::from),
             rebalance: self.rebalance.unwrap_or(default.rebalance),
+            allow_shared_hosts: self.allow_shared_hosts.unwrap_or(default.allow_shared_hosts),
         }
     }
 }

@@ -202,3 +202,15 @@ fn on_etcd_any_manager_can_die_and_so_can_all_of_etcd() {
     });
     assert_intact(&cluster, &attachment, 2);
 }
+
+#[test]
+fn a_node_that_reports_and_that_nobody_can_call_is_replaced() {
+    let (mut cluster, attachment) = with_data("--nodes 4 --repair-wait 1s");
+    cluster.signal("node-2", Signal::TERM);
+    let config = fs::read_to_string(cluster.path("node-2.toml")).unwrap();
+    fs::write(cluster.path("node-2.toml"), config + "advertise = '127.0.0.1:1'\n").unwrap();
+    cluster.restart("node-2");
+    sweep(&attachment, "write", 2);
+    wait_until("it holds nothing", || node(&cluster, 2)["replicas"] == 0);
+    assert_intact(&cluster, &attachment, 2);
+}

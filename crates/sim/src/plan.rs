@@ -78,6 +78,7 @@ impl Plan {
                 repair_wait: Duration::from_secs(rng.random_range(4..=8)),
                 copies_per_node: one_of(rng, [1, 4]),
                 rebalance: rng.random(),
+                allow_shared_hosts: false,
             },
             control_pause: Duration::from_millis(one_of(rng, [20, 100, 400])),
             net: NetConfig {

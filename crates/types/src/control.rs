@@ -216,6 +216,8 @@ pub struct LeaderReport {
     pub learners: Vec<ReplicaId>,
     /// The voters that are reachable, cleared and following the log, the leader included.
     pub in_sync: Vec<ReplicaId>,
+    /// The members that do not follow the log and are not being caught up, for a reason other than space.
+    pub stuck: Vec<ReplicaId>,
     /// What streamed copies from this leader have left to send, roughly.
     pub copy_bytes_left: u64,
 }

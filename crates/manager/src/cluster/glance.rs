@@ -82,7 +82,9 @@ impl Cluster {
     /// What repair and balancing have before them.
     pub fn backlog(&self, now: Time) -> Backlog {
         let is_leaving = |node: &Node| node.record.duty != Duty::Serve || self.is_dead(now, node);
-        let unwanted = |node: &Node| node.lost() + if is_leaving(node) { node.load() } else { 0 };
+        let unwanted = |node: &Node| {
+            node.lost() + if is_leaving(node) { node.load() } else { self.written_off_members(now, node) }
+        };
         let mut waiting = self.nodes.values().map(unwanted).sum();
         // Repair can leave nodes uneven for good, as racks demand, so only balancing goes by their shares.
         let is_sound =

@@ -11,7 +11,7 @@ use parvol_types::limits::REPLICAS;
 use parvol_types::{ChunkId, NodeId, Time, VolumeId};
 
 use super::groups::Serving;
-use super::nodes::Node;
+use super::nodes::{DOWN_AFTER, Node};
 use super::records::Member;
 use super::space::Space;
 use super::views::nodes_of;
@@ -48,12 +48,18 @@ pub(super) enum Fault {
     OnFullNode,
     /// It serves, and a replica is on a node that does not report.
     OnSilentNode,
+    /// It serves, and would have no majority without this host.
+    OnOneHost(String),
 }
 
 impl Fault {
     pub fn health(&self) -> Health {
         match self {
-            Self::Unassigned | Self::OutOfSync | Self::OnFullNode | Self::OnSilentNode => Health::Degraded,
+            Self::Unassigned
+            | Self::OutOfSync
+            | Self::OnFullNode
+            | Self::OnSilentNode
+            | Self::OnOneHost(_) => Health::Degraded,
             Self::Unseen => Health::Unknown,
             _ => Health::Unavailable,
         }
@@ -99,10 +105,12 @@ impl<'a> Assessment<'a> {
             let mut peers = node.peers.keys().filter_map(|peer| cluster.nodes[peer].live(now)).peekable();
             match peers.peek() {
                 Some(_) => peers.any(|peer| peer.report.reachable_peers.contains(id)),
-                None => !(any_reports && node.peers.is_empty()),
+                None => node.is_silent(now) && !(any_reports && node.peers.is_empty()),
             }
         };
-        let silent = cluster.nodes.iter().filter(|(_, node)| node.is_silent(now));
+        // A node that shut down may have been started without a manager. Its peers need a moment to miss it.
+        let has_been_missed = |node| cluster.downtime(now, node).is_some_and(|down| down >= DOWN_AFTER);
+        let silent = cluster.nodes.iter().filter(|(_, node)| node.is_silent(now) || has_been_missed(node));
         let unknown = silent.filter(|(id, node)| may_be_running(id, node)).map(|(&id, _)| id).collect();
         Self { cluster, now, unknown }
     }
@@ -119,6 +127,7 @@ impl<'a> Assessment<'a> {
             _ if self.is_unknown(id) => NodeState::Unknown,
             _ if node.live(self.now).is_none() => NodeState::Down,
             Duty::Drain => NodeState::Draining,
+            Duty::Serve if node.is_failing() => NodeState::Failing,
             Duty::Serve => NodeState::Up,
         }
     }
@@ -158,12 +167,13 @@ impl<'a> Assessment<'a> {
             None if record.is_unknown() => Some(Fault::NotFound),
             None => Some(self.stall(chunk, record)),
             Some(serving) if serving.in_sync < REPLICAS => Some(Fault::OutOfSync),
-            Some(_) => reports
+            Some(serving) => reports
                 .filter_map(|heard| match heard {
                     Some(heard) => heard.report.full.then_some(Fault::OnFullNode),
                     None => Some(Fault::OnSilentNode),
                 })
-                .min(),
+                .min()
+                .or_else(|| cluster.indispensable_host(serving).map(Fault::OnOneHost)),
         };
         (serving, fault)
     }
@@ -183,9 +193,10 @@ impl<'a> Assessment<'a> {
 
     fn stall(&self, chunk: ChunkId, record: &ChunkRecord) -> Fault {
         let Self { cluster, now, .. } = *self;
-        // While a replica is being replaced, its successor is most likely still a learner.
-        let joining = |member: &&Member| !record.leaving.is_empty() && *member == record.newest();
-        let voters = || record.members().filter(|member| !joining(member));
+        // While a replica is being replaced, its successors are most likely still learners.
+        let mut oldest: Vec<_> = record.members().collect();
+        oldest.sort_by_key(|member| member.replica.serial);
+        let voters = || oldest.iter().copied().take(REPLICAS);
         let node = |member: &Member| &cluster.nodes[&member.replica.node];
         let word = |member: &Member| cluster.word_of(now, chunk, member);
         let lost = nodes_of(voters().filter(|member| cluster.is_lost(member)));
@@ -209,6 +220,16 @@ impl<'a> Assessment<'a> {
 }
 
 impl Cluster {
+    /// A host without which the group's voters have no majority, unless the operator has accepted that.
+    fn indispensable_host(&self, serving: Serving) -> Option<String> {
+        let voters = &serving.report.voters;
+        let hosts =
+            || voters.iter().filter_map(|voter| Some(&self.nodes.get(&voter.node)?.record.location.host));
+        let host =
+            hosts().find(|&host| 2 * hosts().filter(|&other| other == host).count() >= voters.len())?;
+        (!self.policy.allow_shared_hosts).then(|| host.clone())
+    }
+
     /// A chunk of the volume that only its gateway can tell the health of.
     pub fn unseen_chunk(&self, now: Time, volume: VolumeId) -> Option<u32> {
         let silent = self.nodes.values().filter(|node| node.is_silent(now) && !node.chunks.is_empty());

@@ -21,6 +21,7 @@ mod reserve;
 mod space;
 mod staleness;
 mod status;
+mod stuck;
 mod timelines;
 mod views;
 mod volumes;
@@ -52,13 +53,20 @@ pub struct Policy {
     /// How many replicas one node sends at a time, and how many it receives.
     pub copies_per_node: usize,
     /// Whether healthy replicas move, to even out the nodes and to spread over racks. They move off a
-    /// full node in any case.
+    /// full node, and onto distinct hosts, in any case.
     pub rebalance: bool,
+    /// Whether the operator accepts that one host holds two replicas of a chunk while there are not three hosts.
+    pub allow_shared_hosts: bool,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { repair_wait: Duration::from_secs(600), copies_per_node: 4, rebalance: true }
+        Self {
+            repair_wait: Duration::from_secs(600),
+            copies_per_node: 4,
+            rebalance: true,
+            allow_shared_hosts: false,
+        }
     }
 }
 
@@ -236,6 +244,7 @@ impl Cluster {
         self.moved += usize::from(!old.leaving.is_empty() && record.leaving.is_empty());
         self.unlink(id, &old);
         self.link(id, &record);
+        self.forget_stuck(id, old.target.iter().filter(|member| !record.target.contains(member)));
         // Either may show that a replica of which the record knows nothing is finished with.
         if old.unverified || !old.leaving.is_empty() && record.leaving.is_empty() {
             self.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|node| self.review(node, id));
@@ -251,6 +260,7 @@ impl Cluster {
         self.names.remove(&volume.record.name);
         for (index, record) in (0..).zip(&volume.chunks) {
             self.unlink(ChunkId { volume: id, index }, record);
+            self.forget_stuck(ChunkId { volume: id, index }, record.target.iter());
         }
         self.news.insert(Topic::Layout(id));
     }

@@ -10,6 +10,7 @@ use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, Time};
 
 use super::reserve::needs_reserve;
 use super::space::Space;
+use super::stuck::StuckMembers;
 use super::{Change, Cluster, NodeRecord, Rejection, Topic};
 use crate::api::{Duty, Farewell, HEARTBEAT, Heard, Heartbeat};
 
@@ -32,6 +33,7 @@ pub(super) struct Node {
     /// How many chunks it should lead.
     pub preferred: usize,
     pub heard: Option<Hearing>,
+    pub stuck: StuckMembers,
 }
 
 /// What a node last said, from its present disk.
@@ -54,8 +56,8 @@ pub(super) struct Hearing {
 
 impl Node {
     pub fn new(record: NodeRecord, changed: u64) -> Self {
-        let (chunks, peers, targeted) = Default::default();
-        Self { record, changed, chunks, peers, targeted, preferred: 0, heard: None }
+        let (chunks, peers, targeted, stuck) = Default::default();
+        Self { record, changed, chunks, peers, targeted, preferred: 0, heard: None, stuck }
     }
 
     /// What it last said, if it is up.
@@ -150,6 +152,9 @@ impl Cluster {
             return Heard::Resend;
         };
         let mut stirred = node.live(now).is_none() || !beat.gone.is_empty();
+        if node.live(now).is_none_or(|heard| heard.edition.0 != beat.incarnation) {
+            node.stuck.start_afresh(now);
+        }
         let stopped = node.record.farewell.is_some();
         let mut synced_at = node.heard.as_ref().map_or(now, |heard| heard.synced_at);
         // Every node is sent every version before long, so that any one of them can expose old metadata.
@@ -189,8 +194,10 @@ impl Cluster {
         self.note_epochs(&changed);
         for chunk in chunks {
             self.review(id, chunk);
+            self.note_stuck_members(now, chunk);
             stirred = true;
         }
+        stirred |= self.judge_work_of(now, id);
         self.confirm_volumes(now);
         self.stirs += u64::from(stirred);
         Heard::Current
@@ -257,7 +264,7 @@ impl Cluster {
         }
     }
 
-    /// With fewer, as on one machine, replicas may share a host.
+    /// With fewer, a replica that must be rebuilt may share a host with another.
     pub(super) fn has_three_hosts(&self) -> bool {
         spans_three_hosts(self.nodes.values().filter(|node| !node.is_removed()))
     }

@@ -13,23 +13,30 @@ impl Cluster {
     /// What blocks any of the rebuilds, moves and catch-ups that are due.
     pub(super) fn obstacle(&self, now: Time) -> Option<Obstacle> {
         let is_due = |node: &Node| node.record.duty != Duty::Serve || self.is_dead(now, node);
-        let due = self.nodes.iter().filter(|(_, node)| node.lost() > 0 || (is_due(node) && node.load() > 0));
+        let due = self.nodes.iter().filter(|(_, node)| {
+            node.lost() > 0 || (is_due(node) && node.load() > 0) || self.written_off_members(now, node) > 0
+        });
         let due: Vec<_> = due.map(|(&id, _)| id).collect();
         self.obstacle_to_replacing(now, &due).or_else(|| self.obstacle_to_copies(now))
     }
 
-    /// What would keep these nodes' replicas from being rebuilt. For a node that is up on a new disk, those
-    /// are the replicas of its old one. Each is tried on the first node that it fits, the largest first.
+    /// What would keep these nodes' replicas from being rebuilt. For a node that is up, those are the
+    /// replicas of an earlier disk and those that are stuck. Each is tried on the first node that it fits, the largest first.
     pub(super) fn obstacle_to_replacing(&self, now: Time, nodes: &[NodeId]) -> Option<Obstacle> {
         let mut replaced = Vec::new();
         for (id, node) in nodes.iter().map(|id| (*id, &self.nodes[id])) {
             let keeps_its_disk = node.record.duty == Duty::Serve && node.live(now).is_some();
             for (chunk, record) in node.chunks.keys().map(|&chunk| (chunk, self.chunk(chunk))) {
                 let here = record.target.iter().find(|member| member.replica.node == id);
-                let Some(member) = here.filter(|member| !keeps_its_disk || self.is_lost(member)) else {
+                let serving = self.serving(now, chunk, record);
+                let is_stuck =
+                    |member| serving.is_some_and(|serving| self.is_stuck(now, chunk, serving, member));
+                let Some(member) =
+                    here.filter(|member| !keeps_its_disk || self.is_lost(member) || is_stuck(member))
+                else {
                     continue;
                 };
-                if self.serving(now, chunk, record).is_none() {
+                if serving.is_none() {
                     return Some(Obstacle::NoMajority);
                 }
                 replaced.push((self.data_bytes(now, chunk, record), record, member));
@@ -40,7 +47,7 @@ impl Cluster {
         for (bytes, record, member) in replaced {
             let company = placer.company(record, member);
             // A node that holds a leaving member counts too: repair takes that back if there is no other way.
-            let is_eligible = |site: &&Site| site.up && placer.may_join(site, &company);
+            let is_eligible = |site: &&Site| site.up && !site.avoided && placer.may_join(site, &company);
             let mut eligible = placer.sites.iter().filter(is_eligible).peekable();
             if eligible.peek().is_none() {
                 return Some(Obstacle::NoEligibleNode);

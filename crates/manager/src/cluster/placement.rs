@@ -28,6 +28,9 @@ pub(super) struct Site {
     pub counts: bool,
     pub up: bool,
     pub full: bool,
+    failing: bool,
+    /// Whether it is failing, and not yet due for a trial.
+    pub avoided: bool,
     pub space: Space,
     reserve: Reserve,
     /// Replicas count alike whatever they hold. Volumes are thin, so an empty one may yet fill, and a
@@ -45,7 +48,7 @@ impl Site {
     }
 
     pub fn is_welcoming(&self) -> bool {
-        self.serves && self.up && !self.full
+        self.serves && self.up && !self.full && !self.avoided
     }
 
     /// Whether it takes replicas that could as well stay where they are. A reserve is not released for those.
@@ -62,6 +65,7 @@ impl Site {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Flaws {
     down: bool,
+    failing: bool,
     full: bool,
     same_host: usize,
     same_rack: usize,
@@ -114,6 +118,8 @@ impl Placer {
                 counts: record.duty == Duty::Serve && !cluster.is_dead(now, node),
                 up: live.is_some(),
                 full: node.is_full(now),
+                failing: node.is_failing(),
+                avoided: node.is_avoided(),
                 space: space_of(cluster, now, id, node),
                 reserve: record.reserve,
                 load: node.load(),
@@ -297,6 +303,7 @@ impl Placer {
 fn flaws(site: &Site, company: &[&Site]) -> Flaws {
     Flaws {
         down: !site.up,
+        failing: site.failing,
         full: site.full,
         same_host: company.iter().filter(|other| other.host == site.host).count(),
         same_rack: company.iter().filter(|other| other.rack == site.rack).count(),

@@ -62,6 +62,11 @@ pub enum Rejection {
     Owned { volume: String, owner: String },
     #[error("a chunk needs three nodes on distinct hosts, two of them up; start or add nodes and try again")]
     TooFewNodes,
+    #[error(
+        "the nodes have fewer than three host names, so one machine's loss could lose data; add a machine, give \
+         each machine's nodes their own `host`, or set `allow_shared_hosts = true` for the managers"
+    )]
+    TooFewHosts,
     #[error("there is no node {0}; `parvol node list` shows those that exist")]
     NoSuchNode(NodeId),
     #[error("node {0} is not reporting; start it and try again")]

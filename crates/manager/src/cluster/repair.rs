@@ -1,4 +1,4 @@
-//! Replacing the replicas of nodes that are dead, emptied or draining (C13).
+//! Replacing the replicas of nodes that are dead, emptied, draining or of no use (C13).
 //!
 //! The manager only names a new target. The group's leader copies, promotes and removes by itself, so
 //! a repair outlives the manager that began it. A chunk without a leader is left exactly as it is: a new
@@ -70,7 +70,11 @@ impl Cluster {
     /// One for each chunk that has any, the most endangered first.
     fn needs(&self, now: Time) -> Vec<Need<'_>> {
         let troubled = self.nodes.values().filter(|node| {
-            node.lost() > 0 || node.record.duty != Duty::Serve || node.is_full(now) || self.is_dead(now, node)
+            node.lost() > 0
+                || node.record.duty != Duty::Serve
+                || node.is_full(now)
+                || self.is_dead(now, node)
+                || self.written_off_members(now, node) > 0
         });
         let chunks: BTreeSet<ChunkId> =
             troubled.flat_map(|node| node.chunks.keys()).chain(&self.moving).copied().collect();
@@ -88,7 +92,9 @@ impl Cluster {
             let node = &self.nodes[&member.replica.node];
             let silent =
                 self.is_dead(now, node) || (node.record.duty != Duty::Serve && node.live(now).is_none());
-            self.is_lost(member) || (silent && !follows(member))
+            self.is_lost(member)
+                || (silent && !follows(member))
+                || self.is_written_off(now, chunk, serving, member)
         };
         let member = if record.leaving.is_empty() {
             // A healthy member stays while another is behind: the group would be left with one good copy.
@@ -99,15 +105,21 @@ impl Cluster {
             record.target.iter().find(gone).or_else(|| record.target.iter().find(unwanted))
         } else {
             Some(record.newest()).filter(|member| {
-                gone(member) || self.is_stuck(now, serving, member) || serving.has_refused(record, member)
+                gone(member)
+                    || self.cannot_join(now, chunk, serving, member)
+                    || serving.has_refused(record, member)
             })
         }?;
         Some(Need { chunk, member, serving, bytes: self.data_bytes(now, chunk, record) })
     }
 
-    /// Whether a new member's node filled up before its copy ended.
-    fn is_stuck(&self, now: Time, serving: Serving, joiner: &Member) -> bool {
-        self.nodes[&joiner.replica.node].is_full(now) && !serving.report.voters.contains(&joiner.replica)
+    /// Whether a new member's node filled up, failed or was drained before the copy ended. The chunk can
+    /// have no other repair until its move ends, so this does not wait for `repair_wait`.
+    fn cannot_join(&self, now: Time, chunk: ChunkId, serving: Serving, joiner: &Member) -> bool {
+        let node = &self.nodes[&joiner.replica.node];
+        let is_unfit = node.is_failing() || node.record.duty != Duty::Serve;
+        (node.is_full(now) || is_unfit && self.is_stuck(now, chunk, serving, joiner))
+            && !serving.report.voters.contains(&joiner.replica)
     }
 
     /// The chunk's next record, unless it must wait for a copy to finish or for a node to be added.
@@ -116,7 +128,7 @@ impl Cluster {
         // An unfinished replica is destroyed only once the group has reached its target. Going back to
         // the old member frees that space at once, and balancing can then choose another move.
         if !record.leaving.is_empty()
-            && self.is_stuck(now, need.serving, need.member)
+            && self.cannot_join(now, need.chunk, need.serving, need.member)
             && let Some(next) = self.make_room(now, placer, need)
         {
             return Some(next);
@@ -147,7 +159,7 @@ impl Cluster {
             // A voter has its data already, so it needs no room.
             let has_room = need.serving.report.voters.contains(&member.replica)
                 || need.fits(site, self.held_bytes(now, need.chunk, member));
-            !self.is_lost(member) && site.up && has_room && placer.may_join(site, &company)
+            !self.is_lost(member) && site.up && !site.avoided && has_room && placer.may_join(site, &company)
         })?;
         let (from, to) = (need.serving.leader, in_the_way.replica.node);
         let mut next = if need.serving.report.voters.contains(&in_the_way.replica) {

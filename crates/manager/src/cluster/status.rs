@@ -32,7 +32,7 @@ impl Cluster {
                 .push("No node reports. Either all are down, or the manager is cut off from them.".into());
         } else {
             problems.extend(abridge(self.dark_racks(&assessment), |sentence| sentence));
-            let troubled = present().filter(|(_, node)| is_troubled(now, node));
+            let troubled = present().filter(|(_, node)| self.is_troubled(now, node));
             problems.extend(abridge(troubled, |(&id, node)| self.explain_node(&assessment, id, node)));
         }
         problems.extend(self.explain_reserves());
@@ -115,6 +115,10 @@ impl Cluster {
             }
             Fault::OnFullNode => format!("{which} held by a node that has no room for new writes."),
             Fault::OnSilentNode => format!("{which} held by a node that does not report."),
+            Fault::OnOneHost(host) => format!(
+                "{which} kept twice on host {host}, and would not survive its loss. Replicas are spread once \
+                 nodes with room run on three hosts."
+            ),
         }
     }
 
@@ -156,12 +160,46 @@ impl Cluster {
         })
     }
 
-    /// For a node that [`is_troubled`].
+    fn is_troubled(&self, now: Time, node: &Node) -> bool {
+        node.live(now).is_none()
+            || is_draining(node)
+            || node.is_full(now)
+            || node.lost() > 0
+            || self.does_no_work(now, node)
+    }
+
+    fn does_no_work(&self, now: Time, node: &Node) -> bool {
+        node.is_failing() || self.stuck_members(now, node) > 0
+    }
+
+    /// For a node that [`Self::does_no_work`].
+    fn explain_stuck_node(&self, now: Time, id: NodeId, node: &Node) -> String {
+        const CHECK: &str =
+            "check its disk, and that other nodes reach its data port with packets of full size";
+        let stuck = plural(self.stuck_members(now, node), "replica");
+        let lasting = format!("Node {id} reports, but has {stuck} out of sync and not catching up");
+        if self.stuck_members(now, node) == 0 {
+            format!(
+                "Node {id} did not keep its replicas in sync, and is avoided; {CHECK}, and then restart it."
+            )
+        } else if let Some(obstacle) = self.obstacle_to_replacing(now, &[id]) {
+            format!("{lasting}; {CHECK}. A rebuild is not possible: {obstacle}.")
+        } else {
+            format!(
+                "{lasting}; {CHECK}. Such replicas are rebuilt elsewhere after {}.",
+                roughly(self.policy.repair_wait)
+            )
+        }
+    }
+
+    /// For a node that [`Self::is_troubled`].
     fn explain_node(&self, assessment: &Assessment, id: NodeId, node: &Node) -> String {
         let replicas = plural(node.chunks.len(), "replica");
         let Some(downtime) = self.downtime(assessment.now, node) else {
             return if is_draining(node) {
                 format!("Node {id} is draining, with {replicas} left.")
+            } else if self.does_no_work(assessment.now, node) {
+                self.explain_stuck_node(assessment.now, id, node)
             } else if node.is_full(assessment.now) {
                 let reserve = match node.record.reserve {
                     Reserve::Released => "",
@@ -203,10 +241,6 @@ impl Cluster {
 
 fn is_draining(node: &Node) -> bool {
     node.record.duty != Duty::Serve && !node.chunks.is_empty()
-}
-
-fn is_troubled(now: Time, node: &Node) -> bool {
-    node.live(now).is_none() || is_draining(node) || node.is_full(now) || node.lost() > 0
 }
 
 /// A sentence for each of the first few subjects, and one that counts the rest.

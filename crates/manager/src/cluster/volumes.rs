@@ -131,6 +131,9 @@ impl Cluster {
             .collect::<Result<Vec<_>, _>>()?;
         let mut changes = vec![Change::Volume(volume, record)];
         if !chunks.is_empty() {
+            if !self.has_three_hosts() && !self.policy.allow_shared_hosts {
+                return Err(Rejection::TooFewHosts);
+            }
             changes.push(Change::Founded(ChunkId { volume, index: present }, chunks));
         }
         Ok(changes)

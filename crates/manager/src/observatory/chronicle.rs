@@ -107,6 +107,7 @@ impl Chronicle {
                 }
                 (_, NodeState::Up) => say(Tone::Plain, "went back to work"),
                 (_, NodeState::Down) => say(Tone::Bad, "went down"),
+                (_, NodeState::Failing) => say(Tone::Bad, "stopped keeping replicas in sync"),
                 (_, NodeState::Unknown) => say(Tone::Bad, "stopped reporting"),
                 (_, NodeState::Draining) => say(Tone::Plain, "began to drain"),
                 (_, NodeState::Removing) => say(Tone::Plain, "began to leave"),

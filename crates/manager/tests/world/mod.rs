@@ -22,6 +22,8 @@ pub struct Node {
     pub up: bool,
     /// Whether it serves its groups and cannot reach the manager.
     pub cut_off: bool,
+    /// Whether it reports to the manager and does nothing for its groups, as with a hung disk.
+    pub hung: bool,
     pub suspect: bool,
     /// Whether it says that it is full whatever it holds.
     pub full: bool,
@@ -119,7 +121,11 @@ pub fn location(id: u32, rack: Option<u32>) -> Location {
 impl World {
     /// Nodes from 1, each a host and a rack by itself.
     pub fn new(nodes: u32) -> Self {
-        let policy = Policy { repair_wait: REPAIR_WAIT, ..Policy::default() };
+        Self::with_policy(nodes, Policy::default())
+    }
+
+    pub fn with_policy(nodes: u32, policy: Policy) -> Self {
+        let policy = Policy { repair_wait: REPAIR_WAIT, ..policy };
         let mut world = Self {
             cluster: Cluster::new(ClusterId(7), policy, Time::default()),
             now: Time::default(),
@@ -153,6 +159,7 @@ impl World {
         let node = Node {
             up: true,
             cut_off: false,
+            hung: false,
             suspect: false,
             full: false,
             reserve_released: false,
@@ -165,6 +172,12 @@ impl World {
         };
         self.nodes.insert(NodeId(id), node);
         self.report(NodeId(id));
+    }
+
+    /// Restarts a node with another location.
+    pub fn relocate(&mut self, id: u32, location: Location) {
+        let node = self.node(id);
+        (node.reporter, node.location) = (Reporter::new(location.clone(), Incarnation(2)), location);
     }
 
     pub fn node(&mut self, id: u32) -> &mut Node {
@@ -226,6 +239,11 @@ impl World {
     pub fn pass(&mut self, time: Duration) {
         self.now = self.now + time;
         self.settle();
+    }
+
+    /// Lets time pass with a report from every node each second.
+    pub fn pass_slowly(&mut self, time: Duration) {
+        (0..time.as_secs()).for_each(|_| self.pass(Duration::from_secs(1)));
     }
 
     pub fn settle(&mut self) {
@@ -330,7 +348,10 @@ impl World {
 
     fn is_present(&self, chunk: ChunkId, replica: ReplicaId) -> bool {
         let node = &self.nodes[&replica.node];
-        node.up && !node.suspect && node.disk.replicas.get(&chunk).is_some_and(|held| held.replica == replica)
+        node.up
+            && !node.hung
+            && !node.suspect
+            && node.disk.replicas.get(&chunk).is_some_and(|held| held.replica == replica)
     }
 
     fn is_current(&self, chunk: ChunkId, replica: ReplicaId) -> bool {
@@ -385,6 +406,8 @@ impl World {
             let joiners = latest.voters.iter().filter(|it| !is_refused && !reached.voters.contains(it));
             let learners: Vec<_> = joiners.copied().collect();
             let generation = if learners.is_empty() { reached.generation } else { latest.generation };
+            let members = reached.voters.iter().chain(&learners).copied();
+            let stuck = members.filter(|&member| !self.is_present(chunk, member)).collect();
             let leader =
                 held.preferred_leader.filter(|leader| in_sync.contains(leader)).or(in_sync.first().copied());
             let leading = (in_sync.len() >= 2 && leader == Some(held.replica)).then(|| LeaderReport {
@@ -393,6 +416,7 @@ impl World {
                 voters: reached.voters.clone(),
                 learners,
                 in_sync,
+                stuck,
                 copy_bytes_left: 0,
             });
             // Leaders elected later have higher terms than those whose last reports linger.

@@ -127,7 +127,7 @@ impl Admin {
 
     fn replicas_left(&self, id: NodeId) -> Result<usize> {
         let node = self.managers.node(id)?;
-        ensure!(node.state != NodeState::Up, "node {id} was resumed meanwhile");
+        ensure!(!matches!(node.state, NodeState::Up | NodeState::Failing), "node {id} was resumed meanwhile");
         Ok(node.replicas)
     }
 }

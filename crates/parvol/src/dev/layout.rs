@@ -60,6 +60,7 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
             repair_wait: managers.first().and_then(|first| first.repair_wait),
             copies_per_node: None,
             rebalance: managers.first().and_then(|first| first.rebalance),
+            allow_shared_hosts: None,
             pid_file: Some(format!("{}.pid", manager_name(number)).into()),
         });
     }

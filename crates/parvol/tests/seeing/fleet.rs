@@ -160,6 +160,7 @@ fn obeyed(assignment: &Assignment) -> ReplicaReport {
     let in_sync: Vec<ReplicaId> = voters.iter().copied().filter(|voter| !is_doomed(voter.node)).collect();
     let leader = assignment.preferred_leader.filter(|it| in_sync.contains(it)).or(in_sync.first().copied());
     let leading = LeaderReport {
+        stuck: Vec::new(),
         members_index: 0.into(),
         generation: 0,
         voters,

@@ -49,8 +49,8 @@ impl Cluster {
         let placer = Placer::new(self, now);
         let mut balancer = Balancer { cluster: self, now, placer, limit, moves: BTreeMap::new() };
         balancer.even_out_bytes();
+        balancer.spread_over_hosts_and_racks();
         if self.policy.rebalance {
-            balancer.spread_over_racks();
             balancer.gather_into_cells();
             balancer.even_out_nodes();
             balancer.even_out_cells();
@@ -70,7 +70,7 @@ struct Move {
 }
 
 impl Balancer<'_> {
-    fn spread_over_racks(&mut self) {
+    fn spread_over_hosts_and_racks(&mut self) {
         // With two racks every chunk is crowded, and asking once for each pair of nodes is enough.
         // This holds the least size for which each has found no place.
         let mut hopeless = BTreeMap::new();
@@ -81,7 +81,8 @@ impl Balancer<'_> {
             });
             let Some((worst, &old, company)) = crowded.max_by_key(|each| each.0) else { continue };
             let case = || (company.iter().map(|site| site.id).collect::<Vec<_>>(), worst);
-            if worst == (0, 0) {
+            let (on_its_host, in_its_rack) = worst;
+            if on_its_host == 0 && (in_its_rack == 0 || !self.cluster.policy.rebalance) {
                 continue;
             }
             let bytes = self.cluster.data_bytes(self.now, chunk, record);

@@ -1,0 +1,155 @@
+//! Members and nodes that report to the manager and still do no work (C13).
+//!
+//! A hung disk, a blocked data port and a link that drops large packets all leave a node's reports
+//! intact. So the groups' leaders judge: a member is *stuck* while it is out of sync, has room, and no
+//! copy to it makes progress. One that stays so for `repair_wait` is replaced, as if its node were down.
+//!
+//! The fault may be the leader's, or lie in one link. So a node is *failing* only if it has members that
+//! are stuck under two leaders, or if all its members are stuck. A failing node is chosen for no replica
+//! that has another place. It is sound again once a member catches up, or when it is restarted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use parvol_types::{ChunkId, NodeId, ReplicaId, Time};
+
+use super::Cluster;
+use super::groups::Serving;
+use super::nodes::Node;
+use super::records::Member;
+
+/// An election, a restart or the start of a copy leaves a member stuck for less time than this.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// How long a failing node has no stuck member before it is given replicas again, as a trial.
+const TRIAL_AFTER: Duration = Duration::from_secs(600);
+
+/// What the leaders' reports have shown of one node's members.
+#[derive(Debug, Default)]
+pub(super) struct StuckMembers {
+    /// When each was first reported stuck. A change of leader does not reset that.
+    since: BTreeMap<(ChunkId, ReplicaId), Time>,
+    failure: Option<Failure>,
+    /// When the node began to report after its last absence.
+    reporting_since: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Failure {
+    /// When its stuck members last showed it.
+    seen_at: Time,
+    is_on_trial: bool,
+}
+
+impl StuckMembers {
+    /// The node has started or come back, so it has yet to show whether it works.
+    pub fn start_afresh(&mut self, now: Time) {
+        (self.failure, self.reporting_since) = (None, now);
+    }
+}
+
+impl Node {
+    pub fn is_failing(&self) -> bool {
+        self.stuck.failure.is_some()
+    }
+
+    /// Whether it is failing, and it is too early to try it again.
+    pub fn is_avoided(&self) -> bool {
+        self.stuck.failure.is_some_and(|failure| !failure.is_on_trial)
+    }
+}
+
+impl Cluster {
+    /// Takes in what the chunk's leader has just reported of the members.
+    pub(super) fn note_stuck_members(&mut self, now: Time, chunk: ChunkId) {
+        let volume = self.volumes.get(&chunk.volume);
+        let Some(record) = volume.and_then(|volume| volume.chunks.get(chunk.index as usize)) else { return };
+        let Some(Serving { report, .. }) = self.serving(now, chunk, record) else { return };
+        let judge = |member: &Member| {
+            let has_joined = !record.leaving.is_empty()
+                && member == record.newest()
+                && report.in_sync.contains(&member.replica);
+            (member.replica, report.stuck.contains(&member.replica), has_joined)
+        };
+        let present = record.target.iter().filter(|member| !self.is_lost(member));
+        for (replica, is_stuck, has_joined) in present.map(judge).collect::<Vec<_>>() {
+            let stuck = &mut self.nodes.get_mut(&replica.node).expect("nodes are never forgotten").stuck;
+            if is_stuck {
+                stuck.since.entry((chunk, replica)).or_insert(now);
+            } else if (stuck.since.remove(&(chunk, replica)).is_some() || has_joined)
+                && stuck.since.is_empty()
+            {
+                stuck.failure = None;
+            }
+        }
+    }
+
+    /// Drops members that have left the chunk's target.
+    pub(super) fn forget_stuck<'a>(&mut self, chunk: ChunkId, members: impl Iterator<Item = &'a Member>) {
+        for &Member { replica, .. } in members {
+            let node = self.nodes.get_mut(&replica.node).expect("nodes are never forgotten");
+            node.stuck.since.remove(&(chunk, replica));
+        }
+    }
+
+    /// Decides whether a node that has just reported is failing. Returns whether placement should look again.
+    pub(super) fn judge_work_of(&mut self, now: Time, id: NodeId) -> bool {
+        let node = &self.nodes[&id];
+        let leaders: Vec<_> = self.stuck_on(now, node, STUCK_AFTER).map(|serving| serving.leader).collect();
+        let is_failing = now - node.stuck.reporting_since >= STUCK_AFTER
+            && !leaders.is_empty()
+            && (leaders.len() >= node.load() || BTreeSet::from_iter(leaders).len() > 1);
+        let node = self.nodes.get_mut(&id).expect("it was just read");
+        let was_avoided = node.is_avoided();
+        if is_failing {
+            node.stuck.failure = Some(Failure { seen_at: now, is_on_trial: false });
+        } else if let Some(failure) = &mut node.stuck.failure {
+            failure.is_on_trial = now - failure.seen_at >= TRIAL_AFTER;
+        }
+        node.is_avoided() != was_avoided
+    }
+
+    /// Whether the member is stuck for more than a moment.
+    pub(super) fn is_stuck(&self, now: Time, chunk: ChunkId, serving: Serving, member: &Member) -> bool {
+        self.stuck_for(now, chunk, serving, member.replica) >= STUCK_AFTER
+    }
+
+    /// Whether the member has been stuck for so long that it is replaced.
+    pub(super) fn is_written_off(
+        &self,
+        now: Time,
+        chunk: ChunkId,
+        serving: Serving,
+        member: &Member,
+    ) -> bool {
+        self.stuck_for(now, chunk, serving, member.replica) >= self.write_off_after()
+    }
+
+    /// How many of a reporting node's members are stuck for more than a moment.
+    pub(super) fn stuck_members(&self, now: Time, node: &Node) -> usize {
+        let has_had_time = node.live(now).is_some() && now - node.stuck.reporting_since >= STUCK_AFTER;
+        if has_had_time { self.stuck_on(now, node, STUCK_AFTER).count() } else { 0 }
+    }
+
+    /// How many of a node's members are due to be replaced for being stuck.
+    pub(super) fn written_off_members(&self, now: Time, node: &Node) -> usize {
+        self.stuck_on(now, node, self.write_off_after()).count()
+    }
+
+    fn write_off_after(&self) -> Duration {
+        self.policy.repair_wait.max(STUCK_AFTER)
+    }
+
+    fn stuck_for(&self, now: Time, chunk: ChunkId, serving: Serving, replica: ReplicaId) -> Duration {
+        let since = self.nodes[&replica.node].stuck.since.get(&(chunk, replica));
+        since.filter(|_| serving.report.stuck.contains(&replica)).map_or(Duration::ZERO, |&since| now - since)
+    }
+
+    /// The groups in which the node has a member that has been stuck for at least this long.
+    fn stuck_on(&self, now: Time, node: &Node, least: Duration) -> impl Iterator<Item = Serving<'_>> {
+        let long = node.stuck.since.iter().filter(move |&(_, &since)| now - since >= least);
+        long.filter_map(move |(&(chunk, replica), _)| {
+            self.serving(now, chunk, self.chunk(chunk))
+                .filter(|serving| serving.report.stuck.contains(&replica))
+        })
+    }
+}
