@@ -89,6 +89,14 @@ pub trait Net {
     /// It holds until the next call.
     fn expect(&mut self, conn: Conn, bytes: usize);
 
+    /// How many bytes each of these connections has received in all, counting those that are still in its socket.
+    /// They are listed in the order in which their first bytes since the previous call arrived.
+    fn arrivals(&mut self, conns: &[Conn]) -> Vec<(Conn, u64)>;
+
+    /// Where the first `bytes` of the inbox end, for comparison with a count from [`Self::arrivals`]: it is no
+    /// greater if they had arrived by then. If the inbox is shorter, it is the earliest place at which they can end.
+    fn position(&mut self, conn: Conn, bytes: usize) -> u64;
+
     /// What the other end is known to have done. `Closed` does not come while the inbox is full.
     fn remote(&self, conn: Conn) -> Remote;
 

@@ -48,6 +48,23 @@ fn noise(len: usize) -> Bytes {
     bytes.into()
 }
 
+#[test]
+fn unread_bytes_are_counted_in_their_order_of_arrival() {
+    let mut reactor = reactor();
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("socket");
+    reactor.net().listen_unix(&path).unwrap();
+    let mut peers = [(); 2].map(|()| (UnixStream::connect(&path).unwrap(), next(&mut reactor).conn()));
+    let conns = [peers[0].1, peers[1].1];
+    for (round, order) in (1..).zip([[1, 0], [0, 1]]) {
+        order.iter().for_each(|&at| peers[at].0.write_all(b"12345").unwrap());
+        assert_eq!(reactor.net().arrivals(&conns), order.map(|at| (conns[at], 5 * round)));
+    }
+    assert_eq!(next(&mut reactor), Received(conns[1]));
+    reactor.net().inbox(conns[1]).unwrap().advance(3);
+    assert_eq!(reactor.net().position(conns[1], 4), 7);
+}
+
 /// Streams share the receive blocks, and are consumed in pieces of every size that are kept to the
 /// end, so any block used again too early shows.
 #[test]

@@ -1,8 +1,8 @@
 //! One NBD client, from the greeting to the close.
 //!
 //! A message is left in the inbox until there is room for all that it will cause. The inbox then
-//! fills and the socket pushes back, so a client that sends too much or reads too little slows only
-//! itself (C15).
+//! fills and the socket pushes back, so a client that sends too much or reads too little holds bounded
+//! memory (C15). The `order` module says how long the others wait for it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,12 +10,13 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use parvol_client::{Failure, Reply, Request, RequestId, Volume};
 use parvol_io::{Conn, Net, Remote};
+use parvol_types::Time;
 use parvol_types::access::Standing;
 use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NBD_OPTION_BYTES, NBD_REPLY_BYTES, NBD_REQUESTS};
-use parvol_types::{Range, Time};
 use tracing::warn;
 
 use crate::handshake::{self, Export, Next, Replies, Terms};
+use crate::order::{Order, Ticket};
 use crate::parse::{self, COMMAND_BYTES, Command, FLAGS_BYTES, OPTION_BYTES, Verb, Violation};
 use crate::reply::{self, Error};
 
@@ -31,28 +32,10 @@ pub(crate) struct Service {
     pub volume: Volume,
     /// Whom each of the volume's requests is for.
     pub callers: BTreeMap<RequestId, (Conn, Command)>,
-    /// The connections that were half-closed and then had to wait, each with the span of all
-    /// that the others have asked for since.
-    pub half_closed: BTreeMap<Conn, Option<Range>>,
+    pub order: Order,
     pub shutting_down: bool,
     /// Whether a client that is in its handshake is to be turned away.
     pub is_full: bool,
-}
-
-impl Service {
-    /// Whether a change from this connection comes too late. Its client may have given up on it and gone on
-    /// over another connection, and must not then find it applied on top of what it did there (C3, C5).
-    fn is_overtaken(&self, conn: Conn, range: Range) -> bool {
-        self.half_closed.get(&conn).is_some_and(|span| span.is_some_and(|span| span.overlaps(range)))
-    }
-
-    fn note_request(&mut self, conn: Conn, range: Range) {
-        for (_, span) in self.half_closed.iter_mut().filter(|(other, _)| **other != conn) {
-            let old = span.unwrap_or(range);
-            let start = old.offset.min(range.offset);
-            *span = Some(Range::new(start, old.end().max(range.end()) - start));
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,26 +64,41 @@ pub(crate) enum Pause {
     Input,
     /// Replies must leave or requests must end first.
     Room,
+    /// Another connection's input comes first. It is to be served again by this time.
+    Turn(Time),
     Closed,
 }
 
 #[derive(Debug)]
 pub(crate) struct Connection {
     conn: Conn,
+    accepted: Time,
+    ticket: Ticket,
     phase: Phase,
     terms: Terms,
     /// Present until the transmission phase.
     pub handshake_by: Option<Time>,
+    /// Whether that is why it last paused.
+    pub lacks_room: bool,
     requests: usize,
     /// The data that the replies to those requests will carry.
     owed_bytes: u64,
 }
 
 impl Connection {
-    pub fn greet(now: Time, net: &mut impl Net, conn: Conn) -> Self {
+    pub fn greet(now: Time, net: &mut impl Net, conn: Conn, ticket: Ticket) -> Self {
         net.send_copy(conn, &handshake::greeting());
-        let handshake_by = Some(now + HANDSHAKE_TIME);
-        Self { conn, phase: Phase::Flags, terms: Terms::default(), handshake_by, requests: 0, owed_bytes: 0 }
+        Self {
+            conn,
+            accepted: now,
+            ticket,
+            phase: Phase::Flags,
+            terms: Terms::default(),
+            handshake_by: Some(now + HANDSHAKE_TIME),
+            lacks_room: false,
+            requests: 0,
+            owed_bytes: 0,
+        }
     }
 
     /// Takes messages while it can. Returns how many, and why no more.
@@ -112,7 +110,13 @@ impl Connection {
                 Ok(Some(Pause::Input)) if net.remote(self.conn) == Remote::Finished => {
                     self.phase = Phase::Closing
                 }
-                Ok(Some(pause)) => return (taken, pause),
+                Ok(Some(pause)) => {
+                    if self.phase == Phase::Closing {
+                        service.order.leave(self.conn);
+                    }
+                    self.lacks_room = pause == Pause::Room;
+                    return (taken, pause);
+                }
                 Err(violation) => {
                     warn!("closing an NBD client's connection: {violation}");
                     self.phase = Phase::Closing;
@@ -153,6 +157,9 @@ impl Connection {
             }
             Phase::Options if unsent_bytes >= NBD_OPTION_BYTES => return Ok(Some(Pause::Room)),
             Phase::Flags => {
+                if let Some(due) = service.order.handshake_waits(now, self.ticket, self.accepted) {
+                    return Ok(Some(Pause::Turn(due)));
+                }
                 let Some(flags) = parse::flags(inbox)? else { return Ok(Some(Pause::Input)) };
                 inbox.advance(FLAGS_BYTES);
                 (self.terms.no_zeroes, self.phase) = (flags.no_zeroes, Phase::Options);
@@ -169,7 +176,7 @@ impl Connection {
         Ok(None)
     }
 
-    fn take_option(&mut self, net: &mut impl Net, service: &Service) -> Result<Option<Pause>, Violation> {
+    fn take_option(&mut self, net: &mut impl Net, service: &mut Service) -> Result<Option<Pause>, Violation> {
         let inbox = net.inbox(self.conn).expect("it is open");
         let Some(head) = parse::option_head(inbox)? else { return Ok(Some(Pause::Input)) };
         if u64::from(head.data_bytes) > NBD_OPTION_BYTES {
@@ -192,6 +199,9 @@ impl Connection {
             _ => self.terms.answer(&choice, export, &mut replies),
         };
         self.end_option(net, &replies, next);
+        if self.phase == Phase::Commands {
+            service.order.join(net, self.conn, self.ticket);
+        }
         Ok(None)
     }
 
@@ -229,10 +239,15 @@ impl Connection {
         if !refusing && !service.volume.has_room(command.data_bytes.into()) {
             return Ok(Some(Pause::Room));
         }
+        if let Err(due) = service.order.admit(now, net, self.conn, command) {
+            return Ok(Some(Pause::Turn(due)));
+        }
         let Some(data) = self.take_message(net, COMMAND_BYTES, command.data_bytes) else {
             return Ok(Some(Pause::Input));
         };
+        let requests = self.requests;
         self.obey(now, net, command, data, service);
+        service.order.finish(self.conn, (self.requests > requests).then(|| command.range()));
         Ok(None)
     }
 
@@ -248,7 +263,7 @@ impl Connection {
     }
 
     fn obey(&mut self, now: Time, net: &mut impl Net, command: Command, data: Bytes, service: &mut Service) {
-        let range = Range::new(command.offset, command.len.into());
+        let range = command.range();
         let request = match command.verb {
             Some(Verb::Disconnect) => {
                 self.phase = Phase::Closing;
@@ -263,7 +278,7 @@ impl Connection {
                     failure.map_or(Ok(Reply::Done), |failure| Err(failure.into())),
                 );
             }
-            Some(Verb::Write | Verb::Trim | Verb::WriteZeroes) if service.is_overtaken(self.conn, range) => {
+            Some(Verb::Write | Verb::Trim | Verb::WriteZeroes) if service.order.is_overtaken(self.conn) => {
                 return self.reply(net, &command, Err(Error::Overtaken));
             }
             Some(Verb::Read) => Request::Read(range),
@@ -281,7 +296,6 @@ impl Connection {
                 self.requests += 1;
                 self.owed_bytes += reply_bytes(&command);
                 service.callers.insert(id, (self.conn, command));
-                service.note_request(self.conn, range);
             }
             Err(failure) => self.reply(net, &command, Err(failure.into())),
         }

@@ -1,6 +1,6 @@
 //! A volume and its NBD clients, over one network.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_client::{Completion, Volume};
 use parvol_io::{Conn, Net, NetEvent, Remote};
@@ -9,6 +9,7 @@ use parvol_types::limits::{NBD_CONNECTIONS, NBD_STRANGERS};
 use tracing::warn;
 
 use crate::connection::{Connection, Pause, Service};
+use crate::order::{Order, Ticket};
 
 /// Serves a volume to every client that connects to the network's listeners.
 ///
@@ -18,8 +19,12 @@ use crate::connection::{Connection, Pause, Service};
 pub struct Gateway {
     service: Service,
     connections: BTreeMap<Conn, Connection>,
-    /// The connections that may have a message to take, the longest kept waiting first.
-    waiting: VecDeque<Conn>,
+    /// The connections that may have a message to take.
+    waiting: Vec<Conn>,
+    /// When those that wait for their turn are to be served again at the latest.
+    next_turn: Option<Time>,
+    /// The connections that were half-closed and then had to wait for room.
+    half_closed: BTreeSet<Conn>,
 }
 
 impl Gateway {
@@ -29,11 +34,17 @@ impl Gateway {
             name: name.into(),
             volume,
             callers: BTreeMap::new(),
-            half_closed: BTreeMap::new(),
+            order: Order::default(),
             shutting_down: false,
             is_full: false,
         };
-        Self { service, connections: BTreeMap::new(), waiting: VecDeque::new() }
+        Self {
+            service,
+            connections: BTreeMap::new(),
+            waiting: Vec::new(),
+            next_turn: None,
+            half_closed: BTreeSet::new(),
+        }
     }
 
     /// The volume.
@@ -67,6 +78,13 @@ impl Gateway {
             self.handle(now, net, event);
         }
         self.close_dawdlers(now, net);
+        self.service.order.update(now, net);
+        while let Some(conn) = self.service.order.reclaim() {
+            warn!(
+                "closing an NBD client's connection: too many requests of others have overtaken its commands"
+            );
+            self.close(net, conn);
+        }
         self.serve_waiting(now, net);
         self.close_half_closed_if_in_the_way(net);
         loop {
@@ -83,7 +101,7 @@ impl Gateway {
     /// When the gateway next needs a step, if there is no news before then. `None` while it is idle.
     pub fn deadline(&self) -> Option<Time> {
         let handshakes = self.connections.values().filter_map(|connection| connection.handshake_by);
-        handshakes.chain(self.service.volume.deadline()).min()
+        handshakes.chain(self.next_turn).chain(self.service.volume.deadline()).min()
     }
 
     fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
@@ -98,12 +116,13 @@ impl Gateway {
                 if let Some((&oldest, _)) = oldest.filter(|_| strangers >= NBD_STRANGERS) {
                     self.close(net, oldest);
                 }
-                self.connections.insert(conn, Connection::greet(now, net, conn));
+                let ticket = self.service.order.connect(now, net);
+                self.connections.insert(conn, Connection::greet(now, net, conn, ticket));
             }
             NetEvent::Received(conn) if self.connections.contains_key(&conn) => {
-                // Commands are issued in their order of arrival (C3), and before a close can drop them.
+                // Commands are taken at once, before a close can drop them.
                 if !self.waiting.contains(&conn) {
-                    self.waiting.push_back(conn);
+                    self.waiting.push(conn);
                 }
                 self.serve_waiting(now, net);
             }
@@ -117,33 +136,59 @@ impl Gateway {
         self.connections.values().filter(|connection| connection.handshake_by.is_none()).count()
     }
 
-    /// Returns whether any message was taken.
+    /// Serves the waiting connections until none can go on. Returns whether any did.
     fn serve_waiting(&mut self, now: Time, net: &mut impl Net) -> bool {
-        let (mut any, mut kept) = (false, 0);
-        for _ in 0..self.waiting.len() {
-            let conn = self.waiting.remove(kept).expect("each is visited once");
-            let Some(connection) = self.connections.get(&conn) else { continue };
-            self.service.is_full = connection.handshake_by.is_some() && self.users() >= NBD_CONNECTIONS;
-            let connection = self.connections.get_mut(&conn).expect("it was just seen");
-            let (taken, pause) = connection.serve(now, net, &mut self.service);
-            any |= taken > 0;
-            let remote = net.remote(conn);
-            if pause == Pause::Room && remote != Remote::Open {
-                self.service.half_closed.entry(conn).or_default();
+        let mut any = false;
+        self.service.order.recheck_room();
+        loop {
+            let mut waiting = std::mem::take(&mut self.waiting);
+            // Whatever room there is goes to the earliest command.
+            waiting.sort_by_key(|&conn| self.service.order.first_ticket(conn).unwrap_or(Ticket::MAX));
+            self.next_turn = None;
+            let mut has_changed = false;
+            for conn in waiting {
+                let has_progressed = self.serve(now, net, conn);
+                let lacks_room = self.connections.get(&conn).is_some_and(|it| it.lacks_room);
+                has_changed |= has_progressed | (lacks_room && self.service.order.note_lack_of_room(conn));
+                any |= has_progressed;
             }
-            match pause {
-                Pause::Input => {}
-                // Its own stalled writes may be what leaves no room to read as far as the close.
-                Pause::Room if remote == Remote::Gone => self.close(net, conn),
-                Pause::Room if taken > 0 => self.waiting.push_back(conn),
-                Pause::Room => {
-                    self.waiting.insert(kept, conn);
-                    kept += 1;
-                }
-                Pause::Closed => self.close(net, conn),
+            if !has_changed || self.next_turn.is_none() {
+                return any;
             }
         }
-        any
+    }
+
+    /// Returns whether a message was taken or the connection was closed.
+    fn serve(&mut self, now: Time, net: &mut impl Net, conn: Conn) -> bool {
+        let Some(connection) = self.connections.get(&conn) else { return false };
+        self.service.is_full = connection.handshake_by.is_some() && self.users() >= NBD_CONNECTIONS;
+        let connection = self.connections.get_mut(&conn).expect("it was just seen");
+        let remote = net.remote(conn);
+        // A failed send discards the replies that were queued, which must not count as making room.
+        let (taken, pause) = if remote == Remote::Gone && connection.lacks_room {
+            (0, Pause::Closed)
+        } else {
+            connection.serve(now, net, &mut self.service)
+        };
+        match pause {
+            Pause::Input => {}
+            Pause::Turn(due) => {
+                self.next_turn = Some(self.next_turn.map_or(due, |other| other.min(due)));
+                self.waiting.push(conn);
+            }
+            Pause::Room if remote != Remote::Gone => {
+                if remote != Remote::Open {
+                    self.half_closed.insert(conn);
+                }
+                self.waiting.push(conn);
+            }
+            // Its own stalled writes may be what leaves no room to read as far as the close.
+            Pause::Room | Pause::Closed => {
+                self.close(net, conn);
+                return true;
+            }
+        }
+        taken > 0
     }
 
     fn send_replies(&mut self, net: &mut impl Net) {
@@ -158,16 +203,15 @@ impl Gateway {
     /// served to the end, unless its requests may be what holds others up: a stalled write (C11), or the
     /// gateway's last room.
     fn close_half_closed_if_in_the_way(&mut self, net: &mut impl Net) {
-        let Service { volume, half_closed, .. } = &mut self.service;
-        let is_crowded =
-            !volume.has_room(0) && self.waiting.iter().any(|conn| !half_closed.contains_key(conn));
+        let (volume, half_closed) = (&mut self.service.volume, &self.half_closed);
+        let is_crowded = !volume.has_room(0) && self.waiting.iter().any(|conn| !half_closed.contains(conn));
         if volume.take_stall() || is_crowded {
             self.close_half_closed(net);
         }
     }
 
     fn close_half_closed(&mut self, net: &mut impl Net) {
-        while let Some((conn, _)) = self.service.half_closed.pop_first() {
+        while let Some(conn) = self.half_closed.pop_first() {
             self.close(net, conn);
         }
     }
@@ -190,7 +234,9 @@ impl Gateway {
             callers.iter().filter(|(_, caller)| caller.0 == conn).for_each(|(&id, _)| volume.abandon(id));
             callers.retain(|_, caller| caller.0 != conn);
         }
-        self.service.half_closed.remove(&conn);
+        self.half_closed.remove(&conn);
+        self.service.order.leave(conn);
+        self.service.order.recheck_room();
         net.close(conn);
     }
 }

@@ -8,7 +8,9 @@
 mod connection;
 mod gateway;
 mod handshake;
+mod order;
 pub mod parse;
 mod reply;
+mod usage;
 
 pub use gateway::Gateway;

@@ -3,6 +3,7 @@
 //! Each is given the front of a stream, and returns `None` if that is too short to tell.
 
 use bytes::Buf;
+use parvol_types::Range;
 
 /// The length of the flags that a client opens with.
 pub const FLAGS_BYTES: usize = 4;
@@ -98,6 +99,12 @@ pub struct Command {
     pub len: u32,
     /// How much data follows, even if the command is refused.
     pub data_bytes: u32,
+}
+
+impl Command {
+    pub(crate) fn range(&self) -> Range {
+        Range::new(self.offset, self.len.into())
+    }
 }
 
 /// What a command does.

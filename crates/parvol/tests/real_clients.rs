@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use clients::{fio, program, script};
-use harness::{Attachment, Cluster, succeed};
+use harness::{Attachment, Cluster, Process, succeed, wait_until};
 use parvol_types::limits::MIB;
 use rand::RngCore;
 use serde_json::{Value, json};
@@ -34,6 +34,17 @@ fn fio_reads_back_what_it_wrote() {
 fn a_client_that_half_closes_its_socket_gets_every_reply() {
     let (_cluster, disk) = three_chunks();
     succeed(script("half_close.py").arg(&disk.socket));
+}
+
+#[test]
+fn the_write_of_a_client_that_hangs_or_dies_does_not_undo_its_successors() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create disk --size 192M --chunk-size 64M");
+    let mut attach = cluster.command("attach disk --listen 127.0.0.1:0");
+    let gateway = Process::spawn(&mut attach, cluster.path("attach.log"));
+    let port = || Some(gateway.log().split_once("nbd://127.0.0.1:")?.1.split_once('/')?.0.to_owned());
+    wait_until("it listens", || port().is_some());
+    succeed(script("successors.py").args([port().unwrap(), gateway.pid().as_raw_nonzero().to_string()]));
 }
 
 #[test]

@@ -111,6 +111,26 @@ fn a_long_message_is_awaited_whole_and_the_last_words_precede_the_close() {
 }
 
 #[test]
+fn positions_tell_exactly_which_bytes_had_arrived() {
+    let (mut ends, [dialled, accepted]) = call(2);
+    until(&mut ends, |[_, callee]| callee.net().inbox(accepted).unwrap().len() == 5);
+    let [caller, callee] = &mut ends;
+    let mut marks = vec![callee.net().arrivals(&[accepted])[0].1];
+    for _ in 0..3 {
+        caller.net().send_copy(dialled, b"12345");
+        caller.net().flush();
+        let mut counts = std::iter::repeat_with(|| callee.net().arrivals(&[accepted])[0].1);
+        marks.extend(counts.find(|count| Some(count) > marks.last()));
+    }
+    assert!(callee.net().position(accepted, 6) <= marks[1], "more is known to have arrived");
+    until(&mut ends, |[_, callee]| callee.net().inbox(accepted).unwrap().len() == 20);
+    let mut net = ends[1].net();
+    for (mark, bytes) in marks.into_iter().zip([5, 10, 15, 20]) {
+        assert!(net.position(accepted, bytes) <= mark && mark < net.position(accepted, bytes + 1));
+    }
+}
+
+#[test]
 fn a_node_at_the_address_of_another_is_told_nothing() {
     let (mut ends, [dialled, accepted]) = call(3);
     until(&mut ends, |[_, callee]| callee.events.contains(&NetEvent::Closed(accepted)));

@@ -31,6 +31,9 @@ const LISTENERS: u64 = 1;
 /// How long a dialled connection may go without an acknowledgment, and how often it is looked at.
 const DELIVERY: Duration = Duration::from_secs(1);
 
+/// How often the sockets are counted in search of a moment at which none has had input meanwhile.
+const COUNTS: usize = 3;
+
 const HUNG_UP: EventFlags = EventFlags::RDHUP.union(EventFlags::HUP).union(EventFlags::ERR);
 
 #[derive(Default)]
@@ -62,6 +65,8 @@ pub struct Sockets {
     listeners: Vec<Listener>,
     table: Table,
     serial: u64,
+    /// How often epoll has reported input.
+    reports: u64,
     blocks: Blocks,
     /// Connections that are readable or whose inbox holds memory.
     active: Vec<Conn>,
@@ -81,6 +86,7 @@ impl Sockets {
             listeners: Vec::new(),
             table: Table::default(),
             serial: 0,
+            reports: 0,
             blocks: Blocks::default(),
             active: Vec::new(),
             unflushed: VecDeque::new(),
@@ -139,6 +145,9 @@ impl Sockets {
             it.hung_up |= flags.intersects(HUNG_UP);
             it.may_half_close &= !flags.intersects(EventFlags::HUP | EventFlags::ERR);
             if it.hung_up || flags.contains(EventFlags::IN) {
+                self.reports += 1;
+                it.first_report.get_or_insert(self.reports);
+                it.is_uncounted = true;
                 it.mark_readable(&mut self.active);
             }
             if flags.contains(EventFlags::OUT) {
@@ -296,6 +305,31 @@ impl Net for Sockets {
 
     fn unsent_bytes(&self, conn: Conn) -> usize {
         self.table.get(conn).map_or(0, |it| it.outbox.len())
+    }
+
+    fn arrivals(&mut self, conns: &[Conn]) -> Vec<(Conn, u64)> {
+        // The process may be paused between two sockets, which would put a late count beside an early one.
+        for _ in 0..COUNTS {
+            self.wait(Some(Duration::ZERO));
+            let mut has_changed = false;
+            for &conn in conns {
+                has_changed |= self.table.get_mut(conn).is_some_and(Connection::count_arrived);
+            }
+            if !has_changed {
+                break;
+            }
+        }
+        let report = |&conn| {
+            let it = self.table.get_mut(conn)?;
+            Some((it.first_report.take(), conn, it.arrived_bytes))
+        };
+        let mut reports: Vec<_> = conns.iter().filter_map(report).collect();
+        reports.sort_by_key(|&(first, ..)| first.unwrap_or(u64::MAX));
+        reports.into_iter().map(|(_, conn, bytes)| (conn, bytes)).collect()
+    }
+
+    fn position(&mut self, conn: Conn, bytes: usize) -> u64 {
+        self.table.get(conn).map_or(u64::MAX, |it| it.received_bytes + bytes as u64 - it.inbox.len() as u64)
     }
 
     fn remote(&self, conn: Conn) -> Remote {

@@ -195,6 +195,18 @@ impl Net for VirtNet {
         self.with(conn, |end| end.queued.len()).unwrap_or(0)
     }
 
+    fn arrivals(&mut self, conns: &[Conn]) -> Vec<(Conn, u64)> {
+        let report = |&conn| self.with(conn, |end| (end.first_arrival.take(), conn, end.arrived_bytes));
+        let mut reports: Vec<_> = conns.iter().filter_map(report).collect();
+        reports.sort_unstable();
+        reports.into_iter().map(|(_, conn, bytes)| (conn, bytes)).collect()
+    }
+
+    fn position(&mut self, conn: Conn, bytes: usize) -> u64 {
+        self.give_back();
+        self.with(conn, |end| end.consumed_bytes() + bytes as u64).unwrap_or(u64::MAX)
+    }
+
     fn remote(&self, conn: Conn) -> Remote {
         self.with(conn, |end| end.remote()).unwrap_or(Remote::Gone)
     }

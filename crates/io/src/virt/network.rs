@@ -79,6 +79,10 @@ pub(super) struct End {
     window_bytes: usize,
     pub stalled_until: Time,
     arrived: BytesMut,
+    /// How many bytes have ever been added to `arrived`.
+    pub arrived_bytes: u64,
+    /// When the first did that `Net::arrivals` has not counted.
+    pub first_arrival: Option<Time>,
     pub inbox: BytesMut,
     /// How long the front of the inbox was when the owner borrowed it.
     pub lent_bytes: usize,
@@ -102,6 +106,8 @@ impl End {
             window_bytes: 0,
             stalled_until: Time::default(),
             arrived: BytesMut::new(),
+            arrived_bytes: 0,
+            first_arrival: None,
             inbox: BytesMut::new(),
             lent_bytes: 0,
             expected_bytes: 0,
@@ -118,6 +124,10 @@ impl End {
             Phase::Open => Remote::Open,
             Phase::Ending | Phase::Ended => Remote::Gone,
         }
+    }
+
+    pub fn consumed_bytes(&self) -> u64 {
+        self.arrived_bytes - (self.arrived.len() + self.inbox.len()) as u64
     }
 
     fn receivable_bytes(&self) -> usize {
@@ -370,7 +380,11 @@ impl Network {
                     _ => self.end(conn),
                 },
                 Packet::Data(bytes) => match self.ends.get_mut(&peer(conn)) {
-                    Some(peer) if peer.phase == Phase::Open => peer.arrived.extend_from_slice(&bytes),
+                    Some(peer) if peer.phase == Phase::Open => {
+                        peer.arrived.extend_from_slice(&bytes);
+                        peer.arrived_bytes += bytes.len() as u64;
+                        peer.first_arrival.get_or_insert(self.clock.get());
+                    }
                     _ => self.end(conn),
                 },
                 Packet::HalfClose => match self.ends.get_mut(&peer(conn)) {

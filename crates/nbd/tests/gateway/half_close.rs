@@ -42,11 +42,6 @@ fn later_errors(rig: &mut Rig, conn: Conn, count: u64) -> Vec<u32> {
     errors
 }
 
-fn assert_holds(rig: &mut Rig, conn: Conn, offset: u64, fill: u8) {
-    rig.send(conn, &command(0, READ, 9, offset, 512));
-    assert_eq!((rig.reply(conn), &rig.take(conn, 512)[..]), ((9, 0), &[fill; 512][..]));
-}
-
 #[test]
 fn commands_that_wait_for_room_at_a_half_close_are_served() {
     for goodbye in [command(0, DISCONNECT, 0, 0, 0), Vec::new(), write(0, 0, 512, 9)[..100].to_vec()] {
@@ -56,7 +51,7 @@ fn commands_that_wait_for_room_at_a_half_close_are_served() {
         half_close_behind_reads(&mut rig, conn, &writes.chain(goodbye).collect::<Vec<_>>());
         assert_eq!(later_errors(&mut rig, conn, 100), [0; 100]);
         rig.until(|rig| rig.gateway.clients() == 1);
-        (0..100).for_each(|at| assert_holds(&mut rig, other, at * 512, 7));
+        (0..100).for_each(|at| rig.assert_holds(other, at * 512, 7));
     }
 }
 
@@ -72,8 +67,8 @@ fn a_write_that_waits_at_a_half_close_does_not_undo_a_later_one() {
     let successor = rig.connect();
     rig.prove_alive(successor, 0);
     assert_eq!(later_errors(&mut rig, conn, 2), [ESHUTDOWN, 0]);
-    assert_holds(&mut rig, successor, 0, 0xA5);
-    assert_holds(&mut rig, successor, 512, 7);
+    rig.assert_holds(successor, 0, 0xA5);
+    rig.assert_holds(successor, 512, 7);
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod full;
 mod fuzz;
 mod half_close;
 mod misbehaviour;
+mod order;
 mod rig;
 #[path = "../../../client/tests/script/mod.rs"]
 mod script;

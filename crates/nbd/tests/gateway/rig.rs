@@ -95,6 +95,20 @@ impl Rig {
         assert_eq!((self.reply(conn), &self.take(conn, 512)[..]), ((2, 0), &[0xA5; 512][..]));
     }
 
+    /// Panics unless the sector at `offset` is filled with `fill`.
+    pub fn assert_holds(&mut self, conn: Conn, offset: u64, fill: u8) {
+        self.send(conn, &command(0, READ, 9, offset, 512));
+        assert_eq!((self.reply(conn), &self.take(conn, 512)[..]), ((9, 0), &[fill; 512][..]), "at {offset}");
+    }
+
+    /// Lets time pass, and bytes reach the gateway's sockets, while it does not run.
+    pub fn pause_gateway(&mut self, time: Duration) {
+        let end = self.script.world.now() + time;
+        while self.script.world.now() < end {
+            self.script.world.wait(Some(end));
+        }
+    }
+
     pub fn until(&mut self, done: impl FnMut(&mut Self) -> bool) {
         assert!(self.run(Duration::from_secs(60), done), "it never happened");
     }

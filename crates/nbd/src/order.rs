@@ -1,0 +1,271 @@
+//! The order of commands across connections (C3).
+//!
+//! A command arrives when its header reaches the gateway's socket, which may be long before the gateway reads it.
+//! Each arrival gets a ticket, and two rules keep the order without knowing whether any client is alive.
+//!
+//! 1. Commands are taken in the order of their tickets.
+//! 2. A connection that has held up the others for [`PATIENCE`] is overtaken. A change of its that then
+//!    overlaps a request with a later ticket is refused.
+//!
+//! A connection that is behind may also have commands in its client's send buffer, which outlives the client.
+//! So the same two rules put the next [`NBD_SEND_BUFFER_BYTES`] of its input before every connection that is
+//! made meanwhile. They do not put it before older ones, which may belong to the same, live client.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use parvol_io::{Conn, Net, Remote};
+use parvol_types::limits::{NBD_ARRIVALS, NBD_SEND_BUFFER_BYTES, NBD_USAGE_ENTRIES};
+use parvol_types::{Range, Time};
+
+use crate::parse::{COMMAND_BYTES, Command};
+use crate::usage::Usage;
+
+/// How long a connection that has no room, or that has sent part of a write, is waited for.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// A place in the order. Arrivals and new connections draw from one sequence, which starts at 1.
+pub(crate) type Ticket = u64;
+
+/// The bytes of a connection's stream from the end of the arrival before.
+#[derive(Clone, Copy, Debug)]
+struct Arrival {
+    ticket: Ticket,
+    end: u64,
+    seen: Time,
+}
+
+/// A command that has had its turn, and is still in the inbox because its data is incomplete.
+#[derive(Clone, Copy, Debug)]
+struct Admitted {
+    ticket: Ticket,
+    command: Command,
+    since: Time,
+}
+
+/// Input that may have been sent before a newer connection was made.
+#[derive(Clone, Copy, Debug)]
+struct Backlog {
+    /// The first such connection's ticket.
+    before: Ticket,
+    end: u64,
+}
+
+/// What one connection has sent and the gateway has not taken. Positions are those of [`Net::position`].
+#[derive(Debug, Default)]
+struct Input {
+    connected: Ticket,
+    /// Where the bytes end that came before the handshake was answered, and whose age is unknown.
+    undated_end: u64,
+    arrived: u64,
+    arrivals: VecDeque<Arrival>,
+    admitted: Option<Admitted>,
+    backlog: Option<Backlog>,
+    lacks_room: bool,
+}
+
+impl Input {
+    fn first_ticket(&self) -> Option<Ticket> {
+        self.admitted.map(|it| it.ticket).or(self.arrivals.front().map(|it| it.ticket))
+    }
+
+    /// Forgets the input that holds no further header.
+    fn prune(&mut self, net: &mut impl Net, conn: Conn) {
+        if self.arrivals.is_empty() && self.backlog.is_none() {
+            return;
+        }
+        let admitted_bytes = self.admitted.map_or(0, |it| COMMAND_BYTES + it.command.data_bytes as usize);
+        let header_end = net.position(conn, admitted_bytes + COMMAND_BYTES);
+        while self.arrivals.front().is_some_and(|it| it.end < header_end) {
+            self.arrivals.pop_front();
+        }
+        self.backlog.take_if(|it| self.admitted.is_none() && it.end < header_end);
+    }
+
+    /// If it holds up another connection's command, the time at which to ask again at the latest.
+    fn holds_up(&self, now: Time, ticket: Ticket, command: &Command) -> Option<Time> {
+        let unread = self.arrivals.front().filter(|it| it.ticket < ticket);
+        // With room, its input only has to be read from the socket, which no client can delay.
+        let unread = unread.map(|it| if self.lacks_room { it.seen } else { now });
+        let incomplete = self.admitted.filter(|it| it.ticket < ticket && overlap(&it.command, command));
+        let ends = unread.into_iter().chain(incomplete.map(|it| it.since)).map(|since| since + PATIENCE);
+        ends.filter(|&end| end > now).min()
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Order {
+    /// The connections that may send commands.
+    inputs: BTreeMap<Conn, Input>,
+    last_ticket: Ticket,
+    /// The tickets of the requests that have overtaken an arrival.
+    overtakers: Usage,
+    /// The tickets of the connections whose requests have overtaken a [`Backlog`].
+    newcomers: Usage,
+    has_had_requests: bool,
+}
+
+impl Order {
+    /// Gives the ticket of a connection that has just been accepted.
+    pub fn connect(&mut self, now: Time, net: &mut impl Net) -> Ticket {
+        self.note_arrivals(now, net);
+        self.last_ticket += 1;
+        for (&conn, input) in &mut self.inputs {
+            if input.arrived < net.position(conn, 1) {
+                continue;
+            }
+            let before = input.backlog.map_or(self.last_ticket, |it| it.before);
+            input.backlog = Some(Backlog { before, end: input.arrived + NBD_SEND_BUFFER_BYTES });
+        }
+        self.last_ticket
+    }
+
+    /// Until when a new connection's handshake waits for the backlogs of older ones.
+    pub fn handshake_waits(&self, now: Time, connected: Ticket, accepted: Time) -> Option<Time> {
+        Some(accepted + PATIENCE).filter(|&end| end > now && self.has_backlog_before(connected))
+    }
+
+    /// The connection's handshake has been answered, and the answer has yet to leave.
+    pub fn join(&mut self, net: &mut impl Net, conn: Conn, connected: Ticket) {
+        let arrived = net.arrivals(&[conn]).first().map_or(0, |&(_, end)| end);
+        let undated_end = if self.has_had_requests { arrived } else { 0 };
+        self.inputs.insert(conn, Input { connected, undated_end, ..Input::default() });
+    }
+
+    /// No more of the connection's commands will be taken.
+    pub fn leave(&mut self, conn: Conn) {
+        self.inputs.remove(&conn);
+    }
+
+    /// Keeps the order of what arrives while some connection is behind.
+    pub fn update(&mut self, now: Time, net: &mut impl Net) {
+        self.prune(net);
+        if self.inputs.values().any(|it| it.lacks_room || it.backlog.is_some() || !it.arrivals.is_empty()) {
+            self.note_arrivals(now, net);
+        }
+    }
+
+    /// The ticket of the connection's next command, if it has one yet.
+    pub fn first_ticket(&self, conn: Conn) -> Option<Ticket> {
+        self.inputs.get(&conn)?.first_ticket()
+    }
+
+    /// Room may have appeared, so no connection is overtaken until it has been found to lack room again.
+    pub fn recheck_room(&mut self) {
+        self.inputs.values_mut().for_each(|input| input.lacks_room = false);
+    }
+
+    /// The connection's next command must wait for room. Gives whether that is news.
+    pub fn note_lack_of_room(&mut self, conn: Conn) -> bool {
+        self.inputs.get_mut(&conn).is_some_and(|input| !std::mem::replace(&mut input.lacks_room, true))
+    }
+
+    /// Gives the command at the front of the inbox its turn, or says when to ask again at the latest.
+    pub fn admit(&mut self, now: Time, net: &mut impl Net, conn: Conn, command: Command) -> Result<(), Time> {
+        if self.inputs[&conn].admitted.is_some() {
+            return Ok(());
+        }
+        self.inputs.get_mut(&conn).expect("it has joined").prune(net, conn);
+        if self.inputs.len() > 1 && self.inputs[&conn].arrivals.is_empty() {
+            self.note_arrivals(now, net);
+        }
+        // A connection that is alone needs no tickets of its own.
+        let ticket = self.inputs[&conn].first_ticket().unwrap_or(self.last_ticket);
+        for (&other, input) in self.inputs.iter_mut().filter(|(other, _)| **other != conn) {
+            input.prune(net, other);
+            input.holds_up(now, ticket, &command).map_or(Ok(()), Err)?;
+        }
+        let input = self.inputs.get_mut(&conn).expect("it has joined");
+        let ticket = if net.position(conn, COMMAND_BYTES) <= input.undated_end { 0 } else { ticket };
+        input.admitted = Some(Admitted { ticket, command, since: now });
+        Ok(())
+    }
+
+    /// Whether the admitted command overlaps a request that arrived later and was taken first.
+    pub fn is_overtaken(&self, conn: Conn) -> bool {
+        let input = &self.inputs[&conn];
+        let Admitted { ticket, command, .. } = input.admitted.expect("it has had its turn");
+        ticket == 0
+            || self.overtakers.highest(command.range()) > ticket
+            || input.backlog.is_some_and(|it| self.newcomers.highest(command.range()) >= it.before)
+    }
+
+    /// The admitted command has left the inbox. `request` is its range, if the volume has accepted it.
+    pub fn finish(&mut self, conn: Conn, request: Option<Range>) {
+        let input = self.inputs.get_mut(&conn).expect("it has joined");
+        let (ticket, connected) =
+            (input.admitted.take().expect("it has had its turn").ticket, input.connected);
+        let Some(range) = request else { return };
+        self.has_had_requests = true;
+        if self.oldest(Input::first_ticket).is_some_and(|(oldest, _)| oldest < ticket) {
+            self.overtakers.record(range, ticket);
+        }
+        if self.has_backlog_before(connected) {
+            self.newcomers.record(range, connected);
+        }
+    }
+
+    /// Forgets the requests that no command waits behind. Gives a connection that must be closed, if too many
+    /// have overtaken it to be remembered.
+    pub fn reclaim(&mut self) -> Option<Conn> {
+        let oldest_arrival = self.oldest(Input::first_ticket);
+        let oldest_backlog = self.oldest(|input| input.backlog.map(|it| it.before));
+        for (usage, oldest) in [(&mut self.overtakers, oldest_arrival), (&mut self.newcomers, oldest_backlog)]
+        {
+            match oldest {
+                None => *usage = Usage::default(),
+                Some((ticket, conn)) if usage.entries() > NBD_USAGE_ENTRIES => {
+                    usage.forget_below(ticket);
+                    if usage.entries() > NBD_USAGE_ENTRIES / 2 {
+                        return Some(conn);
+                    }
+                }
+                Some(_) => {}
+            }
+        }
+        None
+    }
+
+    fn oldest(&self, ticket: impl Fn(&Input) -> Option<Ticket>) -> Option<(Ticket, Conn)> {
+        self.inputs.iter().filter_map(|(&conn, input)| Some((ticket(input)?, conn))).min()
+    }
+
+    fn has_backlog_before(&self, connected: Ticket) -> bool {
+        self.inputs.values().any(|input| input.backlog.is_some_and(|it| it.before <= connected))
+    }
+
+    fn prune(&mut self, net: &mut impl Net) {
+        self.inputs.iter_mut().for_each(|(&conn, input)| input.prune(net, conn));
+    }
+
+    /// Gives a ticket to all that has arrived since the last call.
+    fn note_arrivals(&mut self, now: Time, net: &mut impl Net) {
+        let mut arrivals = net.arrivals(&self.inputs.keys().copied().collect::<Vec<_>>());
+        // The kernel tells only whose input began first. A client that has hung up may have been replaced since.
+        arrivals.sort_by_key(|&(conn, _)| net.remote(conn) == Remote::Open);
+        for (conn, end) in arrivals {
+            let input = self.inputs.get_mut(&conn).expect("it was asked about");
+            if end < net.position(conn, 1) {
+                input.backlog = None;
+            }
+            if std::mem::replace(&mut input.arrived, end) == end {
+                continue;
+            }
+            let is_full = input.arrivals.len() >= NBD_ARRIVALS;
+            match input.arrivals.back_mut() {
+                Some(last) if is_full => last.end = end,
+                _ => {
+                    self.last_ticket += 1;
+                    input.arrivals.push_back(Arrival { ticket: self.last_ticket, end, seen: now });
+                }
+            }
+        }
+        self.prune(net);
+    }
+}
+
+/// The commands have not been checked, so their ranges may overflow.
+fn overlap(one: &Command, other: &Command) -> bool {
+    let end = |command: &Command| command.offset.saturating_add(command.len.into());
+    one.offset < end(other) && other.offset < end(one)
+}

@@ -1,0 +1,92 @@
+"""Clients that hang or die with a write under way, and their successors: successors.py PORT GATEWAY_PID"""
+import os, signal, socket, struct, sys, time
+
+KIB, MIB = 1 << 10, 1 << 20
+READ, WRITE = 0, 1
+OLD, NEW = 0x11, 0x22
+ADDRESS, GATEWAY = ("127.0.0.1", int(sys.argv[1])), int(sys.argv[2])
+
+
+def command(kind, offset, length, fill=0):
+    data = bytes([fill]) * (length if kind == WRITE else 0)
+    return struct.pack(">IHHQQI", 0x25609513, 0, kind, 0, offset, length) + data
+
+
+class Client:
+    def __init__(self):
+        self.socket = socket.create_connection(ADDRESS, 60)
+        self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0))
+
+    def greeted(self):
+        self.take(28)
+        return self
+
+    def take(self, count):
+        data = b""
+        while len(data) < count:
+            more = self.socket.recv(count - len(data))
+            assert more, "the gateway closed the connection"
+            data += more
+        return data
+
+    def send_what_fits(self, data):
+        self.socket.settimeout(0.2)
+        try:
+            self.socket.sendall(data)
+        except TimeoutError:
+            pass
+
+    def run(self, kind, offset, length, fill=0):
+        self.socket.sendall(command(kind, offset, length, fill))
+        assert struct.unpack(">IIQ", self.take(16))[1] == 0
+        return self.take(length) if kind == READ else None
+
+    def port(self):
+        return self.socket.getsockname()[1]
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.01)
+
+
+def gateway_has_closed(port):
+    """A socket that no process holds has inode 0."""
+    rows = [line.split() for line in open("/proc/net/tcp")]
+    return not any(row[1].endswith(f":{ADDRESS[1]:04X}") and row[2].endswith(f":{port:04X}") and row[9] != "0" for row in rows)
+
+
+def check(successor, old_port, page):
+    wait_until(lambda: gateway_has_closed(old_port))
+    assert successor.run(READ, page, 16 * KIB) == bytes([NEW]) * 16 * KIB, "the old write undid its successor's"
+
+
+def hung_client(page):
+    hung, successor = Client().greeted(), Client().greeted()
+    reads = b"".join(command(READ, n * MIB, MIB) for n in range(100))
+    hung.send_what_fits(reads + command(WRITE, page, 16 * KIB, OLD) + command(WRITE, 0, MIB, OLD))
+    successor.run(WRITE, page, 16 * KIB, NEW)
+    port = hung.port()
+    hung.socket.close()
+    check(successor, port, page)
+
+
+def paused_gateway(page):
+    """The old write is still in the closed connection's send buffer when the gateway goes on."""
+    old = Client().greeted()
+    os.kill(GATEWAY, signal.SIGSTOP)
+    wait_until(lambda: open(f"/proc/{GATEWAY}/stat").read().rsplit(")")[-1].split()[0] == "T")
+    old.send_what_fits(command(WRITE, 0, MIB, OLD) + command(WRITE, page, 16 * KIB, OLD))
+    port = old.port()
+    old.socket.close()
+    successor = Client()
+    os.kill(GATEWAY, signal.SIGCONT)
+    successor.greeted().run(WRITE, page, 16 * KIB, NEW)
+    check(successor, port, page)
+
+
+hung_client(128 * MIB)
+for attempt in range(10):
+    paused_gateway((129 + attempt) * MIB)
