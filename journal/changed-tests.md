@@ -182,3 +182,10 @@ accept damage anywhere, and not only under those pages. Wrong data still fails t
 ## Shared hosts must be asked for (bug 9)
 `replicas_share_a_host_only_where_there_are_fewer_than_three` now sets `allow_shared_hosts`, since its volume on one host is otherwise refused.
 Its assertions are unchanged.
+## Changed with keyed checksums and margins
+| Test | The change | Why |
+|---|---|---|
+| `store`: `space.rs` and the model; `sim`: capacities | Every size of a file, and every limit of a file system, is 7 MiB greater. | The margins come on top of the capacity. The stores have as many blocks as before. |
+| `store`: `garbage.rs`, and the search for a leaf's page | They compute the keyed checksums. The shortened file lacks its last 2 MiB. | The format changed. |
+| `store`: `a_leftover_superblock_does_not_make_a_store_of_foreign_data` | The foreign data also covers all that follows the second superblock. | The journal now lies there. |
+| `store`: `an_unreadable_page_does_not_slow_the_writes_to_other_leaves` | It compares the sums over 16 seeds instead of one run, with the same limit. | One run is mostly noise: over those seeds the ratio was 0.3 to 1.3 before the change and 0.6 to 1.8 after it, and that of the sums 0.89 and 0.92. |

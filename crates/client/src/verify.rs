@@ -27,7 +27,7 @@ pub enum Finding {
         /// A range that contains the difference.
         range: Range,
         /// Each replica's digest of it.
-        digests: Vec<(NodeId, u64)>,
+        digests: Vec<(NodeId, u128)>,
     },
     /// A replica gave no digest, so the rest of the chunk was compared without it.
     Unreachable {

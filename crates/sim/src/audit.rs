@@ -255,7 +255,7 @@ impl Simulation {
         node: NodeId,
         chunk: ChunkId,
         range: Range,
-    ) -> Result<u64, Violation> {
+    ) -> Result<u128, Violation> {
         let start = self.now();
         while self.now() - start < PATIENCE {
             if let Some(Ok(Answer::Digest { digest, .. })) =

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use parvol_types::limits::{MIB, MIN_STORE_BYTES, REPLICAS};
+use parvol_types::limits::{MIB, MIN_STORE_BYTES, REPLICAS, STORE_MARGIN_BYTES};
 use parvol_types::{ChunkId, NodeId};
 use rand::Rng as _;
 
@@ -20,7 +20,7 @@ const OVERHEAD_BYTES: u64 = 2 * MIB;
 pub struct Capacity {
     /// What the node is told that it may use.
     pub store_bytes: u64,
-    /// How large its file system lets the file become. The node is not told.
+    /// How large its file system lets the file become, apart from its margins. The node is not told.
     pub file_system_bytes: u64,
 }
 
@@ -46,6 +46,11 @@ impl Capacity {
             }
         };
         (0..nodes).map(draw).collect()
+    }
+
+    /// How large its file system lets the file become, with its margins.
+    pub(crate) fn room_bytes(self) -> u64 {
+        self.file_system_bytes.saturating_add(STORE_MARGIN_BYTES)
     }
 
     pub(crate) fn bytes(self) -> u64 {

@@ -6,7 +6,7 @@ use parvol_io::Net;
 use parvol_io::virt::{Failure, Host, Image, Latency};
 use parvol_manager::api::{Duty, Farewell};
 use parvol_types::control::ReplicaReport;
-use parvol_types::limits::MIN_STORE_BYTES;
+use parvol_types::limits::{MIN_STORE_BYTES, STORE_MARGIN_BYTES};
 use parvol_types::{NodeId, VolumeId};
 use parvol_wire::{Ask, Caller, Request};
 use rand::Rng as _;
@@ -159,9 +159,10 @@ impl Simulation {
             Fault::FailSyncs => machine.drive.fail(Failure::Syncs),
             Fault::FailReads => machine.drive.fail(Failure::Reads),
             Fault::FillFileSystem if self.plan.is_short_of_space() => {
-                let bytes = machine.drive.size_bytes().max(MIN_STORE_BYTES);
+                let bytes =
+                    machine.drive.size_bytes().saturating_sub(STORE_MARGIN_BYTES).max(MIN_STORE_BYTES);
                 machine.capacity.file_system_bytes = machine.capacity.file_system_bytes.min(bytes);
-                machine.drive.set_room_bytes(machine.capacity.file_system_bytes);
+                machine.drive.set_room_bytes(machine.capacity.room_bytes());
             }
             Fault::FillFileSystem => machine.drive.set_room_bytes(0),
             Fault::BadSectors | Fault::FlipData | Fault::FlipMetadata => self.damage(fault, node),
@@ -214,7 +215,7 @@ impl Simulation {
             Fault::StallDisk => machine.drive.stall(false),
             Fault::SlowDisk => machine.drive.set_latency(self.plan.drive.latency),
             Fault::FailWrites | Fault::FailSyncs | Fault::FailReads => machine.drive.heal(),
-            Fault::FillFileSystem => machine.drive.set_room_bytes(machine.capacity.file_system_bytes),
+            Fault::FillFileSystem => machine.drive.set_room_bytes(machine.capacity.room_bytes()),
             Fault::Drain => _ = self.control.decide(|cluster| cluster.set_duty(node, Duty::Serve)),
             Fault::StopManager => self.control.restart(now),
             Fault::TakeOverFromPaused | Fault::TakeOverFromIsolated => {

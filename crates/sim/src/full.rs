@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use parvol_types::limits::REPLICAS;
+use parvol_types::limits::{REPLICAS, STORE_MARGIN_BYTES};
 use parvol_types::{ChunkId, NodeId};
 use rand::Rng as _;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -149,8 +149,9 @@ impl Simulation {
             Some(1) => count(&format!("{what} with a full minority"), times),
             Some(_) => count(&format!("{what} with a full majority"), times),
         }
-        let is_file_system_full =
-            |node: &&NodeId| self.drive(**node).size_bytes() < self.store_bytes(**node) / 2;
+        let is_file_system_full = |node: &&NodeId| {
+            self.drive(**node).size_bytes() < self.store_bytes(**node) / 2 + STORE_MARGIN_BYTES
+        };
         count("checks with a full file system", full.iter().filter(is_file_system_full).count() as u64);
     }
 

@@ -10,7 +10,7 @@ use parvol_manager::reporter::Reporter;
 use parvol_node::{CleanMark, Config, Node, OpenError, StoreOptions};
 use parvol_store::OpenError as StoreError;
 use parvol_types::control::{NodeCounters, Orders};
-use parvol_types::limits::{GIB, KIB, MIN_STORE_BYTES};
+use parvol_types::limits::{GIB, KIB, MIN_STORE_BYTES, STORE_MARGIN_BYTES};
 use parvol_types::{Incarnation, NodeId, Time};
 use rand::Rng as _;
 
@@ -66,7 +66,7 @@ impl Machine {
         Self {
             id,
             host: world.host([10, 0, 0, id.0 as u8]),
-            drive: world.drive(DriveConfig { room_bytes: capacity.file_system_bytes, ..plan.drive }),
+            drive: world.drive(DriveConfig { room_bytes: capacity.room_bytes(), ..plan.drive }),
             witness: VirtWitness::default(),
             running: None,
             start_at: Some(Time::default()),
@@ -129,7 +129,7 @@ impl Machine {
             Err(OpenError::Store(StoreError::Io(error)))
                 if self.drive.counts().errors > errors
                     && (error.kind() != ErrorKind::StorageFull
-                        || self.drive.size_bytes() < MIN_STORE_BYTES) =>
+                        || self.drive.size_bytes() < MIN_STORE_BYTES + STORE_MARGIN_BYTES) =>
             {
                 count("a start failed with its disk", 1);
             }

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::layout::{BLOCK_BYTES, checksum};
+use crate::checksum::{Checksum, Key, Role};
+use crate::layout::BLOCK_BYTES;
 use crate::record::{Entry, Position, decode};
 
 pub const BODY_BYTES: usize = BLOCK_BYTES as usize - size_of::<Fields>();
@@ -13,7 +14,7 @@ pub const BODY_BYTES: usize = BLOCK_BYTES as usize - size_of::<Fields>();
 #[repr(C)]
 struct Fields {
     /// Of the other fields and the body.
-    checksum: [u8; 4],
+    checksum: Checksum,
     len: U32,
     session: U64,
     number: U64,
@@ -33,14 +34,14 @@ pub struct Header {
 
 /// At least the length of an entry's encoding in a body.
 pub fn most_bytes(entry: &Entry, payload_blocks: u64) -> usize {
-    48 + entry.header.len() + 10 * payload_blocks as usize
+    48 + entry.header.len() + 14 * payload_blocks as usize
 }
 
 impl Header {
     /// `body` is a series of encoded `(Position, Entry)`.
-    pub fn encode(self, body: &[u8]) -> Bytes {
+    pub fn encode(self, key: &Key, body: &[u8]) -> Bytes {
         let fields = Fields {
-            checksum: [0; 4],
+            checksum: [0; 8],
             len: (body.len() as u32).into(),
             session: self.session.into(),
             number: self.number.into(),
@@ -49,19 +50,25 @@ impl Header {
         };
         let mut bytes = [fields.as_bytes(), body].concat();
         assert!(bytes.len() <= BLOCK_BYTES as usize);
-        let sum = checksum(&bytes[4..]);
-        bytes[..4].copy_from_slice(&sum);
+        let sum = key.checksum(Role::BatchHeader { block: self.block }, &bytes[size_of::<Checksum>()..]);
+        bytes[..sum.len()].copy_from_slice(&sum);
         bytes.into()
     }
 
     /// The header that `session` wrote at `block`, if that is what `bytes` are.
-    pub fn decode(session: u64, block: u32, bytes: &[u8]) -> Option<(Self, Vec<(Position, Entry)>)> {
+    pub fn decode(
+        key: &Key,
+        session: u64,
+        block: u32,
+        bytes: &[u8],
+    ) -> Option<(Self, Vec<(Position, Entry)>)> {
         let (fields, rest) = Fields::ref_from_prefix(bytes).ok()?;
         if fields.session != session || fields.block != block {
             return None;
         }
         let mut body = rest.get(..fields.len.get() as usize)?;
-        if fields.checksum != checksum(&bytes[4..size_of::<Fields>() + body.len()]) {
+        let covered = &bytes[size_of::<Checksum>()..size_of::<Fields>() + body.len()];
+        if fields.checksum != key.checksum(Role::BatchHeader { block }, covered) {
             return None;
         }
         let mut entries = Vec::new();

@@ -23,6 +23,8 @@ pub type Outcome = io::Result<Option<Buffer>>;
 
 pub struct Device<D> {
     pub disk: D,
+    /// What an unreadable block is filled with. No client may be able to guess it.
+    pub filler: u64,
     next_token: u64,
     /// With the time at which it started, for a write.
     in_flight: BTreeMap<u64, (Purpose, Option<Time>)>,
@@ -39,13 +41,17 @@ pub fn joined(parts: &[(u32, Bytes)]) -> impl Iterator<Item = &[(u32, Bytes)]> {
     parts.chunk_by(|a, b| u64::from(a.0) + blocks_for(a.1.len() as u64) == u64::from(b.0))
 }
 
+pub fn zeroes_op(offset: u64, len: u64) -> DiskOp {
+    DiskOp::Write { offset, bytes: Bytes::from_owner(Buffer::zeroed(len as usize)), sync: true }
+}
+
 pub fn read_op(run: Run) -> DiskOp {
     DiskOp::Read { offset: run.offset_bytes(), buffer: Buffer::zeroed(run.len_bytes()) }
 }
 
 impl<D: Disk> Device<D> {
     pub fn new(disk: D) -> Self {
-        Self { disk, next_token: 0, in_flight: BTreeMap::new() }
+        Self { disk, filler: u64::MAX, next_token: 0, in_flight: BTreeMap::new() }
     }
 
     pub fn submit(&mut self, op: DiskOp, purpose: Purpose, started: Option<Time>) {
@@ -105,7 +111,7 @@ impl<D: Disk> Device<D> {
         self.run_all([op]).into_iter().try_for_each(|outcome| outcome.map(drop))
     }
 
-    /// Blocks to read `runs`. An unreadable block comes back as a pattern that no checksum expects.
+    /// Blocks to read `runs`. An unreadable block comes back as [`Self::filler`], which no checksum expects.
     pub fn read_all(&mut self, runs: &[Run]) -> Vec<Buffer> {
         self.read_all_during(runs, || {})
     }
@@ -120,23 +126,13 @@ impl<D: Disk> Device<D> {
         buffers.collect()
     }
 
-    /// Blocks to find whether a range reads as zeroes. Direct I/O cannot read part of a sector, so a
-    /// range that ends in one does not.
-    pub fn is_zero(&mut self, offset: u64, len: u64) -> bool {
-        len.is_multiple_of(self.disk.sector_bytes())
-            && matches!(
-                &self.run_all([DiskOp::Read { offset, buffer: Buffer::zeroed(len as usize) }])[..],
-                [Ok(Some(bytes))] if bytes.iter().all(|&byte| byte == 0)
-            )
-    }
-
     fn read_singly(&mut self, run: Run) -> Buffer {
         let mut buffer = Buffer::zeroed(run.len_bytes());
         let outcomes = self.run_all((run.start..run.end()).map(|block| read_op(Run::block(block))));
         for (block, outcome) in buffer.chunks_mut(BLOCK_BYTES as usize).zip(outcomes) {
             match outcome {
                 Ok(Some(bytes)) => block.copy_from_slice(&bytes),
-                _ => block.fill(0xe1),
+                _ => block.as_chunks_mut().0.fill(self.filler.to_le_bytes()),
             }
         }
         buffer

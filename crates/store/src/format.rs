@@ -1,19 +1,21 @@
 //! Telling what a disk holds, and making a new store on it.
 
 use std::io;
+use std::ops::Range;
 
-use parvol_io::Disk;
+use parvol_io::{Buffer, Disk, DiskOp};
+use parvol_types::limits::MIB;
 
-use crate::device::Device;
-use crate::layout::{BLOCK_BYTES, Run, SEGMENT_BLOCKS, checksum};
-use crate::page::Link;
-use crate::space::zeroes_op;
-use crate::superblock::{COPIES, Copies};
+use crate::device::{Device, zeroes_op};
+use crate::layout::{BLOCK_BYTES, LEAST_BLOCKS, Run};
+use crate::margins::{DEVICE_TAIL_BYTES, FILE_TAIL_BYTES};
+use crate::page::{self, Link};
+use crate::superblock::{self, Copies};
 use crate::{Label, OpenError};
 
 /// The first page of a new journal.
-pub const FIRST_PAGE: Link = Link { number: 0, blocks: [COPIES[0] + 1, COPIES[1] - 1], previous: [0; 4] };
-const STEP_BLOCKS: u32 = 4 * SEGMENT_BLOCKS;
+pub const FIRST_PAGE: Link = Link { number: 0, blocks: [1, LEAST_BLOCKS - 1], previous: [0; 8] };
+const STEP_BYTES: u64 = 16 * MIB;
 
 impl Label {
     /// Reads the superblocks, and changes nothing. Gives `None` if neither is sound.
@@ -25,33 +27,36 @@ impl Label {
 /// Whether formatting would destroy nothing: every byte is zero, apart from the journal page that a
 /// format writes before its superblocks. Any store that was ever open has more pages than that.
 pub fn is_blank(device: &mut Device<impl Disk>) -> bool {
+    let first_page = FIRST_PAGE.blocks.map(|block| Run::block(block).offset_bytes());
+    let is_unused = |(offset, block): (u64, &[u8])| {
+        *block == [0; BLOCK_BYTES as usize][..block.len()]
+            || first_page.contains(&offset) && page::is_first(block)
+    };
+    // A write that was cut short can end the file within a block, but not within a sector.
     let size_bytes = device.disk.size_bytes();
-    let Ok(len) = u32::try_from(size_bytes / BLOCK_BYTES) else { return false };
-    // A write that was cut short can end the file within a block.
-    let tail_bytes = size_bytes % BLOCK_BYTES;
-    if tail_bytes > 0 && !device.is_zero(size_bytes - tail_bytes, tail_bytes) {
-        return false;
-    }
-    let mut rest = Run { start: 0, len };
-    while rest.len > 0 {
-        let run = rest.take(STEP_BLOCKS);
-        let is_unused = |(block, bytes): (u32, &[u8])| {
-            *bytes == [0; BLOCK_BYTES as usize]
-                || FIRST_PAGE.blocks.contains(&block) && bytes[..4] == checksum(&bytes[4..])
-        };
-        if !(run.start..).zip(device.read_all(&[run])[0].chunks(BLOCK_BYTES as usize)).all(is_unused) {
-            return false;
-        }
-    }
-    true
+    size_bytes.is_multiple_of(device.disk.sector_bytes())
+        && steps(0..size_bytes).all(|(offset, len)| {
+            let read = device.run_all([DiskOp::Read { offset, buffer: Buffer::zeroed(len as usize) }]);
+            let [Ok(Some(bytes))] = &read[..] else { return false };
+            (offset..).step_by(BLOCK_BYTES as usize).zip(bytes.chunks(BLOCK_BYTES as usize)).all(is_unused)
+        })
 }
 
-/// Zeroes the first `blocks`. Any old superblocks go first, so that a crash cannot leave one that
-/// describes a store that is partly erased.
+/// Zeroes the first `blocks` and both margins. Any old superblocks go first, so that a crash cannot leave
+/// one that describes a store that is partly erased.
 pub fn erase(blocks: u32, device: &mut Device<impl Disk>) -> io::Result<()> {
-    let file_blocks = device.disk.size_bytes() / BLOCK_BYTES;
-    let present = COPIES.into_iter().filter(|&block| u64::from(block) < file_blocks);
-    let mut rest = Run { start: 0, len: blocks };
-    let steps = std::iter::from_fn(|| (rest.len > 0).then(|| rest.take(STEP_BLOCKS)));
-    present.map(Run::block).chain(steps).try_for_each(|run| device.run(zeroes_op(run)))
+    let superblocks = superblock::offsets_within(&device.disk).map(|offset| (offset, BLOCK_BYTES));
+    let start = 0..Run::block(blocks).offset_bytes() + FILE_TAIL_BYTES;
+    let size_bytes = device.disk.size_bytes() / BLOCK_BYTES * BLOCK_BYTES;
+    let end = size_bytes.saturating_sub(DEVICE_TAIL_BYTES).max(start.end)..size_bytes;
+    superblocks
+        .chain(steps(start))
+        .chain(steps(end))
+        .try_for_each(|(offset, len)| device.run(zeroes_op(offset, len)))
+}
+
+/// The offset and the length of each operation that covers a part of the file.
+fn steps(bytes: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+    let end = bytes.end;
+    bytes.step_by(STEP_BYTES as usize).map(move |offset| (offset, STEP_BYTES.min(end - offset)))
 }

@@ -12,6 +12,7 @@ use parvol_io::{Buffer, Disk, DiskOp};
 use parvol_types::Time;
 
 use crate::Event;
+use crate::checksum::Key;
 use crate::device::{Device, Purpose};
 use crate::layout::{BLOCK_BYTES, Run};
 use crate::page::{self, BODY_BYTES, Link};
@@ -34,7 +35,7 @@ struct Commit {
 }
 
 pub struct Journal {
-    salt: u64,
+    key: Key,
     /// The places of the pages from the superblock's start up to `tail`, which is not yet written.
     pages: VecDeque<[u32; 2]>,
     tail: Link,
@@ -55,7 +56,7 @@ pub struct Journal {
 impl Journal {
     /// Goes on from a chain of pages that ends before `tail`.
     pub fn resume(
-        salt: u64,
+        key: Key,
         mut pages: VecDeque<[u32; 2]>,
         tail: Link,
         durable: Position,
@@ -64,7 +65,7 @@ impl Journal {
         pages.push_back(tail.blocks);
         pages.iter().flatten().for_each(|&block| space.pin(Run::block(block)));
         Self {
-            salt,
+            key,
             pages,
             tail,
             mirrors: Default::default(),
@@ -195,7 +196,7 @@ impl Journal {
         for (body, block) in bytes.chunks(BODY_BYTES).zip(buffer.chunks_mut(BLOCK_BYTES as usize)) {
             let next = [self.allocate(0, space)?, self.allocate(1, space)?];
             places.push(self.tail.blocks);
-            self.tail = page::encode(self.salt, self.tail, body, places.len() == pages, next, block);
+            self.tail = page::encode(&self.key, self.tail, body, places.len() == pages, next, block);
             self.pages.push_back(next);
         }
         let (buffer, mut writes) = (Bytes::from_owner(buffer), 0);

@@ -13,8 +13,9 @@ use parvol_types::limits::{BATCHES_IN_FLIGHT, KIB, SECTOR_BYTES};
 use parvol_types::{ChunkId, EntryId, Histogram, Time, TrafficClass};
 
 use crate::batch::{self, Header};
+use crate::checksum::{Key, Role};
 use crate::device::{Device, Purpose, joined};
-use crate::layout::{BLOCK_BYTES, PIECE_BLOCKS, Piece, Pieces, Run, SEGMENT_BLOCKS, blocks_for, checksum};
+use crate::layout::{BLOCK_BYTES, PIECE_BLOCKS, Piece, Pieces, Run, SEGMENT_BLOCKS, blocks_for};
 use crate::pacing::{Pacing, portion_len};
 use crate::record::{Entry, Position, encode};
 use crate::space::{HeaderReuse, Intake, Pool, Space, WriteSize};
@@ -111,8 +112,8 @@ impl Lane {
     }
 }
 
-#[derive(Default)]
 pub struct Lanes {
+    key: Key,
     lanes: [Lane; 6],
     /// Whether a log append has ended since the last turn of the event loop.
     has_append_ended: bool,
@@ -137,6 +138,28 @@ pub struct Lanes {
 }
 
 impl Lanes {
+    pub fn new(key: Key) -> Self {
+        Self {
+            key,
+            lanes: Default::default(),
+            has_append_ended: false,
+            pacing: Pacing::default(),
+            intake: Intake::default(),
+            header_reuse: HeaderReuse::default(),
+            lone_headers: Run::default(),
+            unnamed: Pool::default(),
+            flights: BTreeMap::new(),
+            next_flight: 0,
+            next_number: 0,
+            unjournaled: VecDeque::new(),
+            unwritten: BTreeMap::new(),
+            backlog_bytes: 0,
+            landed: Vec::new(),
+            sync_times: Histogram::default(),
+            written_bytes: 0,
+        }
+    }
+
     /// Places the payload and fills in the entry's pieces, unless no batch can describe it.
     pub fn add_to_batch(
         &mut self,
@@ -236,7 +259,7 @@ impl Lanes {
             pieces.push(Piece {
                 block: run.start,
                 sectors: (len / SECTOR_BYTES) as u8,
-                checksum: checksum(&bytes),
+                checksum: self.key.checksum(Role::Piece { block: run.start }, &bytes),
             });
             let queue = &mut self.lanes[lane].queue;
             if queue.back().is_none_or(|batch| batch.payload_bytes + len > BATCH_BYTES) {
@@ -334,7 +357,10 @@ impl Lanes {
                     let number = self.next_number;
                     self.next_number += 1;
                     self.unjournaled.push_back(Unjournaled { number, header, last: batch.last });
-                    parts.push((block, Header { session, number, durable, block }.encode(&batch.body)));
+                    parts.push((
+                        block,
+                        Header { session, number, durable, block }.encode(&self.key, &batch.body),
+                    ));
                     if index == URGENT && space.is_tight() {
                         self.header_reuse.keep(block, number, &mut self.lanes[URGENT].cursor, space);
                     }

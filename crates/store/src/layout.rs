@@ -2,11 +2,13 @@
 
 use std::ops;
 
-use crc_fast::CrcAlgorithm;
-use parvol_types::limits::{MAX_CHUNK_BYTES, SECTOR_BYTES};
+use parvol_types::limits::{MAX_CHUNK_BYTES, MIN_STORE_BYTES, SECTOR_BYTES};
 use parvol_types::{Index, Range};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use crate::checksum::{Checksum, Key, Role};
+use crate::margins::HEAD_BYTES;
 
 /// The unit of allocation. No write shares a block with live data, so a torn one harms nothing else.
 pub const BLOCK_BYTES: u64 = 4096;
@@ -16,17 +18,16 @@ pub const SEGMENT_BLOCKS: u32 = 256;
 /// The most that one checksum covers: a database page, so that a page costs one extent.
 pub const PIECE_BLOCKS: u32 = 4;
 pub const PIECE_SECTORS: u32 = PIECE_BLOCKS * BLOCK_SECTORS;
+/// The size of the smallest store.
+pub const LEAST_BLOCKS: u32 = (MIN_STORE_BYTES / BLOCK_BYTES) as u32;
+/// It is never written, so that its number can stand for no place.
+pub const UNUSED_BLOCK: u32 = 0;
 pub const CHUNK_SECTORS: u32 = (MAX_CHUNK_BYTES / SECTOR_BYTES) as u32;
 
 /// Sectors of a chunk.
 pub type Span = ops::Range<u32>;
 pub type Pieces = SmallVec<[Piece; 2]>;
 pub type Extents = SmallVec<[Extent; 2]>;
-
-/// CRC-32C, as it is stored.
-pub fn checksum(bytes: &[u8]) -> [u8; 4] {
-    (crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32).to_le_bytes()
-}
 
 pub fn blocks_for(bytes: u64) -> u64 {
     bytes.div_ceil(BLOCK_BYTES)
@@ -82,8 +83,9 @@ impl Run {
         self.start / SEGMENT_BLOCKS
     }
 
+    /// Where it begins in the file.
     pub fn offset_bytes(self) -> u64 {
-        u64::from(self.start) * BLOCK_BYTES
+        HEAD_BYTES + u64::from(self.start) * BLOCK_BYTES
     }
 
     pub fn len_bytes(self) -> usize {
@@ -109,19 +111,19 @@ impl Run {
 pub struct Piece {
     pub block: u32,
     pub sectors: u8,
-    pub checksum: [u8; 4],
+    pub checksum: Checksum,
 }
 
 impl Piece {
-    /// Stands for blocks whose place is unknown. No piece begins at block 0, which is a superblock.
-    pub const LOST: Self = Self { block: 0, sectors: PIECE_SECTORS as u8, checksum: [0; 4] };
+    /// Stands for blocks whose place is unknown.
+    pub const LOST: Self = Self { block: UNUSED_BLOCK, sectors: PIECE_SECTORS as u8, checksum: [0; 8] };
 
     /// Stands for no blocks at all, in a [zero extent](Extent::zero).
-    pub const NONE: Self = Self { block: 0, sectors: 0, checksum: [0; 4] };
+    pub const NONE: Self = Self { block: UNUSED_BLOCK, sectors: 0, checksum: [0; 8] };
 
     /// Whether it is a place on the disk, and so neither [`Self::LOST`] nor [`Self::NONE`].
     pub fn is_stored(self) -> bool {
-        self.block != 0
+        self.block != UNUSED_BLOCK
     }
 
     pub fn run(self) -> Run {
@@ -133,8 +135,8 @@ impl Piece {
     }
 
     /// Whether `bytes` begin with this piece.
-    pub fn matches(self, bytes: &[u8]) -> bool {
-        checksum(&bytes[..self.len_bytes()]) == self.checksum
+    pub fn matches(self, key: &Key, bytes: &[u8]) -> bool {
+        key.checksum(Role::Piece { block: self.block }, &bytes[..self.len_bytes()]) == self.checksum
     }
 
     pub fn is_within(self, blocks: u32) -> bool {

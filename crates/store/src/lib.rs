@@ -27,6 +27,7 @@ mod planted;
 mod appends;
 mod batch;
 mod checkpoint;
+mod checksum;
 mod compaction;
 mod device;
 mod format;
@@ -34,6 +35,7 @@ mod index;
 mod journal;
 mod lanes;
 mod layout;
+mod margins;
 mod merge;
 mod pacing;
 mod page;
@@ -57,6 +59,8 @@ use std::io;
 
 use bytes::Bytes;
 use parvol_types::{ChunkId, DiskId, EntryId, Index, NodeId, Range, TrustId, limits};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "planted-faults")]
@@ -67,6 +71,7 @@ pub use store::Store;
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// The most that the file may grow to, or the part of a block device to use: at least [`limits::MIN_STORE_BYTES`].
+    /// The [margins](limits::STORE_MARGIN_BYTES) come on top. A device that is smaller is used as far as it goes.
     pub capacity_bytes: u64,
     /// The size of a new file. Growth keeps at least a quarter of this free.
     pub initial_bytes: u64,
@@ -75,6 +80,8 @@ pub struct Options {
     pub index_memory_bytes: u64,
     /// Fresh randomness, different at every open. Identities are drawn from it.
     pub seed: u64,
+    /// The key of a new store's checksums, which no client may know.
+    pub secret: [u8; 16],
     /// What the last [`Store::close`] returned. Whoever keeps it must forget it before this store
     /// acknowledges anything, or it would later vouch for an image taken while the store was closed.
     pub clean_mark: Option<CleanMark>,
@@ -83,7 +90,7 @@ pub struct Options {
 }
 
 impl Options {
-    /// The defaults, without a mark.
+    /// The defaults, without a mark. The secret is only as random as `seed`.
     pub fn new(capacity_bytes: u64, seed: u64) -> Self {
         let initial_bytes = limits::INITIAL_STORE_BYTES;
         Self {
@@ -91,6 +98,7 @@ impl Options {
             initial_bytes,
             index_memory_bytes: limits::INDEX_MEMORY_BYTES,
             seed,
+            secret: ChaCha8Rng::seed_from_u64(seed).random(),
             clean_mark: None,
             node: NodeId(0),
         }
@@ -246,7 +254,7 @@ pub struct LayerExtent {
 pub struct Usage {
     /// What cannot be reused, metadata included.
     pub used_bytes: u64,
-    /// The present size of the file.
+    /// The present size of the file, without its margins.
     pub file_bytes: u64,
     /// As configured, or the size of the file while its file system refuses it more.
     pub capacity_bytes: u64,
@@ -263,6 +271,17 @@ pub enum OpenError {
     /// The options are out of range.
     #[error("a store's capacity must be from 4 MiB to 15 TiB, not {0} bytes")]
     Capacity(u64),
+    /// The file or device cannot hold the store and its margins.
+    #[error(
+        "it has {size_bytes} bytes and the store needs {needed_bytes}; give the node a larger device, or a \
+         complete copy of its store"
+    )]
+    TooSmall {
+        /// The size of the file or device.
+        size_bytes: u64,
+        /// The least size that would do.
+        needed_bytes: u64,
+    },
     /// The disk holds a store of another version.
     #[error("the store has format version {0}, which this parvol cannot read; run the version that wrote it")]
     Version(u32),

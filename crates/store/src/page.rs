@@ -4,16 +4,18 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::layout::{BLOCK_BYTES, checksum};
+use crate::checksum::{Checksum, Key, Role};
+use crate::layout::BLOCK_BYTES;
 
 pub const BODY_BYTES: usize = BLOCK_BYTES as usize - size_of::<Header>();
+const MAGIC: [u8; 8] = *b"parvoljp";
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct Header {
-    checksum: [u8; 4],
-    previous: [u8; 4],
-    salt: U64,
+    checksum: Checksum,
+    magic: [u8; 8],
+    previous: Checksum,
     number: U64,
     next: [U32; 2],
     len: U16,
@@ -26,7 +28,7 @@ pub struct Link {
     pub number: u64,
     pub blocks: [u32; 2],
     /// The checksum of the page before.
-    pub previous: [u8; 4],
+    pub previous: Checksum,
 }
 
 pub struct Page<'a> {
@@ -37,7 +39,7 @@ pub struct Page<'a> {
 
 /// Makes `block`, which is zeroes, the page at `link`. Gives the link to the page after it, at `next`.
 pub fn encode(
-    salt: u64,
+    key: &Key,
     link: Link,
     body: &[u8],
     ends_commit: bool,
@@ -45,9 +47,9 @@ pub fn encode(
     block: &mut [u8],
 ) -> Link {
     let header = Header {
-        checksum: [0; 4],
+        checksum: [0; 8],
         previous: link.previous,
-        salt: salt.into(),
+        magic: MAGIC,
         number: link.number.into(),
         next: next.map(U32::new),
         len: (body.len() as u16).into(),
@@ -56,18 +58,27 @@ pub fn encode(
     let (head, rest) = block.split_at_mut(size_of::<Header>());
     head.copy_from_slice(header.as_bytes());
     rest[..body.len()].copy_from_slice(body);
-    let previous = checksum(&block[4..]);
-    block[..4].copy_from_slice(&previous);
+    let previous = checksum(key, link, block);
+    block[..previous.len()].copy_from_slice(&previous);
     Link { number: link.number + 1, blocks: next, previous }
 }
 
 /// The page at `link`, if that is what `block` is.
-pub fn decode(salt: u64, link: Link, block: &[u8]) -> Option<Page<'_>> {
+pub fn decode<'a>(key: &Key, link: Link, block: &'a [u8]) -> Option<Page<'a>> {
     let (header, body) = Header::ref_from_prefix(block).ok()?;
-    let expected = header.salt == salt && header.number == link.number && header.previous == link.previous;
-    if !expected || header.checksum != checksum(&block[4..]) {
+    let expected = header.magic == MAGIC && header.number == link.number && header.previous == link.previous;
+    if !expected || header.checksum != checksum(key, link, block) {
         return None;
     }
     let next = Link { number: link.number + 1, blocks: header.next.map(U32::get), previous: header.checksum };
     Some(Page { body: body.get(..header.len.get().into())?, ends_commit: header.ends_commit != 0, next })
+}
+
+/// Whether `block` claims to be the first page of some store's journal. Without its key, no more is known.
+pub fn is_first(block: &[u8]) -> bool {
+    Header::ref_from_prefix(block).is_ok_and(|(header, _)| header.magic == MAGIC && header.number == 0)
+}
+
+fn checksum(key: &Key, link: Link, block: &[u8]) -> Checksum {
+    key.checksum(Role::JournalPage { number: link.number }, &block[size_of::<Checksum>()..])
 }

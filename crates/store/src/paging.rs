@@ -49,7 +49,7 @@ const REST: Duration = Duration::from_millis(200);
 /// The pause between the leaves whose copies a scrub checks.
 const SCRUB_PAUSE: Duration = Duration::from_millis(5);
 /// Both copies of a leaf whose every sector is an extent.
-const LARGEST_PAGES_BLOCKS: u64 = 64;
+const LARGEST_PAGES_BLOCKS: u64 = 80;
 /// No page is written that would leave the journal less than this, beyond what its backlog needs.
 const LEAST_FREE_BLOCKS: u64 = 64;
 /// How many changes are settled while a store opens, if it has room. A leaf counts as `OPEN_LEAF_WORK`.

@@ -7,6 +7,7 @@ use parvol_io::{Buffer, Disk};
 use parvol_types::Range;
 use parvol_types::limits::READ_PARTS_IN_FLIGHT;
 
+use crate::checksum::Key;
 use crate::device::Device;
 use crate::lanes::Lanes;
 use crate::layout::{Extent, Extents, Piece, Run, SEGMENT_BLOCKS, byte_range, push_joined, sector_bytes};
@@ -30,13 +31,17 @@ struct Read {
     damage: Vec<Range>,
 }
 
-#[derive(Default)]
 pub struct Reads {
+    key: Key,
     reads: BTreeMap<ReadId, Read>,
     next: u64,
 }
 
 impl Reads {
+    pub fn new(key: Key) -> Self {
+        Self { key, reads: BTreeMap::new(), next: 0 }
+    }
+
     pub fn next_id(&mut self) -> ReadId {
         self.next += 1;
         ReadId(self.next)
@@ -98,7 +103,9 @@ impl Reads {
         for extent in part.extents {
             space.unpin(extent.piece.run());
             let checked = sound.last().is_some_and(|last| last.piece == extent.piece);
-            let matches = |buffer: &Buffer| extent.piece.matches(&buffer[run.place_of(extent.piece.block)..]);
+            let matches = |buffer: &Buffer| {
+                extent.piece.matches(&self.key, &buffer[run.place_of(extent.piece.block)..])
+            };
             if checked || buffer.as_ref().is_some_and(matches) {
                 sound.push(extent);
             } else {

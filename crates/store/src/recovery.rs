@@ -3,23 +3,27 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use parvol_io::{Disk, DiskOp, Witness};
-use parvol_types::limits::{MAX_STORE_BYTES, MIN_STORE_BYTES, OPEN_VERIFY_BYTES};
+use parvol_types::limits::OPEN_VERIFY_BYTES;
 use parvol_types::{DiskId, Time, TrustId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::checkpoint::Checkpoints;
+use crate::checksum::Key;
 use crate::device::Device;
 use crate::format::{FIRST_PAGE, erase, is_blank};
 use crate::journal::Journal;
-use crate::layout::{BLOCK_BYTES, Run, SEGMENT_BLOCKS};
+use crate::lanes::Lanes;
+use crate::layout::{BLOCK_BYTES, LEAST_BLOCKS, Run, SEGMENT_BLOCKS, UNUSED_BLOCK};
+use crate::margins;
 use crate::paging::Paging;
+use crate::reads::Reads;
 use crate::record::{Position, Record, Summary};
 use crate::replay::{Replayed, replay};
 use crate::salvage::{Salvage, bad_pieces, salvage};
 use crate::space::{Growth, Space};
 use crate::state::State;
-use crate::superblock::{COPIES, Copies, Superblock};
+use crate::superblock::{Copies, Superblock};
 use crate::trust::{self, Identity, Mark};
 use crate::{OpenError, Options, Recovered, RecoveredChunk, RecoveredEntry, Store};
 
@@ -40,7 +44,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     }
 
     /// Makes a new store, whatever the disk holds. Pages and batches of an old store that survive carry
-    /// another salt or session, so they are never taken for the new store's.
+    /// another key or session, so they are never taken for the new store's.
     pub fn format(disk: D, witness: W, options: Options) -> Result<(Self, Recovered), OpenError> {
         Self::start(disk, witness, options, true)
     }
@@ -52,8 +56,12 @@ impl<D: Disk, W: Witness> Store<D, W> {
         overwrite: bool,
     ) -> Result<(Self, Recovered), OpenError> {
         options.check()?;
-        let capacity = options.capacity_bytes / BLOCK_BYTES;
-        let initial = options.initial_bytes.clamp(MIN_STORE_BYTES, options.capacity_bytes) / BLOCK_BYTES;
+        let mut capacity = options.capacity_bytes / BLOCK_BYTES;
+        if disk.is_device() {
+            margins::check_fit(LEAST_BLOCKS, &disk)?;
+            capacity = capacity.min(margins::blocks_between(&disk).into());
+        }
+        let initial = (options.initial_bytes / BLOCK_BYTES).clamp(LEAST_BLOCKS.into(), capacity);
         let mut device = Device::new(disk);
         // A process that crashed may have left writes that can be read and are not durable.
         if !planted!(NoSyncAtOpen) {
@@ -74,20 +82,16 @@ impl<D: Disk, W: Witness> Store<D, W> {
         };
 
         let Found { superblock, mut replayed, salvage, checkpoints, trust } = found;
-        let mut random = random(&options, &witness, replayed.last.session ^ superblock.salt);
+        let mut random = random(&options, &witness, replayed.last.session ^ superblock.disk.0);
+        let key = Key::new(superblock.secret);
         let identity = Identity {
             session: random.random(),
             heir_of: witness.get().map(|words| Mark::decode(words).session),
             trust: trust.unwrap_or_else(|| TrustId(random.random())),
         };
         let mut space = free_space(&mut replayed, &salvage, capacity, &device.disk);
-        let journal = Journal::resume(
-            superblock.salt,
-            replayed.pages,
-            replayed.tail,
-            replayed.last.position,
-            &mut space,
-        );
+        let journal =
+            Journal::resume(key.clone(), replayed.pages, replayed.tail, replayed.last.position, &mut space);
         let mut store = Self {
             device,
             witness,
@@ -97,9 +101,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
             journal,
             checkpoints,
             compaction: Default::default(),
-            lanes: Default::default(),
+            lanes: Lanes::new(key.clone()),
             appends: Default::default(),
-            reads: Default::default(),
+            reads: Reads::new(key.clone()),
             answered: Vec::new(),
             paging: Paging::new(options.index_memory_bytes),
             recount: None,
@@ -110,7 +114,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             failed: false,
         };
         store.begin_session(salvage)?;
-        let chunks = store.recovered_chunks();
+        let chunks = store.recovered_chunks(&key);
         let node_state = store.state.node.clone();
         Ok((store, Recovered { disk: superblock.disk, trust: identity.trust, node_state, chunks }))
     }
@@ -145,7 +149,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.commit_and_wait()
     }
 
-    fn recovered_chunks(&mut self) -> Vec<RecoveredChunk> {
+    fn recovered_chunks(&mut self, key: &Key) -> Vec<RecoveredChunk> {
         let mut newest_first: Vec<_> =
             self.state.chunks.values().flat_map(|chunk| chunk.held.values().rev().enumerate()).collect();
         newest_first.sort_by_key(|&(age, _)| age);
@@ -155,7 +159,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             bytes <= OPEN_VERIFY_BYTES
         });
         let pieces: BTreeSet<_> = checked.flat_map(|held| held.pieces.iter().copied()).collect();
-        let bad = bad_pieces(pieces, &mut self.device);
+        let bad = bad_pieces(key, pieces, &mut self.device);
         let chunks = self.state.chunks.iter().map(|(&chunk, found)| {
             let entries = found.held.iter().map(|(&id, held)| RecoveredEntry {
                 id,
@@ -185,7 +189,7 @@ fn format(
     erase(blocks, device)?;
     let superblock = Superblock {
         disk: DiskId(random.random()),
-        salt: random.random(),
+        secret: options.secret,
         start: FIRST_PAGE,
         whole_at: Position(0),
         node: options.node,
@@ -213,8 +217,9 @@ fn recover(
     witness: &mut impl Witness,
     device: &mut Device<impl Disk>,
 ) -> Result<Found, OpenError> {
-    let file_blocks = (device.disk.size_bytes().min(MAX_STORE_BYTES) / BLOCK_BYTES) as u32;
-    let replayed = replay(&superblock, file_blocks, device)?;
+    let key = Key::new(superblock.secret);
+    device.filler = random(options, witness, superblock.disk.0).random();
+    let replayed = replay(&superblock, &key, device)?;
     let last = &replayed.last;
     // The clean mark stands in for a witness that is gone or that gave way to it, never for one that
     // has seen anything later.
@@ -225,7 +230,7 @@ fn recover(
         witness.set(trust::encode(last.session, last.position, last.first_batch, std::iter::empty()));
     }
     let mark = witness.get().map(Mark::decode);
-    let salvage = salvage(last, mark.as_ref(), file_blocks, device);
+    let salvage = salvage(&key, last, mark.as_ref(), margins::blocks_between(&device.disk), device);
     let proved =
         !salvage.journal_cut && mark.as_ref().is_some_and(|mark| mark.is_met_by(last, &salvage.batches));
     if !proved && !replayed.state.chunks.is_empty() {
@@ -245,14 +250,14 @@ fn recover(
 /// be allocated. A device is all there from the start.
 fn free_space(replayed: &mut Replayed, salvage: &Salvage, capacity: u64, disk: &impl Disk) -> Space {
     let mut pins = replayed.state.resume();
-    COPIES.into_iter().for_each(|block| pins.add(Run::block(block)));
+    pins.add(Run::block(UNUSED_BLOCK));
     let pieces = salvage.entries.iter().flat_map(|entry| &entry.pieces).map(|piece| piece.run().end());
     let pages = replayed.pages.iter().chain([&replayed.tail.blocks]).flatten();
     let blocks = pages.chain(&salvage.header_blocks).map(|block| block + 1);
     let end = pieces.chain(blocks).fold(pins.end(), u32::max);
     let total = end.max(replayed.last.blocks);
     if disk.is_device() {
-        let total = total.max(capacity.min(disk.size_bytes() / BLOCK_BYTES) as u32);
+        let total = total.max(capacity as u32);
         Space::new(pins, total, total)
     } else {
         Space::new(pins, end.max(replayed.last.written).min(total), total)

@@ -6,13 +6,15 @@ use parvol_io::{Buffer, Disk};
 
 use crate::OpenError;
 use crate::checkpoint::Progress;
+use crate::checksum::Key;
 use crate::device::{Device, write_op};
 use crate::journal::CLAIM_BLOCKS;
-use crate::layout::{BLOCK_BYTES, Run};
+use crate::layout::{BLOCK_BYTES, LEAST_BLOCKS, Run, UNUSED_BLOCK};
+use crate::margins;
 use crate::page::{self, Link};
 use crate::record::{Record, Summary, decode};
 use crate::state::State;
-use crate::superblock::{COPIES, MAX_COUNT, Superblock};
+use crate::superblock::{MAX_COUNT, Superblock};
 
 const NONSENSE: OpenError = OpenError::Damaged("its journal holds a record that makes no sense");
 
@@ -69,9 +71,10 @@ impl Windows {
 /// Also mends each page of which one copy is bad.
 pub fn replay(
     superblock: &Superblock,
-    file_blocks: u32,
+    key: &Key,
     device: &mut Device<impl Disk>,
 ) -> Result<Replayed, OpenError> {
+    let file_blocks = margins::blocks_between(&device.disk);
     let mut replayed = Replayed {
         state: State::default(),
         last: Summary::default(),
@@ -86,15 +89,15 @@ pub fn replay(
     let mut link = superblock.start;
     let (mut commit, mut pages, mut mends) = (Vec::new(), Vec::new(), Vec::new());
     loop {
-        if link.blocks.iter().any(|block| *block >= file_blocks || COPIES.contains(block)) {
-            return Err(OpenError::Damaged("its file is shorter than its journal says"));
+        if link.blocks.contains(&UNUSED_BLOCK) {
+            return Err(NONSENSE);
         }
+        margins::check_fit(link.blocks[0].max(link.blocks[1]).saturating_add(1), &device.disk)?;
         let mut taken = Ok(());
-        let copies = windows.read(link.blocks, device, || {
-            taken = replayed.take_all(&mut commits, superblock.start, file_blocks)
-        });
+        let copies =
+            windows.read(link.blocks, device, || taken = replayed.take_all(&mut commits, superblock.start));
         taken?;
-        let sound = |copy| Some((copy, page::decode(superblock.salt, link, copy)?));
+        let sound = |copy| Some((copy, page::decode(key, link, copy)?));
         let Some((copy, page)) = copies.into_iter().find_map(sound) else { break };
         for (other, block) in copies.into_iter().zip(link.blocks) {
             mends.extend((other != copy).then(|| write_op(block, [copy].into_iter(), true)));
@@ -103,16 +106,19 @@ pub fn replay(
         pages.push(link.blocks);
         link = page.next;
         if page.ends_commit {
+            // Before the commit is applied, since the state takes memory in proportion to its blocks.
+            let summary: Summary = decode(&mut &commit[..]).ok_or(NONSENSE)?;
+            margins::check_fit(summary.blocks, &device.disk)?;
             commits.push(std::mem::take(&mut commit));
             replayed.pages.extend(pages.drain(..));
             replayed.tail = link;
             if !mends.is_empty() {
-                replayed.take_all(&mut commits, superblock.start, file_blocks)?;
+                replayed.take_all(&mut commits, superblock.start)?;
                 mends.drain(..).try_for_each(|mend| device.run(mend))?;
             }
         }
     }
-    replayed.take_all(&mut commits, superblock.start, file_blocks)?;
+    replayed.take_all(&mut commits, superblock.start)?;
     if replayed.pages.is_empty() || replayed.last.position < superblock.whole_at {
         return Err(OpenError::Damaged("both copies of a page of its checkpoint are damaged"));
     }
@@ -122,21 +128,13 @@ pub fn replay(
 }
 
 impl Replayed {
-    fn take_all(
-        &mut self,
-        commits: &mut Vec<Vec<u8>>,
-        start: Link,
-        file_blocks: u32,
-    ) -> Result<(), OpenError> {
-        commits.drain(..).try_for_each(|commit| self.take(&commit, start, file_blocks))
+    fn take_all(&mut self, commits: &mut Vec<Vec<u8>>, start: Link) -> Result<(), OpenError> {
+        commits.drain(..).try_for_each(|commit| self.take(&commit, start))
     }
 
-    fn take(&mut self, mut commit: &[u8], start: Link, file_blocks: u32) -> Result<(), OpenError> {
+    fn take(&mut self, mut commit: &[u8], start: Link) -> Result<(), OpenError> {
         let summary: Summary = decode(&mut commit).ok_or(NONSENSE)?;
-        if summary.blocks > file_blocks {
-            return Err(OpenError::Damaged("its file is shorter than its journal says"));
-        }
-        if summary.blocks < self.last.blocks.max(COPIES[1] + 1) || summary.position.0 > MAX_COUNT {
+        if summary.blocks < self.last.blocks.max(LEAST_BLOCKS) || summary.position.0 > MAX_COUNT {
             return Err(NONSENSE);
         }
         let next = |bytes: &mut &[u8]| {

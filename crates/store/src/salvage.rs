@@ -6,6 +6,7 @@ use parvol_io::Disk;
 use parvol_types::limits::INTAKE_SEGMENTS;
 
 use crate::batch::Header;
+use crate::checksum::Key;
 use crate::device::Device;
 use crate::layout::{BLOCK_BYTES, Piece, Run, SEGMENT_BLOCKS};
 use crate::record::{Entry, Summary};
@@ -26,6 +27,7 @@ pub struct Salvage {
 }
 
 pub fn salvage(
+    key: &Key,
     last: &Summary,
     mark: Option<&Mark>,
     file_blocks: u32,
@@ -43,7 +45,7 @@ pub fn salvage(
     let mut found = Vec::new();
     read_windows(&windows, device, |window, bytes| {
         for (block, bytes) in (window.start..).zip(bytes.chunks(BLOCK_BYTES as usize)) {
-            let Some((header, entries)) = Header::decode(last.session, block, bytes) else { continue };
+            let Some((header, entries)) = Header::decode(key, last.session, block, bytes) else { continue };
             if header.number < last.first_batch
                 || !entries.iter().all(|(_, entry)| entry.is_within(file_blocks))
             {
@@ -63,8 +65,11 @@ pub fn salvage(
     }
 
     // A bad payload is a torn write, unless the witness saw it reported: then it is damage, and kept.
-    let bad =
-        bad_pieces(found.iter().flat_map(|(_, entry, _)| entry.pieces.iter().copied()).collect(), device);
+    let bad = bad_pieces(
+        key,
+        found.iter().flat_map(|(_, entry, _)| entry.pieces.iter().copied()).collect(),
+        device,
+    );
     found.retain(|(_, entry, reported)| *reported || !entry.pieces.iter().any(|piece| bad.contains(piece)));
     found.sort_by_key(|&(position, ..)| position);
     salvage.entries = found.into_iter().map(|(_, entry, _)| entry).collect();
@@ -72,7 +77,7 @@ pub fn salvage(
 }
 
 /// Those of `pieces` that the disk does not hold.
-pub fn bad_pieces(mut pieces: BTreeSet<Piece>, device: &mut Device<impl Disk>) -> BTreeSet<Piece> {
+pub fn bad_pieces(key: &Key, mut pieces: BTreeSet<Piece>, device: &mut Device<impl Disk>) -> BTreeSet<Piece> {
     let mut windows: Vec<Run> = Vec::new();
     for run in pieces.iter().map(|piece| piece.run()) {
         match windows.last_mut() {
@@ -86,7 +91,7 @@ pub fn bad_pieces(mut pieces: BTreeSet<Piece>, device: &mut Device<impl Disk>) -
     read_windows(&windows, device, |window, bytes| {
         while let Some(&piece) = pieces.first().filter(|piece| piece.run().end() <= window.end()) {
             pieces.pop_first();
-            bad.extend((!piece.matches(&bytes[window.place_of(piece.block)..])).then_some(piece));
+            bad.extend((!piece.matches(key, &bytes[window.place_of(piece.block)..])).then_some(piece));
         }
     });
     bad

@@ -13,7 +13,7 @@ use crate::space::Counts;
 
 /// Generous guesses at the size of encodings, from which the journal's reserve is worked out.
 const RECORD_BYTES: u64 = 32;
-const PIECE_BYTES: u64 = 10 + 24;
+const PIECE_BYTES: u64 = 14 + 28;
 
 pub struct Held {
     pub header: Bytes,

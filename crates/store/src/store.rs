@@ -24,7 +24,6 @@ use crate::record::{Entry, Position, Record};
 use crate::recount::Recount;
 use crate::space::{Growth, Space};
 use crate::state::State;
-use crate::superblock::COPIES;
 use crate::trust::Identity;
 use crate::{Change, Event, ReadId, Ticket, Usage, Walk};
 
@@ -246,9 +245,10 @@ impl<D: Disk, W: Witness> Store<D, W> {
         }
     }
 
-    /// The part of [`Usage::used_bytes`] that is the superblocks and the journal, with what that has claimed.
+    /// The part of [`Usage::used_bytes`] that is the journal, with what that has claimed and the one block that
+    /// is never used.
     pub fn journal_bytes(&self) -> u64 {
-        (COPIES.len() as u64 + self.journal.blocks()) * BLOCK_BYTES
+        (1 + self.journal.blocks()) * BLOCK_BYTES
     }
 
     /// What it has measured since it was opened.

@@ -2,39 +2,44 @@
 
 use std::io;
 
-use parvol_io::{Disk, DiskOp};
-use parvol_types::limits::MIN_STORE_BYTES;
+use bytes::Bytes;
+use crc_fast::crc32_iscsi;
+use parvol_io::{Buffer, Disk, DiskOp};
+use parvol_types::limits::MIB;
 use parvol_types::{DiskId, NodeId};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::device::{Device, read_op, write_op};
-use crate::layout::{BLOCK_BYTES, Run, SEGMENT_BLOCKS, checksum};
+use crate::checksum::Checksum;
+use crate::device::Device;
+use crate::layout::BLOCK_BYTES;
+use crate::margins::HEAD_BYTES;
 use crate::page::Link;
 use crate::record::Position;
 use crate::{Label, OpenError};
 
-/// Almost 4 MiB apart, so that one overwritten or unreadable region is unlikely to cover both.
-pub const COPIES: [u32; 2] = [0, 4 * SEGMENT_BLOCKS - 1];
-const _: () = assert!((COPIES[1] as u64) < MIN_STORE_BYTES / BLOCK_BYTES);
+/// Their offsets in the first margin. They are almost 4 MiB apart, so that one overwritten or unreadable region is unlikely to cover both.
+pub const COPIES: [u64; 2] = [0, 4 * MIB - BLOCK_BYTES];
+const _: () = assert!(COPIES[1] < HEAD_BYTES);
 const MAGIC: [u8; 8] = *b"parvolst";
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 /// No disk lives to count this far, and what is below it cannot overflow.
 pub const MAX_COUNT: u64 = 1 << 62;
 
-/// Every version keeps the first three fields, and the checksum covers the rest of the block.
+/// Every version keeps the first three fields, and the checksum covers the rest of the block. It is a
+/// CRC-32C, which needs no key: no client's bytes ever lie here.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct Fields {
-    checksum: [u8; 4],
+    checksum: U32,
     magic: [u8; 8],
     version: U32,
     disk: U64,
-    salt: U64,
+    secret: [u8; 16],
     whole_at: U64,
     number: U64,
     blocks: [U32; 2],
-    previous: [u8; 4],
+    previous: Checksum,
     node: U32,
     mark_issued: u8,
 }
@@ -42,8 +47,8 @@ struct Fields {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Superblock {
     pub disk: DiskId,
-    /// In every journal page, and never shown outside, so that no payload can pass for one.
-    pub salt: u64,
+    /// The key of all other checksums. It is never shown outside.
+    pub secret: [u8; 16],
     pub start: Link,
     /// Replay from `start` has the whole state once it has reached this position.
     pub whole_at: Position,
@@ -52,15 +57,21 @@ pub struct Superblock {
     pub mark_issued: bool,
 }
 
+/// The offsets of the copies that the disk is long enough to have.
+pub fn offsets_within<D: Disk>(disk: &D) -> impl Iterator<Item = u64> + use<D> {
+    let size_bytes = disk.size_bytes();
+    COPIES.into_iter().filter(move |offset| offset + BLOCK_BYTES <= size_bytes)
+}
+
 /// Both copies as they were read. One that is bad, or past the end of the file, is `None`.
 #[derive(Default)]
 pub struct Copies([Option<Superblock>; 2]);
 
 impl Copies {
     pub fn read(device: &mut Device<impl Disk>) -> Result<Self, OpenError> {
-        let file_blocks = device.disk.size_bytes() / BLOCK_BYTES;
-        let runs = COPIES.into_iter().filter(|&at| u64::from(at) < file_blocks).map(Run::block);
-        let blocks = device.run_all(runs.map(read_op));
+        let reads = offsets_within(&device.disk)
+            .map(|offset| DiskOp::Read { offset, buffer: Buffer::zeroed(BLOCK_BYTES as usize) });
+        let blocks = device.run_all(reads);
         let mut copies = [None; 2];
         for (copy, block) in copies.iter_mut().zip(&blocks) {
             if let Ok(Some(block)) = block {
@@ -96,11 +107,11 @@ impl Copies {
 impl Superblock {
     pub fn write_op(&self, copy: usize) -> DiskOp {
         let fields = Fields {
-            checksum: [0; 4],
+            checksum: U32::ZERO,
             magic: MAGIC,
             version: VERSION.into(),
             disk: self.disk.0.into(),
-            salt: self.salt.into(),
+            secret: self.secret,
             whole_at: self.whole_at.0.into(),
             number: self.start.number.into(),
             blocks: self.start.blocks.map(U32::new),
@@ -108,16 +119,15 @@ impl Superblock {
             node: self.node.0.into(),
             mark_issued: self.mark_issued.into(),
         };
-        let mut block = fields.as_bytes().to_vec();
-        block.resize(BLOCK_BYTES as usize, 0);
-        let sum = checksum(&block[4..]);
-        block[..4].copy_from_slice(&sum);
-        write_op(COPIES[copy], [&block[..]].into_iter(), true)
+        let mut block = Buffer::padded([fields.as_bytes()].into_iter(), BLOCK_BYTES as usize);
+        let sum = crc32_iscsi(&block[4..]);
+        block[..4].copy_from_slice(&sum.to_le_bytes());
+        DiskOp::Write { offset: COPIES[copy], bytes: Bytes::from_owner(block), sync: true }
     }
 
     fn decode(block: &[u8]) -> Result<Option<Self>, OpenError> {
         let (fields, _) = Fields::ref_from_prefix(block).expect("a block is longer than the fields");
-        if fields.magic != MAGIC || fields.checksum != checksum(&block[4..]) {
+        if fields.magic != MAGIC || fields.checksum != crc32_iscsi(&block[4..]) {
             return Ok(None);
         }
         if fields.version != VERSION {
@@ -130,7 +140,7 @@ impl Superblock {
         };
         Ok((start.number < MAX_COUNT).then(|| Self {
             disk: DiskId(fields.disk.get()),
-            salt: fields.salt.get(),
+            secret: fields.secret,
             start,
             whole_at: Position(fields.whole_at.get()),
             node: NodeId(fields.node.get()),

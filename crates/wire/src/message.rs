@@ -111,8 +111,8 @@ pub enum Answer {
     },
     /// One replica's account of a range.
     Digest {
-        /// Equal for equal bytes.
-        digest: u64,
+        /// Equal for equal bytes, and as good as never for others.
+        digest: u128,
         /// Every entry up to this one is in the blocks that were digested.
         applied: Index,
         /// No entry after this one has touched the range.

@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug)]
 struct Account {
-    digest: u64,
+    digest: u128,
     applied: Index,
     stamp: Index,
     next_written: Option<u64>,

@@ -23,7 +23,7 @@ fn verify(
         let digest = if range.overlaps(WRITTEN) { digest } else { 0 };
         let next_written = (range.end() <= WRITTEN.offset).then_some(WRITTEN.offset);
         Some(Twist::Answer(Ok(Answer::Digest {
-            digest,
+            digest: digest.into(),
             applied: Index(applied),
             stamp: Index(digest),
             next_written,

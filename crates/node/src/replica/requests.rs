@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use crc_fast::CrcAlgorithm;
 use parvol_consensus::{Admission, Asked, Round};
 use parvol_io::Conn;
 use parvol_store::ReadId;
@@ -16,6 +15,7 @@ use parvol_types::{Epoch, NodeId, Range, Time};
 use parvol_wire::{Answer, Ask, Payload, Response};
 
 use super::Replica;
+use super::digest::digest_of;
 use crate::host::{Host, Purpose, Turn};
 use crate::peers::Lane;
 
@@ -267,7 +267,7 @@ impl Requests {
         let read = &mut self.reads[at];
         read.blocks = None;
         if let Answer::Digest { digest, .. } = &mut read.answer {
-            *digest = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &bytes);
+            *digest = digest_of(&bytes);
         } else {
             turn.host.held_bytes += bytes.len() as u64;
             read.request.payload = Payload::new(bytes);

@@ -89,7 +89,7 @@ fn describe(finding: &Finding) -> String {
     match finding {
         Finding::Difference { chunk, range, digests } => {
             let digests =
-                list(digests.iter().map(|(node, digest)| format!(" node {node} has {digest:016x}")));
+                list(digests.iter().map(|(node, digest)| format!(" node {node} has {digest:032x}")));
             format!("Chunk {chunk} differs within the {} bytes at {}:{digests}.", range.len, range.offset)
         }
         Finding::Unreachable { chunk, node } => format!("Chunk {chunk} got no answer from node {node}."),
@@ -102,6 +102,8 @@ fn describe(finding: &Finding) -> String {
 fn detail(finding: &Finding) -> Value {
     match finding {
         Finding::Difference { chunk, range, digests } => {
+            let digests: Vec<_> =
+                digests.iter().map(|(node, digest)| (node, format!("{digest:032x}"))).collect();
             json!({ "kind": "difference", "chunk": chunk, "range": range, "digests": digests })
         }
         Finding::Unreachable { chunk, node } => {

@@ -1,6 +1,7 @@
 //! Nothing is overwritten unasked (C17).
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 
 use parvol_types::limits::MIB;
 
@@ -121,6 +122,41 @@ fn a_node_serves_from_a_device_once_it_is_formatted_and_a_forced_format_empties_
     cluster.signal("node-1", Signal::KILL);
     cluster.restart("node-3");
     qemu_io(&attachment.uri, &["read -P 1 0 80M", "write -P 2 0 1M"]);
+}
+
+#[test]
+fn clients_bytes_are_never_taken_for_a_signature() {
+    let mut cluster = without_node_3();
+    let device = Device::attach(&cluster, "node-3", "image");
+    device
+        .run(&format!("truncate --size 64M {}; losetup --set-capacity $0", cluster.path("image").display()));
+    format(&cluster, "node-3", "");
+    cluster.restart("node-3");
+    wait_until("it serves", || cluster.log("node-3").matches("listens on").count() == 2);
+    cluster.run("volume create db --size 64M --chunk-size 64M");
+    let attachment = cluster.attach("db", "");
+    cluster.wait_healthy();
+
+    // It passes for a record of an XFS log anywhere in the first 256 KiB of a disk.
+    let mut block = [0xfeed_babe_u32, 1, 2, 512].map(u32::to_be_bytes).concat();
+    block.resize(4096, 0);
+    block[303] = 1;
+    fs::write(cluster.path("block"), &block).unwrap();
+    let write = format!("write -s {} 0 10M", cluster.path("block").display());
+    qemu_io(&attachment.uri, &[write.as_str(); 8]);
+    cluster.wait_healthy();
+    cluster.signal("node-3", Signal::KILL);
+
+    let image = fs::read(&device.path).unwrap();
+    let places: Vec<_> =
+        (0..).zip(image.chunks(4096)).filter(|(_, it)| **it == block).map(|it| it.0 / 256).collect();
+    assert!(places.len() > 2000 && places.iter().all(|mib| (5..64 - 32).contains(mib)));
+    assert_eq!(device.run("wipefs $0"), "");
+    let file = File::options().write(true).open(&device.path).unwrap();
+    file.write_all_at(&[1], 2000).and_then(|()| file.sync_all()).unwrap();
+    drop(file);
+    cluster.restart("node-3");
+    wait_until("it serves again", || cluster.log("node-3").matches("listens on").count() == 3);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The extents of one leaf in memory, at 16 bytes each. A leaf's page on the disk is the same bytes.
+//! The extents of one leaf in memory, at 20 bytes each. A leaf's page on the disk is the same bytes.
 
 use parvol_types::Index;
 use parvol_types::limits::SECTOR_BYTES;
@@ -7,6 +7,7 @@ use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::parents::uncovered;
+use crate::checksum::Checksum;
 use crate::layout::{Extent, PIECE_SECTORS, Piece, Run, Span};
 
 /// A leaf covers 4 MiB of a chunk.
@@ -25,7 +26,7 @@ const ZERO: u16 = 1 << 15;
 #[repr(C)]
 struct Packed {
     block: U32,
-    checksum: [u8; 4],
+    checksum: Checksum,
     /// Counted from the leaf's `base_stamp`.
     stamp: U32,
     /// Counted from the start of the leaf. Then `ZERO`.

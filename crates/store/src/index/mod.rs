@@ -32,9 +32,9 @@ use crate::record::Position;
 use crate::space::{Counts, Space};
 
 /// Generous guesses at the size of encodings, from which the journal's reserve is worked out.
-pub const CHANGE_BYTES: u64 = 24;
+pub const CHANGE_BYTES: u64 = 28;
 const LEAF_BYTES: u64 = 24;
-const PIECE_BYTES: u64 = 10;
+const PIECE_BYTES: u64 = 14;
 const STEP_BYTES: u64 = 32;
 const PARENT_BYTES: u64 = 32;
 /// A trim of more leaves than this is settled in the background.

@@ -7,14 +7,14 @@ use std::cell::Cell;
 use std::io;
 use std::time::Duration;
 
-use bytes::Bytes;
-use parvol_io::{Buffer, Disk, DiskOp};
+use parvol_io::{Disk, DiskOp};
 use parvol_types::Time;
 use parvol_types::limits::GIB;
 
 use super::Space;
-use crate::device::{Device, Purpose};
+use crate::device::{Device, Purpose, zeroes_op};
 use crate::layout::{BLOCK_BYTES, Run, SEGMENT_BLOCKS};
+use crate::margins::FILE_TAIL_BYTES;
 
 /// How long to leave a full file system alone.
 const REST: Duration = Duration::from_secs(1);
@@ -54,14 +54,6 @@ pub struct Growth {
     asked_at: Time,
     /// When to ask again whether the file system has room to spare.
     spread_at: Time,
-}
-
-pub fn zeroes_op(run: Run) -> DiskOp {
-    DiskOp::Write {
-        offset: run.offset_bytes(),
-        bytes: Bytes::from_owner(Buffer::zeroed(run.len_bytes())),
-        sync: true,
-    }
 }
 
 impl Growth {
@@ -160,13 +152,15 @@ impl Growth {
     }
 
     fn start(&mut self, step: Step, device: &mut Device<impl Disk>, now: Time) {
+        // What was the last margin becomes blocks, so it is the file's new end that has to be made.
+        let new_end = |run: Run| run.offset_bytes() + FILE_TAIL_BYTES;
         let op = match step {
-            Step::Allocating(run) => {
-                DiskOp::Allocate { offset: run.offset_bytes(), len: run.len_bytes() as u64 }
-            }
+            Step::Allocating(run) => DiskOp::Allocate { offset: new_end(run), len: run.len_bytes() as u64 },
             Step::Syncing(_) => DiskOp::Sync,
-            Step::Extending(run) => zeroes_op(run),
-            Step::Zeroing(mut run) => zeroes_op(run.take(ZEROING_BLOCKS)),
+            Step::Extending(run) => zeroes_op(new_end(run), run.len_bytes() as u64),
+            Step::Zeroing(run) => {
+                zeroes_op(run.offset_bytes(), u64::from(run.len.min(ZEROING_BLOCKS)) * BLOCK_BYTES)
+            }
         };
         device.submit(op, Purpose::Growth, Some(now));
         self.in_flight = Some(step);

@@ -16,7 +16,7 @@ mod reuse;
 use std::collections::{BTreeSet, VecDeque};
 
 pub use self::counts::{Counts, WORD_BLOCKS};
-pub use self::growth::{Growth, zeroes_op};
+pub use self::growth::Growth;
 pub use self::intake::Intake;
 use self::max_tree::MaxTree;
 pub use self::pool::Pool;

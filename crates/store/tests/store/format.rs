@@ -40,6 +40,7 @@ fn a_leftover_superblock_does_not_make_a_store_of_foreign_data() {
     let (mut rig, _) = Rig::new(4 * MIB);
     let mut image = rig.drive.snapshot();
     image.write(0, &vec![7; (4 * MIB - BLOCK) as usize]);
+    image.write(4 * MIB, &vec![7; (image.size_bytes() - 4 * MIB) as usize]);
     assert_refused_and_unchanged(&mut rig, &image);
 }
 

@@ -1,7 +1,8 @@
 //! Recovery from nonsense gives a store that works or a clear refusal, and never a panic (C15).
 
+use std::ops;
+
 use bytes::Bytes;
-use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use parvol_io::virt::Image;
 use parvol_store::OpenError;
 use parvol_types::limits::MIB;
@@ -10,7 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR};
+use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR, block_number};
 
 fn block_at(image: &Image, offset: u64) -> Vec<u8> {
     let mut block = vec![0; BLOCK as usize];
@@ -18,20 +19,46 @@ fn block_at(image: &Image, offset: u64) -> Vec<u8> {
     block
 }
 
-/// Gives the first `len` bytes a right checksum, so that nonsense gets past it.
-fn seal(block: &mut [u8], len: usize) {
-    let sum = crc_fast::checksum(Crc32Iscsi, &block[4..len]) as u32;
-    block[..4].copy_from_slice(&sum.to_le_bytes());
+#[derive(Clone, Copy)]
+enum Kind {
+    Superblock,
+    JournalPage,
+    BatchHeader { len: usize },
 }
 
-/// The length that the checksum of a superblock, a page or a batch header covers.
-fn sealed_len(block: &[u8]) -> Option<usize> {
-    let batch = 36 + u32::from_le_bytes(block[4..8].try_into().unwrap()) as usize;
-    [block.len(), batch].into_iter().filter(|&len| len <= block.len()).find(|&len| {
-        let mut sealed = block.to_vec();
-        seal(&mut sealed, len);
-        sealed == block
-    })
+impl Kind {
+    /// What a block with a right checksum is.
+    fn of(rig: &Rig, offset: u64, block: &[u8]) -> Option<Self> {
+        let len = 40 + u32::from_le_bytes(block[8..12].try_into().unwrap()) as usize;
+        let kinds = [Self::Superblock, Self::JournalPage, Self::BatchHeader { len }];
+        kinds.into_iter().filter(|kind| kind.covered().end <= block.len()).find(|kind| {
+            let mut sealed = block.to_vec();
+            kind.seal(rig, offset, &mut sealed);
+            sealed == block
+        })
+    }
+
+    /// The bytes that its checksum covers, and that follow it.
+    fn covered(self) -> ops::Range<usize> {
+        match self {
+            Self::Superblock => 4..BLOCK as usize,
+            Self::JournalPage => 8..BLOCK as usize,
+            Self::BatchHeader { len } => 8..len,
+        }
+    }
+
+    /// Gives a block a right checksum, so that nonsense gets past it.
+    fn seal(self, rig: &Rig, offset: u64, block: &mut [u8]) {
+        let bytes = &block[self.covered()];
+        let sum = match self {
+            Self::Superblock => crc_fast::crc32_iscsi(bytes).to_le_bytes().to_vec(),
+            Self::JournalPage => {
+                rig.checksum(2, u64::from_le_bytes(block[24..32].try_into().unwrap()), bytes).to_vec()
+            }
+            Self::BatchHeader { .. } => rig.checksum(1, block_number(offset).into(), bytes).to_vec(),
+        };
+        block[..sum.len()].copy_from_slice(&sum);
+    }
 }
 
 #[test]
@@ -48,10 +75,12 @@ fn nonsense_under_right_checksums_crashes_nothing() {
     }
     let sound = rig.drive.snapshot();
     let offsets = sound.written().map(|page| page.start);
-    let targets: Vec<_> = offsets.filter_map(|at| Some((at, sealed_len(&block_at(&sound, at))?))).collect();
+    let targets: Vec<_> =
+        offsets.filter_map(|at| Some((at, Kind::of(&rig, at, &block_at(&sound, at))?))).collect();
 
     // Few blocks are pages or superblocks, and they have the most to go wrong.
-    let (whole, headers): (Vec<_>, Vec<_>) = targets.into_iter().partition(|&(_, len)| len == BLOCK as usize);
+    let (whole, headers): (Vec<_>, Vec<_>) =
+        targets.into_iter().partition(|(_, kind)| kind.covered().end == BLOCK as usize);
 
     let cases = std::env::var("STORE_GARBAGE").map_or(3000, |cases| cases.parse().unwrap());
     let (mut opened, mut refused) = (0, 0);
@@ -60,15 +89,16 @@ fn nonsense_under_right_checksums_crashes_nothing() {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut image = sound.clone();
         for _ in 0..rng.random_range(1..4) {
-            let &(offset, len) = [&whole, &headers].choose(&mut rng).unwrap().choose(&mut rng).unwrap();
+            let &(offset, kind) = [&whole, &headers].choose(&mut rng).unwrap().choose(&mut rng).unwrap();
             let mut block = block_at(&image, offset);
+            let ops::Range { start, end: len } = kind.covered();
             let used = block.iter().rposition(|&byte| byte != 0).unwrap_or(0).clamp(40, len - 1);
             for _ in 0..rng.random_range(1..4) {
-                let at = rng.random_range(4..=used);
+                let at = rng.random_range(start..=used);
                 let end = len.min(at + [1, 1, 1, 4, 9].choose(&mut rng).unwrap());
                 block[at..end].fill(*[0, 1, 0x7f, 0xff, rng.random()].choose(&mut rng).unwrap());
             }
-            seal(&mut block, len);
+            kind.seal(&rig, offset, &mut block);
             image.write(offset, &block);
         }
         rig.drive.restore(&image);
@@ -93,10 +123,12 @@ fn a_foreign_a_shortened_and_a_newer_file_are_refused_and_left_alone() {
     let sound = rig.drive.snapshot();
     let (mut foreign, mut shortened, mut newer) = (Image::default(), Image::default(), sound.clone());
     foreign.write(0, &b"someone else's file ".repeat(1000));
-    (0..2 * MIB).step_by(BLOCK as usize).for_each(|at| shortened.write(at, &block_at(&sound, at)));
+    (0..sound.size_bytes() - 2 * MIB)
+        .step_by(BLOCK as usize)
+        .for_each(|at| shortened.write(at, &block_at(&sound, at)));
     let mut superblock = block_at(&sound, 0);
     superblock[12] = 200;
-    seal(&mut superblock, BLOCK as usize);
+    Kind::Superblock.seal(&rig, 0, &mut superblock);
     newer.write(0, &superblock);
     for (image, is_newer) in [(foreign, false), (shortened, false), (newer, true)] {
         rig.drive.restore(&image);

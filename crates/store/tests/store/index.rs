@@ -32,15 +32,6 @@ fn with_leaves(count: u64) -> (Rig, Bytes) {
     (rig, data)
 }
 
-/// The offsets of both copies of the first leaf's page, which begins with the first piece's block and
-/// checksum.
-fn page_copies(rig: &Rig, data: &[u8]) -> [u64; 2] {
-    let block = (rig.place_of(data) / BLOCK) as u32;
-    let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &data[..PAGE as usize]) as u32;
-    let needle = [block, checksum].map(u32::to_le_bytes).concat();
-    rig.find(&needle).try_into().expect("a page has two copies")
-}
-
 /// The space in use, once a checkpoint has made the journal as short as it can be.
 fn used_bytes(rig: &mut Rig) -> u64 {
     rig.store().scrub_metadata();
@@ -95,7 +86,7 @@ fn memory_stays_within_the_bound() {
 /// Damages one copy of a page, lets `discover` run, and damages the other. Gives whether the data survived.
 fn survives_both_copies_in_turn(first: usize, discover: impl Fn(&mut Rig, &Bytes)) -> bool {
     let (mut rig, data) = with_leaves(1);
-    let copies = page_copies(&rig, &data);
+    let copies = rig.page_copies(&data);
     rig.drive.flip_bit(copies[first] + 99, 1);
     discover(&mut rig, &data);
     rig.settle();
@@ -122,7 +113,7 @@ fn either_bad_copy_of_a_page_is_rewritten_by_the_scrub() {
 #[test]
 fn two_bad_copies_of_a_page_are_damage_until_installs_replace_it() {
     let (mut rig, data) = with_leaves(2);
-    page_copies(&rig, &data).into_iter().for_each(|copy| rig.drive.flip_bit(copy + 99, 1));
+    rig.page_copies(&data).into_iter().for_each(|copy| rig.drive.flip_bit(copy + 99, 1));
     let written = rig.write(PAGE, PAGE);
     let damage = Damage(vec![Range::new(0, PAGE), Range::new(2 * PAGE, LEAF - 2 * PAGE)]);
     for _ in 0..2 {
@@ -142,7 +133,7 @@ fn two_bad_copies_of_a_page_are_damage_until_installs_replace_it() {
 #[test]
 fn a_passing_read_error_loses_nothing_and_leaks_no_space() {
     let (mut rig, data) = with_leaves(1);
-    for copy in page_copies(&rig, &data) {
+    for copy in rig.page_copies(&data) {
         rig.drive.fail(Failure::BadSectors(copy..copy + SECTOR));
     }
     // So many changes that the store wants to write the leaf, which it must not do without the page.

@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops;
 
-use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use parvol_io::virt::{DriveConfig, Failure, Image, Latency};
 use parvol_store::{Event, OpenError, ReadId, Recovered, SnapshotId, Ticket};
-use parvol_types::limits::{GIB, KIB, MIB};
+use parvol_types::limits::{GIB, KIB, MIB, STORE_MARGIN_BYTES};
 use parvol_types::{ChunkId, DiskId, EntryId, Index, Range, TrafficClass, TrustId};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -134,7 +133,7 @@ impl Run {
         let config = DriveConfig {
             sector_bytes: *[512, 4096].choose(&mut rng).unwrap(),
             latency: Latency::micros(30, 300).with_tail(0.02, tail),
-            room_bytes: *[6 * MIB, u64::MAX].choose(&mut rng).unwrap(),
+            room_bytes: *[6 * MIB + STORE_MARGIN_BYTES, u64::MAX].choose(&mut rng).unwrap(),
         };
         let mut rig = Rig::closed(seed, *[4 * MIB, 8 * MIB, 32 * MIB].choose(&mut rng).unwrap(), config);
         // With the least memory, nearly every change goes to a page and every read needs one.
@@ -472,7 +471,7 @@ impl Run {
             let mut block = vec![0; BLOCK as usize];
             image.read(page.start, &mut block);
             let is_payload = block.starts_with(&sector(u64::from_le_bytes(block[..8].try_into().unwrap())));
-            let is_journal = block[..4] == (crc_fast::checksum(Crc32Iscsi, &block[4..]) as u32).to_le_bytes();
+            let is_journal = &block[8..16] == b"parvoljp" || &block[4..12] == b"parvolst";
             if !is_payload && !is_journal {
                 copies.entry(block).or_default().push(page.start);
             }
@@ -546,7 +545,7 @@ impl Run {
             (damaged && kept, "damage survived"),
             (bad_blocks, "damaged blocks"),
             (!bad_entries.is_empty(), "damaged entries"),
-            (self.rig.drive.size_bytes() > 4 * MIB, "grown"),
+            (self.rig.drive.size_bytes() > 4 * MIB + STORE_MARGIN_BYTES, "grown"),
             (self.failed, "failed"),
             (found.values().any(|chunk| chunk.snapshots.len() > 2), "three snapshots"),
             (bad_snapshots, "damaged snapshots"),

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use parvol_io::virt::{DriveConfig, Failure, Latency};
 use parvol_store::{Damage, Event};
 use parvol_types::limits::{GIB, MIB};
@@ -15,7 +14,11 @@ use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR, chunk, payload};
 pub const LEAF: u64 = 4 * MIB;
 
 pub fn open(capacity_bytes: u64, index_memory_bytes: u64, config: DriveConfig) -> Rig {
-    let mut rig = Rig::closed(1, capacity_bytes, config);
+    open_with_seed(1, capacity_bytes, index_memory_bytes, config)
+}
+
+fn open_with_seed(seed: u64, capacity_bytes: u64, index_memory_bytes: u64, config: DriveConfig) -> Rig {
+    let mut rig = Rig::closed(seed, capacity_bytes, config);
     rig.options.index_memory_bytes = index_memory_bytes;
     rig.reopen();
     rig.store().save(CHUNK, Bytes::new(), true);
@@ -50,7 +53,11 @@ fn overwritten_space_is_free_when_a_store_opens_with_an_append_that_the_journal_
 
 /// Two leaves whose pages are on the disk and not in memory, and the places of the first one's copies.
 pub fn with_pages() -> (Rig, Bytes, Vec<u64>) {
-    let mut rig = open(16 * MIB, 0, DriveConfig::default());
+    with_pages_and_seed(1)
+}
+
+fn with_pages_and_seed(seed: u64) -> (Rig, Bytes, Vec<u64>) {
+    let mut rig = open_with_seed(seed, 16 * MIB, 0, DriveConfig::default());
     let written = rig.write(0, MIB);
     rig.write(LEAF, MIB);
     rig.settle();
@@ -59,11 +66,7 @@ pub fn with_pages() -> (Rig, Bytes, Vec<u64>) {
     rig.settle();
     rig.reopen();
     assert_eq!(rig.store().meters().index_reads, 0);
-    // A page begins with the block of its first extent, and then that extent's checksum.
-    let block = (rig.place_of(&written) / BLOCK) as u32;
-    let checksum = crc_fast::checksum(Crc32Iscsi, &written[..PAGE as usize]) as u32;
-    let copies = rig.find(&[block.to_le_bytes(), checksum.to_le_bytes()].concat());
-    assert_eq!(copies.len(), 2);
+    let copies = rig.page_copies(&written).to_vec();
     (rig, written, copies)
 }
 
@@ -216,13 +219,16 @@ fn time_writes(rig: &mut Rig, offsets: impl Iterator<Item = u64>) -> Duration {
 
 #[test]
 fn an_unreadable_page_does_not_slow_the_writes_to_other_leaves() {
-    let [sound, unreadable] = [false, true].map(|is_unreadable| {
-        let (mut rig, _, copies) = with_pages();
+    let time = |seed, is_unreadable| {
+        let (mut rig, _, copies) = with_pages_and_seed(seed);
         make_unreadable(&rig, if is_unreadable { &copies } else { &[] });
         // More changes than the budget allows, which only that page could settle.
         time_writes(&mut rig, (0..100).map(|block| block * BLOCK));
         time_writes(&mut rig, (0..1000).map(|step| (1 + step % 50) * LEAF))
-    });
+    };
+    // The drive's random latencies change the time of one run by a third either way.
+    let [sound, unreadable]: [Duration; 2] =
+        [false, true].map(|is_unreadable| (1..=16).map(|seed| time(seed, is_unreadable)).sum());
     assert!(unreadable < sound * 5 / 4, "{unreadable:?} against {sound:?}");
 }
 

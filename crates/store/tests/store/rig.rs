@@ -2,6 +2,7 @@
 
 use std::ops;
 
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use parvol_io::virt::{Drive, DriveConfig, VirtDisk, VirtWitness, World};
 use parvol_store::{CleanMark, Damage, Event, OpenError, Options, ReadId, Recovered, Store};
@@ -12,6 +13,11 @@ pub const SECTOR: u64 = 512;
 pub const BLOCK: u64 = 4096;
 pub const PAGE: u64 = 16 << 10;
 pub const CHUNK: ChunkId = chunk(0);
+
+/// The number of the store's block at an offset in its file.
+pub fn block_number(offset: u64) -> u32 {
+    ((offset - 5 * MIB) / BLOCK) as u32
+}
 
 pub const fn chunk(index: u32) -> ChunkId {
     ChunkId { volume: VolumeId(1), index }
@@ -182,6 +188,22 @@ impl Rig {
             block.windows(needle.len()).any(|window| window == needle)
         };
         image.written().map(|page| page.start).filter(holds).collect()
+    }
+
+    /// A keyed checksum, as `docs/format.md` defines it.
+    pub fn checksum(&self, role: u8, place: u64, bytes: &[u8]) -> [u8; 8] {
+        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &self.options.secret).unwrap());
+        let nonce = Nonce::try_assume_unique_for_key(&[&place.to_le_bytes()[..], &[role, 0, 0, 0]].concat());
+        let tag = key.seal_in_place_separate_tag(nonce.unwrap(), Aad::from(bytes), &mut []).unwrap();
+        *tag.as_ref().first_chunk().unwrap()
+    }
+
+    /// The offsets of both copies of the leaf page whose first extent is the first 16 KiB of `data`.
+    pub fn page_copies(&self, data: &[u8]) -> [u64; 2] {
+        // An extent begins with the block of its piece, and then that piece's checksum.
+        let block = block_number(self.place_of(data));
+        let checksum = self.checksum(0, block.into(), &data[..PAGE as usize]);
+        self.find(&[&block.to_le_bytes()[..], &checksum].concat()).try_into().expect("a page has two copies")
     }
 
     /// The offset of the one block that holds the first sector of `payload`.

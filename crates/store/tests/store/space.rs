@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parvol_io::virt::{DriveConfig, Latency};
 use parvol_store::Event;
-use parvol_types::limits::MIB;
+use parvol_types::limits::{MIB, STORE_MARGIN_BYTES};
 use parvol_types::{Index, Range};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -31,7 +31,7 @@ fn ten_times_the_capacity_fits_in_a_store_that_is_80_percent_full() {
         rig.settle();
         rig.reopen();
         assert!(rig.read(CHUNK, 0, pages * PAGE).unwrap() == expected);
-        assert!(rig.drive.size_bytes() <= 32 * MIB);
+        assert!(rig.drive.size_bytes() <= 32 * MIB + STORE_MARGIN_BYTES);
     }
 }
 
@@ -75,7 +75,11 @@ fn compaction_rests_when_it_has_nothing_to_gain() {
 #[test]
 fn everything_but_new_payload_works_on_a_full_disk() {
     for (capacity, room_bytes) in [(4 * MIB, u64::MAX), (16 * MIB, u64::MAX), (64 * MIB, 10 * MIB + BLOCK)] {
-        let mut rig = Rig::closed(3, capacity, DriveConfig { room_bytes, ..DriveConfig::default() });
+        let config = DriveConfig {
+            room_bytes: room_bytes.saturating_add(STORE_MARGIN_BYTES),
+            ..DriveConfig::default()
+        };
+        let mut rig = Rig::closed(3, capacity, config);
         rig.reopen();
         rig.store().save(CHUNK, Bytes::new(), true);
         let filled = fill(&mut rig, PAGE);
@@ -120,11 +124,15 @@ fn the_journal_of_a_full_store_waits_for_a_slow_write_of_the_superblock() {
 
 #[test]
 fn the_file_starts_small_and_grows_again_when_its_file_system_has_room() {
-    let mut rig = Rig::closed(3, 64 * MIB, DriveConfig { room_bytes: 8 * MIB, ..DriveConfig::default() });
+    let mut rig = Rig::closed(
+        3,
+        64 * MIB,
+        DriveConfig { room_bytes: 8 * MIB + STORE_MARGIN_BYTES, ..DriveConfig::default() },
+    );
     rig.reopen();
     rig.store().save(CHUNK, Bytes::new(), true);
     rig.settle();
-    assert_eq!(rig.drive.size_bytes(), 4 * MIB);
+    assert_eq!(rig.drive.size_bytes(), 4 * MIB + STORE_MARGIN_BYTES);
     let filled = fill(&mut rig, PAGE);
     assert_eq!(rig.store().usage().capacity_bytes, 8 * MIB);
     rig.drive.set_room_bytes(u64::MAX);

@@ -26,7 +26,11 @@ impl NodeDisk {
         let data = base.join(&config.data);
         let path = store_path(&data).with_context(|| format!("cannot use {}", data.display()))?;
         let disk = reactor.open_disk(&path)?;
-        let mut options = Options { node: config.id, ..Options::new(config.capacity.0, rand::random()) };
+        let mut options = Options {
+            node: config.id,
+            secret: rand::random(),
+            ..Options::new(config.capacity.0, rand::random())
+        };
         options.initial_bytes = config.initial_size.map_or(options.initial_bytes, |size| size.0);
         options.index_memory_bytes = config.index_memory.map_or(options.index_memory_bytes, |size| size.0);
         if disk.is_device() {
@@ -54,6 +58,7 @@ impl NodeDisk {
             "it belongs to node {owner}; give the node that id, or another disk"
         );
         // Making a file system or a partition table overwrites the first superblock, and may miss the second.
+        // Signatures are sought only in the store's margins, so none comes from a client.
         if label.is_damaged
             && let [kind, ..] = &signatures::find(&self.path)?[..]
         {
