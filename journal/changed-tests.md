@@ -189,3 +189,14 @@ Its assertions are unchanged.
 | `store`: `garbage.rs`, and the search for a leaf's page | They compute the keyed checksums. The shortened file lacks its last 2 MiB. | The format changed. |
 | `store`: `a_leftover_superblock_does_not_make_a_store_of_foreign_data` | The foreign data also covers all that follows the second superblock. | The journal now lies there. |
 | `store`: `an_unreadable_page_does_not_slow_the_writes_to_other_leaves` | It compares the sums over 16 seeds instead of one run, with the same limit. | One run is mostly noise: over those seeds the ratio was 0.3 to 1.3 before the change and 0.6 to 1.8 after it, and that of the sums 0.89 and 0.92. |
+
+## Changed with the follower's refusal to be cut short
+| Test | The change | Why |
+|---|---|---|
+| `model`: healing | A group that stalls at a limit of C11 is given room and must then pass every check. Before, the run ended there. While a replica is incomplete, the loss of each disk is tried first. | Stricter. The excuse could hide a chunk that had been destroyed. |
+| `model`: healing | Packets are delivered between breaking a host's copies and its timeout. | Breaking a copy makes the leader forget that it has heard the follower, so at every timeout it had heard nobody and never withdrew. No real timer is so aligned. |
+| `model`: `is_at_a_limit` | It no longer excuses a rollback beside an incomplete replica that is ahead of every complete one. It now excuses two voters that are both full and behind, of which one was rolled back. | The first passed chunks that had been destroyed. The second is a stated limit of C11, and now waits for room: the rolled-back voter used to be cut short and cleared while what it had forgotten was on one disk. |
+| `wire`: `forged_prefix` | has version 3 | Acks, notices and the end of a copy that is cut short have new fields. |
+| `model`: copies | A block may use the headroom when `copy_may_use_headroom` says so, and a receiver with no more than its headroom counts as lacking room. | The node does both. The seeds are the same, but those that are short of space run different histories. |
+| `model`: `a_suspect_that_has_caught_up_lets_the_copy_to_a_full_voter_be_cut_short` | The copy's blocks are held back and the copy is paused by hand. The assertion is the same. | The copy would now finish in the headroom. |
+| `consensus`: `a_term_whose_start_the_leader_has_forgotten_is_restored_whole` | Removed with the function that it tested. | A leader no longer forgets a term that an incomplete replica needs. `scenarios/old_terms.rs` tests that. |

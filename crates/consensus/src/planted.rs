@@ -37,6 +37,8 @@ pub enum Fault {
     CutShortBeforeOwnSync,
     /// A copy is cut short although no other voter holds what the follower gives up.
     CutShortWithoutOtherVoter,
+    /// A leader forgets a term as soon as it has released that term's entries itself.
+    ForgetNeededTerm,
 }
 
 #[cfg(feature = "planted-faults")]

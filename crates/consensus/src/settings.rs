@@ -32,6 +32,8 @@ pub struct Settings {
     pub retain_entries: u64,
     /// The most payload that is kept for it.
     pub retain_bytes: u64,
+    /// How many terms and no-ops a lineage may recall before it is overgrown.
+    pub lineage_items: usize,
     /// How many timeouts a leader lets pass before it repeats itself or gives up a transfer.
     pub patience: u8,
     /// The mistake to make.
@@ -50,6 +52,7 @@ impl Settings {
             checkpoint_bytes: limits::CHECKPOINT_BYTES,
             retain_entries: limits::RETAIN_ENTRIES,
             retain_bytes: limits::RETAIN_BYTES,
+            lineage_items: limits::LINEAGE_ITEMS,
             patience: 3,
             #[cfg(feature = "planted-faults")]
             planted: None,

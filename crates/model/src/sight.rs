@@ -55,13 +55,16 @@ sights! {
     FullLoad: "64 writes are in flight",
     CutShort: "a copy is cut short",
     Completed: "a later copy completes an incomplete replica",
-    Limit: "a group stalls for good at a limit of C11",
+    CutRefused: "a follower refuses to have its copy cut short",
+    CopiedIntoHeadroom: "a copy adds a block in the headroom",
+    OutlastedLoss: "a group with an incomplete replica outlasts the loss of any disk",
+    Limit: "a group stalls at a limit of C11 until it is given room",
     NoRoom: "a write is refused for lack of room",
 }
 
 /// A set of them.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub struct Sights(u32);
+pub struct Sights(u64);
 
 impl Sights {
     /// Whether this one is among them.
@@ -70,7 +73,7 @@ impl Sights {
     }
 
     pub(crate) fn note(&mut self, sight: Sight, reached: bool) {
-        self.0 |= u32::from(reached) << sight as u32;
+        self.0 |= u64::from(reached) << sight as u32;
     }
 }
 

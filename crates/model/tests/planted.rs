@@ -3,7 +3,7 @@
 
 use parvol_consensus::Fault;
 use parvol_model::search::quick;
-use parvol_model::walk::{SHORT_OF_SPACE, Walked, walk_all};
+use parvol_model::walk::{ONE_SMALL_DISK, SHORT_OF_SPACE, Walked, walk_all};
 use parvol_model::{Promise, Setup, Violation, threads};
 
 fn plant(setup: &mut Setup, fault: Fault, promise: Promise) {
@@ -115,6 +115,11 @@ fn a_copy_cut_short_before_the_leaders_own_sync() {
 #[test]
 fn a_copy_cut_short_although_the_other_voter_lacks_its_data() {
     walk_from(SHORT_OF_SPACE, Fault::CutShortWithoutOtherVoter, Promise::Durable);
+}
+
+#[test]
+fn a_term_that_is_forgotten_while_a_member_needs_it() {
+    walk_from(ONE_SMALL_DISK, Fault::ForgetNeededTerm, Promise::Durable);
 }
 
 #[test]

@@ -25,7 +25,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 use crate::payload::{Payload, crc32c};
 
 /// The version of the frames and of every message in them.
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 /// The length of the part that every frame begins with.
 pub const PREFIX_BYTES: usize = size_of::<Prefix>();
 

@@ -100,6 +100,10 @@ impl Group {
 
     /// Gives an action the next slot, if the window has one.
     pub(super) fn propose(&mut self, action: Action) -> Result<EntryId, Refusal> {
+        // A change of members can replace the absent voter for whose sake the lineage is so long.
+        if self.must_not_lengthen_lineage() && !matches!(action, Action::Members(_)) {
+            return Err(Refusal::Busy);
+        }
         let Role::Leader(leader) = &mut self.role else { unreachable!("only a leader proposes") };
         let id = EntryId { index: leader.last.next(), term: self.term };
         let leaving = leader.transfer.is_some() || !leader.members.has_voter(self.me);

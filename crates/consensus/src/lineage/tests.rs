@@ -54,16 +54,3 @@ fn a_term_that_kept_nothing_leaves_no_trace() {
     let through_second = first.succeeded(Term(2), Index(3), &[]).succeeded(Term(3), Index(3), &[Index(4)]);
     assert_eq!(through_second, first.succeeded(Term(3), Index(3), &[]));
 }
-
-#[test]
-fn a_term_whose_start_the_leader_has_forgotten_is_restored_whole() {
-    let older = Lineage::founding().succeeded(Term(1), Index(0), &[]);
-    let newest = older.succeeded(Term(2), Index(8), &[]).succeeded(Term(3), Index(9), &[]);
-    let mut trimmed = newest.clone();
-    trimmed.trim(Index(9), 0);
-    // The leader was once incomplete itself, so its account begins in the middle of term 1.
-    let offered = trimmed.with_terms_of(&newest, Index(5));
-    let restored = offered.with_terms_of(&older, Index(2));
-    assert_eq!(restored.base(), Index(2));
-    assert!((3..12).map(Index).all(|index| restored.entry_at(index) == newest.entry_at(index)));
-}

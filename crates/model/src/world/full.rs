@@ -28,18 +28,8 @@ impl World {
     /// reads. Then the new owner trims everything, after which every host must take a write again.
     pub(super) fn serve_while_full(&mut self) -> Result<(), Violation> {
         self.run_until(Self::owed_while_full)?;
+        self.take_over_and_read()?;
         let chunk_bytes = self.setup.settings.chunk_bytes;
-
-        // The old owner's stalled writes are refused from now on, so every request is owed an answer.
-        self.step(Step::TakeOver)?;
-        self.run_until(Self::unserved)?;
-        for chunk in 0..self.setup.chunks {
-            // The group is not at rest, so the first read may be how its leader learns of a later term.
-            if !self.try_to_read(chunk)? {
-                self.run_until(Self::unserved)?;
-                self.read_whole(chunk)?;
-            }
-        }
         for job in [|chunk| Job::Zero(chunk), |chunk: Range| Job::Write(Range { len: SECTOR_BYTES, ..chunk })]
         {
             for chunk in 0..self.setup.chunks as u64 {
@@ -76,16 +66,15 @@ impl World {
     }
 
     /// Whether a group is at one of the limits of C11 that `docs/guarantees.md` states:
-    /// it lacks headroom, or a disk was rolled back while the only other current log is an incomplete replica's.
+    /// it lacks headroom, or two voters are full and behind, and one of them has been rolled back.
     pub(super) fn is_at_a_limit(&self) -> bool {
         (0..self.setup.chunks).any(|chunk| {
             let hosts = self.hosts_of(chunk);
-            let groups = || hosts.iter().filter_map(|&at| self.group(at));
-            let complete =
-                groups().filter(|group| !group.is_incomplete()).map(|group| group.applied().prefix()).max();
-            let is_ahead = |group: &Group| Some(group.applied().prefix()) > complete;
-            self.lacks_headroom(chunk)
-                || hosts.iter().any(|&at| self.hosts[at].forgetful) && groups().any(is_ahead)
+            let applied = |at: HostId| self.group(at).map(|group| group.applied().prefix());
+            let latest = hosts.iter().filter_map(|&at| applied(at)).max();
+            let is_stuck = |&at: &HostId| self.hosts[at].disk.room() <= HEADROOM && applied(at) < latest;
+            let stuck = || hosts.iter().copied().filter(is_stuck);
+            self.lacks_headroom(chunk) || stuck().count() > 1 && stuck().any(|at| self.hosts[at].forgetful)
         })
     }
 

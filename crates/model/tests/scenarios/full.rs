@@ -1,7 +1,7 @@
 //! Runs in which a host is full (C11).
 
 use parvol_consensus::{Body, Ordering, Settings};
-use parvol_model::{Envelope, Job, Link, Packet, Setup, Sight, Step, Violation, World};
+use parvol_model::{Envelope, HostId, Job, Link, Packet, Setup, Sight, Step, Violation, World};
 use parvol_types::{EntryId, Epoch, Index, Term};
 
 use super::{A, B, C, P, Q, carries, serves};
@@ -13,6 +13,22 @@ pub fn world_with_room_on_c(payloads: usize) -> Result<World, Violation> {
     let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
     world.elect(A, 1, &[A, B, C])?;
     Ok(world)
+}
+
+/// Lets a copy begin and end, but keeps its blocks from being sent.
+pub fn is_no_block(envelope: &Envelope) -> bool {
+    !matches!(envelope.packet, Packet::Next(_, Some(_)))
+}
+
+/// Lets the timers of these hosts run out many times. Returns whether one of them then serves.
+pub fn comes_to_serve(world: &mut World, hosts: &[HostId]) -> Result<bool, Violation> {
+    for round in 0..100 {
+        for turn in 0..hosts.len() {
+            world.step(Step::Timeout(hosts[(round + turn) % hosts.len()]))?;
+            world.run_among(hosts)?;
+        }
+    }
+    Ok(hosts.iter().any(|&at| serves(world, at)))
 }
 
 /// Only C stores slot 1, and only B stores slot 2.
@@ -272,7 +288,11 @@ fn a_suspect_that_has_caught_up_lets_the_copy_to_a_full_voter_be_cut_short() -> 
     compact_and_restart_a(&mut world)?;
     world.step(Step::Crash(B))?;
     world.step(Step::StartSuspect(B))?;
-    world.elect(A, 3, &[A, B, C])?;
+    // The copy gets nowhere, or it would finish in the headroom.
+    world.step(Step::Stand(A, Term(3)))?;
+    world.run_if(is_no_block)?;
+    world.step(Step::PauseCopies(A))?;
+    world.run_if(is_no_block)?;
     assert!(world.group(C).unwrap().is_incomplete() && serves(&world, A));
     world.heal()
 }

@@ -3,6 +3,7 @@
 //! Every step is checked against the promises, so each `?` is an assertion.
 
 mod full;
+mod old_terms;
 mod two_copies;
 
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};

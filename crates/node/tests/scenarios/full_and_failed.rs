@@ -240,3 +240,36 @@ fn a_full_follower_that_missed_only_trims_keeps_the_chunk_available() {
     cluster.take_over();
     answers(&mut cluster, Request::Read(Range::new(0, PAGE)), "a takeover and a read");
 }
+
+/// Machine 2 returns as machine 1 fails. It has room for all that it has missed, so a write is answered.
+fn assert_that_the_returning_follower_is_never_full(mut cluster: Cluster) {
+    cluster.kill(1);
+    cluster.boot(2);
+    cluster.submit(write(0, PAGE));
+    cluster.run_until(|cluster| {
+        assert!(!cluster.report(2).full, "a node with room calls itself full");
+        assert!(!group(cluster, 2, 0).is_incomplete());
+        cluster.reply_within(std::time::Duration::ZERO).is_some()
+    });
+}
+
+#[test]
+fn a_follower_that_missed_a_trim_larger_than_its_disk_is_not_taken_for_full() {
+    let mut cluster = Cluster::tuned(1, [256, 256, 32], |config| config.group.retain_entries = 16);
+    cluster.write((0..64).map(|mib| mib * MIB / PAGE));
+    cluster.settle();
+    cluster.kill(2);
+    cluster.trim(pages(0..64));
+    cluster.write(pages(0..8));
+    idle(&mut cluster, 2);
+    assert_that_the_returning_follower_is_never_full(cluster);
+}
+
+#[test]
+fn a_follower_that_waits_for_credit_to_catch_up_from_the_log_is_not_taken_for_full() {
+    let mut cluster = Cluster::with_capacities(1, [256, 256, 32]);
+    cluster.kill(2);
+    cluster.write(pages(0..12));
+    idle(&mut cluster, 2);
+    assert_that_the_returning_follower_is_never_full(cluster);
+}

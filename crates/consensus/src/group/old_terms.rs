@@ -1,0 +1,74 @@
+//! A lineage recalls each term for as long as a member may need it.
+//!
+//! A replica can acknowledge and apply an entry only while its leader's lineage names that entry's term.
+//! Others count on the entries that it has stored (see `redundancy`), and after a crash it applies them again
+//! from its last durable checkpoint. So a leader forgets a term only when every member has *durably* applied
+//! it, and a follower forgets only what its leader has.
+//!
+//! A lineage therefore grows while a member is away, and it must stay small enough to save. Once it is
+//! *overgrown*, the leader also forgets what a majority of complete voters has durably applied. The absent
+//! member then needs a copy, which either of those can send. Without such a majority, clients' requests wait.
+
+use parvol_types::Index;
+
+use super::leadership::{Leader, Progress};
+use super::{Group, Role};
+use crate::Stage;
+
+impl Group {
+    fn is_overgrown(&self) -> bool {
+        self.log.accepted.lineage.items() > self.settings.lineage_items
+    }
+
+    /// Whether clients' requests must wait, because a term that has entries makes the lineage longer.
+    pub(super) fn must_not_lengthen_lineage(&self) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let is_complete = |peer: &Progress| peer.stage == Stage::Joined && peer.incomplete_after.is_none();
+        self.is_overgrown() && !leader.members.majority(|id| leader.progress(id).is_none_or(is_complete))
+    }
+
+    pub(super) fn forget_old_terms(&mut self) {
+        let base = self.log.base;
+        match &self.role {
+            Role::Leader(_) if planted!(self.settings, ForgetNeededTerm) => {
+                self.log.accepted.lineage.trim(base, self.settings.retain_entries);
+            }
+            Role::Leader(leader) if self.unsaved == 0 => {
+                let by_all = leader.followers.iter().map(|peer| peer.synced).fold(self.synced, Index::min);
+                if self.is_overgrown() {
+                    let through = by_all.max(self.synced_by_complete_majority(leader));
+                    self.log.accepted.lineage.forget_through(through.min(base));
+                }
+                self.log.accepted.lineage.trim(by_all.min(base), self.settings.retain_entries);
+            }
+            Role::Follower(follower) => {
+                self.log.accepted.lineage.forget_through(follower.leader_forgot.min(base));
+            }
+            Role::Leader(_) | Role::Candidate(_) => {}
+        }
+    }
+
+    fn synced_by_complete_majority(&self, leader: &Leader) -> Index {
+        leader.members.majority(|id| match leader.progress(id) {
+            Some(peer) if peer.incomplete_after.is_none() => peer.synced,
+            None if !self.is_incomplete() => self.synced,
+            _ => Index(0),
+        })
+    }
+
+    /// The urgent saves of elections are enough to let old terms go in time. An overgrown lineage cannot
+    /// wait for the next one.
+    pub(super) fn shorten_overgrown_lineage(&mut self) {
+        if !self.is_overgrown() {
+            return;
+        }
+        let sealed = self.log.accepted.lineage.sealed();
+        if self.synced < sealed && sealed <= self.log.applied.prefix() {
+            self.save(true);
+            if let Role::Follower(follower) = &mut self.role {
+                follower.owes_ack = true;
+            }
+        }
+        self.forget_old_terms();
+    }
+}

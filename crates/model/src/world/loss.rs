@@ -1,0 +1,47 @@
+//! Destroys each disk in turn, in a copy of the world, and demands every acknowledged write back.
+//!
+//! `copies` counts the disks that hold an entry. This checks that the survivors can also use what they hold.
+
+use super::{HostId, Step, World, replica};
+use crate::{Link, Promise, Sight, Violation};
+
+impl World {
+    /// Whether some replica's copy has been cut short, and no later one has finished.
+    pub(crate) fn has_incomplete_replica(&self) -> bool {
+        self.hosts.iter().any(|host| !host.retired && host.disk.live.state.incomplete_after.is_some())
+    }
+
+    /// Tries the loss of every disk that would be the only one of its group to have lost data.
+    /// If one is fatal, the world is left as that trial ended.
+    pub fn try_losing_each_disk(&mut self) -> Result<(), Violation> {
+        for lost in 0..self.hosts.len() {
+            if self.hosts[lost].retired || !self.may_lose_data(lost) {
+                continue;
+            }
+            let mut trial = self.clone();
+            if let Err(Violation { what, .. }) = trial.recover_without(lost) {
+                *self = trial;
+                return Promise::Durable
+                    .require(false, || format!("with the disk of host {lost} lost: {what}"));
+            }
+        }
+        self.sights.note(Sight::OutlastedLoss, self.has_incomplete_replica());
+        Ok(())
+    }
+
+    /// The operator does all that can be done: every other host runs, has room, and is vouched for if it may be.
+    fn recover_without(&mut self, lost: HostId) -> Result<(), Violation> {
+        // The copies are no longer counted, since one of them is gone.
+        self.setup.black_box = true;
+        self.step(Step::Crash(lost))?;
+        self.hosts[lost].retired = true;
+        self.network.retain(|envelope| envelope.from != lost);
+        self.end_faults()?;
+        for at in 0..self.hosts.len() {
+            self.step(Step::Link(at, lost, Link::Down))?;
+            self.on_process(at, |process| process.group.handle_disconnect(replica(lost).node))?;
+        }
+        self.give_room_and_trust()?;
+        self.take_over_and_read()
+    }
+}
