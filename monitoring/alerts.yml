@@ -68,6 +68,13 @@ groups:
         annotations:
           summary: "No manager is active. Attached volumes work on, but nothing is attached, repaired or relayed."
 
+      - alert: ParvolMetadataUnreachable
+        expr: max(parvol_manager_cut_off) == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The active manager cannot reach its metadata. Attached volumes work on, but nothing is attached or repaired."
+
       - alert: ParvolNodeDown
         expr: max by (node) (parvol_cluster_node_down) == 1
         for: 2m
@@ -152,4 +159,4 @@ groups:
         expr: min(parvol_cluster_credential_expiry_timestamp_seconds) - time() < 14 * 86400
         labels: { severity: warning }
         annotations:
-          summary: "A credential expires within two weeks; `parvol status` names it."
+          summary: "A credential expires within two weeks; `parvol status` names it, unless it is the one that a standby shows to etcd."

@@ -261,7 +261,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: "A credential expires within two weeks; `parvol status` names it."
+              summary: "A credential expires within two weeks; `parvol status` names it, unless it is the one that a standby shows to etcd."
 
   # A manager on empty metadata counts no chunks.
   - interval: 1m
@@ -303,3 +303,16 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "The cluster stays degraded with every replica in sync, as when one host holds two; `parvol status` says why."
+
+  # An election in etcd is no alarm.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_manager_cut_off', values: 0 1 0 1 1 1 }
+    alert_rule_test:
+      - { alertname: ParvolMetadataUnreachable, eval_time: 1m }
+      - alertname: ParvolMetadataUnreachable
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The active manager cannot reach its metadata. Attached volumes work on, but nothing is attached or repaired."

@@ -1,10 +1,13 @@
 //! The HTTP client for managers and etcd, over mutual TLS if it is given a credential.
 
 use std::io::{Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::time::{Duration, SystemTime};
 
 use parvol_tls::Credential;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConnection, StreamOwned};
+use ureq::http::Uri;
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, LazyBuffers, NextTimeout, TcpConnector, Transport,
@@ -23,6 +26,22 @@ pub fn agent(credential: Option<&Credential>, name: Option<ServerName<'static>>)
     Agent::with_parts(config, connector, DefaultResolver::default())
 }
 
+/// When the certificate of the server at this URL expires, if it shows one that is valid now.
+pub fn server_expiry(credential: &Credential, url: &str, timeout: Duration) -> Option<SystemTime> {
+    let uri: Uri = url.parse().ok()?;
+    let host = host_of(&uri)?;
+    let mut addresses = (&*host.to_str(), uri.port_u16().unwrap_or(443)).to_socket_addrs().ok()?;
+    let mut socket = addresses.find_map(|address| TcpStream::connect_timeout(&address, timeout).ok())?;
+    socket.set_read_timeout(Some(timeout)).ok()?;
+    let mut tls = ClientConnection::new(credential.client_config(), host).ok()?;
+    tls.complete_io(&mut socket).ok()?;
+    Some(parvol_tls::expiry(tls.peer_certificates()?.first()?))
+}
+
+fn host_of(uri: &Uri) -> Option<ServerName<'static>> {
+    uri.host()?.trim_matches(['[', ']']).to_owned().try_into().ok()
+}
+
 #[derive(Debug)]
 struct Mutual {
     credential: Credential,
@@ -34,8 +53,7 @@ impl<Tcp: Transport> Connector<Tcp> for Mutual {
 
     fn connect(&self, details: &ConnectionDetails, tcp: Option<Tcp>) -> Result<Option<Self::Out>, Error> {
         let Some(tcp) = tcp else { return Ok(None) };
-        let host = || details.uri.host()?.trim_matches(['[', ']']).to_owned().try_into().ok();
-        let name = self.name.clone().or_else(host).ok_or(Error::HostNotFound)?;
+        let name = self.name.clone().or_else(|| host_of(details.uri)).ok_or(Error::HostNotFound)?;
         let mut tls =
             ClientConnection::new(self.credential.client_config(), name).map_err(std::io::Error::other)?;
         let mut socket = TransportAdapter::new(tcp, details.current_time.clone());

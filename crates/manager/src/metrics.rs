@@ -21,14 +21,25 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 /// The figures of any number of processes.
 #[derive(Debug, Default)]
 pub struct Page {
-    /// For a manager, whether it is the active one.
-    pub active: Option<bool>,
+    /// A manager's.
+    pub manager: Option<ManagerFigures>,
     /// The active manager's.
     pub cluster: Option<ClusterFigures>,
     /// Nodes'.
     pub nodes: Vec<NodeFigures>,
     /// Gateways', by the name of the volume.
     pub gateways: Vec<(String, VolumeMeters)>,
+}
+
+/// What every manager knows, a standby too.
+#[derive(Debug)]
+pub struct ManagerFigures {
+    /// Whether it is the active one.
+    pub is_active: bool,
+    /// Whether it is active and cannot reach its metadata.
+    pub is_cut_off: bool,
+    /// When the first of the credentials that it uses or is shown expires, in seconds since 1970.
+    pub first_expiry: Option<u64>,
 }
 
 /// What only the active manager knows.
@@ -42,8 +53,6 @@ pub struct ClusterFigures {
     pub volumes: Vec<(String, VolumeSummary)>,
     /// How long the metadata store has taken over each decision.
     pub decisions: Histogram,
-    /// When the first of the credentials in use expires, in seconds since 1970.
-    pub first_expiry: Option<u64>,
 }
 
 /// A node's report, with its replicas counted.
@@ -135,12 +144,15 @@ const CLUSTER: &[Metric<ClusterFigures>] = &[
     ("cluster_repair_bytes", "About how much is left to copy", Gauge(|c| c.status.repair.map_or(0.0, |r| r.bytes_left as f64))),
     ("cluster_repair_seconds", "About how long that will take; absent while it is blocked",
         Gauge(|c| known(c.status.repair.map_or(Some(0), |r| r.seconds_left)))),
-    ("cluster_credential_expiry_timestamp_seconds", "When the first credential in use expires", Gauge(|c| known(c.first_expiry))),
     ("manager_decision_seconds", "Transactions of the metadata store", Seconds(|c| &c.decisions)),
 ];
 
-const MANAGER: &[Metric<bool>] =
-    &[("manager_active", "Whether this manager is the active one", Gauge(|&is| is.into()))];
+#[rustfmt::skip]
+const MANAGER: &[Metric<ManagerFigures>] = &[
+    ("manager_active", "Whether this manager is the active one", Gauge(|m| m.is_active.into())),
+    ("manager_cut_off", "Whether it is active and cannot reach its metadata", Gauge(|m| m.is_cut_off.into())),
+    ("cluster_credential_expiry_timestamp_seconds", "When the first credential in use expires", Gauge(|m| known(m.first_expiry))),
+];
 
 #[rustfmt::skip]
 const MEMBER: &[Metric<NodeState>] = &[
@@ -181,7 +193,7 @@ impl Page {
 
 impl Collector for Page {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        encode(&mut encoder, MANAGER, &unlabelled(&self.active))?;
+        encode(&mut encoder, MANAGER, &unlabelled(&self.manager))?;
         encode(&mut encoder, CLUSTER, &unlabelled(&self.cluster))?;
         if let Some(cluster) = &self.cluster {
             encode(&mut encoder, MEMBER, &labelled("node", &cluster.nodes))?;

@@ -505,3 +505,49 @@ fn a_volume_is_attached_at_a_new_manager_while_a_move_of_its_first_chunk_has_los
 
     let _owner = take_over_and_overwrite(&cluster);
 }
+
+/// A small file system, for as long as this lives.
+struct Tmpfs(std::path::PathBuf);
+
+impl Drop for Tmpfs {
+    fn drop(&mut self) {
+        harness::as_root("umount").arg("--lazy").arg(&self.0).output().unwrap();
+    }
+}
+
+#[test]
+fn a_manager_works_again_by_itself_once_its_file_system_has_room() {
+    let mut cluster = Cluster::start("");
+    let small = Tmpfs(cluster.path("small"));
+    fs::create_dir(&small.0).unwrap();
+    harness::succeed(harness::as_root("mount").args(["-t", "tmpfs", "-o", "size=8m", "none"]).arg(&small.0));
+    cluster.run("volume create kept --size 64M");
+    cluster.signal("manager", Signal::TERM);
+    fs::copy(cluster.path("manager.redb"), small.0.join("manager.redb")).unwrap();
+    let config = fs::read_to_string(cluster.path("manager.toml")).unwrap();
+    fs::write(cluster.path("manager.toml"), config.replace("manager.redb", "small/manager.redb")).unwrap();
+    cluster.restart("manager");
+    cluster.wait_healthy();
+
+    fs::write(small.0.join("junk"), vec![1; 8 << 20]).unwrap_err();
+    let succeeds = |arguments: &str| cluster.command(arguments).output().unwrap().status.success();
+    let create = |number| succeeds(&format!("volume create v{number} --size 1G --chunk-size 64M"));
+    assert!(!(0..100).all(create), "the manager needed no space");
+    fs::remove_file(small.0.join("junk")).unwrap();
+    wait_until("the manager answers again", || succeeds("volume show kept"));
+    cluster.run("volume create later --size 64M");
+    cluster.wait_healthy();
+}
+
+#[test]
+fn an_idle_manager_says_that_it_has_lost_etcd() {
+    let mut etcd = harness::Etcd::start(1);
+    let cluster = Cluster::start(&format!("--etcd {}", etcd.urls()));
+    cluster.wait_healthy();
+    etcd.kill(0);
+    cluster.wait_for_status("status tells", |status| {
+        status["health"] == "degraded" && status["problems"].to_string().contains("cannot reach its metadata")
+    });
+    etcd.restart(0);
+    wait_until("all is well", || cluster.command("status --wait 1s").output().unwrap().status.success());
+}

@@ -1,7 +1,8 @@
 //! The store for one machine: a redb file, which one process opens at a time.
 
 use std::io::ErrorKind::{InvalidData, UnexpectedEof};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 
@@ -13,19 +14,40 @@ const KEYS: TableDefinition<&str, (u64, &[u8])> = TableDefinition::new("keys");
 const REVISION: TableDefinition<(), u64> = TableDefinition::new("revision");
 
 /// Metadata in a file.
-pub struct Embedded(Database);
+pub struct Embedded {
+    path: PathBuf,
+    /// Absent after an error, such as a full file system. redb then refuses all use until it is opened again.
+    file: Mutex<Option<Arc<File>>>,
+}
+
+struct File(Database);
 
 impl Embedded {
     /// Opens the file and verifies all of it, or makes it.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
+        Ok(Self { path: path.to_owned(), file: Mutex::new(Some(Arc::new(File::open(path)?))) })
+    }
+
+    fn with_file<T>(&self, action: impl FnOnce(&File) -> Result<T, redb::Error>) -> Result<T, StoreError> {
+        let lock = || self.file.lock().expect("a panic ends the manager");
+        let file = match &mut *lock() {
+            Some(file) => file.clone(),
+            closed => closed.insert(Arc::new(File::open(&self.path)?)).clone(),
+        };
+        Ok(action(&file).inspect_err(|_| *lock() = None)?)
+    }
+}
+
+impl File {
+    fn open(path: &Path) -> Result<Self, StoreError> {
         let open = || -> Result<Self, redb::Error> {
             let mut database = Database::builder().set_cache_size(16 << 20).create(path)?;
             database.check_integrity()?;
-            let embedded = Self(database);
-            let write = embedded.begin_write()?;
+            let file = Self(database);
+            let write = file.begin_write()?;
             write.open_table(KEYS)?;
             write.commit()?;
-            Ok(embedded)
+            Ok(file)
         };
         open().map_err(|error| match error {
             redb::Error::DatabaseAlreadyOpen => {
@@ -88,15 +110,15 @@ impl From<redb::Error> for StoreError {
 
 impl Store for Embedded {
     fn get(&self, key: &str) -> Result<Option<Entry>, StoreError> {
-        Ok(self.range(key, &format!("{key}\0"))?.pop())
+        Ok(self.with_file(|file| file.range(key, &format!("{key}\0")))?.pop())
     }
 
     fn scan(&self, prefix: &str) -> Result<Vec<Entry>, StoreError> {
-        Ok(self.range(prefix, &prefix_end(prefix))?)
+        self.with_file(|file| file.range(prefix, &prefix_end(prefix)))
     }
 
     fn commit(&self, transaction: &Transaction) -> Result<Option<u64>, StoreError> {
         transaction.check_limits()?;
-        Ok(self.write(transaction)?)
+        self.with_file(|file| file.write(transaction))
     }
 }

@@ -2,8 +2,11 @@
 //!
 //! Two calls are all that is needed, which does not repay a gRPC stack and `protoc` in every build.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, Weak};
+use std::thread;
+use std::time::{Duration, SystemTime};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -17,6 +20,11 @@ use crate::https;
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// Keys in one answer. A value is at most a volume's chunks, and nearly all are tiny.
 const PAGE_KEYS: usize = 2000;
+/// How often each member is asked for its certificate. Calls use one member, over a lasting connection.
+const CERTIFICATE_CHECK: Duration = Duration::from_secs(60);
+
+/// When each holder's certificate expires.
+type Expiries = Mutex<BTreeMap<String, SystemTime>>;
 
 /// Metadata in etcd.
 pub struct Etcd {
@@ -25,6 +33,7 @@ pub struct Etcd {
     /// The endpoint that last answered.
     current: AtomicUsize,
     root: String,
+    expiries: Arc<Expiries>,
 }
 
 impl Etcd {
@@ -36,9 +45,15 @@ impl Etcd {
             let scheme = if endpoint.contains("://") { "" } else { "http://" };
             format!("{scheme}{}", endpoint.trim_end_matches('/'))
         };
+        let (endpoints, expiries) = (endpoints.iter().map(url).collect::<Vec<_>>(), Arc::default());
+        if let Some(credential) = credential.cloned() {
+            let (endpoints, expiries) = (endpoints.clone(), Arc::downgrade(&expiries));
+            thread::spawn(move || watch_certificates(&credential, &endpoints, &expiries));
+        }
         Self {
             agent: https::agent(credential, None),
-            endpoints: endpoints.iter().map(url).collect(),
+            endpoints,
+            expiries,
             current: AtomicUsize::new(0),
             root: format!("{}/", root.trim_end_matches('/')),
         }
@@ -94,11 +109,31 @@ impl Etcd {
     }
 }
 
+/// Keeps the expiries current until their owner is dropped.
+fn watch_certificates(credential: &Credential, endpoints: &[String], expiries: &Weak<Expiries>) {
+    while let Some(known) = expiries.upgrade() {
+        let note = |holder, at| known.lock().expect("a panic ends the manager").insert(holder, at);
+        note("the active manager for etcd".into(), credential.expires());
+        for endpoint in endpoints {
+            if let Some(at) = https::server_expiry(credential, endpoint, TIMEOUT) {
+                note(format!("etcd at {endpoint}"), at);
+            }
+        }
+        drop(known);
+        thread::sleep(CERTIFICATE_CHECK);
+    }
+}
+
 fn garbled() -> StoreError {
     StoreError::Failed("etcd's answer is garbled".into())
 }
 
 impl Store for Etcd {
+    fn expiries(&self) -> Vec<(SystemTime, String)> {
+        let known = self.expiries.lock().expect("a panic ends the manager");
+        known.iter().map(|(holder, &at)| (at, holder.clone())).collect()
+    }
+
     fn get(&self, key: &str) -> Result<Option<Entry>, StoreError> {
         let mut entries = Vec::new();
         self.range(key, &format!("{key}\0"), &mut entries)?;

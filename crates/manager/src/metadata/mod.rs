@@ -5,6 +5,8 @@ mod etcd;
 pub(crate) mod schema;
 pub(crate) mod state;
 
+use std::time::SystemTime;
+
 use parvol_types::limits::{TRANSACTION_BYTES, TRANSACTION_OPS};
 
 pub use self::embedded::Embedded;
@@ -85,6 +87,11 @@ pub trait Store: Send + Sync {
 
     /// Gives the transaction's revision once it is durable, or `None` if a guard failed. Revisions rise.
     fn commit(&self, transaction: &Transaction) -> Result<Option<u64>, StoreError>;
+
+    /// When each certificate that the store depends on expires, and whose it is. This does not block.
+    fn expiries(&self) -> Vec<(SystemTime, String)> {
+        Vec::new()
+    }
 }
 
 /// The least key that follows every key with this prefix, which is ASCII and not empty.

@@ -14,6 +14,7 @@ use parvol_types::access::VolumeKey;
 use parvol_types::{ClusterId, NodeId, VolumeId};
 use rustls::pki_types::CertificateDer;
 
+use super::holders::Holder;
 use super::routes::failure;
 use crate::cluster::{Cluster, Rejection};
 
@@ -22,18 +23,24 @@ use crate::cluster::{Cluster, Rejection};
 pub(super) enum Caller {
     /// The manager has no credential and asks for none, so whoever reaches it may do anything.
     Anonymous,
-    Holder(Arc<(Role, CertificateDer<'static>)>),
+    Holder(Arc<Holder>),
 }
 
 impl Caller {
     fn role(&self) -> Option<&Role> {
         let Self::Holder(holder) = self else { return None };
-        Some(&holder.0)
+        Some(&holder.role)
     }
 
     pub fn certificate(&self) -> Option<&CertificateDer<'static>> {
         let Self::Holder(holder) = self else { return None };
-        Some(&holder.1)
+        Some(&holder.certificate)
+    }
+
+    /// The holder, if its share of the manager is limited. An admin's is not, since it is trusted wholly.
+    pub fn limited(&self) -> Option<&Arc<Holder>> {
+        let Self::Holder(holder) = self else { return None };
+        (holder.role != Role::Admin).then_some(holder)
     }
 
     pub fn is_operator(&self) -> bool {

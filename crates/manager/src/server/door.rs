@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::Router;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use parvol_tls::{Credential, RENEW_WITHIN, Role};
+use parvol_tls::Credential;
 use parvol_types::limits::{CREDENTIAL_CONNECTIONS, MANAGER_CONNECTIONS, MAX_API_REQUEST_BYTES, STRANGERS};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio_rustls::TlsAcceptor;
 
 use super::access::Caller;
+use super::holders::Holders;
 use super::tenure::lock;
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
@@ -30,43 +31,13 @@ enum Party {
     /// Those that have yet to make a request, or under TLS to show a credential.
     Strangers,
     Anonymous,
-    /// When the certificate expires, and the certificate.
-    Holder(SystemTime, Vec<u8>),
+    /// The holder of this certificate.
+    Holder(Vec<u8>),
 }
 
 /// Each party's connections by age. Dropping a sender closes its connection.
 #[derive(Default)]
-pub(super) struct Crowd(Mutex<BTreeMap<Party, BTreeMap<u64, oneshot::Sender<()>>>>);
-
-impl Crowd {
-    /// When the first of the credentials in use expires.
-    pub fn first_expiry(&self, own: &Credential) -> SystemTime {
-        let crowd = lock(&self.0);
-        let first =
-            crowd.keys().find_map(|party| if let Party::Holder(at, _) = party { Some(*at) } else { None });
-        first.map_or(own.expires(), |first| first.min(own.expires()))
-    }
-
-    /// A sentence on the credentials that are about to expire. Every node and gateway is always connected.
-    pub fn expiry_warning(&self, own: &Credential) -> Option<String> {
-        let soon = SystemTime::now() + RENEW_WITHIN;
-        let own = Party::Holder(own.expires(), own.certificate().to_vec());
-        let crowd = lock(&self.0);
-        let expiring = crowd.keys().chain([&own]).filter_map(|party| match party {
-            Party::Holder(expires, certificate) if *expires < soon => Some((*expires, &certificate[..])),
-            _ => None,
-        });
-        let (count, (expires, certificate)) = (expiring.clone().count(), expiring.min()?);
-        let holder = match Role::of(&certificate.into())? {
-            Role::Client(volumes) => format!("a client of volume number {}", volumes.first()?.volume),
-            role => role.to_string(),
-        };
-        Some(format!(
-            "{count} of the credentials in use must be renewed with `parvol tls issue`, first that of {holder} by {}.",
-            humantime::format_rfc3339_seconds(expires)
-        ))
-    }
-}
+struct Crowd(Mutex<BTreeMap<Party, BTreeMap<u64, oneshot::Sender<()>>>>);
 
 /// One connection's place in the crowd. A party with too many loses its own oldest, and no other's.
 struct Place {
@@ -114,8 +85,9 @@ pub(super) async fn serve(
     listener: TcpListener,
     router: Router,
     credential: Option<Credential>,
-    crowd: Arc<Crowd>,
+    holders: Arc<Holders>,
 ) {
+    let crowd = Arc::<Crowd>::default();
     let tls = credential.map(|credential| TlsAcceptor::from(credential.server_config()));
     for serial in 0.. {
         let Ok((stream, _)) = listener.accept().await else {
@@ -125,10 +97,10 @@ pub(super) async fn serve(
         let (lifeline, cut) = oneshot::channel();
         let place = Place { crowd: crowd.clone(), serial, party: Mutex::new(Party::Strangers) };
         place.enter(Party::Strangers, lifeline);
-        let (router, tls) = (router.clone(), tls.clone());
+        let (router, tls, holders) = (router.clone(), tls.clone(), holders.clone());
         tokio::spawn(async move {
             tokio::select! {
-                _ = converse(stream, router, tls, &place) => {}
+                _ = converse(stream, router, tls, &holders, &place) => {}
                 _ = cut => {}
             }
             place.leave();
@@ -138,7 +110,13 @@ pub(super) async fn serve(
     }
 }
 
-async fn converse(stream: TcpStream, router: Router, tls: Option<TlsAcceptor>, place: &Place) -> Option<()> {
+async fn converse(
+    stream: TcpStream,
+    router: Router,
+    tls: Option<TlsAcceptor>,
+    holders: &Holders,
+    place: &Place,
+) -> Option<()> {
     stream.set_nodelay(true).ok()?;
     let Some(tls) = tls else {
         return answer(stream, router, Caller::Anonymous, || place.become_one_of(Party::Anonymous)).await;
@@ -146,8 +124,8 @@ async fn converse(stream: TcpStream, router: Router, tls: Option<TlsAcceptor>, p
     let shaken = tokio::time::timeout(HANDSHAKE_TIME, tls.accept(stream)).await.ok()?;
     let stream = shaken.inspect_err(|error| tracing::debug!("refusing a caller: {error}")).ok()?;
     let certificate = stream.get_ref().1.peer_certificates()?.first()?.clone();
-    let caller = Caller::Holder(Arc::new((Role::of(&certificate)?, certificate.clone())));
-    place.become_one_of(Party::Holder(parvol_tls::expiry(&certificate), certificate.to_vec()));
+    let caller = Caller::Holder(holders.admit(&certificate)?);
+    place.become_one_of(Party::Holder(certificate.to_vec()));
     answer(stream, router, caller, || ()).await
 }
 

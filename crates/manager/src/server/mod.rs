@@ -3,6 +3,7 @@
 mod access;
 mod door;
 mod exporter;
+mod holders;
 mod recovery;
 mod routes;
 mod seat;
@@ -15,6 +16,7 @@ use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::SystemTime;
 
 use parvol_tls::Credential;
 use parvol_types::limits::TRANSACTION_OPS;
@@ -41,11 +43,11 @@ struct Manager {
     /// Where others reach it.
     address: String,
     credential: Option<Credential>,
-    crowd: Arc<door::Crowd>,
+    holders: Arc<holders::Holders>,
     /// Its tenure, or why it has none.
     state: Mutex<Result<Arc<Tenure>, String>>,
-    /// Whether its last look at the seat failed.
-    is_cut_off: AtomicBool,
+    /// Why its last look at the seat failed, if it did.
+    cut_off: Mutex<Option<String>>,
     stopping: AtomicBool,
 }
 
@@ -64,15 +66,15 @@ impl Server {
             policy,
             address,
             credential,
-            crowd: Arc::default(),
+            holders: Arc::default(),
             state,
-            is_cut_off: AtomicBool::new(false),
+            cut_off: Mutex::default(),
             stopping: AtomicBool::new(false),
         });
         let on_loopback = listener.local_addr()?.ip().to_canonical().is_loopback();
         let router = routes::router(manager.clone(), on_loopback && manager.credential.is_none());
         let (runtime, listener) = runtime(listener)?;
-        runtime.spawn(door::serve(listener, router, manager.credential.clone(), manager.crowd.clone()));
+        runtime.spawn(door::serve(listener, router, manager.credential.clone(), manager.holders.clone()));
         let vigil = thread::Builder::new().name("seat".into()).spawn({
             let manager = manager.clone();
             move || manager.keep_vigil()
@@ -107,6 +109,15 @@ impl Manager {
         if tenure.has_ended() { Err(tenure::deposed()) } else { Ok(tenure) }
     }
 
+    /// When each credential in use expires, and whose it is, the earliest first.
+    fn expiries(&self) -> Vec<(SystemTime, String)> {
+        let mut expiries = self.holders.expiries();
+        expiries.extend(self.credential.as_ref().map(|own| (own.expires(), "the active manager".into())));
+        expiries.extend(self.store.expiries());
+        expiries.sort();
+        expiries
+    }
+
     fn keep_vigil(&self) {
         while !self.stopping.load(Ordering::SeqCst) {
             let reason = self.take_a_turn().unwrap_or_else(|error| error.to_string());
@@ -122,7 +133,7 @@ impl Manager {
 
     fn may_hold(&self, seat: Seat) -> bool {
         let held = seat.defend(&*self.store);
-        self.is_cut_off.store(held.is_err(), Ordering::SeqCst);
+        *lock(&self.cut_off) = held.as_ref().err().map(StoreError::to_string);
         held.unwrap_or(true)
     }
 

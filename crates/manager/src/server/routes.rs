@@ -7,7 +7,6 @@ mod sights;
 mod volumes;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use axum::extract::{DefaultBodyLimit, FromRequestParts, State};
 use axum::http::request::Parts;
@@ -25,8 +24,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Manager;
-use super::access::{keep_out_web_pages, keep_to_roles};
-use super::tenure::{Denial, Tenure, deposed};
+use super::access::{Caller, keep_out_web_pages, keep_to_roles};
+use super::holders::{Holder, take_turns};
+use super::tenure::{Denial, Tenure, deposed, lock};
 use crate::api::{CUT_OFF, Failure, LONG_POLL, Tag};
 use crate::cluster::{Change, Cluster, Rejection, Topic};
 use crate::metrics::{self, Page};
@@ -62,13 +62,14 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
         .route_layer(middleware::from_fn(keep_to_roles))
         .layer(DefaultBodyLimit::max(MAX_API_REQUEST_BYTES))
+        .layer(middleware::from_fn(take_turns))
         .layer(middleware::from_fn_with_state(on_loopback, keep_out_web_pages))
         .layer(middleware::map_response_with_state(manager.clone(), mark_if_cut_off))
         .with_state(manager)
 }
 
 async fn mark_if_cut_off(State(manager): State<Arc<Manager>>, mut response: Response) -> Response {
-    if manager.is_cut_off.load(Ordering::SeqCst) {
+    if lock(&manager.cut_off).is_some() {
         response.headers_mut().insert(CUT_OFF, HeaderValue::from_static("true"));
     }
     response
@@ -91,14 +92,14 @@ fn describe_failures(description: &mut openapi::OpenApi) {
     }
 }
 
-/// The tenure, for a request that only the active manager can serve.
-struct Active(Arc<Tenure>);
+/// The tenure, for a request that only the active manager can serve, and the caller if its share is limited.
+struct Active(Arc<Tenure>, Option<Arc<Holder>>);
 
 impl FromRequestParts<Arc<Manager>> for Active {
     type Rejection = Denial;
 
-    async fn from_request_parts(_: &mut Parts, manager: &Arc<Manager>) -> Result<Self, Denial> {
-        manager.tenure().map(Self)
+    async fn from_request_parts(parts: &mut Parts, manager: &Arc<Manager>) -> Result<Self, Denial> {
+        Ok(Self(manager.tenure()?, parts.extensions.get().and_then(Caller::limited).cloned()))
     }
 }
 
@@ -122,7 +123,13 @@ impl Active {
         work: impl FnOnce(&Tenure) -> Result<T, Denial> + Send + 'static,
     ) -> Result<T, Denial> {
         let tenure = self.0.clone();
-        tokio::task::spawn_blocking(move || work(&tenure)).await.map_err(|_| deposed())?
+        let turn = match &self.1 {
+            Some(holder) => Some((holder.clone(), holder.turn_to_block().await)),
+            None => None,
+        };
+        // The work keeps the turn even if its caller has gone.
+        let work = move || (work(&tenure), turn).0;
+        tokio::task::spawn_blocking(work).await.map_err(|_| deposed())?
     }
 
     /// Makes a decision that has nothing to tell but that it was made.

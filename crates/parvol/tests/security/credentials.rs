@@ -161,3 +161,29 @@ fn managers_share_an_etcd_over_mutual_tls() {
         cluster.command("volume show disk").output().unwrap().status.success()
     });
 }
+
+#[test]
+fn status_warns_of_the_credentials_of_etcd_and_of_a_standby() {
+    let home = tempfile::tempdir().unwrap();
+    let parvol =
+        |line: &str| succeed(program(&format!("{} tls {line}", crate::harness::PARVOL)).current_dir(&home));
+    parvol("init authority");
+    parvol("issue viewer --authority authority --out member --host 127.0.0.1 --valid-for 2d");
+    parvol("issue viewer --authority authority --out user --valid-for 3d");
+    let etcd = Etcd::start_with(1, Some(&home.path().join("member")));
+    let user = home.path().join("user");
+    let arguments = format!("--tls --managers 2 --etcd {} --etcd-credential {}", etcd.urls(), user.display());
+    let mut cluster = Cluster::start(&arguments);
+    wait_until("status names etcd's", || cluster.run("status").contains("first that of etcd at"));
+    assert!(cluster.run("status").contains("2 of the credentials"));
+
+    let first_is_active =
+        cluster.json("status")["dashboard"] == format!("https://{}/", cluster.address("manager"));
+    let standby = if first_is_active { "manager-2" } else { "manager" };
+    cluster.issue(standby, "manager --valid-for 1d");
+    cluster.signal(standby, Signal::TERM);
+    cluster.restart(standby);
+    let names_it = || cluster.run("status").contains("3 of the credentials");
+    wait_until("status counts the standby's", names_it);
+    assert!((0..10).all(|_| names_it()));
+}

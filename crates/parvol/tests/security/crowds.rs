@@ -7,6 +7,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 
+use parvol_manager::api::{Attachment, Release};
 use parvol_tls::manager_name;
 use parvol_types::limits::{
     CALLER_CONNECTIONS, CLIENT_UNSENT_BYTES, CREDENTIAL_CONNECTIONS, MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES,
@@ -174,4 +175,38 @@ fn an_owner_that_asks_for_much_and_reads_nothing_is_sent_little() {
     assert!(sent() <= CLIENT_UNSENT_BYTES + 2 * MAX_REQUEST_BYTES, "{} MiB are queued for it", sent() >> 20);
     let reads = [0, 64, 128, 192, 256, 320].map(|mib| format!("read -P 0 {mib}M 32M"));
     qemu_io(&cluster.attach("other", "").uri, &reads.each_ref().map(String::as_str));
+}
+
+#[test]
+fn a_client_that_floods_the_manager_delays_only_itself() {
+    allow_many_sockets();
+    let cluster = Cluster::start("--tls");
+    cluster.run("volume create mine --size 16G --chunk-size 64M");
+    cluster.run("volume create other --size 64M");
+    cluster.wait_healthy();
+    let greedy = cluster.issue("greedy", "client mine");
+    let Attachment { epoch, layout, .. } = cluster.take(&greedy, "mine").unwrap();
+    let body = serde_json::to_string(&Release { epoch }).unwrap();
+    let release = format!(
+        "POST /v1/layouts/{}/release HTTP/1.1\r\ncontent-type: application/json\r\ncontent-length: {}\r\n\r\n{body}",
+        layout.volume.0,
+        body.len()
+    );
+    let tls = load(&greedy).client_config();
+    let connect = |_| {
+        let socket = TcpStream::connect(cluster.address("manager")).unwrap();
+        socket.set_nodelay(true).unwrap();
+        let mut stream =
+            StreamOwned::new(ClientConnection::new(tls.clone(), manager_name()).unwrap(), socket);
+        stream.write_all(b"GET /v1/cluster HTTP/1.1\r\n\r\n").unwrap();
+        stream
+    };
+    let mut streams: Vec<_> = (0..CREDENTIAL_CONNECTIONS - 24).map(connect).collect();
+    let requests = (release + "GET /v1/volumes/mine HTTP/1.1\r\n\r\n").repeat(50);
+    streams.iter_mut().for_each(|stream| stream.write_all(requests.as_bytes()).unwrap());
+
+    for _ in 0..3 {
+        cluster.run("status");
+        qemu_io(&cluster.attach("other", "--force").uri, &["write -P 1 0 4k"]);
+    }
 }

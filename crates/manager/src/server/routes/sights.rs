@@ -1,22 +1,23 @@
 //! Looking at the cluster: its status, the dashboard, and metrics.
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use parvol_tls::RENEW_WITHIN;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, exposition, json};
-use crate::api::{NodeState, Overview, Status};
+use crate::api::{Health, NodeState, Overview, Status};
 use crate::cluster::Cluster;
-use crate::metrics::{ClusterFigures, Page};
+use crate::metrics::{ClusterFigures, ManagerFigures, Page};
 use crate::server::Manager;
-use crate::server::tenure::{Tenure, lock};
+use crate::server::tenure::{Denial, Tenure, lock};
 
 /// The dashboard loads nothing from elsewhere, and no name of a host or an owner can become a script.
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'";
@@ -67,23 +68,30 @@ struct Scope {
 
 /// Metrics for Prometheus: the cluster's, and those that nodes and gateways last reported
 ///
-/// A standby answers too, and says only that it is not active.
+/// A standby answers too, and says only that it is not active and when its credentials expire.
 #[utoipa::path(get, path = "/metrics", tag = "cluster", params(Scope),
     responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
-async fn metrics(State(manager): State<Arc<Manager>>, Query(scope): Query<Scope>) -> Answer {
-    let active = manager.tenure().map(Active);
-    let mut page = Page { active: Some(active.is_ok()), ..Page::default() };
+async fn metrics(
+    active: Result<Active, Denial>,
+    State(manager): State<Arc<Manager>>,
+    Query(scope): Query<Scope>,
+) -> Answer {
+    let first_expiry = manager.expiries().first().and_then(|(at, _)| at.duration_since(UNIX_EPOCH).ok());
+    let figures = ManagerFigures {
+        is_active: active.is_ok(),
+        is_cut_off: active.is_ok() && lock(&manager.cut_off).is_some(),
+        first_expiry: first_expiry.map(|at| at.as_secs()),
+    };
+    let mut page = Page { manager: Some(figures), ..Page::default() };
     let Ok(active) = active.and_then(Active::informed) else { return Ok(exposition(page)) };
     let measure = move |tenure: &Tenure| {
         let (glance, volumes) = (tenure.read(Cluster::glance), tenure.read(Cluster::volume_summaries));
         let nodes = glance.nodes.into_iter().filter(|(_, (state, _))| *state != NodeState::Removed);
-        let expiry = manager.credential.as_ref().map(|own| manager.crowd.first_expiry(own));
         page.cluster = Some(ClusterFigures {
             status: describe(&manager, tenure),
             nodes: nodes.map(|(id, (state, _))| (id.to_string(), state)).collect(),
             volumes: volumes.into_iter().map(|volume| (volume.name.clone(), volume)).collect(),
             decisions: lock(&tenure.watch.decisions).clone(),
-            first_expiry: expiry.and_then(|at| at.duration_since(UNIX_EPOCH).ok()).map(|at| at.as_secs()),
         });
         if scope.relay != Some(false) {
             page.nodes = tenure.read(Cluster::node_figures);
@@ -102,6 +110,23 @@ fn describe(manager: &Manager, tenure: &Tenure) -> Status {
     let (now, backlog, mut status) =
         tenure.read(|cluster, now| (now, cluster.backlog(now), cluster.status(now, dashboard)));
     lock(&tenure.watch.observatory).annotate(now, backlog, &mut status);
-    status.problems.extend(manager.credential.as_ref().and_then(|own| manager.crowd.expiry_warning(own)));
+    if let Some(error) = &*lock(&manager.cut_off) {
+        status.health = status.health.max(Health::Degraded);
+        let problem =
+            format!("This manager cannot reach its metadata, so nothing is attached or repaired: {error}.");
+        status.problems.insert(0, problem);
+    }
+    status.problems.extend(expiry_warning(manager));
     status
+}
+
+fn expiry_warning(manager: &Manager) -> Option<String> {
+    let mut expiring = manager.expiries();
+    expiring.retain(|(at, _)| *at < SystemTime::now() + RENEW_WITHIN);
+    let (at, holder) = expiring.first()?;
+    Some(format!(
+        "{} of the credentials in use must be renewed with `parvol tls issue`, first that of {holder} by {}.",
+        expiring.len(),
+        humantime::format_rfc3339_seconds(*at)
+    ))
 }
