@@ -10,6 +10,11 @@ use crate::{WITNESS_WORDS, Witness};
 pub struct VirtWitness(Rc<Cell<Option<[u64; WITNESS_WORDS]>>>);
 
 impl VirtWitness {
+    /// A separate witness with the same mark, as in a snapshot of the machine's memory.
+    pub fn snapshot(&self) -> Self {
+        Self(Rc::new(Cell::new(self.0.get())))
+    }
+
     /// Forgets the mark, as a reboot or power loss does.
     pub fn clear(&self) {
         self.0.set(None);

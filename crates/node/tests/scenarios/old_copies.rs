@@ -100,3 +100,21 @@ fn a_peer_remembers_the_last_run_of_a_disk_that_is_restored_with_a_long_history(
         assert_the_old_copy_does_not_vote(cluster, left_behind);
     }
 }
+
+/// Bug 47: a snapshot of a virtual machine holds the disk and the witness of one moment.
+#[test]
+#[should_panic(expected = "a read was served from the restored machine")]
+fn known_issue_a_machine_that_is_restored_with_its_memory_votes() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write([0]);
+    cluster.settle();
+    cluster.kill(2);
+    let (image, witness) = (cluster.machines[1].drive.snapshot(), cluster.machines[1].witness.snapshot());
+    cluster.write([0]);
+    (0..2).for_each(|at| cluster.kill(at));
+    cluster.machines[1].drive.restore(&image);
+    cluster.machines[1].witness = witness;
+    (1..3).for_each(|at| cluster.boot(at));
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(10 * SECOND).is_none(), "a read was served from the restored machine");
+}

@@ -176,3 +176,18 @@ fn every_copy_of_a_closed_store_waits_for_a_manager_unless_told_not_to() {
     assert!(node.log().contains("cannot show that it has forgotten nothing"));
     qemu_io(&attachment.uri, &["read -P 1 0 64k"]);
 }
+
+/// Bug 39: the last machine to shut down finds no manager, since etcd has lost its majority.
+#[test]
+#[should_panic(expected = "a node that was shut down cleanly may not vote")]
+fn known_issue_a_node_that_shuts_down_after_the_managers_cannot_vote() {
+    let (mut cluster, _attachment) = with_data();
+    for name in ["node-1", "node-2", "manager", "node-3"] {
+        cluster.signal(name, Signal::TERM);
+    }
+    cluster.forget_witness(3);
+    ["manager", "node-2", "node-3"].into_iter().for_each(|name| cluster.restart(name));
+    let is_settled = |status: &serde_json::Value| status["nodes"]["up"] == 2;
+    cluster.wait_for_status("both nodes report", is_settled);
+    assert!(cluster.json("node list")[2]["suspects"] == 0, "a node that was shut down cleanly may not vote");
+}
