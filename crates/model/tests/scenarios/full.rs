@@ -296,3 +296,50 @@ fn a_suspect_that_has_caught_up_lets_the_copy_to_a_full_voter_be_cut_short() -> 
     assert!(world.group(C).unwrap().is_incomplete() && serves(&world, A));
     world.heal()
 }
+
+#[test]
+fn a_copy_that_cannot_be_cut_short_finishes_in_the_headroom() -> Result<(), Violation> {
+    let mut world = world_with_room_on_c(1)?;
+    commit_one_write_with_each_follower(&mut world)?;
+    // B fails, and a fence waits for C, which holds the second copy of slot 1 and has only its headroom left.
+    for step in [Step::Compact(A), Step::Crash(B), Step::Link(A, B, Link::Down), Step::TakeOver] {
+        world.step(step)?;
+    }
+    world.step(Step::Submit(2, A))?;
+    world.step(Step::BreakCopies(A))?;
+    world.run_among(&[A, C])?;
+    assert!(world.is_answered(2) && world.sights().contains(Sight::CopiedIntoHeadroom));
+    assert_eq!(world.blocks(C), world.blocks(A));
+    world.heal()
+}
+
+/// Only C stores slot 1, and only B slots 2 to 4, for which C has no room. A is elected again and keeps slot 5,
+/// of which it has the only copy. That rots, so A cannot win, and C has a longer prefix than B.
+fn world_whose_only_candidate_has_no_room_for_the_merge() -> Result<World, Violation> {
+    let mut world = world_with_room_on_c(9)?;
+    for (page, follower) in [(P, C), (Q, B), (Q, B), (Q, B), (Q, A)] {
+        world.write(A, page)?;
+        world.run_among(&[A, follower])?;
+    }
+    world.step(Step::Shrink(C))?;
+    world.step(Step::Withdraw(A))?;
+    world.step(Step::Stand(A, Term(2)))?;
+    world.run_if(|it| matches!(it.body(), Some(Body::Canvass(_) | Body::Vote(_))))?;
+    world.step(Step::Rot(A, EntryId { index: Index(5), term: Term(1) }))?;
+    world.step(Step::Scrub(A))?;
+    Ok(world)
+}
+
+#[test]
+#[should_panic(expected = "chunk 0 does not have one leader")]
+fn known_issue_a_damaged_entry_beside_a_full_candidate_stalls_the_election() {
+    world_whose_only_candidate_has_no_room_for_the_merge().unwrap().heal().unwrap();
+}
+
+#[test]
+fn an_election_that_waits_for_room_loses_nothing() -> Result<(), Violation> {
+    let mut world = world_whose_only_candidate_has_no_room_for_the_merge()?;
+    assert!(!comes_to_serve(&mut world, &[A, B, C])?);
+    world.give_room_and_trust()?;
+    world.heal()
+}
