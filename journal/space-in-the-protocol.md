@@ -159,23 +159,40 @@ members. That found three more ways to leave an entry on one disk, reading found
 | An incomplete voter could commit the removal of a voter whose successor held nothing yet. | The removal waits for the successor. |
 | An incomplete replica lost its old terms, and their entries, when the leader's lineage began in the middle of a term. | The two accounts of that term are joined. |
 
+## The follower has the last word
+A fifth review found five more ways to leave a write on one disk, and a forgotten term that stopped a chunk for good ([02](bugs/02-forgotten-term.md),
+[03](bugs/03-write-on-one-disk.md), [04](bugs/04-taken-for-full.md)). Patching had not converged, because the leader decided what a follower could destroy from a
+picture of it that could be late, partial or not durable.
+
+| Option | Result |
+|---|---|
+| Remove incomplete replicas | 64 of 296 seeds that are short of space stalled or reached a limit. A lost voter beside a full one could not be replaced. |
+| Add the new cases to the leader's rule | Each review so far had found more. |
+| **The leader says what the others hold, and the follower says what it holds** | Chosen. The leader's picture of the follower now only saves asking in vain. |
+
+Three things became simpler. "The leader and another voter" became "a majority without the follower", which needs no cases for four voters or for
+a leader that is being removed. A follower that may have forgotten something counts as holding everything. And since no term is forgotten while a member
+may need it, an incomplete replica no longer joins its old terms to a new lineage, which had been the source of two findings above.
+
+The price is one more way to wait for room. If both followers are full and behind and one of them was rolled back, neither is cut short. The rolled-back
+one used to be, and then voted again while what it had forgotten was on one disk.
+
+The count of copies had asked only whether an entry was on two disks. The model now also destroys each disk in turn and demands a read, which is how the
+forgotten term shows. That check found one hole in the new rule: saved evidence about a silent voter may predate that voter's own rollback.
+
 ## What still stalls
 **`make soak` does not pass.** Its last full run had 4 failures in 10,000 seeds, against about 1 in 500 before these changes. All four were stalls, and none gave a wrong answer.
 Two causes were then fixed: the cross-chunk write above, and a recovered record whose target kept a voter that the group had removed. These remain:
 - **Both followers have no room at all, and each holds entries that the other lacks** (383,810,002,387). The leader has every entry, but a seal needs a follower with the whole log.
   Letting a candidate drop the entries that a majority is known to lack would help only if one follower held all the rest.
-- **A follower holds entries whose term the leader's lineage has forgotten** (383,810,008,916). It cannot apply them, and its acks cannot name them. An incomplete leader had
-  released its own copies because that follower had stored them, so it could not bring it up to date. Releasing only what the others have *applied* should end that. The same hidden
-  entries can take the room that a full follower's copy needs.
 - **A learner's copy was still under way after a minute of repeated moves** (383,810,002,706, once its first stall was fixed). The cause is not known.
 - **A recovery that hears only a removed voter can make up a target that keeps it.** A review found this by reading, and it has not been reproduced. The move would never end,
   and the chunk would not be repaired after a later loss, since repair replaces only a target's newest member. It should replace any member that the group has refused.
 
-A seed plays the same history only on the same code. These seeds were found on cbb7b6e, and the third needs the next change to the protocol too.
+A seed plays the same history only on the same code. These seeds were found on cbb7b6e, and the learner's needs the next change to the protocol too.
 
-Five walks that are short of space still fail, about one in 10,000, all beyond the range that `make prove` runs. In 1,000,033,791 and 1,000,041,054 a voter has no room at all
-and the most current one has a damaged entry, which is a stated limit that the model does not excuse. In 1,000,056,771 the entry's second disk had been rolled back.
-1,000,024,324 and 1,000,068,815 stall during a copy, and are not explained; the model breaks every copy off at each timeout, which may be the cause.
+Two walks that are short of space still fail, both beyond the range that `make prove` runs: 1,000,033,791 and 1,000,041,054. The most current voter has a
+damaged entry, and the next has no room for its merge ([36a](bugs/36a-failing-walks.md)).
 
 ## Trims
 A trim added metadata in three ways, and each needed its own answer, because a long trim must never be refused.
