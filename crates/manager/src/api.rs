@@ -2,6 +2,7 @@
 
 mod health;
 mod overview;
+mod preconditions;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 pub use self::health::{GatewayState, Health, Obstacle};
 pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
+pub use self::preconditions::{MarkRequest, NodeSeen, VolumeIdentity, VolumeSeen};
 
 /// How often a node reports when nothing changes.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -24,6 +26,19 @@ pub const LONG_POLL: Duration = Duration::from_secs(5);
 /// A response header: the manager cannot reach its metadata, so it may have been deposed without knowing.
 /// The caller should try the other managers first next time.
 pub const CUT_OFF: &str = "parvol-cut-off";
+
+/// A header of requests and responses, which holds [`VERSION`].
+pub const VERSION_HEADER: &str = "parvol-version";
+/// The version of everything in this module, and of the orders and reports that it carries.
+pub const VERSION: &str = "2";
+
+/// What a caller is told of a manager of another version.
+pub(crate) fn other_version(manager: &str) -> String {
+    format!(
+        "{manager} is not of this version of parvol, and versions cannot be mixed, so nothing was changed; run \
+         the same version everywhere"
+    )
+}
 
 /// Where a node is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -80,6 +95,9 @@ pub enum Heard {
     Duplicate(SocketAddr),
     /// The metadata is being rebuilt: send an inventory.
     SendInventory,
+    /// It would change the node's record, and may be a late one from a run that has ended. Send it again
+    /// with this as [`NodeSeen::revision`].
+    Repeat(u64),
 }
 
 /// What a node leaves with the manager at a clean shutdown, to prove later that its disk is current.
@@ -318,6 +336,8 @@ pub struct NodeView {
     pub nearly_full: bool,
     /// What it has done since it started.
     pub counters: NodeCounters,
+    /// Changes with every command to it, and with its disk or its trust id. See [`NodeSeen`].
+    pub revision: u64,
 }
 
 /// One volume, without its chunks.

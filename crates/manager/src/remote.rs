@@ -1,7 +1,8 @@
 //! Calling the managers, from an ordinary thread. It needs no runtime, so an idle node stays small.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,15 +17,17 @@ use ureq::http::{Method, Request, Response, StatusCode, header};
 
 use crate::api::{
     Attach, Attachment, CUT_OFF, Create, Duty, Edition, Failure, Farewell, GatewayReport, Heard, Heartbeat,
-    LONG_POLL, Location, NodeView, Overview, Owner, Release, Reserve, Resize, Status, Tag, VolumeSummary,
-    VolumeView,
+    LONG_POLL, Location, MarkRequest, NodeView, Overview, Owner, Release, Reserve, Resize, Status, Tag,
+    VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, other_version,
 };
-use crate::cluster::check_name;
+use crate::cluster::{Rejection, check_name};
 use crate::https;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How often a request is sent while what it is about keeps changing under it.
+const RACES: usize = 8;
 
 /// Why a call failed, by what the caller does next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,6 +38,9 @@ pub enum CallError {
     /// The active manager said no.
     #[error("{0}")]
     Rejected(String),
+    /// The volume or node changed after the caller had read it.
+    #[error("{0}")]
+    Changed(String),
     /// The active manager must hear from some nodes first, and has not within the caller's patience.
     #[error("{0}")]
     TooEarly(String),
@@ -50,6 +56,8 @@ pub enum CallError {
 pub struct Managers {
     addresses: Arc<[String]>,
     active: Arc<AtomicUsize>,
+    /// For each address, whether its last answer was from this version of parvol.
+    is_compatible: Arc<[AtomicBool]>,
     agent: ureq::Agent,
     credential: Option<Credential>,
     patience: Duration,
@@ -61,6 +69,7 @@ impl Managers {
     pub fn new(addresses: Vec<String>) -> Self {
         let (active, patience) = (Arc::default(), Duration::ZERO);
         Self {
+            is_compatible: addresses.iter().map(|_| AtomicBool::new(false)).collect(),
             addresses: addresses.into(),
             active,
             agent: https::agent(None, None),
@@ -131,17 +140,33 @@ impl Managers {
 
     /// Grows a volume.
     pub fn resize(&self, name: &str, size: u64) -> Result<(), CallError> {
-        self.post(&format!("{}/resize", volume_path(name)?), &Resize { size })
+        self.post(&format!("{}/resize?id={}", volume_path(name)?, self.identify(name)?.id), &Resize { size })
     }
 
     /// Deletes a volume.
     pub fn delete(&self, name: &str, force: bool) -> Result<(), CallError> {
-        from_json(&self.call(&Method::DELETE, &format!("{}?force={force}", volume_path(name)?), None)?)
+        self.delete_exactly(name, self.identify(name)?.id, force)
     }
 
-    /// Takes a volume's next epoch.
+    /// Deletes the volume that had this name when the caller read `id`.
+    pub fn delete_exactly(&self, name: &str, id: VolumeId, force: bool) -> Result<(), CallError> {
+        from_json(&self.call(
+            &Method::DELETE,
+            &format!("{}?id={id}&force={force}", volume_path(name)?),
+            None,
+        )?)
+    }
+
+    /// Takes a volume's next epoch. If another attachment comes first, this one is asked for again.
     pub fn attach(&self, name: &str, request: &Attach) -> Result<Attachment, CallError> {
-        self.post(&format!("{}/attach", volume_path(name)?), request)
+        let (path, VolumeIdentity { id, epoch }) = (volume_path(name)?, self.identify(name)?);
+        let attach = |epoch| self.post(&format!("{path}/attach?id={id}&epoch={epoch}"), request);
+        let mut answer = attach(epoch);
+        for _ in 1..RACES {
+            let Err(CallError::Changed(_)) = answer else { break };
+            answer = attach(self.identify(name)?.epoch);
+        }
+        answer
     }
 
     /// A new grant for the caller's credential, if `owner` still owns the volume. It takes no epoch.
@@ -177,22 +202,27 @@ impl Managers {
 
     /// Drains a node, removes it, or puts it back to work.
     pub fn set_duty(&self, node: NodeId, duty: Duty) -> Result<(), CallError> {
-        self.post(&format!("nodes/{node}/duty"), &duty)
+        self.command_node(node, "duty", &duty)
     }
 
     /// Releases a node's reserve, or holds it again.
     pub fn set_reserve(&self, node: NodeId, reserve: Reserve) -> Result<(), CallError> {
-        self.post(&format!("nodes/{node}/reserve"), &reserve)
+        self.command_node(node, "reserve", &reserve)
     }
 
     /// Vouches for a node's disk.
     pub fn trust(&self, node: NodeId) -> Result<(), CallError> {
-        self.post(&format!("nodes/{node}/trust"), &())
+        self.command_node(node, "trust", &())
     }
 
     /// Reports as a node.
     pub fn heartbeat(&self, beat: &Heartbeat) -> Result<Heard, CallError> {
-        self.post_packed("heartbeats", beat)
+        let mut heard = self.post_packed("heartbeats", beat)?;
+        for _ in 1..RACES {
+            let Heard::Repeat(revision) = heard else { return Ok(heard) };
+            heard = self.post_packed(&format!("heartbeats?revision={revision}"), beat)?;
+        }
+        Err(CallError::Changed(Rejection::NodeChanged(beat.report.node).to_string()))
     }
 
     /// Answers [`Heard::SendInventory`].
@@ -211,8 +241,19 @@ impl Managers {
     }
 
     /// Takes back the mark that a node left, which can be done once.
-    pub fn take_farewell(&self, node: NodeId) -> Result<Option<Farewell>, CallError> {
-        unpack(&self.call(&Method::DELETE, &format!("nodes/{node}/farewell"), None)?)
+    pub fn take_farewell(&self, node: NodeId, request: MarkRequest) -> Result<Option<Farewell>, CallError> {
+        let MarkRequest { disk, incarnation, is_stopping } = request;
+        let path =
+            format!("nodes/{node}/farewell?disk={disk}&incarnation={incarnation}&is_stopping={is_stopping}");
+        unpack(&self.call(&Method::DELETE, &path, None)?)
+    }
+
+    fn identify(&self, name: &str) -> Result<VolumeIdentity, CallError> {
+        self.get(&format!("{}/identity", volume_path(name)?))
+    }
+
+    fn command_node(&self, node: NodeId, command: &str, body: &impl Serialize) -> Result<(), CallError> {
+        self.post(&format!("nodes/{node}/{command}?revision={}", self.node(node)?.revision), body)
     }
 
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, CallError> {
@@ -246,6 +287,7 @@ impl Managers {
             StatusCode::OK => Ok(response.into_body()),
             StatusCode::NOT_FOUND => Err(CallError::NotFound(reason(response.body()))),
             StatusCode::TOO_EARLY => Err(CallError::TooEarly(reason(response.body()))),
+            StatusCode::PRECONDITION_FAILED => Err(CallError::Changed(reason(response.body()))),
             _ => Err(CallError::Rejected(reason(response.body()))),
         }
     }
@@ -259,17 +301,22 @@ impl Managers {
         let deadline = Instant::now() + self.patience;
         'rounds: loop {
             let (first, count) = (self.active.load(Ordering::Relaxed), self.addresses.len());
-            let mut excuses = Vec::new();
+            // A manager of another version or cluster is believed only if no other answers.
+            let (mut excuses, mut refusal) = (Vec::new(), None);
             for turn in (first..first + count).map(|turn| turn % count) {
                 let address = &self.addresses[turn];
-                match self.attempt(method, &format!("http://{address}{path}"), body) {
-                    Ok(response) if response.status() == StatusCode::SERVICE_UNAVAILABLE => {
+                match self.attempt_if_compatible(turn, method, path, body) {
+                    Ok(None) => refusal = Some(other_version(&format!("the server at {address}"))),
+                    Ok(Some(response)) if response.status() == StatusCode::MISDIRECTED_REQUEST => {
+                        refusal = Some(reason(response.body()))
+                    }
+                    Ok(Some(response)) if response.status() == StatusCode::SERVICE_UNAVAILABLE => {
                         excuses.push(format!("{address}: {}", reason(response.body())))
                     }
                     Err(error) => {
                         excuses.push(format!("{address}: {}", error.to_string().trim_start_matches("io: ")))
                     }
-                    Ok(response) => {
+                    Ok(Some(response)) => {
                         let next = turn + usize::from(response.headers().contains_key(CUT_OFF));
                         self.active.store(next % count, Ordering::Relaxed);
                         if response.status() != StatusCode::TOO_EARLY || Instant::now() >= deadline {
@@ -280,26 +327,54 @@ impl Managers {
                     }
                 }
             }
-            if Instant::now() >= deadline {
+            if let Some(refusal) = refusal {
+                return Err(CallError::Rejected(refusal));
+            } else if Instant::now() >= deadline {
                 return Err(CallError::Unreachable(excuses.join("; ")));
             }
             thread::sleep(RETRY_PAUSE);
         }
     }
 
+    /// Gives `None` if that manager is of another version. An early one would act without checking, so no
+    /// change is sent to an address until it has answered as this version.
+    fn attempt_if_compatible(
+        &self,
+        turn: usize,
+        method: &Method,
+        path: &str,
+        body: Option<(&str, &[u8])>,
+    ) -> Result<Option<Response<Vec<u8>>>, ureq::Error> {
+        let is_compatible = &self.is_compatible[turn];
+        let needs_check = method != Method::GET && !is_compatible.load(Ordering::Relaxed);
+        if needs_check && self.attempt_if_compatible(turn, &Method::GET, "/v1/cluster", None)?.is_none() {
+            return Ok(None);
+        }
+        let is_ours =
+            |response: &Response<_>| response.headers().get(VERSION_HEADER).is_some_and(|it| it == VERSION);
+        let response =
+            self.attempt(method, &self.addresses[turn], path, body).map(|it| Some(it).filter(is_ours));
+        is_compatible.store(matches!(response, Ok(Some(_))), Ordering::Relaxed);
+        response
+    }
+
     fn attempt(
         &self,
         method: &Method,
-        url: &str,
+        address: &str,
+        path: &str,
         body: Option<(&str, &[u8])>,
     ) -> Result<Response<Vec<u8>>, ureq::Error> {
         let (kind, body) = body.unwrap_or(("text/plain", &[]));
+        let request = Request::builder().method(method).uri(format!("http://{address}{path}"));
         let request =
-            Request::builder().method(method).uri(url).header(header::CONTENT_TYPE, kind).body(body)?;
-        // One timeout for each phase: a timeout over the whole call would cost a thread to look up the name.
+            request.header(header::CONTENT_TYPE, kind).header(VERSION_HEADER, VERSION).body(body)?;
+        // A timeout that covers the look-up costs a thread, so only a name gets one.
+        let is_name = address.parse::<SocketAddr>().is_err();
         let request = self
             .agent
             .configure_request(request)
+            .timeout_resolve(is_name.then_some(self.timeout))
             .timeout_connect(Some(CONNECT_TIMEOUT.min(self.timeout)))
             .timeout_send_request(Some(self.timeout))
             .timeout_send_body(Some(self.timeout))

@@ -1,5 +1,7 @@
 //! The same tests over both metadata stores: the store itself, and real managers on top of it.
 
+mod late_requests;
+mod other_managers;
 mod world;
 
 use std::net::TcpListener;
@@ -9,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parvol_manager::api::{Attach, Attachment, Create, Farewell, Heartbeat, Owner, Tag};
+use parvol_manager::api::{Attach, Attachment, Create, Farewell, Heartbeat, MarkRequest, Owner, Tag};
 use parvol_manager::cluster::Policy;
 use parvol_manager::metadata::{Embedded, Entry, Etcd, Op, Store, StoreError, Transaction};
 use parvol_manager::remote::{CallError, Managers};
@@ -115,6 +117,10 @@ fn obey_as_nodes(managers: &Managers) {
 fn create(managers: &Managers, name: &str, chunks: u64) -> Result<(), CallError> {
     hear_from_nodes(managers);
     managers.create(&Create { name: name.into(), size: chunks * GIB, chunk_size: GIB, token: rand::random() })
+}
+
+fn new_run(disk: DiskId) -> MarkRequest {
+    MarkRequest { disk, incarnation: Incarnation(rand::random()), is_stopping: false }
 }
 
 fn takeover(token: u64) -> Attach {
@@ -264,7 +270,8 @@ fn marks_left_and_taken_all_at_once_are_each_handed_out_once(store: Arc<dyn Stor
         let farewell = Farewell { disk, incarnation: Incarnation(1), mark: vec![id.into()] };
         managers.leave_farewell(node, &farewell).unwrap();
         let taken = thread::scope(|scope| {
-            let rivals = [(); 3].map(|()| scope.spawn(|| managers.take_farewell(node).unwrap()));
+            let rivals =
+                [(); 3].map(|()| scope.spawn(|| managers.take_farewell(node, new_run(disk)).unwrap()));
             rivals.into_iter().filter_map(|rival| rival.join().unwrap()).collect::<Vec<_>>()
         });
         assert_eq!(taken, [farewell]);
@@ -288,7 +295,7 @@ fn a_deposed_manager_gives_no_answer_that_stores_nothing(store: Arc<dyn Store>) 
 
     let deposed = Managers::new(vec![first_address.clone()]);
     let answers = [
-        ("no mark", deposed.take_farewell(NodeId(1)).err()),
+        ("no mark", deposed.take_farewell(NodeId(1), new_run(heartbeat(1).report.disk)).err()),
         ("still the owner", deposed.attach("db", &takeover(1)).err()),
         ("released", deposed.release(layout.volume, epoch).err()),
         ("no such volume", deposed.delete("new", false).err()),
@@ -296,7 +303,12 @@ fn a_deposed_manager_gives_no_answer_that_stores_nothing(store: Arc<dyn Store>) 
     for (wrong, answer) in answers {
         assert!(matches!(answer, Some(CallError::Unreachable(_))), "{wrong}: {answer:?}");
     }
-    assert_eq!(reach(&[&first_address, &second_address]).take_farewell(NodeId(1)).unwrap(), Some(farewell));
+    assert_eq!(
+        reach(&[&first_address, &second_address])
+            .take_farewell(NodeId(1), new_run(heartbeat(1).report.disk))
+            .unwrap(),
+        Some(farewell)
+    );
 }
 
 fn nodes_leave_a_manager_that_is_cut_off_from_its_store(store: Arc<dyn Store>) {
@@ -359,7 +371,7 @@ fn a_mark_that_a_backup_brings_back_is_not_handed_out(store: Arc<dyn Store>) {
     let farewell = Farewell { disk: heartbeat(1).report.disk, incarnation: Incarnation(1), mark: vec![7] };
     managers.leave_farewell(NodeId(1), &farewell).unwrap();
     let backup = back_up(&*store);
-    assert_eq!(managers.take_farewell(NodeId(1)).unwrap(), Some(farewell));
+    assert_eq!(managers.take_farewell(NodeId(1), new_run(heartbeat(1).report.disk)).unwrap(), Some(farewell));
     let mut beat = heartbeat(2);
     beat.report.version = managers.orders(NodeId(2), Tag::default()).unwrap().unwrap().1.version;
     drop(server);
@@ -367,12 +379,12 @@ fn a_mark_that_a_backup_brings_back_is_not_handed_out(store: Arc<dyn Store>) {
     restore(&*store, &backup);
     let (server, managers) = start_as_the_only_one(&store);
     managers.heartbeat(&beat).unwrap();
-    assert_eq!(managers.take_farewell(NodeId(1)).unwrap(), None);
+    assert_eq!(managers.take_farewell(NodeId(1), new_run(heartbeat(1).report.disk)).unwrap(), None);
     drop(server);
     // The next manager needs no node to tell it.
     let (_server, managers) = start_as_the_only_one(&store);
     assert!(matches!(managers.orders(NodeId(3), Tag::default()), Err(CallError::Rejected(_))));
-    assert_eq!(managers.take_farewell(NodeId(1)).unwrap(), None);
+    assert_eq!(managers.take_farewell(NodeId(1), new_run(heartbeat(1).report.disk)).unwrap(), None);
 }
 
 #[test]

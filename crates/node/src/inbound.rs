@@ -20,6 +20,8 @@ use crate::replicas::Replicas;
 use crate::{Grant, PeerMessage, Recognition, Talk};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
+/// A caller of another version calls again at once, and must not fill the log.
+const WARN_EVERY: Duration = Duration::from_secs(60);
 
 /// A connection's caller, and a frame of theirs that there is no room for yet. While one is held the
 /// rest stays unread, which is how TCP comes to push back.
@@ -52,6 +54,7 @@ pub(crate) struct Inbound {
     quotas: Quotas,
     /// When each last had its turn. Room goes to the one that has waited longest.
     held: BTreeMap<Conn, Time>,
+    next_warning: Time,
 }
 
 impl Inbound {
@@ -101,6 +104,14 @@ impl Inbound {
                 self.on_received(turn, replicas, cluster, conn);
             }
             Err(offence) => {
+                if matches!(offence, Offence::Frame(FrameError::Version(_)))
+                    && self.next_warning <= turn.host.now
+                {
+                    tracing::warn!(
+                        "refusing a caller, since {offence}; run the same version of parvol everywhere"
+                    );
+                    self.next_warning = turn.host.now + WARN_EVERY;
+                }
                 tracing::debug!(%offence, "closing a connection");
                 self.close(turn, conn);
             }

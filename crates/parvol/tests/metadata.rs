@@ -6,10 +6,10 @@ use std::fs;
 use std::time::Duration;
 
 use harness::{Attachment, Cluster, Etcd, Signal, qemu_io, wait_until};
-use parvol_manager::api::{Health, Tag};
+use parvol_manager::api::{Health, MarkRequest, Tag};
 use parvol_manager::metadata::{self, Op, Store, Transaction};
 use parvol_manager::remote::{CallError, Managers};
-use parvol_types::NodeId;
+use parvol_types::{DiskId, Incarnation, NodeId};
 use serde_json::Value;
 
 const SMALL: &str = "--size 64M --chunk-size 64M";
@@ -76,6 +76,10 @@ impl Cluster {
     fn replicas(&self) -> u64 {
         self.json("node list").as_array().unwrap().iter().map(|node| node["replicas"].as_u64().unwrap()).sum()
     }
+}
+
+fn starting_on(disk: DiskId) -> MarkRequest {
+    MarkRequest { disk, incarnation: Incarnation(1), is_stopping: false }
 }
 
 /// The new owner's first command has the number that the old owner's first had.
@@ -381,7 +385,8 @@ fn a_node_that_starts_during_a_needless_recovery_leaves_no_mark_behind() {
     assert_eq!(found["rebuilt"], false);
     cluster.signal("node-2", Signal::KILL);
     cluster.restart("manager");
-    assert_eq!(cluster.managers().take_farewell(NodeId(2)).unwrap(), None);
+    let disk = cluster.managers().orders(NodeId(2), Tag::default()).unwrap().unwrap().1.disk;
+    assert_eq!(cluster.managers().take_farewell(NodeId(2), starting_on(disk)).unwrap(), None);
 }
 
 #[test]
@@ -393,7 +398,8 @@ fn empty_metadata_does_not_tell_a_node_that_it_left_no_mark() {
     nodes.iter().for_each(|node| cluster.signal(node, Signal::TERM));
     cluster.lose_metadata();
     cluster.restart("manager");
-    assert!(matches!(cluster.managers().take_farewell(NodeId(2)), Err(CallError::Rejected(_))));
+    let answer = cluster.managers().take_farewell(NodeId(2), starting_on(DiskId(1)));
+    assert!(matches!(answer, Err(CallError::Rejected(_))));
 
     nodes.iter().for_each(|node| cluster.restart(node));
     cluster.wait_for_problem("the metadata is empty, but node");
@@ -550,4 +556,37 @@ fn an_idle_manager_says_that_it_has_lost_etcd() {
     });
     etcd.restart(0);
     wait_until("all is well", || cluster.command("status --wait 1s").output().unwrap().status.success());
+}
+
+#[test]
+fn a_clean_restart_under_old_metadata_keeps_the_nodes_vote() {
+    let mut cluster = Cluster::start("");
+    let backup = cluster.back_up_metadata();
+    cluster.run(&format!("volume create db {SMALL}"));
+    let owner = cluster.attach("db", "");
+    qemu_io(&owner.uri, &["write -P 0x11 0 8k"]);
+    cluster.wait_healthy();
+    cluster.restore_metadata(&backup);
+    cluster.wait_for_problem("the metadata is older");
+    cluster.signal("node-3", Signal::KILL);
+    cluster.signal("node-2", Signal::TERM);
+    cluster.restart("node-2");
+    qemu_io(&owner.uri, &["read -P 0x11 0 8k"]);
+}
+
+#[test]
+fn metadata_of_another_version_is_refused_and_not_recovered_over() {
+    let cluster = Cluster::start("");
+    cluster.signal("manager", Signal::TERM);
+    // A record with no body in format 2: the format, and the CRC-32C of the key.
+    let seat = [&[2][..], &0x8720_0b65_u32.to_le_bytes()].concat();
+    let open = || metadata::Embedded::open(&cluster.path("manager.redb")).unwrap();
+    let ops = vec![Op::Put("seat".into(), seat)];
+    open().commit(&Transaction { guards: Vec::new(), ops }).unwrap();
+    let contents = || ["head", "seat", "state/"].map(|prefix| open().scan(prefix).unwrap());
+    let before = contents();
+    assert!(cluster.fail_to_recover().contains("another version of parvol"));
+    let run = format!("manager run --config {}", cluster.path("manager.toml").display());
+    assert!(cluster.fail(&run).contains("another version of parvol"));
+    assert_eq!(contents(), before);
 }

@@ -169,7 +169,7 @@ impl Control {
             name: volume.to_string(),
             size: chunks * chunk_bytes,
             chunk_size: chunk_bytes,
-            token: 0,
+            token: volume.0,
         };
         let cluster = self.decide(|cluster| cluster.create(now, &request))?;
         assert_eq!(cluster.lookup(&request.name), Ok(volume));

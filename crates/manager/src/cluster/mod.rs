@@ -13,6 +13,7 @@ mod nodes;
 mod obstacles;
 mod orders;
 mod placement;
+mod preconditions;
 mod records;
 mod recovery;
 mod rejection;
@@ -102,7 +103,8 @@ pub struct Cluster {
     volumes: BTreeMap<VolumeId, Volume>,
     names: BTreeMap<String, VolumeId>,
     gateways: Gateways,
-    deleted: BTreeSet<VolumeId>,
+    /// Each with the token of the request that made it.
+    deleted: BTreeMap<VolumeId, u64>,
     /// The chunks with a member leaving.
     moving: BTreeSet<ChunkId>,
     /// How many of those have lost it since this manager started.
@@ -130,7 +132,7 @@ impl Cluster {
             volumes: BTreeMap::new(),
             names: BTreeMap::new(),
             gateways: Gateways::default(),
-            deleted: BTreeSet::new(),
+            deleted: BTreeMap::new(),
             moving: BTreeSet::new(),
             moved: 0,
             news: BTreeSet::new(),
@@ -149,7 +151,7 @@ impl Cluster {
                 Change::Volume(id, record) => self.put_volume(id, record),
                 Change::Founded(first, records) => self.found(first, records),
                 Change::Chunk(id, record) => self.put_chunk(id, record),
-                Change::Deleted(id) => self.drop_volume(id),
+                Change::Deleted(id, token) => self.drop_volume(id, token),
                 Change::Timeline(timeline) => self.timelines.push(timeline),
                 Change::Outdated(node) => self.staleness.outdated = Some(node),
             }
@@ -252,8 +254,8 @@ impl Cluster {
         self.news.insert(Topic::Layout(id.volume));
     }
 
-    fn drop_volume(&mut self, id: VolumeId) {
-        self.deleted.insert(id);
+    fn drop_volume(&mut self, id: VolumeId, token: u64) {
+        self.deleted.insert(id, token);
         self.staleness.unconfirmed.remove(&id);
         self.gateways.forget(id);
         let Some(volume) = self.volumes.remove(&id) else { return };

@@ -121,7 +121,10 @@ impl Cluster {
         }
         let old = &node.record;
         record.earlier = old.earlier_than(report.disk, report.trust);
+        let is_same = (old.disk, old.trust) == (report.disk, report.trust);
+        record.revision = if is_same { old.revision } else { self.revision + 1 };
         if old.disk == report.disk {
+            (record.mark_takers, record.mark_given) = (old.mark_takers.clone(), old.mark_given.clone());
             record.trusted = old.trusted.filter(|&trusted| trusted == report.trust);
             record.farewell = old.farewell.clone().filter(|left| left.incarnation == beat.incarnation);
         } else if old.location.address != location.address && node.live(now).is_some() {
@@ -206,7 +209,11 @@ impl Cluster {
     /// Keeps the mark of a node that is shutting down cleanly, and counts it as down at once.
     pub fn keep_farewell(&self, id: NodeId, farewell: Farewell) -> Result<Vec<Change>, Rejection> {
         let record = &self.node(id)?.record;
-        if record.disk != farewell.disk || farewell.mark.len() > MAX_NAME_BYTES {
+        if record.disk != farewell.disk {
+            return Err(Rejection::OtherDisk(id));
+        } else if record.mark_takers.first().is_some_and(|&latest| latest != farewell.incarnation) {
+            return Err(Rejection::NodeChanged(id));
+        } else if farewell.mark.len() > MAX_NAME_BYTES {
             return Err(Rejection::BadNode);
         }
         Ok(vec![Change::Node(id, NodeRecord { farewell: Some(farewell), ..record.clone() })])

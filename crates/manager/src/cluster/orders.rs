@@ -63,7 +63,7 @@ impl Cluster {
     /// A volume's layout and its latest epoch.
     pub fn attachment(&self, now: Time, id: VolumeId) -> Result<Attachment, Rejection> {
         let missing =
-            if self.deleted.contains(&id) { Rejection::VolumeGone } else { Rejection::VolumeUnknown };
+            if self.deleted.contains_key(&id) { Rejection::VolumeGone } else { Rejection::VolumeUnknown };
         let volume = &self.volumes.get(&id).ok_or(missing)?.record;
         let chunks: Vec<Vec<NodeId>> = self
             .chunks_of(id)
@@ -103,7 +103,7 @@ impl Cluster {
         let held = heard.replicas.range((chunk, ReplicaId::default())..).map(|(&key, _)| key);
         for (_, replica) in held.take_while(|key| key.0 == chunk) {
             let finished =
-                record.map_or(self.deleted.contains(&chunk.volume), |record| record.has_retired(replica));
+                record.map_or(self.deleted.contains_key(&chunk.volume), |record| record.has_retired(replica));
             if finished && heard.doomed.insert((chunk, replica)) {
                 self.news.insert(Topic::Orders(id));
             }

@@ -2,7 +2,7 @@
 
 use parvol_types::control::{Founding, NodeReport, Target};
 use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
-use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, TrustId, VolumeId};
+use parvol_types::{ChunkId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, TrustId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::timelines::Timeline;
@@ -20,8 +20,9 @@ pub enum Change {
     /// A chunk is no longer as it was founded.
     Chunk(ChunkId, ChunkRecord),
     /// A volume is gone. This is kept for ever: it is the proof that lets a node destroy replicas,
-    /// however late it returns, and it keeps the volume's number from being used again.
-    Deleted(VolumeId),
+    /// however late it returns, and it keeps the volume's number from being used again. With it goes the
+    /// token of the request that made the volume.
+    Deleted(VolumeId, u64),
     /// A manager has loaded the metadata.
     Timeline(Timeline),
     /// This node has seen a decision that the metadata lacks. No decision follows this one.
@@ -41,6 +42,12 @@ pub struct NodeRecord {
     /// What the operator last vouched for.
     pub(super) trusted: Option<TrustId>,
     pub(super) farewell: Option<Farewell>,
+    /// The last few runs that asked for the mark, the latest first.
+    pub(super) mark_takers: Vec<Incarnation>,
+    /// What the latest was given.
+    pub(super) mark_given: Option<Farewell>,
+    /// The metadata's revision at the last command to it, or the last change of its disk or trust id.
+    pub(super) revision: u64,
     /// The disks and trust ids that it reported before the present ones, oldest first.
     pub(super) earlier: Vec<(DiskId, TrustId)>,
 }
@@ -73,6 +80,9 @@ impl NodeRecord {
             trust: report.trust,
             trusted: None,
             farewell: None,
+            mark_takers: Vec::new(),
+            mark_given: None,
+            revision: 0,
             earlier: Vec::new(),
         }
     }

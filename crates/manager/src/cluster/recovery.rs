@@ -112,14 +112,14 @@ impl Survey {
         let old = old.filter(|old| old.id == cluster);
         let deleted = old.map(|old| old.deleted.clone()).unwrap_or_default();
         let mut volumes = self.volumes();
-        volumes.retain(|id, _| !deleted.contains(id));
+        volumes.retain(|id, _| !deleted.contains_key(id));
         let nodes = self.nodes(&volumes);
         let highest = self.members().map(|(_, inventory)| inventory.report.version.revision).max()?;
         let revision = highest.saturating_add(REVISION_GAP);
 
         let mut changes =
             vec![Change::Timeline(Timeline { id: timeline, first_revision: revision, is_recovery: true })];
-        changes.extend(deleted.into_iter().map(Change::Deleted));
+        changes.extend(deleted.into_iter().map(|(id, token)| Change::Deleted(id, token)));
         changes.extend(nodes.iter().map(|(&id, record)| Change::Node(id, record.clone())));
         let missing = old.iter().flat_map(|old| &old.names).filter(|(_, id)| !volumes.contains_key(id));
         let mut findings = Findings {

@@ -40,6 +40,12 @@ pub enum Rejection {
     ChunkUnknown(u32),
     #[error("a volume named {0} exists already; choose another name")]
     NameTaken(String),
+    #[error("a request with this token made a volume that has since been deleted; send a new token")]
+    TokenUsed,
+    #[error(
+        "the volume was attached again while this request was on its way; `parvol volume list` names its owner"
+    )]
+    EpochChanged,
     #[error(
         "a name must be 1 to {MAX_NAME_BYTES} letters, digits, dots, dashes and underscores, and start with \
          a letter or a digit"
@@ -71,6 +77,10 @@ pub enum Rejection {
     NoSuchNode(NodeId),
     #[error("node {0} is not reporting; start it and try again")]
     NodeDown(NodeId),
+    #[error("node {0} changed while this request was on its way; check `parvol node list`, and try again")]
+    NodeChanged(NodeId),
+    #[error("node {0} last reported with another disk than this one")]
+    OtherDisk(NodeId),
     #[error(
         "the other nodes could not hold three copies on distinct hosts without node {0}; add a node first"
     )]

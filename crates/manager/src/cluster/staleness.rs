@@ -300,7 +300,7 @@ impl Cluster {
 
     /// Whether the metadata has no record of the volume, not even of its deletion.
     pub(super) fn is_unknown(&self, volume: VolumeId) -> bool {
-        !self.volumes.contains_key(&volume) && !self.deleted.contains(&volume)
+        !self.volumes.contains_key(&volume) && !self.deleted.contains_key(&volume)
     }
 
     fn unknown_chunks(&self, volume: VolumeId) -> impl Iterator<Item = ChunkId> {

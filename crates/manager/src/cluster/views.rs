@@ -86,6 +86,7 @@ impl Cluster {
             full: node.is_full(now),
             nearly_full: node.nearly_full_percent(now).is_some(),
             counters: node.heard.as_ref().map(|heard| heard.report.counters).unwrap_or_default(),
+            revision: node.record.revision,
         }
     }
 }

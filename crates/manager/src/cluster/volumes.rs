@@ -19,7 +19,9 @@ impl Cluster {
     /// Makes a volume.
     pub fn create(&self, now: Time, request: &Create) -> Result<Vec<Change>, Rejection> {
         let Create { name, size, chunk_size, token } = request.clone();
-        if let Some(id) = self.names.get(&name) {
+        if self.deleted.values().any(|&used| used == token) {
+            return Err(Rejection::TokenUsed);
+        } else if let Some(id) = self.names.get(&name) {
             let repeated = self.volumes[id].record.token == token;
             return if repeated { Ok(Vec::new()) } else { Err(Rejection::NameTaken(name)) };
         }
@@ -66,7 +68,7 @@ impl Cluster {
             None if !force && self.check_confirmed(id) == Err(Rejection::Unconfirmed) => {
                 Err(Rejection::Unconfirmed)
             }
-            _ => Ok(vec![Change::Deleted(id)]),
+            _ => Ok(vec![Change::Deleted(id, self.volumes[&id].record.token)]),
         }
     }
 

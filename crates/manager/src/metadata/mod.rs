@@ -11,6 +11,7 @@ use parvol_types::limits::{TRANSACTION_BYTES, TRANSACTION_OPS};
 
 pub use self::embedded::Embedded;
 pub use self::etcd::Etcd;
+pub use self::schema::check_version;
 
 /// The store could not be used. If a transaction was under way, it may or may not take effect.
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +22,17 @@ pub enum StoreError {
     /// It was read, and what it holds cannot be used.
     #[error("the metadata is damaged ({0}); stop every manager and run `parvol manager recover`")]
     Damaged(String),
+    /// It is sound, and in a format that this version cannot use.
+    #[error(
+        "the metadata was written by another version of parvol (format {found}, not {expected}), and there is no \
+         upgrade; nothing was changed, so run that version"
+    )]
+    OtherVersion {
+        /// The metadata's format.
+        found: u8,
+        /// This version's.
+        expected: u8,
+    },
 }
 
 impl StoreError {

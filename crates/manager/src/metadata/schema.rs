@@ -1,4 +1,4 @@
-//! Which key holds what. A value is a format byte, a CRC-32C of the key and the rest, and then postcard.
+//! Which key holds what. A value is a format byte, a CRC-32C of the key and all the other bytes, and then postcard.
 //!
 //! ```text
 //! seat                              the cluster's identity, and the active manager
@@ -18,7 +18,7 @@ use parvol_types::VolumeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Entry, Op, StoreError};
+use super::{Entry, Op, Store, StoreError};
 use crate::cluster::Change;
 
 pub const SEAT: &str = "seat";
@@ -26,27 +26,43 @@ pub const CHALLENGE: &str = "challenge";
 pub const STATE: &str = "state/";
 pub const HEAD: &str = "head";
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
+/// Up to this format, the checksum left out the format byte.
+const LAST_UNCOVERED_FORMAT: u8 = 2;
 
 pub fn put(key: String, value: &impl Serialize) -> Op {
     let body = postcard::to_stdvec(value).expect("records serialise");
-    let value = [&[FORMAT][..], &checksum(&key, &body), &body].concat();
+    let value = [&[FORMAT][..], &checksum(FORMAT, &key, &body), &body].concat();
     Op::Put(key, value)
 }
 
 pub fn decode<T: DeserializeOwned>(entry: &Entry) -> Result<T, StoreError> {
-    let parts = entry.value.get(1..).and_then(<[u8]>::split_first_chunk);
-    let Some((_, body)) = parts.filter(|(sum, body)| **sum == checksum(&entry.key, body)) else {
-        return Err(StoreError::damaged(format_args!("{:?} fails its checksum", entry.key)));
-    };
-    let value = postcard::from_bytes(body).ok().filter(|_| entry.value[0] == FORMAT);
-    value.ok_or_else(|| {
-        StoreError::damaged(format_args!("{:?} is unreadable, or from a newer parvol", entry.key))
-    })
+    let damaged = |how: &str| StoreError::damaged(format_args!("{:?} {how}", entry.key));
+    match entry.value.split_first_chunk::<5>() {
+        Some((&[format, ref sum @ ..], body)) if *sum == checksum(format, &entry.key, body) => match format {
+            FORMAT => postcard::from_bytes(body).map_err(|_| damaged("is unreadable")),
+            found => Err(StoreError::OtherVersion { found, expected: FORMAT }),
+        },
+        _ => Err(damaged("fails its checksum")),
+    }
 }
 
-fn checksum(key: &str, body: &[u8]) -> [u8; 4] {
+/// Fails if the store holds sound metadata of another version, which nothing may overwrite.
+pub fn check_version(store: &dyn Store) -> Result<(), StoreError> {
+    for key in [SEAT, HEAD] {
+        if let Some(Err(error @ StoreError::OtherVersion { .. })) = store.get(key)?.as_ref().map(decode::<()>)
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
+fn checksum(format: u8, key: &str, body: &[u8]) -> [u8; 4] {
     let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    if format > LAST_UNCOVERED_FORMAT {
+        digest.update(&[format]);
+    }
     digest.update(key.as_bytes());
     digest.update(body);
     (digest.finalize() as u32).to_le_bytes()
@@ -63,7 +79,7 @@ pub fn ops(changes: &[Change]) -> Vec<Op> {
             Change::Chunk(chunk, _) => format!("{}2/{:010}", under(chunk.volume), chunk.index),
             Change::Timeline(timeline) => format!("{STATE}timeline/{:020}", timeline.first_revision),
             Change::Outdated(_) => format!("{STATE}outdated"),
-            Change::Deleted(id) => {
+            Change::Deleted(id, _) => {
                 ops.push(Op::Clear(under(*id)));
                 format!("{STATE}deleted/{:020}", id.0)
             }

@@ -8,6 +8,7 @@ mod recovery;
 mod routes;
 mod seat;
 mod tenure;
+mod version;
 mod watch;
 mod window;
 

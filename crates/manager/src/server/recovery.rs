@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::routing::{delete, post};
 use axum::{Extension, Router, middleware};
 use parvol_tls::Credential;
@@ -24,12 +24,13 @@ use super::access::{Caller, keep_out_web_pages, keep_to_roles};
 use super::routes::{Answer, garbled, pack, unpack};
 use super::seat::{Seat, random_timeline};
 use super::tenure::{Denial, lock};
+use super::version::refuse_other_versions;
 use super::{door, runtime};
-use crate::api::{Farewell, Heard, Heartbeat, Location};
+use crate::api::{Farewell, Heard, Heartbeat, Location, MarkRequest};
 use crate::cluster::{Cluster, Findings, Policy, Survey};
 use crate::metadata::schema::SEAT;
 use crate::metadata::state::{Scan, Stored};
-use crate::metadata::{Store, StoreError, Transaction};
+use crate::metadata::{Store, StoreError, Transaction, check_version};
 use crate::remote::Managers;
 
 /// Every running node has called once no new one has for this long. They try five times a second.
@@ -98,6 +99,7 @@ impl Recovery {
         old: Option<&dyn Store>,
         wait: Duration,
     ) -> Result<Self, RecoveryError> {
+        old.map(check_version).transpose()?;
         let (seat, holder) = old.map(Seat::inspect).transpose()?.unwrap_or_default();
         let other = holder.as_ref().map(|(_, holder)| holder.clone()).filter(|holder| *holder != address);
         if other.is_some_and(|other| {
@@ -182,6 +184,7 @@ fn survey(
         .fallback(async || Denial::Unavailable("the metadata is being recovered".into()))
         .layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES))
         .layer(middleware::from_fn_with_state(on_loopback, keep_out_web_pages))
+        .layer(middleware::from_fn(refuse_other_versions))
         .with_state(gathered.clone());
     let (runtime, listener) = runtime(listener)?;
     runtime.spawn(door::serve(listener, router, credential, Arc::default()));
@@ -204,12 +207,19 @@ fn survey(
 }
 
 /// A node that stopped cleanly asks before it starts. It gets no mark, since the metadata is in doubt.
-async fn take_mark(State(gathered): State<Shared>, Path(id): Path<NodeId>) -> Answer {
+/// One that is stopping is refused, because its mark would not be kept.
+async fn take_mark(
+    State(gathered): State<Shared>,
+    Path(id): Path<NodeId>,
+    Query(request): Query<MarkRequest>,
+) -> Answer {
     let mut gathered = lock(&gathered);
-    if gathered.unmarked.contains(&id) {
-        return pack(None::<Farewell>);
+    if !request.is_stopping {
+        if gathered.unmarked.contains(&id) {
+            return pack(None::<Farewell>);
+        }
+        gathered.starting.insert(id);
     }
-    gathered.starting.insert(id);
     Err(Denial::Unavailable("the metadata is being recovered".into()))
 }
 

@@ -27,6 +27,7 @@ use super::Manager;
 use super::access::{Caller, keep_out_web_pages, keep_to_roles};
 use super::holders::{Holder, take_turns};
 use super::tenure::{Denial, Tenure, deposed, lock};
+use super::version::refuse_other_versions;
 use crate::api::{CUT_OFF, Failure, LONG_POLL, Tag};
 use crate::cluster::{Change, Cluster, Rejection, Topic};
 use crate::metrics::{self, Page};
@@ -64,6 +65,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         .layer(DefaultBodyLimit::max(MAX_API_REQUEST_BYTES))
         .layer(middleware::from_fn(take_turns))
         .layer(middleware::from_fn_with_state(on_loopback, keep_out_web_pages))
+        .layer(middleware::from_fn(refuse_other_versions))
         .layer(middleware::map_response_with_state(manager.clone(), mark_if_cut_off))
         .with_state(manager)
 }
@@ -79,8 +81,8 @@ async fn mark_if_cut_off(State(manager): State<Arc<Manager>>, mut response: Resp
 fn describe_failures(description: &mut openapi::OpenApi) {
     let failure = ResponseBuilder::new()
         .description(
-            "403: not for this credential. 404: no such volume or node. 409: refused. 425: ask again \
-             shortly. 503: ask another manager. A request that cannot be parsed gets \
+            "403: not for this credential. 404: no such volume or node. 409: refused. 412: it has changed \
+             since it was read. 421: this manager may have another cluster's metadata. 425: ask again shortly. 503: ask another manager. A request that cannot be parsed gets \
              another 4xx, in plain text.",
         )
         .content("application/json", Content::new(Some(Ref::from_schema_name("Failure"))))
@@ -194,11 +196,18 @@ pub(super) fn failure(status: StatusCode, error: impl ToString) -> Response {
 
 impl IntoResponse for Denial {
     fn into_response(self) -> Response {
-        use Rejection::{NoSuchNode, NoSuchVolume, VolumeGone};
+        use Rejection::{
+            EmptyMetadata, EpochChanged, ForeignDisk, NoSuchNode, NoSuchVolume, NodeChanged, VolumeGone,
+            VolumeUnknown,
+        };
         let status = match self {
             Self::Rejected(NoSuchVolume(_) | NoSuchNode(_) | VolumeGone) => StatusCode::NOT_FOUND,
             Self::Rejected(Rejection::Forbidden) => StatusCode::FORBIDDEN,
             Self::Rejected(Rejection::Unconfirmed) => StatusCode::TOO_EARLY,
+            Self::Rejected(EpochChanged | NodeChanged(_)) => StatusCode::PRECONDITION_FAILED,
+            Self::Rejected(ForeignDisk(_) | EmptyMetadata(_) | VolumeUnknown) => {
+                StatusCode::MISDIRECTED_REQUEST
+            }
             Self::Rejected(_) => StatusCode::CONFLICT,
             Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         };

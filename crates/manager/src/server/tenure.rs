@@ -1,5 +1,6 @@
 //! One manager's time in the seat: the cluster in memory, kept in step with the store.
 
+use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -13,7 +14,7 @@ use tokio::sync::watch;
 
 use super::seat::Seat;
 use super::watch::Watch;
-use crate::api::{HEARTBEAT, Heard, Heartbeat};
+use crate::api::{HEARTBEAT, Heard, Heartbeat, NodeSeen};
 use crate::cluster::{Change, Cluster, Policy, Rejection, Topic};
 use crate::metadata::state::{Scan, Stored};
 use crate::metadata::{Store, StoreError};
@@ -199,10 +200,15 @@ impl Tenure {
     }
 
     /// Takes in any heartbeat. Blocks.
-    pub fn admit(&self, beat: &Heartbeat) -> Result<Heard, Denial> {
+    pub fn admit(&self, beat: &Heartbeat, seen: NodeSeen) -> Result<Heard, Denial> {
+        let challenge = Cell::new(None);
         self.carry_out(
-            |cluster, now| cluster.admit(now, beat),
-            |cluster, now| Ok(cluster.hear(now, beat.clone())),
+            |cluster, now| {
+                let changes = cluster.admit(now, beat)?;
+                challenge.set(cluster.heartbeat_challenge(beat.report.node, seen, &changes));
+                Ok(if challenge.get().is_none() { changes } else { Vec::new() })
+            },
+            |cluster, now| Ok(challenge.get().map_or_else(|| cluster.hear(now, beat.clone()), Heard::Repeat)),
         )
     }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use parvol_manager::cluster::Findings;
-use parvol_manager::metadata::{Embedded, Etcd, Store, StoreError};
+use parvol_manager::metadata::{Embedded, Etcd, Store, StoreError, check_version};
 use parvol_manager::server::{Recovery, Server};
 use parvol_tls::{Credential, Grant, Role};
 use serde_json::json;
@@ -75,6 +75,10 @@ pub fn run(global: &Global) -> Result<()> {
         Place::File(path) => Arc::new(open_file(&path)?),
         Place::Etcd(etcd) => Arc::new(etcd),
     };
+    // An etcd that is out of reach is waited for, and its version is then checked with the first read.
+    if let Err(error @ StoreError::OtherVersion { .. }) = check_version(&*store) {
+        bail!(error);
+    }
     let _server = Server::start(listener, address, store, config.policy(), credential)?;
     signals.forever().next();
     Ok(())
@@ -126,7 +130,7 @@ fn open_unless_damaged(path: &Path) -> Result<Option<Embedded>> {
     match open_file(path) {
         Ok(old) => Ok(Some(old)),
         Err(StoreError::Damaged(_)) => Ok(None),
-        Err(StoreError::Failed(error)) => {
+        Err(error) => {
             bail!("{error}; correct that, or move the file away if it can never be read, and run this again")
         }
     }

@@ -65,6 +65,7 @@ call("post", "/v1/volumes/{name}/resize", {"size": 1 << 31}, name="db")
 call("post", "/v1/volumes/{name}/resize", {"size": 1 << 30}, 409, name="db")
 call("get", "/v1/volumes/{name}", status=404, name="other")
 volume = call("get", "/v1/volumes/{name}", name="db")["id"]
+assert call("get", "/v1/volumes/{name}/identity", name="db")["id"] == volume
 owner = {"name": "a script", "token": 2}
 epoch = call("post", "/v1/volumes/{name}/attach", {"owner": owner, "force": False}, name="db")["epoch"]
 assert call("get", "/v1/layouts/{volume}", volume=volume)["attachment"]["epoch"] == epoch
@@ -78,7 +79,7 @@ call("post", "/v1/nodes/{id}/duty", "drain", id=4)
 call("get", "/v1/nodes/{id}", id=4)
 call("get", "/v1/nodes/{id}/orders", id=1)
 call("post", "/v1/nodes/{id}/farewell", b"", 400, id=1)
-call("delete", "/v1/nodes/{id}/farewell", id=1)
+call("delete", "/v1/nodes/{id}/farewell", id=1, disk=1, incarnation=1, is_stopping="false")
 call("post", "/v1/heartbeats", b"", 400)
 deadline = time.monotonic() + 90
 while not call("get", "/v1/overview")["events"]:

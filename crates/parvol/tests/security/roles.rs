@@ -5,13 +5,13 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 
-use parvol_manager::api::{Heartbeat, Location, Owner, Reserve, Tag};
+use parvol_manager::api::{Heartbeat, Location, MarkRequest, Owner, Reserve, Tag};
 use parvol_manager::remote::CallError;
 use parvol_node::PeerMessage;
 use parvol_tls::{Grant, Role};
 use parvol_types::control::NodeReport;
 use parvol_types::request::{Command, Op, Refusal};
-use parvol_types::{Epoch, Incarnation, NodeId, Range, Seq};
+use parvol_types::{DiskId, Epoch, Incarnation, NodeId, Range, Seq};
 use parvol_wire::{Ask, Caller, Hello, Payload};
 
 use crate::clients::{program, script};
@@ -155,7 +155,8 @@ fn only_a_node_speaks_as_that_node() {
         let managers = cluster.managers(impostor);
         assert_forbidden(managers.heartbeat(&empty_disk));
         assert_forbidden(managers.orders(NodeId(3), Tag::default()));
-        assert_forbidden(managers.take_farewell(NodeId(3)));
+        let request = MarkRequest { disk: DiskId(1), incarnation: Incarnation(1), is_stopping: false };
+        assert_forbidden(managers.take_farewell(NodeId(3), request));
     }
 }
 

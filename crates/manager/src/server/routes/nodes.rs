@@ -8,7 +8,7 @@ use parvol_types::limits::MAX_CONTROL_BYTES;
 use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, garbled, json, pack, unpack};
-use crate::api::{Duty, Heartbeat, NodeView, Reserve, Tag};
+use crate::api::{Duty, Heartbeat, MarkRequest, NodeSeen, NodeView, Reserve, Tag};
 use crate::cluster::{Cluster, Rejection, Topic};
 use crate::server::access::Caller;
 use crate::server::tenure::Denial;
@@ -39,40 +39,60 @@ async fn show_node(active: Active, Path(id): Path<NodeId>) -> Answer {
 }
 
 /// Drain a node, remove it, or put it back to work
-#[utoipa::path(post, path = "/v1/nodes/{id}/duty", tag = "nodes", params(("id" = NodeId, Path)),
+#[utoipa::path(post, path = "/v1/nodes/{id}/duty", tag = "nodes", params(("id" = NodeId, Path), NodeSeen),
     responses((status = OK, description = "Done.")))]
-async fn set_duty(active: Active, Path(id): Path<NodeId>, Json(duty): Json<Duty>) -> Answer {
-    active.decide(move |cluster, _| cluster.set_duty(id, duty)).await
+async fn set_duty(
+    active: Active,
+    Path(id): Path<NodeId>,
+    Query(seen): Query<NodeSeen>,
+    Json(duty): Json<Duty>,
+) -> Answer {
+    active.decide(move |cluster, _| cluster.command_node(id, seen, cluster.set_duty(id, duty)?)).await
 }
 
 /// Release a node's reserve to clients' writes, or hold it again
 ///
 /// A node that is under 85% full holds its reserve whatever is asked.
-#[utoipa::path(post, path = "/v1/nodes/{id}/reserve", tag = "nodes", params(("id" = NodeId, Path)),
+#[utoipa::path(post, path = "/v1/nodes/{id}/reserve", tag = "nodes", params(("id" = NodeId, Path), NodeSeen),
     responses((status = OK, description = "Done.")))]
-async fn set_reserve(active: Active, Path(id): Path<NodeId>, Json(reserve): Json<Reserve>) -> Answer {
-    active.informed()?.decide(move |cluster, now| cluster.set_reserve(now, id, reserve)).await
+async fn set_reserve(
+    active: Active,
+    Path(id): Path<NodeId>,
+    Query(seen): Query<NodeSeen>,
+    Json(reserve): Json<Reserve>,
+) -> Answer {
+    let set =
+        move |cluster: &Cluster, now| cluster.command_node(id, seen, cluster.set_reserve(now, id, reserve)?);
+    active.informed()?.decide(set).await
 }
 
 /// Vouch that a node's disk has forgotten nothing
 ///
 /// Vouching for a disk that is in fact old can lose acknowledged writes.
-#[utoipa::path(post, path = "/v1/nodes/{id}/trust", tag = "nodes", params(("id" = NodeId, Path)),
+#[utoipa::path(post, path = "/v1/nodes/{id}/trust", tag = "nodes", params(("id" = NodeId, Path), NodeSeen),
     responses((status = OK, description = "Done.")))]
-async fn trust(active: Active, Path(id): Path<NodeId>) -> Answer {
-    active.informed()?.decide(move |cluster, now| cluster.trust(now, id)).await
+async fn trust(active: Active, Path(id): Path<NodeId>, Query(seen): Query<NodeSeen>) -> Answer {
+    active
+        .informed()?
+        .decide(move |cluster, now| cluster.command_node(id, seen, cluster.trust(now, id)?))
+        .await
 }
 
 /// Report as a node
-#[utoipa::path(post, path = "/v1/heartbeats", tag = "internal",
+#[utoipa::path(post, path = "/v1/heartbeats", tag = "internal", params(NodeSeen),
     request_body(content_type = "application/octet-stream"),
     responses((status = OK, content_type = "application/octet-stream")))]
-async fn heartbeat(active: Active, Extension(caller): Extension<Caller>, body: Bytes) -> Answer {
+async fn heartbeat(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Query(seen): Query<NodeSeen>,
+    body: Bytes,
+) -> Answer {
     let Some(beat) = unpack::<Box<Heartbeat>>(&body) else { return Ok(garbled()) };
     caller.check_node(beat.report.node)?;
     match active.0.hear(beat) {
         Ok(heard) => pack(heard),
-        Err(beat) => pack(active.block(move |tenure| tenure.admit(&beat)).await?),
+        Err(beat) => pack(active.block(move |tenure| tenure.admit(&beat, seen)).await?),
     }
 }
 
@@ -103,12 +123,13 @@ async fn keep_farewell(active: Active, Path(id): Path<NodeId>, body: Bytes) -> A
 }
 
 /// Take the mark back, which can be done once
-#[utoipa::path(delete, path = "/v1/nodes/{id}/farewell", tag = "internal", params(("id" = NodeId, Path)),
+#[utoipa::path(delete, path = "/v1/nodes/{id}/farewell", tag = "internal", params(("id" = NodeId, Path), MarkRequest),
     responses((status = OK, content_type = "application/octet-stream")))]
-async fn take_farewell(active: Active, Path(id): Path<NodeId>) -> Answer {
+async fn take_farewell(active: Active, Path(id): Path<NodeId>, Query(request): Query<MarkRequest>) -> Answer {
     active.0.update(|cluster, now| cluster.check_knows_of_mark(now, id))?;
     if !active.0.update(|cluster, now| cluster.may_answer_for_mark(now, id)) {
         return Err(Denial::Unavailable("this manager is still hearing from the nodes".into()));
     }
-    pack(active.block(move |tenure| tenure.edit(id, move |cluster, _| Ok(cluster.take_farewell(id)))).await?)
+    let take = move |cluster: &Cluster, _| cluster.hand_out_mark(id, request);
+    pack(active.block(move |tenure| tenure.edit(id, take)).await?)
 }

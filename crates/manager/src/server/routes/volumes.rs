@@ -13,8 +13,8 @@ use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, garbled, json, pack, unpack};
 use crate::api::{
-    Attach, Attachment, Create, Delete, Edition, GatewayReport, Owner, Release, Resize, Tag, VolumeSummary,
-    VolumeView,
+    Attach, Attachment, Create, Delete, Edition, GatewayReport, Owner, Release, Resize, Tag, VolumeIdentity,
+    VolumeSeen, VolumeSummary, VolumeView,
 };
 use crate::cluster::{Cluster, Rejection, Topic};
 use crate::server::Manager;
@@ -28,6 +28,7 @@ pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_volumes, create))
         .routes(routes!(show, delete))
+        .routes(routes!(identify))
         .routes(routes!(resize))
         .routes(routes!(attach))
         .routes(routes!(layout))
@@ -52,6 +53,18 @@ async fn show(active: Active, Extension(caller): Extension<Caller>, Path(name): 
     })?)
 }
 
+/// Which volume has this name, for the `id` and `epoch` of a request that changes it
+#[utoipa::path(get, path = "/v1/volumes/{name}/identity", tag = "volumes",
+    responses((status = OK, body = VolumeIdentity)))]
+async fn identify(active: Active, Extension(caller): Extension<Caller>, Path(name): Path<String>) -> Answer {
+    let identify = move |tenure: &Tenure| {
+        tenure.confirm()?;
+        Ok(tenure
+            .read(|cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.identify(&name)))?)
+    };
+    json(active.current()?.block(identify).await?)
+}
+
 /// Make a volume
 #[utoipa::path(post, path = "/v1/volumes", tag = "volumes", responses((status = OK, description = "Done.")))]
 async fn create(active: Active, Json(request): Json<Create>) -> Answer {
@@ -60,28 +73,43 @@ async fn create(active: Active, Json(request): Json<Create>) -> Answer {
 
 /// Grow a volume
 #[utoipa::path(post, path = "/v1/volumes/{name}/resize", tag = "volumes",
-    responses((status = OK, description = "Done.")))]
-async fn resize(active: Active, Path(name): Path<String>, Json(request): Json<Resize>) -> Answer {
-    active.informed()?.decide(move |cluster, now| cluster.resize(now, &name, request.size)).await
+    params(VolumeSeen), responses((status = OK, description = "Done.")))]
+async fn resize(
+    active: Active,
+    Path(name): Path<String>,
+    Query(seen): Query<VolumeSeen>,
+    Json(request): Json<Resize>,
+) -> Answer {
+    let resize = move |cluster: &Cluster, now| {
+        cluster.check_same_volume(&name, seen)?;
+        cluster.resize(now, &name, request.size)
+    };
+    active.informed()?.decide(resize).await
 }
 
 /// Delete a volume and all its data
 #[utoipa::path(delete, path = "/v1/volumes/{name}", tag = "volumes",
-    params(Delete), responses((status = OK, description = "Done.")))]
-async fn delete(active: Active, Path(name): Path<String>, Query(request): Query<Delete>) -> Answer {
-    active.informed()?.decide(move |cluster, _| cluster.delete(&name, request.force)).await
+    params(Delete, VolumeSeen), responses((status = OK, description = "Done.")))]
+async fn delete(
+    active: Active,
+    Path(name): Path<String>,
+    Query(request): Query<Delete>,
+    Query(seen): Query<VolumeSeen>,
+) -> Answer {
+    active.informed()?.decide(move |cluster, _| cluster.delete_seen(&name, seen, request.force)).await
 }
 
 /// Take a volume's next epoch
 ///
 /// The caller must then fence every chunk, which shuts the last owner out.
 #[utoipa::path(post, path = "/v1/volumes/{name}/attach", tag = "gateways",
-    responses((status = OK, body = Attachment)))]
+    params(VolumeSeen), responses((status = OK, body = Attachment)))]
 async fn attach(
     active: Active,
     State(manager): State<Arc<Manager>>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
+    Query(seen): Query<VolumeSeen>,
     Json(request): Json<Attach>,
 ) -> Answer {
     // After a growth or a change of manager, the nodes' next reports usually confirm the volume.
@@ -92,7 +120,11 @@ async fn attach(
     }
     let attach = move |tenure: &Tenure| {
         let mut attachment = tenure.decide(
-            |cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.attach(&name, &request)),
+            |cluster, _| {
+                caller.check_name(cluster, &name)?;
+                cluster.check_same_epoch(&name, seen, &request.owner)?;
+                cluster.attach(&name, &request)
+            },
             |cluster, now| {
                 let attachment = cluster.attachment(now, cluster.lookup(&name)?)?;
                 // The request is the new owner's first sign of life.

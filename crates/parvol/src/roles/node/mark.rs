@@ -7,32 +7,34 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use parvol_manager::api::Farewell;
+use parvol_manager::api::{Farewell, MarkRequest};
 use parvol_manager::remote::{CallError, Managers};
 use parvol_node::{CleanMark, Node};
-use parvol_types::{Incarnation, NodeId};
+use parvol_types::{DiskId, Incarnation, NodeId};
 use tracing::warn;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Mark {
     node: NodeId,
+    incarnation: Incarnation,
     managers: Managers,
 }
 
 impl Mark {
-    pub fn new(node: NodeId, managers: &Managers) -> Self {
-        Self { node, managers: managers.with_patience(PATIENCE) }
+    pub fn new(node: NodeId, incarnation: Incarnation, managers: &Managers) -> Self {
+        Self { node, incarnation, managers: managers.with_patience(PATIENCE) }
     }
 
-    /// Stops the node. It leaves no mark if no manager answers now, so that it can also start without
-    /// one. An error is the disk's.
-    pub fn stop_and_leave(&self, node: Node, incarnation: Incarnation) -> std::io::Result<()> {
-        if let Err(error) = self.ask() {
+    /// Stops the node. It leaves no mark unless a manager says now that it would keep one, so that it can
+    /// also start without a manager. An error is the disk's.
+    pub fn stop_and_leave(&self, node: Node) -> std::io::Result<()> {
+        let (disk, incarnation) = (node.report().disk, self.incarnation);
+        let request = MarkRequest { disk, incarnation, is_stopping: true };
+        if let Err(error) = self.managers.take_farewell(self.node, request) {
             warn!("if this machine restarts, the node must catch up before it votes, since {error}");
             return node.stop();
         }
-        let disk = node.report().disk;
         let CleanMark(words) = node.close()?;
         let farewell = Farewell { disk, incarnation, mark: words.to_vec() };
         if let Err(error) = self.managers.leave_farewell(self.node, &farewell) {
@@ -42,10 +44,10 @@ impl Mark {
     }
 
     /// Takes back the mark. Waits for a manager for as long as `go_on` says.
-    pub fn take(&self, mut go_on: impl FnMut() -> bool) -> Result<Option<CleanMark>> {
+    pub fn take(&self, disk: DiskId, mut go_on: impl FnMut() -> bool) -> Result<Option<CleanMark>> {
         let mut warned = false;
         loop {
-            match self.ask() {
+            match self.ask(disk) {
                 Ok(mark) => return Ok(mark),
                 Err(error) if !go_on() => return Err(error).context("stopped before it had started"),
                 Err(error) if !std::mem::replace(&mut warned, true) => warn!(
@@ -58,8 +60,9 @@ impl Mark {
     }
 
     /// Asking makes the managers forget.
-    pub fn ask(&self) -> Result<Option<CleanMark>, CallError> {
-        let farewell = self.managers.take_farewell(self.node)?;
+    pub fn ask(&self, disk: DiskId) -> Result<Option<CleanMark>, CallError> {
+        let request = MarkRequest { disk, incarnation: self.incarnation, is_stopping: false };
+        let farewell = self.managers.take_farewell(self.node, request)?;
         Ok(farewell.and_then(|farewell| farewell.mark.try_into().ok()).map(CleanMark))
     }
 }

@@ -58,17 +58,18 @@ pub fn run(global: &Global, without_manager: bool) -> Result<()> {
     }
 
     let go_on = || !requests.try_iter().any(|request| matches!(request, Request::Stop));
-    let mark = Mark::new(config.id, &managers);
-    let take_mark = || if without_manager { Ok(mark.ask().ok().flatten()) } else { mark.take(go_on) };
+    let incarnation = Incarnation(rand::random());
+    let mark = Mark::new(config.id, incarnation, &managers);
+    let take_mark =
+        |disk| if without_manager { Ok(mark.ask(disk).ok().flatten()) } else { mark.take(disk, go_on) };
     let mut node = start::open(&config, base, &mut reactor, take_mark)?;
     let listening = reactor.net().listen_tcp(config.listen);
     listening.with_context(|| format!("cannot listen on {}", config.listen))?;
-    let incarnation = Incarnation(rand::random());
     let mut reporter = Reporter::new(location, incarnation);
     while start::is_superseded(&node, &managers, &mut reporter, go_on)? {
         warn!("another copy of this disk has run since this one did, so it must catch up before it votes");
         start::distrust(node, &config, base, &mut reactor)?;
-        node = start::open(&config, base, &mut reactor, || Ok(None))?;
+        node = start::open(&config, base, &mut reactor, |_| Ok(None))?;
     }
     let replicas = node.report().replicas.len();
     info!("node {} listens on {} and holds {replicas} replicas", config.id, config.listen);
@@ -86,7 +87,7 @@ pub fn run(global: &Global, without_manager: bool) -> Result<()> {
     }
     // Peers fail over as soon as the sockets close.
     drop((reactor, requests, control));
-    mark.stop_and_leave(node, incarnation).context(failed)?;
+    mark.stop_and_leave(node).context(failed)?;
     info!("node {} has stopped", config.id);
     Ok(())
 }

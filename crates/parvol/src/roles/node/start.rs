@@ -9,6 +9,7 @@ use parvol_manager::api::Heard;
 use parvol_manager::remote::Managers;
 use parvol_manager::reporter::Reporter;
 use parvol_node::{CleanMark, Config, Node};
+use parvol_types::DiskId;
 use tracing::warn;
 
 use super::control;
@@ -24,14 +25,14 @@ pub fn open(
     config: &NodeConfig,
     base: &Path,
     reactor: &mut Reactor,
-    take_mark: impl FnOnce() -> Result<Option<CleanMark>>,
+    take_mark: impl FnOnce(DiskId) -> Result<Option<CleanMark>>,
 ) -> Result<Node> {
     let mut disk = NodeDisk::claim(config, base, reactor)?;
     let cannot = format!("cannot use {}", disk.path.display());
     let label = disk.identify().context(cannot.clone())?;
     let witness = disk.witness(&label).context(cannot.clone())?;
     if label.mark_issued {
-        disk.options.clean_mark = take_mark()?;
+        disk.options.clean_mark = take_mark(label.disk)?;
     }
     Node::open(settings(config), disk.disk, witness, disk.options, now()).context(cannot)
 }

@@ -1,0 +1,113 @@
+//! A request that arrives late or twice changes only what its sender meant (C8).
+//!
+//! | Request | What ties it to its object |
+//! |---|---|
+//! | create | its token, which is remembered after the volume's deletion too |
+//! | resize, delete | the volume's id |
+//! | attach | the volume's id, and the epoch that it replaces |
+//! | release, a gateway's report | the volume's id and the owner's epoch |
+//! | duty, reserve, trust | the node's revision |
+//! | a heartbeat that changes a record | a revision that only a running node can send back |
+//! | taking and leaving a mark | the disk, and the run that last asked for the mark |
+
+use parvol_types::{NodeId, VolumeId};
+
+use super::{Change, Cluster, NodeRecord, Rejection};
+use crate::api::{Farewell, MarkRequest, NodeSeen, Owner, VolumeIdentity, VolumeSeen};
+
+/// How many runs of a node are remembered as having asked for its mark.
+const MARK_TAKERS: usize = 16;
+
+impl Cluster {
+    /// Which volume has this name.
+    pub fn identify(&self, name: &str) -> Result<VolumeIdentity, Rejection> {
+        let id = self.lookup(name)?;
+        Ok(VolumeIdentity { id, epoch: self.with_reported_owner(id).epoch.number })
+    }
+
+    /// Fails if the name is no longer that of the volume which the sender saw.
+    pub fn check_same_volume(&self, name: &str, seen: VolumeSeen) -> Result<(), Rejection> {
+        let id = self.lookup(name)?;
+        if seen.id.is_none_or(|seen| seen == id.0) { Ok(()) } else { Err(Rejection::VolumeGone) }
+    }
+
+    /// Fails if the volume has had an attachment since the sender looked, other than the sender's own.
+    pub fn check_same_epoch(&self, name: &str, seen: VolumeSeen, sender: &Owner) -> Result<(), Rejection> {
+        self.check_same_volume(name, seen)?;
+        let record = self.with_reported_owner(self.lookup(name)?);
+        let is_same = seen.epoch.is_none_or(|seen| seen == record.epoch.number);
+        if is_same || record.owner.as_ref() == Some(sender) { Ok(()) } else { Err(Rejection::EpochChanged) }
+    }
+
+    /// [`Self::delete`], of the volume that the sender saw. A repeat succeeds and changes nothing.
+    pub fn delete_seen(&self, name: &str, seen: VolumeSeen, force: bool) -> Result<Vec<Change>, Rejection> {
+        if seen.id.is_some_and(|id| self.deleted.contains_key(&VolumeId(id))) {
+            return Ok(Vec::new());
+        }
+        self.check_same_volume(name, seen)?;
+        self.delete(name, force)
+    }
+
+    /// Passes on the `changes` of an operator's command to a node, if nothing has happened to the node since
+    /// the sender looked. Even a command that changes nothing gives the node a new revision, so that an
+    /// earlier one cannot undo it. A repeat succeeds for as long as its effect stands.
+    pub fn command_node(
+        &self,
+        id: NodeId,
+        seen: NodeSeen,
+        mut changes: Vec<Change>,
+    ) -> Result<Vec<Change>, Rejection> {
+        let present = &self.node(id)?.record;
+        let at = changes.iter().position(|change| matches!(change, Change::Node(..)));
+        let wanted = match at.map(|at| changes.remove(at)) {
+            Some(Change::Node(_, record)) => record,
+            _ => present.clone(),
+        };
+        if seen.revision.is_some_and(|seen| seen != present.revision) {
+            let is_done = wanted == *present && changes.is_empty();
+            return if is_done { Ok(changes) } else { Err(Rejection::NodeChanged(id)) };
+        }
+        changes.push(Change::Node(id, NodeRecord { revision: self.revision + 1, ..wanted }));
+        Ok(changes)
+    }
+
+    /// The revision that a heartbeat must bring back before its `changes` are stored, unless it has. A late
+    /// heartbeat could otherwise make an earlier disk or trust id pass for the latest.
+    pub fn heartbeat_challenge(&self, id: NodeId, seen: NodeSeen, changes: &[Change]) -> Option<u64> {
+        let changed = self.nodes.get(&id)?.changed;
+        let changes_record = changes.iter().any(|change| matches!(change, Change::Node(..)));
+        (changes_record && seen.revision != Some(changed)).then_some(changed)
+    }
+
+    /// [`Self::take_farewell`], for one run on one disk. That run gets the same answer if it asks again, and
+    /// no other run may leave the next mark.
+    pub fn hand_out_mark(
+        &self,
+        id: NodeId,
+        request: MarkRequest,
+    ) -> Result<(Vec<Change>, Option<Farewell>), Rejection> {
+        let record = match self.record_for_mark(id, request) {
+            Ok(record) => record,
+            Err(rejection) if request.is_stopping => return Err(rejection),
+            Err(_) => return Ok((Vec::new(), None)),
+        };
+        if record.mark_takers.first() == Some(&request.incarnation) {
+            return Ok((Vec::new(), record.mark_given.clone()));
+        }
+        let takers = [request.incarnation].into_iter().chain(record.mark_takers.iter().copied());
+        let (mark_takers, mark_given) = (takers.take(MARK_TAKERS).collect(), record.farewell.clone());
+        let next = NodeRecord { farewell: None, mark_takers, mark_given, ..record.clone() };
+        Ok((vec![Change::Node(id, next)], record.farewell.clone()))
+    }
+
+    /// Outdated metadata may hold a mark that was taken already, and keeps no new one.
+    fn record_for_mark(&self, id: NodeId, request: MarkRequest) -> Result<&NodeRecord, Rejection> {
+        self.staleness.outdated.map_or(Ok(()), |node| Err(Rejection::Outdated(node)))?;
+        let record = &self.node(id)?.record;
+        if record.disk != request.disk {
+            return Err(Rejection::OtherDisk(id));
+        }
+        let has_ended = record.mark_takers.iter().skip(1).any(|&run| run == request.incarnation);
+        if has_ended { Err(Rejection::NodeChanged(id)) } else { Ok(record) }
+    }
+}

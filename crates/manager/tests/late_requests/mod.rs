@@ -1,0 +1,162 @@
+//! A request that arrives late or twice changes only what its sender meant (C8).
+
+pub mod relay;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use parvol_manager::api::{Duty, Farewell, Heard, Heartbeat, MarkRequest, NodeState, Reserve, Tag};
+use parvol_manager::metadata::Embedded;
+use parvol_manager::remote::Managers;
+use parvol_manager::server::Server;
+use parvol_types::control::Orders;
+use parvol_types::limits::GIB;
+use parvol_types::{DiskId, Incarnation, NodeId, TrustId};
+use tempfile::TempDir;
+
+use self::relay::Relay;
+use crate::{create, hear_from_nodes, heartbeat, new_run, reach, start, takeover};
+
+const NODE: NodeId = NodeId(1);
+
+/// A manager with three nodes.
+pub struct Rig {
+    pub address: String,
+    pub direct: Managers,
+    /// What is sent through this can be delivered again.
+    relayed: Managers,
+    relay: Arc<Relay>,
+    _server: (Server, TempDir),
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        let (server, address) = start(Arc::new(Embedded::open(&dir.path().join("metadata")).unwrap()));
+        let (direct, relay) = (reach(&[&address]), Relay::to(&address));
+        hear_from_nodes(&direct);
+        Self { relayed: reach(&[&relay.address]), relay, direct, address, _server: (server, dir) }
+    }
+
+    /// Delivers the late requests while the nodes count as up, so that nothing else refuses them.
+    fn deliver_late(&self) {
+        hear_from_nodes(&self.direct);
+        self.relay.deliver_late();
+    }
+
+    fn orders(&self) -> Orders {
+        self.direct.orders(NODE, Tag::default()).unwrap().unwrap().1
+    }
+}
+
+fn run_under(trust: u64) -> Heartbeat {
+    let mut beat = heartbeat(NODE.0);
+    (beat.incarnation, beat.report.trust) = (Incarnation(trust), TrustId(trust));
+    beat
+}
+
+#[test]
+fn a_late_delete_or_resize_spares_the_next_volume_of_that_name() {
+    let rig = Rig::new();
+    create(&rig.direct, "db", 1).unwrap();
+    rig.relayed.resize("db", 2 * GIB).unwrap();
+    rig.relayed.delete("db", true).unwrap();
+    create(&rig.direct, "db", 1).unwrap();
+    rig.deliver_late();
+    assert_eq!(rig.direct.volume("db").unwrap().summary.size, GIB);
+}
+
+#[test]
+fn a_late_create_does_not_bring_a_deleted_volume_back() {
+    let rig = Rig::new();
+    create(&rig.relayed, "db", 1).unwrap();
+    rig.direct.delete("db", true).unwrap();
+    rig.deliver_late();
+    assert!(rig.direct.volumes().unwrap().is_empty());
+}
+
+#[test]
+fn a_late_attach_or_release_spares_the_next_owner() {
+    let rig = Rig::new();
+    create(&rig.direct, "db", 1).unwrap();
+    let first = rig.relayed.attach("db", &takeover(1)).unwrap();
+    rig.relayed.release(first.layout.volume, first.epoch).unwrap();
+    let second = rig.direct.attach("db", &takeover(2)).unwrap();
+    rig.deliver_late();
+    let volume = rig.direct.volume("db").unwrap().summary;
+    assert_eq!((volume.epoch, volume.owner), (second.epoch, second.owner));
+}
+
+#[test]
+fn late_commands_to_a_node_do_not_undo_later_ones() {
+    let rig = Rig::new();
+    rig.relayed.set_duty(NODE, Duty::Leave).unwrap();
+    rig.direct.set_duty(NODE, Duty::Serve).unwrap();
+    rig.deliver_late();
+    assert_eq!(rig.direct.node(NODE).unwrap().state, NodeState::Up);
+
+    // The first command is not delivered in time, so the second finds nothing to change.
+    let mut full = heartbeat(NODE.0);
+    full.report.full = true;
+    rig.direct.heartbeat(&full).unwrap();
+    rig.relay.withholds.store(true, Ordering::SeqCst);
+    rig.relayed.with_patience(Duration::ZERO).set_reserve(NODE, Reserve::Released).unwrap_err();
+    rig.direct.set_reserve(NODE, Reserve::Held).unwrap();
+    rig.relay.deliver_late();
+    assert_eq!(rig.direct.node(NODE).unwrap().reserve, Reserve::Held);
+}
+
+#[test]
+fn a_late_trust_does_not_vouch_for_a_later_copy_of_the_disk() {
+    let rig = Rig::new();
+    rig.relayed.trust(NODE).unwrap();
+    rig.direct.heartbeat(&run_under(5)).unwrap();
+    rig.relay.deliver_late();
+    assert_eq!(rig.orders().trusted, None);
+}
+
+#[test]
+fn a_late_heartbeat_of_an_ended_run_does_not_stop_the_running_one() {
+    let rig = Rig::new();
+    rig.relay.withholds.store(true, Ordering::SeqCst);
+    rig.relayed.with_patience(Duration::ZERO).heartbeat(&run_under(5)).unwrap_err();
+    rig.direct.heartbeat(&run_under(6)).unwrap();
+    rig.relay.deliver_late();
+    assert_eq!(rig.direct.heartbeat(&run_under(6)), Ok(Heard::Current));
+}
+
+#[test]
+fn late_requests_neither_bring_back_a_mark_nor_take_the_next_one() {
+    let (rig, disk) = (Rig::new(), heartbeat(NODE.0).report.disk);
+    let stop = |managers: &Managers, run: MarkRequest| {
+        let farewell = Farewell { disk, incarnation: run.incarnation, mark: vec![run.incarnation.0] };
+        managers.take_farewell(NODE, MarkRequest { is_stopping: true, ..run }).unwrap();
+        managers.leave_farewell(NODE, &farewell).unwrap();
+        farewell
+    };
+    let [first, second, third, fourth] = [(); 4].map(|()| new_run(disk));
+    let mark = stop(&rig.direct, first);
+    assert_eq!(rig.relayed.take_farewell(NODE, second).unwrap().as_ref(), Some(&mark));
+    // The answer may have been lost.
+    assert_eq!(rig.direct.take_farewell(NODE, second).unwrap(), Some(mark));
+    let mark = stop(&rig.direct, second);
+    rig.relay.deliver_late();
+    assert_eq!(rig.direct.take_farewell(NODE, third).unwrap(), Some(mark));
+
+    let mark = stop(&rig.relayed, third);
+    assert_eq!(rig.direct.take_farewell(NODE, fourth).unwrap(), Some(mark));
+    rig.relay.deliver_late();
+    assert_eq!(rig.direct.take_farewell(NODE, new_run(disk)).unwrap(), None);
+}
+
+#[test]
+fn a_mark_is_given_only_to_the_disk_that_left_it() {
+    let (rig, disk) = (Rig::new(), heartbeat(NODE.0).report.disk);
+    let farewell = Farewell { disk, incarnation: Incarnation(1), mark: vec![7] };
+    rig.direct.leave_farewell(NODE, &farewell).unwrap();
+    assert_eq!(rig.direct.take_farewell(NODE, new_run(DiskId(99))), Ok(None));
+    let refusal = rig.direct.leave_farewell(NODE, &Farewell { disk: DiskId(99), ..farewell.clone() });
+    assert!(refusal.unwrap_err().to_string().contains("another disk"));
+    assert_eq!(rig.direct.take_farewell(NODE, new_run(disk)), Ok(Some(farewell)));
+}
