@@ -200,3 +200,10 @@ Its assertions are unchanged.
 | `model`: copies | A block may use the headroom when `copy_may_use_headroom` says so, and a receiver with no more than its headroom counts as lacking room. | The node does both. The seeds are the same, but those that are short of space run different histories. |
 | `model`: `a_suspect_that_has_caught_up_lets_the_copy_to_a_full_voter_be_cut_short` | The copy's blocks are held back and the copy is paused by hand. The assertion is the same. | The copy would now finish in the headroom. |
 | `consensus`: `a_term_whose_start_the_leader_has_forgotten_is_restored_whole` | Removed with the function that it tested. | A leader no longer forgets a term that an incomplete replica needs. `scenarios/old_terms.rs` tests that. |
+## Changed with the refusal of duplicates ([bug 6](bugs/06-waiting-clones.md))
+
+| Test | The change | Why |
+|---|---|---|
+| `disks`: `a_copy_on_another_machine_waits_for_the_original_which_stops_once_it_is_replaced` | It is now `a_refused_copy_replaces_the_original_only_if_told_to_and_the_original_then_stops`. The copy must exit and stay refused, and takes over only with `--replace`. The rest is the same. | It demanded the bug: that a waiting copy takes over when the original is paused. |
+| `manager`: `strangers_are_turned_away`, `a_copy_of_a_disk_is_refused_while_another_runs_or_once_another_has_run` | The newcomer asks until it is no longer told to wait, and a blank disk gets `Duplicate` in place of `NodeIdTaken`. The copy's answers are the same. | One heartbeat no longer decides. |
+| `manager`: `marks_left_and_taken_all_at_once_are_each_handed_out_once` and the other tests that take a mark | Each request names the disk and a run of its own. | A run that repeats its request is now given the same mark again ([bug 7](bugs/07-late-requests.md)). |

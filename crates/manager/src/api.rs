@@ -91,8 +91,11 @@ pub enum Heard {
     /// Another copy of this disk has run as the node since, so this one may lack acknowledged writes. It
     /// must be opened under a new trust id before it serves.
     Superseded,
-    /// Another copy of this disk is running as the node at that address. This one must not serve.
+    /// The node is running at that address, on another disk or another copy of this one. This one must
+    /// never serve, unless the operator says so.
     Duplicate(SocketAddr),
+    /// The node may still be running at that address. This one must not serve yet, and should keep asking.
+    Wait(SocketAddr),
     /// The metadata is being rebuilt: send an inventory.
     SendInventory,
     /// It would change the node's record, and may be a late one from a run that has ended. Send it again

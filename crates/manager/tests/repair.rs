@@ -5,7 +5,7 @@ mod world;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parvol_manager::api::{Duty, Farewell, Health, Heard, NodeState};
+use parvol_manager::api::{Duty, Farewell, Health, Heard, Heartbeat, NodeState};
 use parvol_manager::cluster::{Policy, Rejection};
 use parvol_types::limits::GIB;
 use parvol_types::{ClusterId, DiskId, Incarnation, NodeId, ReplicaId, TrustId};
@@ -231,12 +231,59 @@ fn nodes_are_drained_and_removed_while_three_remain() {
 
 #[test]
 fn strangers_are_turned_away() {
-    let world = with_volume(3, 1);
+    let mut world = with_volume(3, 1);
     let mut foreign = world.heartbeat(NodeId(1));
     foreign.report.cluster = Some(ClusterId(8));
     assert_eq!(world.cluster.admit(world.now, &foreign), Err(Rejection::ForeignDisk(NodeId(1))));
     let twin = world::heartbeat(NodeId(1), world::location(9, None), DiskId(999));
-    assert!(matches!(world.cluster.admit(world.now, &twin), Err(Rejection::NodeIdTaken(..))));
+    assert_eq!(ask_until_answered(&mut world, &twin), Heard::Duplicate(world::location(1, None).address));
+}
+
+fn ask(world: &mut World, beat: &Heartbeat) -> Heard {
+    world.decide(|cluster, now| cluster.admit(now, beat)).unwrap();
+    world.cluster.hear(world.now, beat.clone())
+}
+
+/// Reports as a starting node does, while the other nodes go on.
+fn ask_until_answered(world: &mut World, beat: &Heartbeat) -> Heard {
+    let beat = Heartbeat { incarnation: Incarnation(world.now.nanos + 2), ..beat.clone() };
+    for _ in 0..50 {
+        match ask(world, &beat) {
+            Heard::Wait(_) => world.pass(Duration::from_millis(200)),
+            heard => return heard,
+        }
+    }
+    panic!("it waits for ever");
+}
+
+/// A clone of node 1 and a blank disk with its id, both at another address.
+fn duplicates_of_node_1(world: &mut World) -> [Heartbeat; 2] {
+    [world.node(1).disk.id, DiskId(999)].map(|disk| {
+        let mut beat = world::heartbeat(NodeId(1), world::location(9, None), disk);
+        (beat.report.trust, beat.incarnation) = (TrustId(999), Incarnation(disk.0 + 100));
+        beat
+    })
+}
+
+#[test]
+fn a_duplicate_is_not_accepted_because_the_manager_has_missed_the_node() {
+    let mut world = with_volume(3, 1);
+    let address = world::location(1, None).address;
+    for duplicate in duplicates_of_node_1(&mut world) {
+        // The manager is paused again and again, and each time hears the duplicate first.
+        for _ in 0..5 {
+            world.now = world.now + A_WHILE;
+            assert_eq!(ask(&mut world, &duplicate), Heard::Wait(address));
+        }
+        world.pass(Duration::from_millis(200));
+        assert_eq!(ask(&mut world, &duplicate), Heard::Duplicate(address));
+
+        // Only the node's peers reach it.
+        world.node(1).cut_off = true;
+        world.pass(A_WHILE);
+        assert_eq!(ask_until_answered(&mut world, &duplicate), Heard::Duplicate(address));
+        world.node(1).cut_off = false;
+    }
 }
 
 #[test]
@@ -260,21 +307,21 @@ fn a_shutdown_mark_is_handed_out_once_and_never_after_the_node_has_run() {
 fn a_copy_of_a_disk_is_refused_while_another_runs_or_once_another_has_run() {
     let (mut world, id) = (World::new(3), NodeId(1));
     let (disk, first) = (world.node(1).disk.id, world.node(1).trust);
-    let mut hear = |disk, trust, place, later| {
+    let mut hear = |disk, trust, place, is_running| {
         let mut beat = world::heartbeat(id, world::location(place, None), disk);
         beat.report.trust = trust;
-        world.now = world.now + later;
-        world.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
-        world.cluster.hear(world.now, beat)
+        world.node(1).up = is_running;
+        world.pass(Duration::from_secs(1));
+        ask_until_answered(&mut world, &beat)
     };
-    let (second, other_disk, at_once) = (TrustId(2222), DiskId(3333), std::time::Duration::ZERO);
-    assert_eq!(hear(disk, second, 9, at_once), Heard::Duplicate(world::location(1, None).address));
-    assert_eq!(hear(disk, second, 9, REPAIR_WAIT), Heard::Current);
-    assert_eq!(hear(disk, first, 1, REPAIR_WAIT), Heard::Superseded);
+    let (second, other_disk) = (TrustId(2222), DiskId(3333));
+    assert_eq!(hear(disk, second, 9, true), Heard::Duplicate(world::location(1, None).address));
+    assert_eq!(hear(disk, second, 9, false), Heard::Current);
+    assert_eq!(hear(disk, first, 1, false), Heard::Superseded);
     // Running on another disk in between neither hides that, nor counts against the latest copy.
-    assert_eq!(hear(other_disk, TrustId(4444), 1, REPAIR_WAIT), Heard::Current);
-    assert_eq!(hear(disk, first, 1, REPAIR_WAIT), Heard::Superseded);
-    assert_eq!(hear(disk, second, 1, REPAIR_WAIT), Heard::Current);
+    assert_eq!(hear(other_disk, TrustId(4444), 1, false), Heard::Current);
+    assert_eq!(hear(disk, first, 1, false), Heard::Superseded);
+    assert_eq!(hear(disk, second, 1, false), Heard::Current);
 }
 
 /// The world checks every order on the way. Disks are swapped only while the others hold all the data.

@@ -1,5 +1,6 @@
 //! What an operator chooses for a node.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_consensus::{Ordering, Settings};
@@ -11,6 +12,8 @@ use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MIB};
 pub struct Config {
     /// Its name.
     pub id: NodeId,
+    /// The address that it gives the managers, if it can ever have another.
+    pub address: Option<SocketAddr>,
     /// The settings of every group, but for the chunk's size.
     pub group: Settings,
     /// A peer that leaves a ping unanswered this long is taken to be down.
@@ -30,6 +33,7 @@ impl Config {
     pub fn new(id: NodeId, ordering: Ordering) -> Self {
         Self {
             id,
+            address: None,
             group: Settings::new(DEFAULT_CHUNK_BYTES, ordering),
             peer_timeout: Duration::from_millis(350),
             disk_timeout: Duration::from_millis(650),

@@ -13,6 +13,7 @@ mod config;
 mod credit;
 mod detour;
 mod disk_history;
+mod duplicates;
 mod host;
 mod inbound;
 mod links;

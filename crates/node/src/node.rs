@@ -55,6 +55,7 @@ pub struct Node {
     pub(crate) replicas: Replicas,
     /// Absent until a new disk first obeys orders.
     pub(crate) saved: Option<SavedNode>,
+    pub(crate) is_refused: bool,
     /// The last `saved.version` that is known to be durable, and the save of a later one.
     pub(crate) durable_version: MetadataVersion,
     pub(crate) saving: Option<Ticket>,
@@ -83,9 +84,10 @@ impl Node {
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
         let options = StoreOptions { seed: rng.random(), node: config.id, ..options };
         let (store, found) = Store::open(Box::new(disk), Box::new(witness), options)?;
-        let saved = found
-            .node_state
-            .map(|bytes| saved::decode::<SavedNode>(&bytes).ok_or(OpenError::Unreadable))
+        let state = found.node_state.unwrap_or_default();
+        let saved = Some(state.strip_prefix(saved::REFUSED).unwrap_or(&state))
+            .filter(|bytes| !bytes.is_empty())
+            .map(|bytes| saved::decode::<SavedNode>(bytes).ok_or(OpenError::Unreadable))
             .transpose()?;
         if let Some(other) = saved.as_ref().filter(|saved| saved.id != config.id) {
             return Err(OpenError::OtherNode(other.id));
@@ -121,6 +123,7 @@ impl Node {
             saving: None,
             has_grown: false,
             saved,
+            is_refused: state.starts_with(saved::REFUSED),
             report_version: 0,
             deferred: BTreeMap::new(),
             inbound: Inbound::default(),

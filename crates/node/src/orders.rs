@@ -44,7 +44,16 @@ impl Node {
         let record =
             Some(orders.record).filter(|record| record.len() <= MAX_RECORD_BYTES).unwrap_or_default();
         let disks = self.host.copy_guard.history.clone();
-        let saved = SavedNode { id, cluster: orders.cluster, peers, version: orders.version, record, disks };
+        let registered_as = (self.host.config.address, self.host.trust);
+        let saved = SavedNode {
+            id,
+            cluster: orders.cluster,
+            peers,
+            version: orders.version,
+            record,
+            disks,
+            registered_as,
+        };
         if self.saved.as_ref() != Some(&saved) {
             // The store keeps changes in order, so the version is durable before anything below is.
             self.saving = Some(self.host.store.save_node(saved::encode(&saved), true));

@@ -1,5 +1,7 @@
 //! What the node keeps in the store beside payloads: a version byte, then postcard.
 
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 use parvol_consensus::State;
 use parvol_types::control::NodeAddress;
@@ -9,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk_history::DiskHistory;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// Goes before the node's state, or stands alone, on a disk that a manager has refused as a duplicate.
+pub(crate) const REFUSED: &[u8] = &[u8::MAX];
 
 /// All that a node needs to start without a manager.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +25,8 @@ pub(crate) struct SavedNode {
     pub version: MetadataVersion,
     pub record: Vec<u8>,
     pub disks: DiskHistory,
+    /// The address and the trust id under which it obeyed those orders.
+    pub registered_as: (Option<SocketAddr>, TrustId),
 }
 
 /// What a replica keeps of its last assignment, so that the metadata can be checked and rebuilt.

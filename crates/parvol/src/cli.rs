@@ -278,9 +278,12 @@ pub enum VolumeCommand {
 pub enum NodeCommand {
     /// Run the node that --config describes, in the foreground
     Run {
-        /// After a clean shutdown, start even if no manager answers; the node then catches up before it votes
+        /// After a clean shutdown or a move, start even if no manager answers; the node then catches up before it votes
         #[arg(long)]
         without_manager: bool,
+        /// Start on a disk that was refused as a duplicate of the node, now that the other process has stopped for good
+        #[arg(long)]
+        replace: bool,
     },
     /// Make an empty store for the node that --config describes; a block device needs this, a directory does not
     ///

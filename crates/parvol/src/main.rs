@@ -53,7 +53,9 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::Delete { name, force, yes } => admin()?.delete(name, *force, *yes),
         },
         Command::Node(command) => match command {
-            NodeCommand::Run { without_manager } => roles::node::run(global, *without_manager),
+            NodeCommand::Run { without_manager, replace } => {
+                roles::node::run(global, *without_manager, *replace)
+            }
             NodeCommand::Format { force } => roles::node::format(global, *force),
             NodeCommand::List => admin()?.list_nodes(),
             NodeCommand::Drain(evacuation) => admin()?.drain(evacuation),

@@ -257,7 +257,7 @@ impl Control {
                 Some(Heard::Resend) => self.hear(now, running.reporter.complete(beat)),
                 heard => heard,
             };
-            let is_refused = matches!(heard, Some(Heard::Superseded | Heard::Duplicate(_)));
+            let is_refused = matches!(heard, Some(Heard::Superseded | Heard::Duplicate(_) | Heard::Wait(_)));
             assert!(!is_refused, "node {} has one witness, so it cannot return to a trust id", machine.id);
             running.reported = heard.map(|_| (version, now));
         }

@@ -5,6 +5,7 @@
 
 mod balance;
 mod cells;
+mod claims;
 mod gateways;
 mod glance;
 mod groups;

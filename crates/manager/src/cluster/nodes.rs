@@ -8,6 +8,7 @@ use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_NAME_BYTES, REPLICAS};
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, Time};
 
+use super::claims::Claims;
 use super::reserve::needs_reserve;
 use super::space::Space;
 use super::stuck::StuckMembers;
@@ -33,13 +34,14 @@ pub(super) struct Node {
     /// How many chunks it should lead.
     pub preferred: usize,
     pub heard: Option<Hearing>,
+    pub claims: Claims,
     pub stuck: StuckMembers,
 }
 
 /// What a node last said, from its present disk.
 #[derive(Debug)]
 pub(super) struct Hearing {
-    at: Time,
+    pub at: Time,
     edition: (Incarnation, u64),
     /// When it last had the metadata's present version, or was sent it for lacking it.
     synced_at: Time,
@@ -54,27 +56,22 @@ pub(super) struct Hearing {
     pub doomed: BTreeSet<(ChunkId, ReplicaId)>,
 }
 
+impl Hearing {
+    /// The run of the node's process that said it.
+    pub fn run(&self) -> Incarnation {
+        self.edition.0
+    }
+}
+
 impl Node {
     pub fn new(record: NodeRecord, changed: u64) -> Self {
-        let (chunks, peers, targeted, stuck) = Default::default();
-        Self { record, changed, chunks, peers, targeted, preferred: 0, heard: None, stuck }
+        let (chunks, peers, targeted, stuck, claims) = Default::default();
+        Self { record, changed, chunks, peers, targeted, preferred: 0, heard: None, stuck, claims }
     }
 
     /// What it last said, if it is up.
     pub fn live(&self, now: Time) -> Option<&Hearing> {
         self.heard.as_ref().filter(|heard| !heard.stopped && now - heard.at < DOWN_AFTER)
-    }
-
-    /// The answer to a heartbeat from a second copy of the node's disk, which must not serve (C9).
-    fn refuses_copy(&self, now: Time, beat: &Heartbeat) -> Option<Heard> {
-        let (record, report) = (&self.record, &beat.report);
-        if record.has_superseded(report.disk, report.trust) {
-            return Some(Heard::Superseded);
-        }
-        let is_copy = record.disk == report.disk && record.trust != report.trust;
-        let is_elsewhere = record.location.address != beat.location.address;
-        (is_copy && is_elsewhere && self.live(now).is_some())
-            .then_some(Heard::Duplicate(record.location.address))
     }
 
     pub fn is_full(&self, now: Time) -> bool {
@@ -116,7 +113,7 @@ impl Cluster {
         }
         let mut record = NodeRecord::new(location, report);
         let Some(node) = self.nodes.get(&id) else { return Ok(self.enrol(id, record)) };
-        if node.refuses_copy(now, beat).is_some() {
+        if self.refusal(now, beat).is_some() {
             return Ok(Vec::new());
         }
         let old = &node.record;
@@ -127,8 +124,6 @@ impl Cluster {
             (record.mark_takers, record.mark_given) = (old.mark_takers.clone(), old.mark_given.clone());
             record.trusted = old.trusted.filter(|&trusted| trusted == report.trust);
             record.farewell = old.farewell.clone().filter(|left| left.incarnation == beat.incarnation);
-        } else if old.location.address != location.address && node.live(now).is_some() {
-            return Err(Rejection::NodeIdTaken(id, old.location.address));
         } else if old.duty == Duty::Leave {
             return Ok(self.enrol(id, record));
         }
@@ -141,11 +136,8 @@ impl Cluster {
 
     /// Takes in a heartbeat whose changes have been applied.
     pub fn hear(&mut self, now: Time, beat: Heartbeat) -> Heard {
-        if let Some(refusal) =
-            self.nodes.get(&beat.report.node).and_then(|node| node.refuses_copy(now, &beat))
-            // Outdated metadata does not follow a node that moves, which would then pass for its own copy.
-            && (refusal == Heard::Superseded || self.staleness.outdated.is_none())
-        {
+        if let Some(refusal) = self.refusal(now, &beat) {
+            self.note_claim(now, &beat);
             return refusal;
         }
         let Heartbeat { mut report, .. } = beat;

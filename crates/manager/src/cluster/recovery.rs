@@ -24,7 +24,7 @@ const RUN_CHUNKS: usize = 256;
 /// No disk has this id, so a member that is given it counts as lost.
 const NO_DISK: DiskId = DiskId(0);
 /// No disk has this trust, so a member that is given it and has to be made again starts as a suspect.
-const NO_TRUST: TrustId = TrustId(0);
+pub(super) const NO_TRUST: TrustId = TrustId(0);
 
 /// What the nodes have said of themselves.
 #[derive(Debug, Default)]

@@ -1,7 +1,5 @@
 //! Why a request is turned down, in words for the operator.
 
-use std::net::SocketAddr;
-
 use parvol_types::NodeId;
 use parvol_types::limits::{GIB, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB, MIN_CHUNK_BYTES};
 
@@ -87,8 +85,6 @@ pub enum Rejection {
     Indispensable(NodeId),
     #[error("node {0}'s disk belongs to another cluster; point it at that cluster's managers, or empty it")]
     ForeignDisk(NodeId),
-    #[error("node {0} is already running at {1} with another disk; give this one a different id")]
-    NodeIdTaken(NodeId, SocketAddr),
     #[error("a node needs a capacity, and names of 1 to {MAX_NAME_BYTES} bytes for its host and rack")]
     BadNode,
 }

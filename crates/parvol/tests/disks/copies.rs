@@ -23,6 +23,11 @@ fn copy_node_2(cluster: &Cluster, changes: &[(&str, toml::Value)]) {
     cluster.reconfigure("node-2", "node-2-copy", &[changes, &[("data", "copy".into())]].concat());
 }
 
+fn start_the_copy(cluster: &Cluster, flags: &str) -> Process {
+    let mut command = cluster.command(&format!("node run {flags} --config"));
+    Process::spawn(command.arg(cluster.path("node-2-copy.toml")), cluster.path("node-2-copy.log"))
+}
+
 /// Another machine, user or container differs only in having its own directory for witnesses.
 fn another_machine() -> (TempDir, (&'static str, toml::Value)) {
     let memory = tempfile::tempdir_in("/dev/shm").unwrap();
@@ -130,13 +135,45 @@ fn two_copies_do_not_run_at_once_on_one_machine() {
     assert!(cluster.refuses("run", "node-2-copy").contains("with a copy of it"));
 }
 
+/// Starts `node-2-copy` beside the running node 2, and again while nothing could refuse it.
+fn assert_the_copy_is_refused_for_good(cluster: &mut Cluster) {
+    let mut copy = start_the_copy(cluster, "");
+    assert!(!copy.wait().success() && copy.log().contains("this node is already running at"));
+    ["manager", "node-2"].into_iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    assert!(!start_the_copy(cluster, "--without-manager").wait().success());
+    assert!(copy.log().contains("was refused earlier") && !copy.log().contains("listens on"));
+    cluster.signal("manager", Signal::CONT);
+}
+
 #[test]
-fn a_copy_on_another_machine_waits_for_the_original_which_stops_once_it_is_replaced() {
+fn a_blank_disk_that_was_refused_a_nodes_id_stays_refused() {
+    let mut cluster = Cluster::start("");
+    cluster.reconfigure("node-2", "node-2-copy", &[("data", "blank".into()), another_address(&cluster)]);
+    assert_the_copy_is_refused_for_good(&mut cluster);
+}
+
+#[test]
+fn a_clone_that_starts_while_no_manager_runs_does_not_replace_the_node() {
+    let ((mut cluster, _attachment), (_memory, machine)) = (with_data(), another_machine());
+    copy_node_2(&cluster, &[machine, another_address(&cluster)]);
+    cluster.signal("manager", Signal::KILL);
+    let mut copy = start_the_copy(&cluster, "");
+    wait_until("the clone waits or serves", || {
+        ["waiting", "listens on"].iter().any(|it| copy.log().contains(it))
+    });
+    assert!(!copy.log().contains("listens on"));
+    cluster.restart("manager");
+    assert!(!copy.wait().success() && copy.log().contains("this node is already running at"));
+    assert!(cluster.pid("node-2").is_some());
+}
+
+#[test]
+fn a_refused_copy_replaces_the_original_only_if_told_to_and_the_original_then_stops() {
     let ((mut cluster, attachment), (_memory, machine)) = (with_data(), another_machine());
     copy_node_2(&cluster, &[machine, another_address(&cluster)]);
-    cluster.restart("node-2-copy");
-    wait_until("the copy waits", || cluster.log("node-2-copy").contains("another copy of this disk runs"));
-    cluster.signal("node-2", Signal::STOP);
+    assert_the_copy_is_refused_for_good(&mut cluster);
+    cluster.wait_for_status("node 2 is down", |status| status["nodes"]["down"] == 1);
+    let _copy = start_the_copy(&cluster, "--replace");
     wait_until("the copy serves", || cluster.log("node-2-copy").contains("listens on"));
     cluster.signal("node-2", Signal::CONT);
     wait_until("the original stops", || cluster.pid("node-2").is_none());
@@ -164,14 +201,10 @@ fn every_copy_of_a_closed_store_waits_for_a_manager_unless_told_not_to() {
     cluster.signal("node-2", Signal::TERM);
     cluster.signal("manager", Signal::KILL);
     copy_node_2(&cluster, &[]);
-    let start = |flags: &str| {
-        let mut command = cluster.command(&format!("node run {flags} --config"));
-        Process::spawn(command.arg(cluster.path("node-2-copy.toml")), cluster.path("node-2-copy.log"))
-    };
-    let waiting = start("");
+    let waiting = start_the_copy(&cluster, "");
     wait_until("it says why it waits", || waiting.log().contains("waiting for a manager"));
     drop(waiting);
-    let node = start("--without-manager");
+    let node = start_the_copy(&cluster, "--without-manager");
     wait_until("it serves", || node.log().contains("listens on"));
     assert!(node.log().contains("cannot show that it has forgotten nothing"));
     qemu_io(&attachment.uri, &["read -P 1 0 64k"]);

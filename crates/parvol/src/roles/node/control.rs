@@ -2,6 +2,7 @@
 //!
 //! Each report is asked of the event loop, so a loop that is stuck falls silent and is seen to be down.
 
+use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread;
 use std::time::Duration;
@@ -33,6 +34,8 @@ pub enum Request {
     Stop,
     /// The manager knows another copy of this disk as the node. Stop at once.
     Replaced,
+    /// The node is running at that address, so this process is a duplicate. Stop at once.
+    Duplicate(SocketAddr),
 }
 
 /// The event loop's end. It never blocks, and dropping it ends the reports.
@@ -67,6 +70,11 @@ pub fn send(managers: &Managers, reporter: &mut Reporter, report: NodeReport) ->
     }
 }
 
+/// Why a node that is told to wait does.
+pub fn may_be_running(address: SocketAddr) -> String {
+    format!("this node may still be running at {address}")
+}
+
 fn report(
     managers: &Managers,
     mut reporter: Reporter,
@@ -80,10 +88,15 @@ fn report(
     {
         let id = report.node;
         let error = match send(managers, &mut reporter, report) {
-            Ok(Heard::Superseded | Heard::Duplicate(_)) => {
+            Ok(Heard::Superseded) => {
                 mailbox.send(Request::Replaced);
                 return;
             }
+            Ok(Heard::Duplicate(address)) => {
+                mailbox.send(Request::Duplicate(address));
+                return;
+            }
+            Ok(Heard::Wait(address)) => Some(CallError::TooEarly(may_be_running(address))),
             Ok(Heard::SendInventory) => metrics::ask(mailbox, Request::Inventory)
                 .and_then(|inventory| managers.send_inventory(reporter.location(), &inventory).err()),
             heard => heard.err(),

@@ -7,11 +7,12 @@ mod format;
 mod mark;
 mod start;
 
+use std::net::SocketAddr;
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Context, Result, bail};
 use parvol_io::{Reactor, now};
-use parvol_manager::api::Location;
+use parvol_manager::api::{Heard, Location};
 use parvol_manager::metrics::{NodeFigures, Page};
 use parvol_manager::reporter::Reporter;
 use parvol_node::{Disobeyed, Node};
@@ -33,9 +34,10 @@ use crate::security;
 enum End {
     Stopped,
     Replaced,
+    Duplicate(SocketAddr),
 }
 
-pub fn run(global: &Global, without_manager: bool) -> Result<()> {
+pub fn run(global: &Global, without_manager: bool, replace: bool) -> Result<()> {
     let (config, base) = global.load::<NodeConfig>()?;
     let credential = security::load_as(&Role::Node(config.id), base, config.credential.as_deref())?;
     global.check_exposure(config.listen, credential.as_ref())?;
@@ -63,10 +65,17 @@ pub fn run(global: &Global, without_manager: bool) -> Result<()> {
     let take_mark =
         |disk| if without_manager { Ok(mark.ask(disk).ok().flatten()) } else { mark.take(disk, go_on) };
     let mut node = start::open(&config, base, &mut reactor, take_mark)?;
+    start::check_not_refused(&mut node, replace)?;
     let listening = reactor.net().listen_tcp(config.listen);
     listening.with_context(|| format!("cannot listen on {}", config.listen))?;
     let mut reporter = Reporter::new(location, incarnation);
-    while start::is_superseded(&node, &managers, &mut reporter, go_on)? {
+    loop {
+        let needs_answer = node.may_be_clone() && !without_manager;
+        match start::register(&node, &managers, &mut reporter, needs_answer, go_on)? {
+            Some(Heard::Duplicate(address)) => return start::stop_duplicate(node, address),
+            Some(Heard::Superseded) => {}
+            _ => break,
+        }
         warn!("another copy of this disk has run since this one did, so it must catch up before it votes");
         start::distrust(node, &config, base, &mut reactor)?;
         node = start::open(&config, base, &mut reactor, |_| Ok(None))?;
@@ -77,7 +86,11 @@ pub fn run(global: &Global, without_manager: bool) -> Result<()> {
 
     let failed = "the disk failed and is retired; replace it, and its replicas are rebuilt";
     let shield = Shield::new(credential, None, Callers::Cluster);
-    if let End::Replaced = serve(&mut node, &mut reactor, shield, &requests, &control).context(failed)? {
+    let end = serve(&mut node, &mut reactor, shield, &requests, &control).context(failed)?;
+    if let End::Duplicate(address) = end {
+        drop(reactor);
+        return start::stop_duplicate(node, address);
+    } else if let End::Replaced = end {
         start::distrust(node, &config, base, &mut reactor)?;
         bail!(
             "another copy of this disk has taken over as node {}; run only one of them, and if you start this one \
@@ -112,6 +125,7 @@ fn serve(
                 Request::Inventory(reply) => _ = reply.send(node.inventory()),
                 Request::Stop => return Ok(End::Stopped),
                 Request::Replaced => return Ok(End::Replaced),
+                Request::Duplicate(address) => return Ok(End::Duplicate(address)),
             }
         }
         node.step(now(), &mut shield.over(reactor.net()))?;

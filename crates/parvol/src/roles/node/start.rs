@@ -1,9 +1,10 @@
 //! From a node's configuration to a node that may serve.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parvol_io::{Reactor, now};
 use parvol_manager::api::Heard;
 use parvol_manager::remote::Managers;
@@ -14,11 +15,13 @@ use tracing::warn;
 
 use super::control;
 use super::disk::NodeDisk;
-use crate::config::{NodeConfig, Ordering};
+use crate::config::{self, NodeConfig, Ordering};
 
 /// How long each manager may hold up a start. A node must start without them too (C12).
 const REGISTER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(200);
+const IF_REFUSED: &str =
+    "empty it and give it another id, or stop the other process for good and start this one with --replace";
 
 /// Opens the node's store. `take_mark` is called if the managers may hold its clean-shutdown mark.
 pub fn open(
@@ -47,30 +50,50 @@ pub fn distrust(node: Node, config: &NodeConfig, base: &Path, reactor: &mut Reac
 }
 
 /// Sends the first heartbeat before the node serves, because only a manager can know that another copy
-/// of the disk has run on another machine. While one still runs, this waits for as long as `go_on` says.
-/// Gives whether this copy is out of date.
-pub fn is_superseded(
+/// of the disk runs or has run on another machine. Gives the answer, if there is one. With `needs_answer`,
+/// or once a manager has told it to wait, this goes on asking for as long as `go_on` says.
+pub fn register(
     node: &Node,
     managers: &Managers,
     reporter: &mut Reporter,
+    needs_answer: bool,
     mut go_on: impl FnMut() -> bool,
-) -> Result<bool> {
+) -> Result<Option<Heard>> {
     let managers = managers.with_timeout(REGISTER_TIMEOUT);
     let mut is_waiting = false;
     loop {
-        match control::send(&managers, reporter, node.report()) {
-            Ok(Heard::Duplicate(address)) if !std::mem::replace(&mut is_waiting, true) => {
-                warn!(
-                    "waiting, because another copy of this disk runs as this node at {address}; stop one of them"
-                );
+        let reason = match control::send(&managers, reporter, node.report()) {
+            Ok(Heard::Wait(address)) => control::may_be_running(address),
+            Err(error) if is_waiting || needs_answer => {
+                format!("this disk has been moved or copied, and {error}")
             }
-            Ok(Heard::Duplicate(_)) => {}
-            Err(_) if is_waiting => {}
-            heard => return Ok(heard == Ok(Heard::Superseded)),
+            heard => return Ok(heard.ok()),
+        };
+        if !std::mem::replace(&mut is_waiting, true) {
+            warn!("waiting, because {reason}");
         }
         ensure!(go_on(), "stopped before it had started");
         std::thread::sleep(RETRY);
     }
+}
+
+/// Fails if the disk was once refused as a duplicate, unless the operator now wants it to `replace` the node.
+/// Otherwise a service manager that keeps restarting it would get it in whenever the real node is missed.
+pub fn check_not_refused(node: &mut Node, replace: bool) -> Result<()> {
+    if node.is_refused() {
+        ensure!(
+            replace,
+            "this disk was refused earlier, because the node was running elsewhere; {IF_REFUSED}"
+        );
+        node.forget_refusal();
+    }
+    Ok(())
+}
+
+/// Stops a duplicate of the node that runs at `address`, for good. Always fails.
+pub fn stop_duplicate(node: Node, address: SocketAddr) -> Result<()> {
+    node.stop_refused().context("this node is already running elsewhere, and the disk cannot record that")?;
+    bail!("this node is already running at {address}, so this disk is refused; {IF_REFUSED}")
 }
 
 fn settings(config: &NodeConfig) -> Config {
@@ -79,6 +102,7 @@ fn settings(config: &NodeConfig) -> Config {
         Ordering::Strict => parvol_node::Ordering::Strict,
     };
     let mut settings = Config::new(config.id, ordering);
+    settings.address = config::advertised(config.listen, config.advertise).ok();
     settings.peer_timeout = config.peer_timeout.unwrap_or(settings.peer_timeout);
     settings.disk_timeout = config.disk_timeout.unwrap_or(settings.disk_timeout);
     settings.copy_bytes_per_second =
