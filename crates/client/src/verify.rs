@@ -6,9 +6,9 @@ use std::time::Duration;
 use parvol_io::{Net, NetEvent};
 use parvol_types::control::Layout;
 use parvol_types::limits::VERIFY_CHUNKS;
-use parvol_types::{ChunkId, NodeId, Range, Time};
+use parvol_types::{ChunkId, NodeId, Range, ReplicaId, Time};
 
-use self::scan::Scan;
+use self::scan::{Scan, Voter};
 use crate::links::{Links, WATCH_EVERY};
 use crate::{LayoutError, layout};
 
@@ -29,7 +29,7 @@ pub enum Finding {
         /// Each replica's digest of it.
         digests: Vec<(NodeId, u128)>,
     },
-    /// A replica gave no digest, so the rest of the chunk was compared without it.
+    /// A replica gave no digest, or another answered in its place, so the rest of the chunk was compared without it.
     Unreachable {
         /// The chunk.
         chunk: u32,
@@ -61,6 +61,8 @@ pub struct Progress {
 #[derive(Debug)]
 pub struct Verifier {
     layout: Layout,
+    /// For each chunk, the replicas to compare.
+    voters: Vec<BTreeSet<Voter>>,
     /// The chunks before this one have been begun.
     next_chunk: usize,
     scans: Vec<Scan>,
@@ -80,7 +82,7 @@ struct Shared {
 }
 
 impl Verifier {
-    /// Prepares to compare all the replicas that `layout` names.
+    /// Prepares to compare whichever replicas are on the nodes that `layout` names.
     pub fn new(layout: Layout) -> Result<Self, LayoutError> {
         layout::check(&layout)?;
         let shared = Shared {
@@ -90,19 +92,41 @@ impl Verifier {
             findings: Vec::new(),
             progress: Progress { total_bytes: layout.size_bytes, ..Progress::default() },
         };
-        Ok(Self { layout, next_chunk: 0, scans: Vec::new(), shared, step_at: Time::default() })
+        let voters = any_replicas(&layout);
+        Ok(Self { layout, voters, next_chunk: 0, scans: Vec::new(), shared, step_at: Time::default() })
     }
 
     /// Follows replicas that move. A chunk that is being compared begins again if its nodes are others.
     /// Space that the volume has gained is left out.
     pub fn set_layout(&mut self, now: Time, layout: Layout) -> Result<(), LayoutError> {
-        layout::check_successor(&self.layout, &layout)?;
-        self.shared.links.set_layout(&layout);
-        for (index, (nodes, new)) in self.layout.chunks.iter_mut().zip(layout.chunks).enumerate() {
-            let moved = BTreeSet::from_iter(&*nodes) != BTreeSet::from_iter(&new);
-            *nodes = new;
+        self.follow(now, &layout, any_replicas(&layout))
+    }
+
+    /// Like [`Self::set_layout`], but compares exactly these replicas of each chunk.
+    pub fn set_voters(
+        &mut self,
+        now: Time,
+        layout: &Layout,
+        voters: &[Vec<ReplicaId>],
+    ) -> Result<(), LayoutError> {
+        let exactly = |replica: &ReplicaId| Voter { node: replica.node, serial: Some(replica.serial) };
+        let voters = voters.iter().map(|voters| voters.iter().map(exactly).collect()).collect();
+        self.follow(now, layout, voters)
+    }
+
+    fn follow(
+        &mut self,
+        now: Time,
+        layout: &Layout,
+        voters: Vec<BTreeSet<Voter>>,
+    ) -> Result<(), LayoutError> {
+        layout::check_successor(&self.layout, layout)?;
+        self.shared.links.set_layout(layout);
+        for (index, (voters, new)) in self.voters.iter_mut().zip(voters).enumerate() {
+            let moved = *voters != new;
+            *voters = new;
             if let Some(scan) = self.scans.iter_mut().find(|scan| moved && scan.index() == index) {
-                scan.begin_again(nodes.iter().copied().collect(), now, &mut self.shared);
+                scan.begin_again(voters, now, &mut self.shared);
             }
         }
         self.step_at = now;
@@ -121,8 +145,7 @@ impl Verifier {
             let chunk = ChunkId { volume: self.layout.volume, index: self.next_chunk as u32 };
             let base = self.next_chunk as u64 * self.layout.chunk_bytes;
             let extent = Range::new(base, self.layout.chunk_bytes.min(self.layout.size_bytes - base));
-            let nodes: BTreeSet<_> = self.layout.chunks[self.next_chunk].iter().copied().collect();
-            let mut scan = Scan::new(chunk, extent, nodes, now);
+            let mut scan = Scan::new(chunk, extent, &self.voters[self.next_chunk], now);
             if scan.advance(now, net, &mut self.shared) {
                 self.scans.push(scan);
             }
@@ -168,6 +191,11 @@ impl Verifier {
             NetEvent::Accepted(_) | NetEvent::Drained(_) => {}
         }
     }
+}
+
+fn any_replicas(layout: &Layout) -> Vec<BTreeSet<Voter>> {
+    let on = |&node: &NodeId| Voter { node, serial: None };
+    layout.chunks.iter().map(|nodes| nodes.iter().map(on).collect()).collect()
 }
 
 impl Shared {

@@ -391,6 +391,8 @@ pub struct ChunkView {
     pub in_sync: Vec<NodeId>,
     /// The nodes whose replicas are being replaced.
     pub leaving: Vec<NodeId>,
+    /// The replicas that vote. While one is being replaced and no leader reports, all that may.
+    pub voters: Vec<ReplicaId>,
 }
 
 /// The body of every answer that is not a success.

@@ -214,3 +214,21 @@ fn a_node_that_reports_and_that_nobody_can_call_is_replaced() {
     wait_until("it holds nothing", || node(&cluster, 2)["replicas"] == 0);
     assert_intact(&cluster, &attachment, 2);
 }
+
+#[test]
+fn verify_fails_without_a_voter_of_a_chunk_that_is_moving() {
+    let cluster = Cluster::start("--nodes 4 --rebalance false");
+    cluster.run("volume create db --size 64M --chunk-size 64M");
+    cluster.wait_healthy();
+    let chunk = || cluster.json("volume show db")["chunks"][0].clone();
+    let first = chunk();
+    let holds = |id: &u64| first["replicas"].as_array().unwrap().contains(&(*id).into());
+    let spare = (1..=4).find(|id| !holds(id)).unwrap();
+    let followers: Vec<_> = (1..=4).filter(|id| holds(id) && first["leader"] != *id).collect();
+    cluster.signal(&format!("node-{spare}"), Signal::STOP);
+    cluster.run(&format!("node drain {} --no-wait", followers[0]));
+    wait_until("the move begins", || chunk()["leaving"][0] == followers[0]);
+    cluster.signal(&format!("node-{}", followers[1]), Signal::KILL);
+    wait_until("the leader misses that voter", || chunk()["in_sync"].as_array().unwrap().len() == 2);
+    assert!(cluster.fail("volume verify db").contains("not every replica"));
+}

@@ -148,6 +148,7 @@ impl fmt::Display for ChunkId {
 /// A member of one group. A node that joins a group a second time is a new member, because it has
 /// forgotten what the first one promised.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 pub struct ReplicaId {
     /// Where it lives.
     pub node: NodeId,

@@ -2,7 +2,7 @@
 
 use parvol_types::limits::HELLO_TRUST_IDS;
 use parvol_types::request::{Command, Outcome, Refusal};
-use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, TrustId, VolumeId};
+use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, TrustId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 /// The first frame of every connection. It has no reply: a node that dislikes it hangs up.
@@ -111,6 +111,8 @@ pub enum Answer {
     },
     /// One replica's account of a range.
     Digest {
+        /// The replica that made it.
+        replica: ReplicaId,
         /// Equal for equal bytes, and as good as never for others.
         digest: u128,
         /// Every entry up to this one is in the blocks that were digested.

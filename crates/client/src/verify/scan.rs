@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parvol_io::{Conn, Net};
 use parvol_types::limits::{KIB, MAX_REQUEST_BYTES, SECTOR_BYTES};
-use parvol_types::{ChunkId, Index, NodeId, Range, Time};
+use parvol_types::{ChunkId, Index, NodeId, Range, ReplicaId, Time};
 use parvol_wire::{Answer, Ask, Payload, Request, Response};
 
 use super::{Finding, Shared};
@@ -22,6 +22,19 @@ const REFUSED_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How long a replica that can be reached may withhold a digest, or stay behind on one range.
 const PATIENCE: Duration = Duration::from_secs(30);
 
+/// A replica to compare: the one with this serial, or whichever the node holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Voter {
+    pub node: NodeId,
+    pub serial: Option<u32>,
+}
+
+impl Voter {
+    fn is(self, replica: ReplicaId) -> bool {
+        self.node == replica.node && self.serial.is_none_or(|serial| serial == replica.serial)
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Account {
     digest: u128,
@@ -32,9 +45,16 @@ struct Account {
 
 #[derive(Clone, Copy, Debug)]
 enum Replica {
-    ToAsk { at: Time },
-    Asked { tag: u64, conn: Conn },
+    ToAsk {
+        at: Time,
+    },
+    Asked {
+        tag: u64,
+        conn: Conn,
+    },
     Answered(Account),
+    /// Another node has its address, or its node holds another replica.
+    Absent,
 }
 
 #[derive(Debug)]
@@ -42,7 +62,7 @@ pub(super) struct Scan {
     chunk: ChunkId,
     /// The chunk's place in the volume.
     extent: Range,
-    replicas: BTreeMap<NodeId, Replica>,
+    replicas: BTreeMap<Voter, Replica>,
     /// The range being compared, and since when.
     range: Range,
     since: Time,
@@ -54,8 +74,8 @@ pub(super) struct Scan {
 }
 
 impl Scan {
-    pub fn new(chunk: ChunkId, extent: Range, nodes: BTreeSet<NodeId>, now: Time) -> Self {
-        let replicas = nodes.into_iter().map(|node| (node, Replica::ToAsk { at: now })).collect();
+    pub fn new(chunk: ChunkId, extent: Range, voters: &BTreeSet<Voter>, now: Time) -> Self {
+        let replicas = voters.iter().map(|&voter| (voter, Replica::ToAsk { at: now })).collect();
         let range = Range::new(0, extent.len.min(MAX_REQUEST_BYTES));
         Self { chunk, extent, replicas, range, since: now, parts: Vec::new(), cursor: 0, equal_bytes: 0 }
     }
@@ -64,7 +84,7 @@ impl Scan {
         self.chunk.index as usize
     }
 
-    pub fn begin_again(&mut self, nodes: BTreeSet<NodeId>, now: Time, shared: &mut Shared) {
+    pub fn begin_again(&mut self, voters: &BTreeSet<Voter>, now: Time, shared: &mut Shared) {
         shared.progress.done_bytes -= self.cursor;
         shared.progress.equal_bytes -= self.equal_bytes;
         // A difference stands, whoever has left since.
@@ -72,15 +92,18 @@ impl Scan {
         shared
             .findings
             .retain(|finding| !matches!(finding, Finding::Unreachable { chunk, .. } if *chunk == index));
-        *self = Self::new(self.chunk, self.extent, nodes, now);
+        *self = Self::new(self.chunk, self.extent, voters, now);
     }
 
     pub fn response(&mut self, now: Time, node: NodeId, response: &Response) {
-        if let Some(replica) = self.replicas.get_mut(&node)
-            && matches!(*replica, Replica::Asked { tag, .. } if tag == response.tag)
+        let is_asked =
+            |replica: &Replica| matches!(*replica, Replica::Asked { tag, .. } if tag == response.tag);
+        if let Some((voter, replica)) =
+            self.replicas.iter_mut().find(|it| it.0.node == node && is_asked(it.1))
         {
             *replica = match response.answer {
-                Ok(Answer::Digest { digest, applied, stamp, next_written }) => {
+                Ok(Answer::Digest { replica, .. }) if !voter.is(replica) => Replica::Absent,
+                Ok(Answer::Digest { digest, applied, stamp, next_written, .. }) => {
                     Replica::Answered(Account { digest, applied, stamp, next_written })
                 }
                 _ => Replica::ToAsk { at: now + REFUSED_RETRY_AFTER },
@@ -109,10 +132,11 @@ impl Scan {
     }
 
     fn ask(&mut self, now: Time, net: &mut impl Net, shared: &mut Shared) {
-        self.replicas.retain(|&node, replica| {
+        self.replicas.retain(|&Voter { node, .. }, replica| {
             let waiting = !matches!(replica, Replica::Answered(_));
             // Twice the patience of `judge`, so that a replica that lags is not called unreachable.
-            if waiting && (shared.is_lost(now, node) || now - self.since >= 2 * PATIENCE) {
+            let is_given_up = waiting && (shared.is_lost(now, node) || now - self.since >= 2 * PATIENCE);
+            if is_given_up || matches!(replica, Replica::Absent) {
                 shared.findings.push(Finding::Unreachable { chunk: self.chunk.index, node });
                 return false;
             }
@@ -129,7 +153,7 @@ impl Scan {
                         *replica = Replica::Asked { tag, conn };
                     }
                 }
-                Replica::ToAsk { .. } | Replica::Answered(_) => {}
+                Replica::ToAsk { .. } | Replica::Answered(_) | Replica::Absent => {}
             }
             true
         });
@@ -150,7 +174,12 @@ impl Scan {
             shared.progress.equal_bytes += range.len;
             self.equal_bytes += range.len;
         } else if accounts.iter().all(|account| account.applied >= last_touch) {
-            let digests = self.replicas.keys().copied().zip(accounts.iter().map(|it| it.digest)).collect();
+            let digests = self
+                .replicas
+                .keys()
+                .map(|voter| voter.node)
+                .zip(accounts.iter().map(|it| it.digest))
+                .collect();
             shared.findings.push(Finding::Difference { chunk, range, digests });
         } else if range.len > SMALLEST_PART_BYTES {
             self.cut_up();

@@ -3,7 +3,7 @@
 use parvol_client::{Finding, Verifier};
 use parvol_types::limits::MIB;
 use parvol_types::request::Refusal;
-use parvol_types::{Index, NodeId, Range};
+use parvol_types::{Index, NodeId, Range, ReplicaId};
 use parvol_wire::{Answer, Ask};
 
 use crate::script::{CHUNK, NODES, Script, Twist};
@@ -23,6 +23,7 @@ fn verify(
         let digest = if range.overlaps(WRITTEN) { digest } else { 0 };
         let next_written = (range.end() <= WRITTEN.offset).then_some(WRITTEN.offset);
         Some(Twist::Answer(Ok(Answer::Digest {
+            replica: ReplicaId { node, serial: 1 },
             digest: digest.into(),
             applied: Index(applied),
             stamp: Index(digest),
@@ -30,6 +31,11 @@ fn verify(
         })))
     });
     let mut verifier = Verifier::new(script.layout(script.chunks.len())).unwrap();
+    run(&mut verifier, &mut script);
+    (verifier, script)
+}
+
+fn run(verifier: &mut Verifier, script: &mut Script) {
     let mut net = script.world.host([10, 0, 1, 1]).start();
     while !verifier.is_done() {
         script.world.wait(verifier.deadline());
@@ -37,7 +43,6 @@ fn verify(
         verifier.step(script.world.now(), &mut net);
     }
     assert_eq!(verifier.progress().done_bytes, verifier.progress().total_bytes);
-    (verifier, script)
 }
 
 #[test]
@@ -88,11 +93,31 @@ fn dead_and_silent_nodes_are_reported_and_waited_for_once() {
     assert!(script.world.now().nanos < 5_000_000_000);
 }
 
+fn equal_digest(replica: ReplicaId) -> Answer {
+    Answer::Digest { replica, digest: 5, applied: Index(5), stamp: Index(5), next_written: None }
+}
+
+#[test]
+fn a_digest_from_another_node_or_another_replica_does_not_count() {
+    let voters = NODES.map(|node| ReplicaId { node, serial: 1 });
+    for impostor in [voters[1], ReplicaId { serial: 4, ..voters[2] }] {
+        let mut script = Script::new(1, 1);
+        script.set_rule(move |node, _| {
+            let replica = if node == NODES[2] { impostor } else { ReplicaId { node, serial: 1 } };
+            Some(Twist::Answer(Ok(equal_digest(replica))))
+        });
+        let mut verifier = Verifier::new(script.layout(1)).unwrap();
+        verifier.set_voters(script.world.now(), &script.layout(1), &[voters.into()]).unwrap();
+        run(&mut verifier, &mut script);
+        assert_eq!(verifier.findings(), [Finding::Unreachable { chunk: 0, node: NODES[2] }]);
+    }
+}
+
 #[test]
 fn a_replica_that_moves_away_is_not_waited_for() {
     let mut script = Script::new(1, 9);
     script.set_rule(|node, _| {
-        let digest = Answer::Digest { digest: 5, applied: Index(5), stamp: Index(5), next_written: None };
+        let digest = equal_digest(ReplicaId { node, serial: 1 });
         Some(Twist::Answer(if node == NODES[2] { Err(Refusal::Busy) } else { Ok(digest) }))
     });
     let mut layout = script.layout(9);

@@ -39,6 +39,10 @@ impl Cluster {
                 replicas: nodes_of(&record.target),
                 in_sync: nodes_of(serving.iter().flat_map(|serving| self.in_sync(record, serving.report))),
                 leaving: nodes_of(&record.leaving),
+                voters: match serving {
+                    Some(serving) => serving.report.voters.clone(),
+                    None => record.members().map(|member| member.replica).collect(),
+                },
             }
         });
         Ok(VolumeView { summary: self.volume_summary(&assessment, id), chunks: chunks.collect() })

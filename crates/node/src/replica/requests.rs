@@ -200,6 +200,7 @@ impl Replica {
         self.may_read(host, range)?;
         let after = host.store.extents(self.chunk, Range::new(range.end(), self.chunk_bytes - range.end()));
         let answer = Answer::Digest {
+            replica: self.id(),
             digest: 0,
             applied: self.group.blocks_through(),
             stamp: host.store.max_stamp(self.chunk, range),

@@ -11,6 +11,7 @@ use parvol_manager::api::Tag;
 use parvol_manager::remote::Managers;
 use parvol_tls::{Callers, Role, Shield};
 use parvol_types::control::Layout;
+use parvol_types::{NodeId, ReplicaId};
 use serde_json::{Value, json};
 
 use super::Admin;
@@ -20,6 +21,8 @@ use crate::size::Size;
 
 /// How often the comparison asks whether replicas have moved.
 const REFRESH: Duration = Duration::from_millis(250);
+/// How often it asks for a layout that agrees with the voters.
+const ATTEMPTS: usize = 40;
 
 impl Admin {
     pub fn verify(&self, name: &str) -> Result<()> {
@@ -51,18 +54,20 @@ impl Admin {
 fn compare(managers: &Managers, name: &str) -> Result<Verifier> {
     let mut reactor = Reactor::new().context("cannot start the event loop")?;
     let mut shield = Shield::new(managers.credential().cloned(), None, Callers::Anyone);
-    let mut verifier = Verifier::new(whole_replicas(managers, name)?)?;
+    let (layout, first_voters) = voters(managers, name)?;
+    let mut verifier = Verifier::new(layout.clone())?;
+    verifier.set_voters(now(), &layout, &first_voters)?;
     let (mailbox, layouts) = Mailbox::of(&reactor);
     let (managers, name) = (managers.clone(), name.to_owned());
     mailbox::spawn("layout", move || {
-        while whole_replicas(&managers, &name).map_or(true, |layout| mailbox.send(layout)) {
+        while voters(&managers, &name).map_or(true, |news| mailbox.send(news)) {
             thread::sleep(REFRESH);
         }
     })?;
     let style = ProgressStyle::with_template("{bar:40} {binary_bytes} of {binary_total_bytes}")?;
     let bar = ProgressBar::new(verifier.progress().total_bytes).with_style(style);
     loop {
-        layouts.try_iter().try_for_each(|layout| verifier.set_layout(now(), layout))?;
+        layouts.try_iter().try_for_each(|(layout, voters)| verifier.set_voters(now(), &layout, &voters))?;
         verifier.step(now(), &mut shield.over(reactor.net()));
         bar.set_position(verifier.progress().done_bytes);
         if verifier.is_done() {
@@ -73,16 +78,23 @@ fn compare(managers: &Managers, name: &str) -> Result<Verifier> {
     }
 }
 
-/// The layout, without the replicas that are still being copied or are about to be destroyed.
-fn whole_replicas(managers: &Managers, name: &str) -> Result<Layout> {
-    let id = managers.volume(name)?.summary.id;
-    let mut layout = managers.layout(id, Tag::default())?.context("the manager sent no layout")?.1.layout;
-    for (nodes, chunk) in layout.chunks.iter_mut().zip(managers.volume(name)?.chunks) {
-        if !chunk.leaving.is_empty() && chunk.in_sync.iter().any(|node| nodes.contains(node)) {
-            nodes.retain(|node| chunk.in_sync.contains(node));
+/// The volume's layout, and each chunk's voters. A replica that is still being copied is not one yet.
+fn voters(managers: &Managers, name: &str) -> Result<(Layout, Vec<Vec<ReplicaId>>)> {
+    for _ in 0..ATTEMPTS {
+        let volume = managers.volume(name)?;
+        let edition = managers.layout(volume.summary.id, Tag::default())?;
+        let layout = edition.context("the manager sent no layout")?.1.layout;
+        let voters: Vec<_> = volume.chunks.into_iter().map(|chunk| chunk.voters).collect();
+        // The volume may have grown, or a move may have ended, between the two answers.
+        let has_nodes = |(nodes, voters): (&Vec<NodeId>, &Vec<ReplicaId>)| {
+            voters.iter().all(|it| nodes.contains(&it.node))
+        };
+        if layout.chunks.len() == voters.len() && layout.chunks.iter().zip(&voters).all(has_nodes) {
+            return Ok((layout, voters));
         }
+        thread::sleep(REFRESH);
     }
-    Ok(layout)
+    bail!("the replicas of {name} keep changing; try again when `parvol status` says ok")
 }
 
 fn describe(finding: &Finding) -> String {
@@ -92,7 +104,9 @@ fn describe(finding: &Finding) -> String {
                 list(digests.iter().map(|(node, digest)| format!(" node {node} has {digest:032x}")));
             format!("Chunk {chunk} differs within the {} bytes at {}:{digests}.", range.len, range.offset)
         }
-        Finding::Unreachable { chunk, node } => format!("Chunk {chunk} got no answer from node {node}."),
+        Finding::Unreachable { chunk, node } => {
+            format!("Chunk {chunk} got no answer from its replica on node {node}.")
+        }
         Finding::Unsettled { chunk, range } => {
             format!("Chunk {chunk} has a replica that lags at {}.", range.offset)
         }
