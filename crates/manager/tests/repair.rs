@@ -421,3 +421,40 @@ fn neither_slow_copies_nor_short_hangs_get_a_member_replaced() {
     world.pass_slowly(3 * REPAIR_WAIT);
     assert_eq!(world.moves, moves);
 }
+
+#[test]
+fn status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_same_node() {
+    let (mut world, rebuilt) = (with_volume(3, 1), NodeId(2));
+    world.copying = false;
+    let old = world.wipe(2);
+    world.settle();
+    world.node(3).up = false;
+    world.pass(A_WHILE);
+    let successor = world.cluster.orders(rebuilt, 0).unwrap().assignments[0].replica;
+    let trust = |world: &mut World| {
+        world.decide(|cluster, now| cluster.trust(now, rebuilt)).unwrap();
+        world.cluster.orders(NodeId(1), 0).unwrap().assignments[0].vouched_successor
+    };
+    assert_says(&world, &format!("waiting for node 3, or for disk {:016x} of node 2", old.id.0));
+    assert_eq!(trust(&mut world), None);
+
+    let report_promotion = |world: &mut World| {
+        let mut beat = world.heartbeat(NodeId(1));
+        beat.report.replicas[0].leading = None;
+        let newest = &mut beat.report.replicas[0].newest;
+        (newest.voter_serial, newest.is_replacing) = (successor.serial, true);
+        assert_eq!(ask(world, &beat), Heard::Current);
+    };
+    let new = std::mem::replace(&mut world.node(2).disk, old);
+    let beat = world::heartbeat(rebuilt, world::location(2, None), world.node(2).disk.id);
+    ask(&mut world, &beat);
+    report_promotion(&mut world);
+    assert_says(&world, &format!("waiting for node 3, or for disk {:016x} of node 2", new.id.0));
+    assert_eq!(trust(&mut world), None);
+
+    world.node(2).disk = new;
+    let beat = world.heartbeat(rebuilt);
+    ask(&mut world, &beat);
+    assert_says(&world, "run `parvol node trust 2` if the old disk has not served");
+    assert_eq!(trust(&mut world), Some(successor));
+}

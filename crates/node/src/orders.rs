@@ -135,6 +135,9 @@ impl Node {
         if !is_steered {
             self.replicas.touch(chunk).expect("it was just seen").steer(target, preferred_leader);
         }
+        if let Some(successor) = assignment.vouched_successor {
+            self.replicas.touch(chunk).expect("it was just seen").waive_predecessor(successor);
+        }
         if !is_stored {
             self.replicas.touch(chunk).expect("it was just seen").set_metadata(metadata);
         }

@@ -86,6 +86,8 @@ pub struct Assignment {
     pub target: Target,
     /// The voter that should lead when it can.
     pub preferred_leader: Option<ReplicaId>,
+    /// A new voter that, on the operator's word, counts without the one that it replaces on the same node.
+    pub vouched_successor: Option<ReplicaId>,
     /// The size of the whole volume.
     pub volume_bytes: u64,
     /// A copy of the manager's records of the volume and the chunk. See [`Inventory`].
@@ -175,6 +177,10 @@ pub struct Newest {
     pub generation: u64,
     /// The size of the volume.
     pub volume_bytes: u64,
+    /// The serial of a voter.
+    pub voter_serial: u32,
+    /// Whether the voter that this one replaces is still a voter too.
+    pub is_replacing: bool,
 }
 
 /// What a node holds of the metadata, from which `parvol manager recover` rebuilds it. The node

@@ -69,11 +69,11 @@ impl Group {
         let mut members = &self.ledger.members;
         for next in self.pending_members() {
             if members.has_voter(self.me) && !next.has_voter(self.me) {
-                return (Standing { lineage, prefix: Index(next.index.0 - 1) }, members);
+                return (Standing { lineage, prefix: Index(next.index.0 - 1) }, self.counted(members));
             }
             members = next;
         }
-        (Standing { lineage, prefix: self.log.accepted.known.prefix() }, members)
+        (Standing { lineage, prefix: self.log.accepted.known.prefix() }, self.counted(members))
     }
 
     /// The changes of members that are not applied and have no hole before them.

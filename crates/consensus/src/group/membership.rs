@@ -70,6 +70,9 @@ impl Group {
         if !members.has_voter(self.me) {
             return hand_over();
         }
+        if self.is_unlogged(members) {
+            return Some(Step::Change(members.clone()));
+        }
         let target = self.target.as_ref().filter(|target| target.generation >= members.generation)?;
         if target.generation > members.generation {
             // A target may go back to a voter that was about to be removed. Once it has been, it stays out.

@@ -99,7 +99,7 @@ impl Group {
         self.effects.push(Effect::Elected { filled: candidate.filled, skipped });
 
         self.accept(self.log.accepted.lineage.succeeded(self.term, verdict.end, &verdict.skipped));
-        let members = self.pending_members().last().unwrap_or(&self.ledger.members).clone();
+        let members = self.counted(self.pending_members().last().unwrap_or(&self.ledger.members)).clone();
         self.role = Role::Leader(Box::new(Leader::new(
             self.me,
             members,

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parvol_types::limits::REPLICAS;
-use parvol_types::{ChunkId, NodeId, Time, VolumeId};
+use parvol_types::{ChunkId, DiskId, NodeId, Time, VolumeId};
 
 use super::groups::Serving;
 use super::nodes::{DOWN_AFTER, Node};
@@ -28,7 +28,14 @@ pub(super) enum Fault {
     /// The last recovery found no replica of it.
     NotFound,
     /// A majority's disks were replaced.
-    Lost(Vec<NodeId>),
+    Lost(Vec<(NodeId, DiskId)>),
+    /// It has a voter on both the old and the new disk of this node, and lacks one of its other two.
+    BothDisks(NodeId),
+    /// One voter's disk was replaced, and another voter is down.
+    LostAndDown {
+        lost: Vec<(NodeId, DiskId)>,
+        down: Vec<NodeId>,
+    },
     /// A majority is up, but not a majority that may vote (C9).
     Suspect {
         suspects: Vec<NodeId>,
@@ -193,13 +200,20 @@ impl<'a> Assessment<'a> {
 
     fn stall(&self, chunk: ChunkId, record: &ChunkRecord) -> Fault {
         let Self { cluster, now, .. } = *self;
+        if cluster.awaits_word(now, chunk, record) {
+            return Fault::BothDisks(record.newest().replica.node);
+        }
         // While a replica is being replaced, its successors are most likely still learners.
         let mut oldest: Vec<_> = record.members().collect();
         oldest.sort_by_key(|member| member.replica.serial);
+        if cluster.predecessor(now, chunk, record).is_some() {
+            oldest.retain(|member| record.target.contains(member));
+        }
         let voters = || oldest.iter().copied().take(REPLICAS);
         let node = |member: &Member| &cluster.nodes[&member.replica.node];
         let word = |member: &Member| cluster.word_of(now, chunk, member);
-        let lost = nodes_of(voters().filter(|member| cluster.is_lost(member)));
+        let lost = voters().filter(|member| cluster.is_lost(member));
+        let lost = Vec::from_iter(BTreeSet::from_iter(lost.map(|member| (member.replica.node, member.disk))));
         let down = nodes_of(voters().filter(|m| !cluster.is_lost(m) && node(m).live(now).is_none()));
         let suspects = nodes_of(voters().filter(|member| word(member).is_some_and(|word| word.suspect)));
         let full = nodes_of(voters().filter(|member| node(member).is_full(now)));
@@ -207,6 +221,8 @@ impl<'a> Assessment<'a> {
         let (absent, spare) = (lost.len() + down.len(), voters().count().saturating_sub(MAJORITY));
         if lost.len() > spare {
             Fault::Lost(lost)
+        } else if absent > spare && down.len() <= spare {
+            Fault::LostAndDown { lost, down }
         } else if absent > spare {
             Fault::Down(down)
         } else if absent > 0 && absent + suspects.len() > spare {

@@ -24,6 +24,7 @@ mod space;
 mod staleness;
 mod status;
 mod stuck;
+mod succession;
 mod timelines;
 mod views;
 mod volumes;

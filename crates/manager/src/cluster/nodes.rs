@@ -237,7 +237,8 @@ impl Cluster {
     pub fn trust(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
         let node = self.node(id)?;
         let trusted = Some(node.live(now).ok_or(Rejection::NodeDown(id))?.report.trust);
-        Ok(vec![Change::Node(id, NodeRecord { trusted, ..node.record.clone() })])
+        let change = Change::Node(id, NodeRecord { trusted, ..node.record.clone() });
+        Ok(self.vouch_for_successors(now, id).chain([change]).collect())
     }
 
     /// Whether this manager is so new that some healthy node may not have found it yet.

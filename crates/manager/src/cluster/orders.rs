@@ -40,6 +40,7 @@ impl Cluster {
                 founding: record.founding.clone(),
                 target: record.target(),
                 preferred_leader: Some(record.preferred_leader),
+                vouched_successor: record.vouched_successor,
                 volume_bytes: volume.size_bytes,
                 record: ChunkCopy::encode(volume, record),
             });

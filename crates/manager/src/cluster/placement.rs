@@ -187,6 +187,7 @@ impl Placer {
             founding: Founding { voters: target.iter().map(|member| member.replica).collect(), epoch },
             generation: 0,
             preferred_leader: target[0].replica,
+            vouched_successor: None,
             target,
             leaving: Vec::new(),
             unverified: false,
@@ -217,6 +218,7 @@ impl Placer {
     ) -> ChunkRecord {
         let (mut next, to) = (record.clone(), new.replica.node);
         next.generation += 1;
+        next.vouched_successor = None;
         next.target.retain(|member| member != old);
         next.target.push(new);
         next.leaving.push(*old);

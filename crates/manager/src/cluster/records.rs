@@ -138,6 +138,8 @@ pub struct ChunkRecord {
     /// Members left out of the target, which the group may still need in order to reach it.
     pub(super) leaving: Vec<Member>,
     pub(super) preferred_leader: ReplicaId,
+    /// See [`Assignment::vouched_successor`](parvol_types::control::Assignment::vouched_successor).
+    pub(super) vouched_successor: Option<ReplicaId>,
     /// Whether it was rebuilt from the nodes and no leader has agreed with it yet. It may be old, so no
     /// replica is made, steered or destroyed because of it.
     pub(super) unverified: bool,
@@ -253,6 +255,7 @@ mod tests {
             target: [2, 3, 4].map(member).into(),
             leaving: vec![member(1)],
             preferred_leader: replica(2),
+            vouched_successor: None,
             unverified: true,
         };
         assert!(

@@ -255,6 +255,7 @@ fn chunk_records(
         founding: Founding { voters, epoch: volume.epoch },
         generation: 0,
         preferred_leader: target[0].replica,
+        vouched_successor: None,
         target,
         leaving: Vec::new(),
         unverified: true,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parvol_types::limits::REPLICAS;
-use parvol_types::{NodeId, Time, VolumeId};
+use parvol_types::{DiskId, NodeId, Time, VolumeId};
 
 use super::Cluster;
 use super::health::{Affected, Assessment, Fault, Findings};
@@ -82,9 +82,19 @@ impl Cluster {
         };
         match fault {
             Fault::NotFound => format!("{which} on no node that reported to the last recovery."),
-            Fault::Lost(nodes) => format!(
-                "{which} stalled: the disks of {} were replaced, and one of the old disks must come back.",
-                name_nodes(nodes)
+            Fault::Lost(lost) => format!(
+                "{which} stalled: two nodes run on other disks now, and one of the old disks must come back: {}.",
+                name_disks(lost)
+            ),
+            Fault::BothDisks(node) => format!(
+                "{which} stalled: a node was lost just as the new disk of node {node} took over from its old one; \
+                 bring the lost node back, or run `parvol node trust {node}` if the old disk has not served with it \
+                 since."
+            ),
+            Fault::LostAndDown { lost, down } => format!(
+                "{which} stalled without a majority, waiting for {}, or for {}, which runs on another disk now.",
+                name_nodes(down),
+                name_disks(lost)
             ),
             Fault::Suspect { suspects, down } => {
                 let ids: Vec<_> = suspects.iter().map(NodeId::to_string).collect();
@@ -255,6 +265,12 @@ fn abridge<T>(mut subjects: impl Iterator<Item = T>, sentence: impl Fn(T) -> Str
 
 pub(crate) fn plural(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+fn name_disks(disks: &[(NodeId, DiskId)]) -> String {
+    let names: Vec<_> =
+        disks.iter().map(|(node, disk)| format!("disk {:016x} of node {node}", disk.0)).collect();
+    names.join(" or ")
 }
 
 fn name_nodes(nodes: &[NodeId]) -> String {

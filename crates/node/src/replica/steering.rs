@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use parvol_consensus::{Group, Links};
 use parvol_types::control::{Newest, ReplicaInventory, ReplicaReport, Target};
+use parvol_types::limits::REPLICAS;
 use parvol_types::{ChunkId, NodeId, ReplicaId, Term, Time};
 
 use super::Replica;
@@ -67,6 +68,10 @@ impl Replica {
     pub fn steer(&mut self, target: Target, preferred_leader: Option<ReplicaId>) {
         (self.steering.target, self.steering.preferred_leader) = (Some(target.clone()), preferred_leader);
         self.group.set_target(target);
+    }
+
+    pub fn waive_predecessor(&mut self, successor: ReplicaId) {
+        self.group.waive_predecessor(successor);
     }
 
     pub fn metadata(&self) -> &MetadataCopy {
@@ -149,7 +154,10 @@ impl Replica {
 }
 
 fn newest(group: &Group, target: Option<&Target>, metadata: &MetadataCopy) -> Newest {
+    let voters = &group.latest_members().voters;
     Newest {
+        voter_serial: voters.iter().map(|voter| voter.serial).fold(0, u32::max),
+        is_replacing: voters.len() > REPLICAS,
         epoch: group.latest_epoch(),
         generation: group.latest_members().generation.max(target.map_or(0, |target| target.generation)),
         volume_bytes: metadata.volume_bytes,

@@ -38,6 +38,7 @@ pub struct Cluster {
     pub world: World,
     pub machines: Vec<Machine>,
     pub config: Config,
+    vouched_successor: Option<ReplicaId>,
     chunks: u32,
     generation: u64,
     owners: u64,
@@ -97,6 +98,7 @@ impl Cluster {
             world,
             machines,
             config,
+            vouched_successor: None,
             chunks,
             generation: 0,
             owners: 1,
@@ -135,6 +137,12 @@ impl Cluster {
         (machine.member.serial, machine.trust) = (2 + self.generation as u32, None);
     }
 
+    /// Does what `parvol node trust` does for a machine that was wiped.
+    pub fn vouch_for_successor(&mut self, at: usize) {
+        self.vouched_successor = Some(self.machines[at].member);
+        self.give_orders();
+    }
+
     /// Tells the nodes, in a new version of the metadata, that the volume has one more chunk.
     pub fn grow(&mut self) {
         (self.chunks, self.generation) = (self.chunks + 1, self.generation + 1);
@@ -157,6 +165,7 @@ impl Cluster {
                 founding: Founding { voters: (0..3).map(founder).collect(), epoch: Epoch::new(0) },
                 target: target.clone(),
                 preferred_leader: Some(target.voters[0]),
+                vouched_successor: self.vouched_successor,
                 volume_bytes: u64::from(self.chunks) * MIN_CHUNK_BYTES,
                 record: Vec::new(),
             };

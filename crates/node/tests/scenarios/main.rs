@@ -4,6 +4,7 @@ mod cluster;
 mod full_and_failed;
 mod full_follower;
 mod old_copies;
+mod replaced_disk;
 mod space;
 
 use std::time::Duration;

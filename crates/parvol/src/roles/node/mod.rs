@@ -80,8 +80,11 @@ pub fn run(global: &Global, without_manager: bool, replace: bool) -> Result<()> 
         start::distrust(node, &config, base, &mut reactor)?;
         node = start::open(&config, base, &mut reactor, |_| Ok(None))?;
     }
-    let replicas = node.report().replicas.len();
-    info!("node {} listens on {} and holds {replicas} replicas", config.id, config.listen);
+    let (replicas, disk) = (node.report().replicas.len(), node.report().disk.0);
+    info!(
+        "node {} listens on {} and holds {replicas} replicas on disk {disk:016x}",
+        config.id, config.listen
+    );
     let control = Control::start(managers, reporter, mailbox)?;
 
     let failed = "the disk failed and is retired; replace it, and its replicas are rebuilt";

@@ -1,0 +1,57 @@
+//! Rebuilding a replica on the node that held it, after that node's disk was replaced.
+//!
+//! If another of the chunk's nodes is lost meanwhile, the chunk needs the old disk until the new replica
+//! has been promoted, and the new disk from then on. While both are voters it also needs the operator's
+//! word, for the reason that `docs/protocol.md` gives under "Members".
+
+use parvol_types::control::Newest;
+use parvol_types::limits::TRANSACTION_OPS;
+use parvol_types::{ChunkId, NodeId, Time};
+
+use super::records::Member;
+use super::{Change, ChunkRecord, Cluster};
+
+impl Cluster {
+    /// The member on the same node whose place the newest has taken, if a replica reports that promotion.
+    pub(super) fn predecessor<'a>(
+        &self,
+        now: Time,
+        chunk: ChunkId,
+        record: &'a ChunkRecord,
+    ) -> Option<&'a Member> {
+        self.promotion_reports(now, chunk, record).next()?;
+        record.leaving.iter().find(|member| member.replica.node == record.newest().replica.node)
+    }
+
+    /// Whether a chunk that does not serve has a voter on each of one node's disks, and the new disk runs.
+    pub(super) fn awaits_word(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> bool {
+        self.predecessor(now, chunk, record).is_some()
+            && record.vouched_successor.is_none()
+            && self.word_of(now, chunk, record.newest()).is_some()
+            && self.promotion_reports(now, chunk, record).all(|newest| newest.is_replacing)
+            && record.target.iter().any(|member| self.word_of(now, chunk, member).is_none())
+            && self.serving(now, chunk, record).is_none()
+    }
+
+    /// What `parvol node trust` does for those chunks. It leaves room for the node's own record.
+    pub(super) fn vouch_for_successors(&self, now: Time, node: NodeId) -> impl Iterator<Item = Change> {
+        let vouch = move |&chunk: &ChunkId| {
+            let record = self.chunk(chunk);
+            let successor = record.newest().replica;
+            (successor.node == node && self.awaits_word(now, chunk, record)).then(|| {
+                Change::Chunk(chunk, ChunkRecord { vouched_successor: Some(successor), ..record.clone() })
+            })
+        };
+        self.moving.iter().filter_map(vouch).take(TRANSACTION_OPS - 1)
+    }
+
+    fn promotion_reports(
+        &self,
+        now: Time,
+        chunk: ChunkId,
+        record: &ChunkRecord,
+    ) -> impl Iterator<Item = Newest> {
+        let reports = record.members().filter_map(move |member| self.word_of(now, chunk, member));
+        reports.map(|report| report.newest).filter(|it| it.voter_serial == record.newest().replica.serial)
+    }
+}

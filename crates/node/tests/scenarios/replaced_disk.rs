@@ -1,0 +1,44 @@
+//! A node is rebuilt on a new disk, and another is lost while the old and the new replica are both voters.
+
+use parvol_client::{Reply, Request};
+use parvol_types::{ChunkId, Range, VolumeId};
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+
+const REBUILT: usize = 1;
+
+fn voters(cluster: &Cluster, at: usize) -> usize {
+    let node = &cluster.machines[at].running.as_ref().unwrap().0;
+    node.group(ChunkId { volume: VolumeId(1), index: 0 }).unwrap().latest_members().voters.len()
+}
+
+#[test]
+fn no_majority_needs_two_disks_of_one_node() {
+    for (survivor, lost, restarts) in [(0, 2, false), (0, 2, true), (2, 0, false), (2, 0, true)] {
+        let mut cluster = Cluster::start(1, |_| {});
+        cluster.write(0..64);
+        cluster.kill(REBUILT);
+        cluster.write(64..128);
+        cluster.wipe(REBUILT);
+        cluster.boot(REBUILT);
+        cluster.run_until(|cluster| voters(cluster, survivor) == 4);
+        cluster.kill(lost);
+        cluster.run_within(SECOND, |_| false);
+        if restarts {
+            cluster.kill(survivor);
+            cluster.boot(survivor);
+        }
+
+        // The lost node and the old disk might be serving.
+        cluster.submit(Request::Read(Range::new(0, PAGE)));
+        assert_eq!(cluster.reply_within(10 * SECOND), None);
+        cluster.vouch_for_successor(REBUILT);
+        assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Data(cluster.page(0))));
+        cluster.write(128..160);
+        cluster.read_back();
+        assert_eq!(voters(&cluster, REBUILT), 3);
+        cluster.boot(lost);
+        cluster.check();
+    }
+}
