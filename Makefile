@@ -63,10 +63,9 @@ faults-databases: need-databases ## PostgreSQL and MariaDB while nodes and their
 
 audit: ## An independent recorder and checker, through every fault    ARGS="--seed 7"
 	scripts/need e2fsprogs etcd-server iproute2 libfaketime libnbd-bin mount nbdkit nftables python3 util-linux
+	scripts/need fdisk fio qemu-utils xfsprogs
 	$(RELEASE)
-	audit/audit planted
-	audit/audit desk
-	audit/audit local target/audit $(ARGS)
+	exec audit/audit run target/audit $(ARGS)
 
 soak: ## New seeds for the simulator, on all cores                   SEEDS=1000
 	cargo run --locked --package parvol-sim -- soak --seeds $(SEEDS)

@@ -1,5 +1,6 @@
 """Judges a record against the promises. Each violation is a sentence that starts with those it breaks."""
 
+import gzip
 import json
 import math
 from collections import Counter, defaultdict
@@ -9,11 +10,13 @@ import nbd
 from order import Request, first_impossible
 from recorder import CHUNK, GARBAGE
 
-REFUSED = nbd.EPERM, nbd.ESHUTDOWN
+REFUSED = nbd.EPERM, nbd.ESHUTDOWN, nbd.UNSENT
+LONGEST_WAIT = 25  # Seconds, beside a sound majority. The promise is "within seconds", and the aim is ten.
+HEALTH_LAG = 10  # Seconds. The promise is about five.
 
 
 def load(path):
-    with open(path) as record:
+    with (gzip.open if str(path).endswith(".gz") else open)(path) as record:
         lines = [json.loads(line) for line in record]
     return [Request(**line) for line in lines if "id" in line], [line for line in lines if "id" not in line]
 
@@ -23,15 +26,31 @@ def border_within(request):
     return border if border > request.start else None
 
 
+def in_each_chunk(request):
+    border = border_within(request)
+    return [replace(request, end=border), replace(request, start=border)] if border else [request]
+
+
+def claims_of(status):
+    """An extent that block status calls zero must be so, as if it had been read."""
+    starts = [status.start] + [end for end, _ in status.runs]
+    zeroes = [replace(status, start=start, end=end) for start, (end, write) in zip(starts, status.runs) if write == 0]
+    return [replace(r, kind=nbd.READ, runs=[[r.end, 0]]) for extent in zeroes for r in in_each_chunk(extent)]
+
+
 class Record:
     def __init__(self, requests, notes):
         self.requests, self.notes = requests, defaultdict(list)
         for note in notes:
             self.notes[note["note"]].append(note)
-        self.seen = {write for request in requests for _, write in request.runs}
+        self.seen = {}  # For each write, when a read that returned it was first answered.
+        for r in requests:
+            for _, write in r.runs:
+                self.seen[write] = min(r.answered, self.seen.get(write, math.inf))
         owners = {request.owner for request in requests}
         self.replaced = {owner: self.first_after("ready", owner) for owner in owners}
         self.challenged = {owner: self.first_after("attaching", owner) for owner in owners}
+        self.slow = [r for r in requests if r.error or r.answered - r.sent > 0.5]
 
     def first_after(self, kind, owner):
         return min((note["at"] for note in self.notes[kind] if note["owner"] > owner), default=math.inf)
@@ -40,6 +59,8 @@ class Record:
         yield from self.answers()
         yield from self.orders()
         yield from self.stalls()
+        yield from self.waits()
+        yield from self.health()
         yield from (f"{n['promises']}: expected {n['what']}, found {n['found']}" for n in self.notes["missed"])
         if not self.notes["end"]:
             yield "the record ends before the last reading of the volume"
@@ -52,10 +73,10 @@ class Record:
             if not r.error and r.sent > self.replaced[r.owner]:
                 yield f"C2 C6: served by an owner that had been replaced: {r}"
             if r.error in REFUSED and r.id in self.seen:
-                yield f"C6: refused, yet it was read: {r}"
-            if r.error not in (0, nbd.LOST) and r.answered < self.challenged[r.owner]:
-                if not (r.error == nbd.EIO and r.owner in impatient):
-                    yield f"C7: an error instead of waiting: {r}"
+                yield f"C6 P11: refused, yet it was read: {r}"
+            if r.error > 0 and r.answered < self.challenged[r.owner]:
+                if not (r.error == nbd.EIO and r.owner in impatient or r.error == nbd.ESHUTDOWN and r.unruly):
+                    yield f"C7 P11: an error instead of waiting: {r}"
 
     def orders(self):
         lanes = defaultdict(list)
@@ -63,14 +84,18 @@ class Record:
             # An unanswered write that nobody ever read may as well have vanished.
             if r.error in REFUSED or r.sent > self.replaced[r.owner]:
                 continue
-            if r.error and r.kind in (nbd.READ, nbd.WRITE) and r.id not in self.seen:
+            if r.error and r.kind in (nbd.READ, nbd.WRITE, nbd.STATUS) and r.id not in self.seen:
                 continue
-            r.deadline = min(math.inf if r.error else r.answered, self.replaced[r.owner])
-            border = r.kind in (nbd.TRIM, nbd.ZEROES) and border_within(r)
-            lanes[r.lane] += [replace(r, end=border), replace(r, start=border)] if border else [r]
-        for requests in lanes.values():
+            r.deadline = min(self.seen.get(r.id, math.inf) if r.error else r.answered, self.replaced[r.owner])
+            r.deadline = max(r.deadline, r.sent)
+            if r.kind == nbd.STATUS:
+                lanes[r.lane] += claims_of(r)
+            else:
+                lanes[r.lane] += in_each_chunk(r) if r.kind in (nbd.TRIM, nbd.ZEROES) else [r]
+        for lane, requests in lanes.items():
             if impossible := first_impossible(requests):
-                yield "C1-C6: no order of whole requests explains {}, where the lane held {}".format(*impossible)
+                promises = "P4 P12 P50" if lane.startswith("successor") else "P1 P2 P3 P4 P5 P6 P7 P8 P19 P51"
+                yield "{}: no order of whole requests explains {}, where the lane held {}".format(promises, *impossible)
 
     def stalls(self):
         for stall in self.notes["stalled"]:
@@ -80,6 +105,41 @@ class Record:
             if any(stall["since"] < ready["at"] < stall["at"] for ready in self.notes["ready"]):
                 yield "C6: a takeover returned while chunks had no majority"
 
+    def longest_wait(self, period):
+        """The longest that a request to the owner waited within the period, and that request."""
+        waits = [
+            (min(r.answered, period["at"]) - max(r.sent, period["since"]), r)
+            for r in self.slow
+            if not r.unruly and r.owner == period["owner"]
+        ]
+        return max([(0, None), *waits], key=lambda wait: wait[0])
+
+    def waits(self):
+        for period in self.notes["serving"]:
+            wait, request = self.longest_wait(period)
+            if wait > LONGEST_WAIT:
+                yield (
+                    f"{period['promises']}: {period['what']}, a request waited {wait:.0f} s beside a sound majority "
+                    f"({period['machine']}): {request}"
+                )
+
+    def health(self):
+        busy = {int(r.answered) for r in self.requests if not r.error}
+        samples = self.notes["health"]
+        for place, sample in enumerate(samples):
+            # A report may catch an election of a few milliseconds, and it stands for a second.
+            lasting = [it["health"] for it in samples[place : place + 3]] == ["unavailable"] * 3
+            since, until = sample["since"] - HEALTH_LAG, sample["at"]
+            slow = [r for r in self.slow if r.sent < until and r.answered > since]
+            if sample["health"] == "ok":
+                for r in slow:
+                    if not r.unruly and r.sent < since and until < min(r.answered, self.challenged[r.owner]):
+                        yield f"P39: health was ok at {until:.1f}, while this waited: {r}"
+                        break
+            elif lasting and not slow:
+                if busy.issuperset(range(int(since), int(until) + 1)):
+                    yield f"P39: health was unavailable at {until:.1f}, though every request was answered promptly"
+
     def counts(self):
         counts = Counter(
             owners=len(self.replaced), expectations_met=len(self.notes["met"]) + len(self.notes["stalled"])
@@ -88,8 +148,10 @@ class Record:
             counts["requests"] += 1
             crosses = r.kind == nbd.WRITE and border_within(r) is not None
             if not r.error:
-                counts[{nbd.READ: "reads", nbd.WRITE: "writes"}.get(r.kind, "trims")] += 1
+                counts[{nbd.READ: "reads", nbd.WRITE: "writes", nbd.STATUS: "block_statuses"}.get(r.kind, "trims")] += 1
                 counts["border_writes"] += crosses
+                counts["racing_writes"] += r.kind == nbd.WRITE and "race" in r.lane
+                counts["extents_called_zero"] += len(claims_of(r)) if r.kind == nbd.STATUS else 0
                 counts["longest_writes"] += r.kind == nbd.WRITE and r.end - r.start == 65536
             elif r.error in REFUSED:
                 counts["refused"] += 1
@@ -100,4 +162,14 @@ class Record:
                 counts["undecided_border_writes"] += crosses
                 counts["undecided_border_writes_read"] += crosses and r.id in self.seen
             counts["sent_to_replaced_owners"] += r.sent > self.replaced[r.owner]
+            counts["abandoned_writes_that_had_arrived"] += (
+                r.kind == nbd.WRITE and r.error != 0 and r.arrived is not None and r.arrived < math.inf
+            )
+        counts["health_samples"] = len(self.notes["health"])
         return counts
+
+    def pace(self):
+        """Writes acknowledged in the median second of those that had any, and the longest wait beside a majority."""
+        seconds = sorted(Counter(int(r.answered) for r in self.requests if r.kind == nbd.WRITE and not r.error).values())
+        waits = [(round(self.longest_wait(period)[0], 1), period["what"]) for period in self.notes["serving"]]
+        return dict(writes_per_s=seconds[len(seconds) // 2] if seconds else 0, longest_wait=max(waits, default=None))

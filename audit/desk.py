@@ -21,7 +21,7 @@ def free_port():
         return server.getsockname()[1]
 
 
-class Desk(unittest.IsolatedAsyncioTestCase):
+class SmallCluster(unittest.IsolatedAsyncioTestCase):
     binary = None
 
     async def asyncSetUp(self):
@@ -89,7 +89,10 @@ class Desk(unittest.IsolatedAsyncioTestCase):
         expected = payload(write, start, end) if write else bytes((end - start) * SECTOR)
         self.assertTrue(await self.ask(connection, nbd.READ, start, end) == (0, expected), (start, write))
 
+
+class Desk(SmallCluster):
     async def test_c11_a_full_disk_loses_nothing(self):
+        """P30 P31"""
         self.cluster("--node-capacity 48M")
         _, _, disk = await self.attach()
         places = [chunk * CHUNK + mib * MIB for mib in range(16) for chunk in range(4)]
@@ -113,6 +116,7 @@ class Desk(unittest.IsolatedAsyncioTestCase):
         self.works("volume delete db --force --yes")
 
     async def test_c6_a_chunk_that_a_resize_adds_is_fenced_too(self):
+        """P10 P13 P15"""
         self.cluster()
         old, port, _ = await self.attach()
         self.refused("attach db --socket second.sock", str(old.pid))
@@ -137,6 +141,7 @@ class Desk(unittest.IsolatedAsyncioTestCase):
         return [chunk["in_sync"] for chunk in json.loads(self.works("volume show db --json"))["chunks"]]
 
     async def test_c7_other_chunks_go_on(self):
+        """P17 P18"""
         self.cluster("--nodes 6")
         _, _, disk = await self.attach()
         self.works("status --wait 50s")
@@ -155,6 +160,7 @@ class Desk(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((await asyncio.wait_for(stalled, 60))[0], 0)
 
     async def test_c13_copies_return_to_distinct_racks(self):
+        """P36 P37"""
         self.cluster("--nodes 6 --racks 3 --repair-wait 2s")
         await self.attach()
         racks = {node["id"]: node["rack"] for node in json.loads(self.works("node list --json"))}
@@ -163,6 +169,7 @@ class Desk(unittest.IsolatedAsyncioTestCase):
         self.until(lambda: all(lost not in nodes and len({racks[n] for n in nodes}) == 3 for nodes in self.placement()))
 
     async def test_c14_strangers_are_kept_out(self):
+        """P44"""
         self.cluster()
         self.refused(f"attach db --listen 0.0.0.0:{free_port()}", "--insecure")
         listen = f'listen = "0.0.0.0:{free_port()}"\nadvertise = "127.0.0.1:1"\n'
@@ -172,6 +179,7 @@ class Desk(unittest.IsolatedAsyncioTestCase):
         self.refused("node run --config n.toml", "--insecure")
 
     async def test_c14_a_credential_opens_only_its_volumes(self):
+        """P44"""
         self.cluster("--tls")
         self.works("volume create other --size 64M --chunk-size 64M")
         authority = next((self.dir / "c/tls").rglob("ca-key.pem")).parent
@@ -188,6 +196,7 @@ class Desk(unittest.IsolatedAsyncioTestCase):
         self.refused("--config db.toml attach db --socket s")
 
     async def test_c15_bad_settings_and_files_get_an_error(self):
+        """P41 P47"""
         self.cluster()
         for size in "0", "1", "-1G", "99999999999T", "1000000T", "1G --chunk-size 0", "1G --chunk-size 63M":
             self.refused(f"volume create x --size={size}")

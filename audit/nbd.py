@@ -3,9 +3,10 @@
 import asyncio
 import struct
 
-READ, WRITE, FLUSH, TRIM, ZEROES = 0, 1, 3, 4, 6
+READ, WRITE, DISCONNECT, FLUSH, TRIM, ZEROES, STATUS = 0, 1, 2, 3, 4, 6, 7
 EPERM, EIO, EINVAL, ENOSPC, ESHUTDOWN = 1, 5, 22, 28, 108
 LOST = -1  # The connection ended before the answer came.
+UNSENT = -2  # It ended before the whole request had left the client.
 
 
 class Connection:

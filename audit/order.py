@@ -24,6 +24,8 @@ class Request:
     error: int
     runs: list
     deadline: float = 0.0
+    unruly: bool = False  # Its client hangs, dies or is cut off, so the gateway may refuse it and its wait means nothing.
+    arrived: float | None = None  # When it was known to have reached the gateway, if that is not when it was answered.
 
     def conflicts(self, other):
         return self.start < other.end and other.start < self.end and (self.kind, other.kind) != (nbd.READ, nbd.READ)
@@ -32,7 +34,9 @@ class Request:
         """Also after an error: what overlaps an undecided write must wait for it."""
         if self.owner != other.owner:
             return self.owner < other.owner
-        return self.id < other.id if self.wire == other.wire else self.answered < other.sent
+        if self.wire == other.wire:
+            return self.id < other.id
+        return (self.answered if self.arrived is None else self.arrived) < other.sent
 
 
 def view(state, start, end):

@@ -1,12 +1,16 @@
 """Shows that the checker can fail: on records written by hand, and against a search of every order."""
 
 import itertools
+import math
 import random
 import unittest
+from dataclasses import replace
 
 from checker import Record
-from nbd import EIO, EPERM, LOST, READ, TRIM, WRITE
+from load import ALLOCATED
+from nbd import EIO, EPERM, ESHUTDOWN, LOST, READ, STATUS, TRIM, UNSENT, WRITE
 from order import Request, first_impossible
+from promises import named_in
 from recorder import CHUNK, GARBAGE, payload, runs_of
 
 B = CHUNK  # A border.
@@ -26,6 +30,10 @@ def read(*arguments, **rest):
 
 def takeover(at):
     return [dict(note="attaching", at=at - 1, owner=2, timeout=None), dict(note="ready", at=at, owner=2)]
+
+
+def health(word):
+    return [dict(note="health", since=at - 1, at=at, health=word) for at in (21, 22, 23)]
 
 
 IMPATIENT = [dict(note="attaching", at=0, owner=1, timeout="1s")]
@@ -86,6 +94,49 @@ CASES = {
         read(2, (0, 4), (3, 4), error=EPERM),
     ),
     "an error instead of a stall": ([], [], write(1, (0, 4), (0, 1), error=EIO), FIRST),
+    "a hung client's write lands over its successor's": (
+        [],
+        [replace(write(1, (0, 4), (0, 4), error=LOST), arrived=1), write(2, (0, 4), (2, 3), wire=2)],
+        read(3, (0, 4), (5, 6), [(4, 1)], wire=2),
+        read(3, (0, 4), (5, 6), [(4, 2)], wire=2),
+    ),
+    "the same, where only a write that arrived later may do so": (
+        [],
+        [write(2, (0, 4), (2, 3), wire=2), read(3, (0, 4), (5, 6), [(4, 1)], wire=2)],
+        replace(write(1, (0, 4), (0, 1.5), error=LOST), arrived=1),
+        replace(write(1, (0, 4), (0, 1.5), error=LOST), arrived=math.inf),
+    ),
+    "a write that was never sent whole is applied": (
+        [],
+        [write(1, (0, 4), (0, 1), error=UNSENT)],
+        read(2, (0, 4), (2, 3), [(4, 1)], wire=2),
+        read(2, (0, 4), (2, 3), [(4, 0)], wire=2),
+    ),
+    "a client that behaves is refused": (
+        [],
+        [],
+        write(1, (0, 4), (0, 1), error=ESHUTDOWN),
+        replace(write(1, (0, 4), (0, 1), error=ESHUTDOWN), unruly=True),
+    ),
+    "block status calls data zero": (
+        [],
+        [FIRST],
+        request(STATUS, 2, (0, 8), (2, 3), [(3, ALLOCATED), (8, 0)]),
+        request(STATUS, 2, (0, 8), (2, 3), [(5, ALLOCATED), (8, 0)]),
+    ),
+    "a stall beside a sound majority": (
+        [dict(note="serving", since=10, at=50, owner=1, promises="P16", what="", machine="")],
+        [],
+        write(1, (0, 4), (20, 46)),
+        write(1, (0, 4), (0, 34)),
+    ),
+    "health is ok during a stall": (health("ok"), [], write(1, (0, 4), (9, 22)), write(1, (0, 4), (15, 22))),
+    "health is unavailable while all is served": (
+        health("unavailable"),
+        [write(n, (0, 4), (n, n + 0.1)) for n in range(1, 30)],
+        write(30, (8, 9), (15, 15.1)),
+        write(30, (8, 9), (15, 18)),
+    ),
     "service during a stall": ([dict(note="stalled", since=2, at=5, promises="C9")], [], SECOND, FIRST),
 }
 
@@ -116,7 +167,7 @@ class Planted(unittest.TestCase):
         for name, (notes, before, bad, good) in CASES.items():
             with self.subTest(name):
                 notes = [*notes, dict(note="end")]
-                self.assertTrue(list(Record([*before, bad], notes).violations()))
+                self.assertTrue(any(map(named_in, Record([*before, bad], notes).violations())))
                 self.assertFalse(list(Record([*before, good], notes).violations()))
 
     def test_a_flipped_bit_or_a_misplaced_sector_is_garbage(self):

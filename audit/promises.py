@@ -1,0 +1,103 @@
+"""What the brief and the documents promise, and the verdict on each.
+
+An expectation or a violation names its promises as P7, or by a section of docs/guarantees.md as C7.
+"""
+
+import re
+
+PROMISES = {
+    1: "A read returns the last acknowledged write or a newer one, through any failure of one replica",
+    2: "An acknowledged write survives power loss on all three replicas",
+    3: "Overlapping requests take effect in the order sent on a connection",
+    4: "All connections see one disk, also when their writes conflict",
+    5: "No read is stale, on a deposed leader or a replaced owner",
+    6: "No write is torn, up to 32 MiB and across chunks",
+    7: "Trim and write-zeroes read as zeroes, and are ordered like writes",
+    8: "An unacknowledged write lands or vanishes as a whole, and finally",
+    9: "Replicas converge, and `volume verify` says so",
+    10: "A new volume, and what a resize adds, read as zeroes",
+    11: "Errors are the documented ones, and a refusal changes nothing",
+    12: "A closed connection undoes no later write; a half-closed one is served in full",
+    13: "One owner at a time; the old one's writes are wholly in or wholly refused",
+    14: "A takeover works from a live, hung, cut-off or dead owner",
+    15: "`attach` on an owned volume is refused; `volume detach` fences a dead owner",
+    16: "With a fault on one node, every chunk serves within seconds",
+    17: "Without a majority a chunk stalls, and other chunks go on",
+    18: "I/O resumes by itself when a majority returns",
+    19: "Kills, pauses, cuts, lost packets and wrong clocks never cost a right answer",
+    20: "About 130 elections at once end within seconds, and lose nothing",
+    21: "Attached volumes serve and fail over with every manager down",
+    22: "A rolling restart fails no request, and a node that returns catches up",
+    23: "An empty or old disk catches up before it votes or answers",
+    24: "A node that crashed or was shut down cleanly votes again at once",
+    25: "After a power cut three replicas settle; two wait for `node trust`, and `status` says so",
+    26: "An old copy of a disk is recognised at another path",
+    27: "A damaged block is never returned, and is repaired",
+    28: "Damage on the wire is caught",
+    29: "A node whose disk fails stops by itself",
+    30: "A full disk loses nothing, and writes resume when space is freed",
+    31: "Reads, trims, elections, takeovers and restarts work while disks are full",
+    32: "One full node needs no operator while the others have room",
+    33: "Stalled writes do not block the trim that would make room",
+    34: "Any `index_memory` works, even 0",
+    35: "A store's file stays within `capacity`, and the space of trims returns",
+    36: "A lost node's replicas are rebuilt by themselves",
+    37: "Replicas are on distinct hosts and racks; a majority on one host is not called ok",
+    38: "A drain ends, and a node that joins is used",
+    39: "Health is ok only when I/O is served, and unavailable only when it is not",
+    40: "Lost, old or damaged metadata causes no wrong answer or deletion, and can be rebuilt",
+    41: "Nothing is formatted or overwritten unasked",
+    42: "`parvol mount` keeps synced files through a crash, and all files through a stop",
+    43: "The commands of operate.md work as written",
+    44: "Nothing listens beyond loopback without TLS, and a credential opens only what it names",
+    45: "The other promises hold with TLS, also with every manager down",
+    46: "Renewing credentials or replacing the authority fails no I/O, and shuts the old keys out",
+    47: "Bad input gets an error, crashes nothing and disturbs no other client",
+    48: "No process ends by itself",
+    49: "Writes are nearly as fast as a local disk",
+    50: "A command that reached the gateway first never takes effect over a later, acknowledged one",
+    51: "Block status calls only zeroes zero, and shows what a trim has freed",
+    52: "A client that behaves keeps its connection, also through a network outage",
+    53: "A node that fails in part stalls nothing for more than seconds, also under load",
+    54: "A node that reports but is of no use is named by `status`, and replaced",
+}
+LEFT_TO_OTHERS = {49: "see `make bench`"}
+
+SECTIONS = {1: [2], 2: [5], 3: [3], 4: [6], 5: [9], 6: [13], 7: [17, 18], 8: [19], 9: [23, 24, 25], 10: [27, 29]}
+SECTIONS |= {11: [30], 12: [21], 13: [36], 14: [44], 15: [47]}
+
+# The order of a record's requests is evidence for these, as far as it has requests of that kind.
+REQUESTS = {
+    1: "reads",
+    3: "writes",
+    4: "racing_writes",
+    5: "sent_to_replaced_owners",
+    6: "border_writes",
+    7: "trims",
+    8: "undecided_writes",
+    11: "refused",
+    13: "refused_border_writes_in_flight",
+    39: "health_samples",
+    50: "abandoned_writes_that_had_arrived",
+    51: "extents_called_zero",
+}
+
+
+def named_in(sentence):
+    labels = re.findall(r"\b([CP])(\d+)\b", sentence.partition(":")[0])
+    return {number for kind, n in labels for number in ([int(n)] if kind == "P" else SECTIONS[int(n)])}
+
+
+def verdicts(results):
+    """For each promise, its number, its verdict and the evidence. `results` are those of the parts, by name."""
+    for number in PROMISES:
+        broken = [name for name, result in results.items() if any(number in named_in(v) for v in result["violations"])]
+        met = sum(number in named_in(labels) for result in results.values() for labels in result["met"])
+        count = sum(result["counts"].get(REQUESTS.get(number), 0) for result in results.values())
+        evidence = [f"{met} checks"] * bool(met) + [f"{count:,} {REQUESTS.get(number)}".replace("_", " ")] * bool(count)
+        if broken:
+            yield number, "BROKEN", "in " + ", ".join(broken)
+        elif evidence:
+            yield number, "held", ", ".join(evidence)
+        else:
+            yield number, "not checked", LEFT_TO_OTHERS.get(number, "")
