@@ -66,7 +66,7 @@ pub enum Fault {
 /// Ends a fault.
 pub type Cure = Box<dyn FnOnce(&mut Rig) -> Result<()>>;
 
-fn cure(undo: impl FnOnce(&mut Rig) -> Result<()> + 'static) -> Result<Cure> {
+pub fn cure(undo: impl FnOnce(&mut Rig) -> Result<()> + 'static) -> Result<Cure> {
     Ok(Box::new(undo))
 }
 

@@ -8,6 +8,7 @@
 //! | [`lab`] | runs a cluster in namespaces of its own, with networks and disks that can be broken |
 //! | `rig` | a lab under load, and what must be true of it after any fault |
 //! | `fault`, `holes`, [`nemesis`] | the faults, and how a seed draws them |
+//! | [`partial`] | nodes that fail in part |
 //! | [`scenarios`] | the promises that chance does not pin down |
 //! | [`figures`] | how long clients wait |
 //! | [`scale`] | hundreds of nodes and volumes on one machine |
@@ -21,6 +22,7 @@ pub mod lab;
 pub mod load;
 mod nbd;
 pub mod nemesis;
+pub mod partial;
 mod rig;
 pub mod scale;
 pub mod scenarios;

@@ -13,6 +13,7 @@ use parvol_faults::figures::{Effort, Figure};
 use parvol_faults::history::History;
 use parvol_faults::lab::{self, sandbox};
 use parvol_faults::load::{FLAT_OUT, Load, Mix, Workload};
+use parvol_faults::partial::{self, PartialFault};
 use parvol_faults::{Address, MIB, Tally, check, nemesis, scale, scenarios};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -20,6 +21,8 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 const ROUND: u64 = 50;
 /// How many the short run's one round has.
 const SHORT_ROUND: u64 = 8;
+/// A full run has four rounds of nodes that fail in part, and the short one has none.
+const FAULTS_PER_PARTIAL_ROUND: u64 = 125;
 
 /// Breaks parvol clusters under load, and judges what their clients saw
 #[derive(Parser)]
@@ -29,6 +32,12 @@ enum Command {
         /// How many random faults
         #[arg(long, default_value_t = 500)]
         faults: u64,
+        /// How many rounds of nodes that fail in part [default: one for every 125 random faults]
+        #[arg(long)]
+        partial_rounds: Option<u64>,
+        /// The faults of those rounds [default: all]
+        #[arg(long, value_delimiter = ',')]
+        partial: Vec<PartialFault>,
         /// Of the first round; each round takes the next [default: a new one]
         #[arg(long)]
         seed: Option<u64>,
@@ -36,7 +45,7 @@ enum Command {
         #[arg(long, value_delimiter = ',')]
         only: Vec<String>,
         /// The brief scenarios and a few faults of a fixed seed, as in `make test`
-        #[arg(long, conflicts_with_all = ["faults", "seed"])]
+        #[arg(long, conflicts_with_all = ["faults", "partial_rounds", "seed"])]
         short: bool,
         /// How many clusters run at once [default: one for every eight cores]
         #[arg(long)]
@@ -131,6 +140,10 @@ enum Job {
         seed: u64,
         faults: u64,
     },
+    Partial {
+        seed: u64,
+        faults: Vec<PartialFault>,
+    },
     Figure {
         figure: Figure,
         #[command(flatten)]
@@ -150,7 +163,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     match command {
-        Command::Run { faults, seed, only, short, jobs, place } => {
+        Command::Run { faults, partial_rounds, partial, seed, only, short, jobs, place } => {
             only.iter().filter(|&name| name != "none").try_for_each(|name| scenario(name).map(drop))?;
             let chosen =
                 scenarios::ALL.iter().filter(|it| only.is_empty() || only.iter().any(|name| name == it.name));
@@ -159,6 +172,11 @@ fn run(command: Command) -> Result<()> {
                 if short { (SHORT_ROUND, 1) } else { (faults, seed.unwrap_or(rand::random::<u32>().into())) };
             let rounds = (0..faults.div_ceil(ROUND))
                 .map(|at| format!("round {} {}", seed + at, ROUND.min(faults - at * ROUND)));
+            let partial = if partial.is_empty() { PartialFault::value_variants() } else { &partial };
+            let partial: Vec<_> = names(partial).collect();
+            let rounds = (0..partial_rounds.unwrap_or(faults / FAULTS_PER_PARTIAL_ROUND))
+                .map(|at| format!("partial {} {}", seed + at, partial.join(" ")))
+                .chain(rounds);
             let at_once = jobs.unwrap_or(thread::available_parallelism()?.get() / 8).max(1);
             let all: Vec<_> =
                 if short { rounds.chain(stories).collect() } else { stories.chain(rounds).collect() };
@@ -168,11 +186,8 @@ fn run(command: Command) -> Result<()> {
             let effort =
                 format!("--repeats {repeats} --calm-seconds {calm_seconds} --restart-gib {restart_gib}");
             let figures = if figures.is_empty() { Figure::value_variants() } else { &figures };
-            let names = figures.iter().filter_map(Figure::to_possible_value);
-            place.run_all(
-                &names.map(|name| format!("figure {} {effort}", name.get_name())).collect::<Vec<_>>(),
-                1,
-            )
+            place
+                .run_all(&names(figures).map(|name| format!("figure {name} {effort}")).collect::<Vec<_>>(), 1)
         }
         Command::Scale { nodes, place } => place.run_scale(&nodes),
         Command::Curves { table } => {
@@ -194,9 +209,15 @@ fn run(command: Command) -> Result<()> {
         Command::Inside(job) => sandbox::inside(|| match job {
             Job::Scenario { name } => (scenario(&name)?.run)().context(name),
             Job::Round { seed, faults } => nemesis::round(seed, faults).context(format!("seed {seed}")),
+            Job::Partial { seed, faults } => partial::round(seed, &faults).context(format!("seed {seed}")),
             Job::Figure { figure, effort } => figure.measure(effort),
         }),
     }
+}
+
+/// As the command line takes them.
+fn names(values: &[impl ValueEnum]) -> impl Iterator<Item = String> {
+    values.iter().filter_map(ValueEnum::to_possible_value).map(|value| value.get_name().to_owned())
 }
 
 fn scenario(name: &str) -> Result<&'static scenarios::Scenario> {

@@ -11,6 +11,7 @@ use super::control::Control;
 use super::disk::Disk;
 use super::network::{Host, Network};
 use super::process::{Process, shell};
+use super::throttle::{Limits, Throttle};
 use super::{admin, wait_for};
 
 /// What a cluster is made of.
@@ -122,6 +123,11 @@ impl Cluster {
 
     pub fn node(&mut self, id: u32) -> Result<&mut Process> {
         self.nodes.get_mut(&id).with_context(|| format!("node {id} is not running"))
+    }
+
+    /// Limits a running node's use of its disk.
+    pub fn throttle(&mut self, id: u32, limits: Limits) -> Result<Throttle> {
+        Throttle::new(self.node(id)?.id(), self.disk(id).device()?, limits)
     }
 
     /// Hands over a node that is no longer expected to live.

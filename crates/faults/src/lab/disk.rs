@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use rand::Rng;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use super::process::shell;
+use super::process::{shell, shell_output};
 use super::wait_for;
 
 pub struct Disk {
@@ -39,6 +39,11 @@ impl Disk {
         let root = &self.root;
         shell(&format!("mount -o loop,noinit_itable {root}.img {root}"))?;
         shell(&format!("losetup --direct-io=on $(findmnt -no SOURCE {root}) || true"))
+    }
+
+    /// The major and minor number of its device.
+    pub fn device(&self) -> Result<String> {
+        Ok(shell_output(&format!("mountpoint --fs-devno {}", self.root))?.trim().to_owned())
     }
 
     /// Every write waits until [`Self::thaw`].

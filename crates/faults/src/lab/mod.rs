@@ -10,6 +10,7 @@ pub(crate) mod etcd;
 pub(crate) mod network;
 pub(crate) mod process;
 pub mod sandbox;
+pub(crate) mod throttle;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;

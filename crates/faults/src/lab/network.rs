@@ -79,6 +79,10 @@ pub enum Share {
     Path(u32),
     /// None is dropped, but one in a hundred has a byte changed behind the back of TCP's checksum.
     Garbled,
+    /// Those of over 1,400 bytes, as behind a port with the wrong MTU.
+    Large,
+    /// All that go to the receiver's [`PORT`]. Connections that the receiver opened still work.
+    Calls,
 }
 
 /// A connection's ports: the sender's, then the receiver's.
@@ -144,6 +148,8 @@ impl Network {
             }
             match share {
                 Share::Garbled => writeln!(rules, "numgen random mod 100 == 0 @th,1024,8 set 0x55"),
+                Share::Large => writeln!(rules, "ip length > 1400 drop"),
+                Share::Calls => writeln!(rules, "tcp dport {PORT} drop"),
                 Share::All => writeln!(rules, "drop"),
                 Share::Percent(percent) => writeln!(rules, "numgen random mod 100 < {percent} drop"),
                 Share::Connection((from, to)) => writeln!(rules, "tcp sport {from} tcp dport {to} drop"),

@@ -63,6 +63,10 @@ impl Process {
         Ok(Self { child, log, inherited_bytes })
     }
 
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn signal(&mut self, signal: Signal) -> Result<()> {
         if self.exit()?.is_none() {
             kill_process(Pid::from_child(&self.child), signal)?;
