@@ -40,7 +40,7 @@ PROMISES = {
     32: "One full node needs no operator while the others have room",
     33: "Stalled writes do not block the trim that would make room",
     34: "Any `index_memory` works, even 0",
-    35: "A store's file stays within `capacity`, and the space of trims returns",
+    35: "A store's file stays within `capacity` and its margins, and the space of trims returns",
     36: "A lost node's replicas are rebuilt by themselves",
     37: "Replicas are on distinct hosts and racks; a majority on one host is not called ok",
     38: "A drain ends, and a node that joins is used",

@@ -13,6 +13,7 @@ from cluster import VOLUME
 from connection import Connection
 
 PATIENCE = 90  # Seconds for whatever is promised to happen by itself, with no time given.
+MARGINS = 7 << 20  # What docs/configuration.md lets a store's file take on top of its capacity.
 
 
 class Stopped(Exception):
@@ -225,7 +226,7 @@ class Trial:
         if comparing:
             await self.require("P9", "`volume verify` finds equal replicas", self.verify)
         for node, disk in self.cluster.disks.items():
-            size = disk.store().stat().st_size
+            size = disk.store().stat().st_size - MARGINS
             self.judge("P35", f"node {node}'s file is within its capacity", size <= self.plan.capacity_mib << 20, size)
 
     async def rebuilt_without(self, promises, node):

@@ -81,10 +81,11 @@ async def one_node(t):
     c, bulk = t.cluster, load.bulk_lanes(t.chunks)
     node = await t.busiest_leader()
     await asyncio.to_thread(c.disks[node].fill)
+    t.say(f"node {node}'s file cannot grow beyond {c.disks[node].store().stat().st_size >> 20} MiB")
     writing = asyncio.create_task(perform(t, "P30 P32", "writes go on beside a full node", nbd.WRITE, bulk))
     await t.serving("P32", f"while node {node}'s file system is full", 15)
     await writing
-    t.say([(it["id"], it["full"], it["replicas"], it["used_bytes"] >> 20) for it in await nodes(t)])
+    t.say(f"the nodes are {await nodes(t)}")
     await c.nodes[node].stop()
     c.start_node(node)
     await t.settle("P31 P32")
