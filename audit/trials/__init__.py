@@ -21,6 +21,7 @@ TRIALS = {
     "power": (Plan(loses_cache=True), crashes.power_cuts),
     "full-cluster": (Plan(capacity_mib=160), full.whole_cluster),
     "full-node": (Plan(nodes=4, capacity_mib=512), full.one_node),
+    "full-third": (Plan(capacity_mib=512), full.one_of_three),
     "metadata-file": (Plan(nodes=4), metadata.mishaps),
     "metadata-etcd": (Plan(nodes=4, tls=True, etcd=True), metadata.mishaps),
     "mass-failover": (Plan(chunks=400, capacity_mib=512), crashes.mass_failover),

@@ -1,12 +1,14 @@
 """Clients that hang, die and reconnect. A successor then uses the same pages, and the checker judges what it reads."""
 
 import asyncio
+import contextlib
 import itertools
 import signal
 
 import load
 import nbd
 from cluster import CLIENT, ip
+from connection import REQUEST
 from load import MIB, PAGE, SECTOR
 from trial import PATIENCE, Stopped
 
@@ -161,7 +163,34 @@ async def outage(t):
     client.close()
 
 
+async def dawdle(t):
+    """Clients that hang, read slowly or send slowly must not keep the others waiting."""
+    hung = [await t.connect(unruly=True) for _ in range(6)]
+    slow_reader, *half_sent = [await t.connect(unruly=True) for _ in range(36)]
+    for client in slow_reader, *hung:
+        client.connection.hang()
+        for _ in range(3):
+            ask_for_too_much(client)
+    header = REQUEST.pack(0x25609513, 0, nbd.WRITE, 0, 4 * MIB * SECTOR, 64 << 10)
+
+    async def trickle():
+        for turn in itertools.count():
+            await asyncio.sleep(0.2)
+            with contextlib.suppress(OSError):
+                slow_reader.connection.sock.recv(1 << 20)
+            for client in half_sent:
+                with contextlib.suppress(OSError):
+                    client.connection.sock.send(b"x" if turn else header)
+
+    trickling = asyncio.create_task(trickle())
+    await t.serving("P47", "beside clients that hang, read slowly or send slowly", 15)
+    trickling.cancel()
+    for client in slow_reader, *hung, *half_sent:
+        client.close()
+
+
 async def misbehave(t):
+    await dawdle(t)
     for announcing in (False, True) * 5:
         await half_close(t, announcing)
     for reading, how in itertools.product((False, True), ("closes", "resets", "wakes", "half-closes")):

@@ -7,6 +7,8 @@ import load
 import nbd
 from trial import PATIENCE, Stopped
 
+from .crashes import storm
+
 
 async def nodes(t):
     return await t.cluster.ask("node", "list") or []
@@ -85,7 +87,6 @@ async def one_node(t):
     writing = asyncio.create_task(perform(t, "P30 P32", "writes go on beside a full node", nbd.WRITE, bulk))
     await t.serving("P32", f"while node {node}'s file system is full", 15)
     await writing
-    t.say(f"the nodes are {await nodes(t)}")
     await c.nodes[node].stop()
     c.start_node(node)
     await t.settle("P31 P32")
@@ -94,4 +95,39 @@ async def one_node(t):
     await t.sweep("P31", bulk)
     await perform(t, "P31", "trims work with one node full and another down", nbd.TRIM, bulk)
     c.start_node(other)
+    c.disks[node].make_room()
+
+
+async def one_of_three(t):
+    """Its replicas have nowhere to go, so they fall behind, and must still make a majority for reads and trims."""
+    c, bulk = t.cluster, load.bulk_lanes(t.chunks)
+    node, *others = t.dice.sample(c.ids, 3)
+    await asyncio.to_thread(c.disks[node].fill)
+
+    async def is_full():
+        listed = await nodes(t)
+        return any(it["id"] == node and it["full"] for it in listed), listed
+
+    async def others_are_in_sync():
+        chunks = await t.placement()
+        return chunks and all(set(others) <= set(chunk["in_sync"]) for chunk in chunks), chunks
+
+    for other in others:
+        writing = perform(t, "P30", "writes go on while two replicas have room", nbd.WRITE, bulk)
+        await asyncio.gather(writing, t.require("setup", f"node {node} is full", is_full))
+        await t.serving("P30", f"while node {node} is full", 4)
+        await t.load.stop()  # C11 lets a chunk wait if the writes in flight do not fit the full replica.
+        await asyncio.sleep(2)
+        await c.nodes[other].stop()
+        t.say(f"node {node} is full and node {other} is down")
+        await t.sweep("P31")
+        await t.attach(promises="P31")
+        await t.sweep("P31", bulk)
+        c.start_node(other)
+        await t.serving("P30 P18", f"once node {other} is back")
+        await storm(t, c.ids, 10)
+        await t.serving("P30 P18", f"after crashes, while node {node} is full")
+        await t.require("P30", "the nodes that have room are in sync", others_are_in_sync)
+        await t.sweep("P30")
+    await perform(t, "P31", "trims work beside a full node", nbd.TRIM, bulk)
     c.disks[node].make_room()
