@@ -2,16 +2,18 @@
 //!
 //! A node that owes an answer and says nothing is pinged. Its event loop answers pings at once, so
 //! a slow request never looks like a dead node. A node that owes nothing is sent nothing.
+//!
+//! Pings do not show that data gets through. So a call that waits long has the path to its node checked.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use parvol_io::{Conn, Net};
+use parvol_io::{Conn, Net, NetEvent};
 use parvol_types::control::Layout;
 use parvol_types::limits::PAGE_LANE_BYTES;
 use parvol_types::{ChunkId, NodeId, Time, TrafficClass, VolumeId};
-use parvol_wire::{self as wire, Ask, Caller, Frame, Hello, Payload, Request, Response};
+use parvol_wire::{self as wire, Ask, Caller, Frame, Hello, PathCheck, Payload, Request, Response};
 use tracing::{debug, warn};
 
 /// The tag of requests whose answers say only that the node is there.
@@ -63,6 +65,9 @@ struct Link {
     pinged: Option<Time>,
     /// Present from the loss of its connections until it is heard again.
     outage: Option<Outage>,
+    path: PathCheck,
+    /// Whether the node's last echo said that its disk is behind.
+    is_busy: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -72,11 +77,19 @@ struct Outage {
 }
 
 #[derive(Debug)]
+struct Connection {
+    node: NodeId,
+    /// When bytes were last seen to arrive or to leave the queue, and what was queued at the last look.
+    moved_at: Time,
+    unsent_bytes: usize,
+}
+
+#[derive(Debug)]
 pub(crate) struct Links {
     hello: Hello,
     volume: VolumeId,
     links: BTreeMap<NodeId, Link>,
-    nodes: BTreeMap<Conn, NodeId>,
+    nodes: BTreeMap<Conn, Connection>,
 }
 
 impl Links {
@@ -98,6 +111,8 @@ impl Links {
                 quiet_since: None,
                 pinged: None,
                 outage: None,
+                path: PathCheck::default(),
+                is_busy: false,
             });
             link.moved |= link.address != node.address;
             link.address = node.address;
@@ -106,7 +121,7 @@ impl Links {
 
     /// The node at the other end, if the connection is ours and open.
     pub fn node_of(&self, conn: Conn) -> Option<NodeId> {
-        self.nodes.get(&conn).copied()
+        self.nodes.get(&conn).map(|connection| connection.node)
     }
 
     /// Whether there is no reason to think that the node does not hear us.
@@ -114,6 +129,53 @@ impl Links {
         self.links.get(&node).is_some_and(|link| {
             link.outage.is_none() && link.pinged.is_none_or(|pinged| now - pinged < SILENT_AFTER)
         })
+    }
+
+    /// Starts to check the path to a node, unless that has just been done.
+    pub fn check_path(&mut self, now: Time, net: &mut impl Net, node: NodeId) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.path.request(now);
+            link.advance_path_check(now, net, node, (&self.hello, self.volume));
+        }
+    }
+
+    pub fn has_passed_path_check(&self, now: Time, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.path.has_passed(now))
+    }
+
+    pub fn has_failed_path_check(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.path.has_failed())
+    }
+
+    /// Whether nothing has moved on a connection for this long, although its node is not busy and a new
+    /// connection works.
+    pub fn is_dead(&mut self, now: Time, net: &impl Net, conn: Conn, patience: Duration) -> bool {
+        let Some(connection) = self.nodes.get_mut(&conn) else { return false };
+        let (link, unsent_bytes) = (&self.links[&connection.node], net.unsent_bytes(conn));
+        // A socket takes a short queue whole, whether or not anything gets through.
+        let is_draining =
+            (1..std::mem::replace(&mut connection.unsent_bytes, unsent_bytes)).contains(&unsent_bytes);
+        if is_draining || link.is_busy {
+            connection.moved_at = now;
+        }
+        now - connection.moved_at >= patience && link.path.has_passed(now)
+    }
+
+    /// Takes the event if it is about a path check.
+    pub fn handle_path_check(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
+        let checked = self.links.iter_mut().find(|(_, link)| link.path.conn() == Some(event.conn()));
+        let Some((&node, link)) = checked else { return };
+        let had_failed = link.path.has_failed();
+        if let NetEvent::Closed(_) = event {
+            link.path.on_closed(now);
+        } else if let Ok(Some(echo)) = wire::receive::<Response>(net, event.conn()) {
+            link.is_busy = echo.header.answer.is_err();
+            link.path.on_echo(now, net, &echo.payload);
+        }
+        // TCP may have backed off for minutes on the connections that the fault held up.
+        if had_failed && !link.path.has_failed() {
+            self.hang_up(now, net, node);
+        }
     }
 
     /// Whether it is time to find out if an unreachable node is back, by sending it something small.
@@ -140,7 +202,7 @@ impl Links {
                 net.set_class(conn, TrafficClass::Urgent);
             }
             wire::send(net, conn, &self.hello);
-            self.nodes.insert(conn, node);
+            self.nodes.insert(conn, Connection { node, moved_at: now, unsent_bytes: 0 });
             conn
         });
         wire::send_with(net, conn, request, payload);
@@ -170,7 +232,9 @@ impl Links {
         net: &mut impl Net,
         conn: Conn,
     ) -> Option<(NodeId, Frame<Response>)> {
-        let node = self.node_of(conn)?;
+        let connection = self.nodes.get_mut(&conn)?;
+        connection.moved_at = now;
+        let node = connection.node;
         match wire::receive(net, conn) {
             Ok(frame) => {
                 let link = self.links.get_mut(&node).expect("a connection has a link");
@@ -206,6 +270,9 @@ impl Links {
 
     /// Pings the nodes that are quiet, and hangs up on those that stay so.
     pub fn watch(&mut self, now: Time, net: &mut impl Net) {
+        for (&node, link) in &mut self.links {
+            link.advance_path_check(now, net, node, (&self.hello, self.volume));
+        }
         let troubled = self.links.iter().filter(|(_, link)| {
             link.moved || link.quiet_since.is_some_and(|since| now - since >= PING_AFTER)
         });
@@ -215,10 +282,33 @@ impl Links {
                 self.hang_up(now, net, node);
             } else if link.pinged.is_none() {
                 link.pinged = Some(now);
-                let chunk = ChunkId { volume: self.volume, index: 0 };
-                let ping = Request { tag: IGNORED_TAG, chunk, ask: Ask::Ping };
-                self.send(now, net, (node, Lane::Control), &ping, &Payload::EMPTY);
+                self.send(now, net, (node, Lane::Control), &ping(self.volume), &Payload::EMPTY);
             }
         }
     }
+}
+
+impl Link {
+    fn advance_path_check(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        node: NodeId,
+        (hello, volume): (&Hello, VolumeId),
+    ) {
+        let had_failed = self.path.has_failed();
+        self.path.advance(now, net, |net, payload| {
+            let conn = net.connect_node(node, self.address);
+            wire::send(net, conn, hello);
+            wire::send_with(net, conn, &ping(volume), payload);
+            conn
+        });
+        if self.path.has_failed() && !had_failed {
+            warn!(%node, address = %self.address, "a node echoes no large message on a new connection");
+        }
+    }
+}
+
+fn ping(volume: VolumeId) -> Request {
+    Request { tag: IGNORED_TAG, chunk: ChunkId { volume, index: 0 }, ask: Ask::Ping }
 }

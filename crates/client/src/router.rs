@@ -29,6 +29,10 @@ mod route;
 /// Marks the tag of a probe. The other bits are its chunk.
 const PROBE_TAG: u64 = 1 << 63;
 
+/// How often a leader that we asked for is told that we still cannot use the one before it. It hands back
+/// after a minute without that.
+const RENEW_LEAD_EVERY: Duration = Duration::from_secs(10);
+
 /// Names a call, and is the tag of every copy of it: an answer to any of them will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct CallId(u64);
@@ -58,6 +62,9 @@ pub(crate) struct Router {
     answers: VecDeque<Answered>,
     /// The stalled writes that have been refused again since the last `poll_stalled`.
     stalled: BTreeSet<CallId>,
+    /// The chunks whose leader we have asked to be replaced, and that leader.
+    replaced: BTreeMap<usize, NodeId>,
+    renew_at: Time,
 }
 
 impl Router {
@@ -74,6 +81,8 @@ impl Router {
             sweep_at: None,
             answers: VecDeque::new(),
             stalled: BTreeSet::new(),
+            replaced: BTreeMap::new(),
+            renew_at: Time::default(),
         }
     }
 
@@ -154,6 +163,10 @@ impl Router {
 
     pub fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
         match event {
+            _ if self.links.node_of(event.conn()).is_none() => {
+                self.links.handle_path_check(now, net, event);
+                self.replaced.retain(|_, node| !self.links.has_passed_path_check(now, *node));
+            }
             NetEvent::Received(conn) => {
                 while let Some((node, frame)) = self.links.receive(now, net, conn) {
                     self.response(now, net, node, frame);
@@ -173,6 +186,9 @@ impl Router {
         // Older calls go first, since the new ones may name them.
         if self.sweep_at.is_some_and(|due| due <= now) {
             self.sweep(now, net);
+        }
+        if !self.replaced.is_empty() && self.renew_at <= now && self.first_new < self.next_call {
+            self.renew_leads(now, net);
         }
         let mut due = None;
         for (_, call) in self.calls.range_mut(self.first_new..) {
@@ -240,8 +256,8 @@ impl Router {
             Err(Refusal::Busy) => {}
             Err(Refusal::NotLeader { leader }) => {
                 if route.hinted(now, node, leader, &self.links) {
-                    let lead = Request { tag: IGNORED_TAG, chunk: self.chunk_id(chunk), ask: Ask::Lead };
-                    self.links.send(now, net, (node, Lane::Control), &lead, &Payload::EMPTY);
+                    self.replaced.extend(leader.map(|leader| (chunk, leader)));
+                    self.ask_to_lead(now, net, node, chunk);
                 }
             }
             // Even a node that says that we are fenced is the one to tell each call's fate.
@@ -252,15 +268,32 @@ impl Router {
         }
     }
 
+    fn ask_to_lead(&mut self, now: Time, net: &mut impl Net, node: NodeId, chunk: usize) {
+        let lead = Request { tag: IGNORED_TAG, chunk: self.chunk_id(chunk), ask: Ask::Lead };
+        self.links.send(now, net, (node, Lane::Control), &lead, &Payload::EMPTY);
+    }
+
+    /// Keeps each replaced leader from being handed its chunk back until its path has passed a check.
+    fn renew_leads(&mut self, now: Time, net: &mut impl Net) {
+        self.renew_at = now + RENEW_LEAD_EVERY;
+        for (chunk, replaced) in self.replaced.clone() {
+            self.links.check_path(now, net, replaced);
+            if let Some(leader) = self.routes[chunk].leader(now, &self.links).filter(|&it| it != replaced) {
+                self.ask_to_lead(now, net, leader, chunk);
+            }
+        }
+    }
+
     fn sweep(&mut self, now: Time, net: &mut impl Net) {
         self.links.watch(now, net);
         let mut next = now + WATCH_EVERY;
-        let mut oldest = BTreeMap::new();
+        let (mut oldest, mut overdue) = (BTreeMap::new(), BTreeSet::new());
         for (_, call) in self.calls.range_mut(..self.first_new) {
             let fencing = matches!(call.message.ask, Ask::Fence(_));
             oldest.entry(call.chunk()).or_insert((call.made, fencing));
             let due = call.tend(now, net, &mut self.links, &self.routes[call.chunk()]);
             next = due.map_or(next, |due| next.min(due));
+            overdue.extend(call.is_overdue(now).then(|| call.chunk()));
         }
         self.sweep_at = (!oldest.is_empty()).then_some(next);
 
@@ -269,7 +302,11 @@ impl Router {
             let read = Ask::Extents { epoch: self.epoch, range: Range::new(0, SECTOR_BYTES) };
             let ask = if fencing { Ask::Fence(self.epoch) } else { read };
             let probe = Request { tag: PROBE_TAG | chunk as u64, chunk: self.chunk_id(chunk), ask };
-            if let Some(due) = self.routes[chunk].search(now, net, &mut self.links, now - made, &probe) {
+            let route = &mut self.routes[chunk];
+            let has_failed = |leader| self.links.has_failed_path_check(leader);
+            route.is_stuck =
+                overdue.contains(&chunk) && route.leader(now, &self.links).is_some_and(has_failed);
+            if let Some(due) = route.search(now, net, &mut self.links, now - made, &probe) {
                 self.sweep_by(due);
             }
         }

@@ -18,7 +18,7 @@ pub struct Config {
     pub group: Settings,
     /// A peer that leaves a ping unanswered this long is taken to be down.
     pub peer_timeout: Duration,
-    /// While a write has been in flight this long, the node tells its peers not to rely on it.
+    /// While its disk has kept a write or its reads waiting this long, the node tells its peers not to rely on it.
     pub disk_timeout: Duration,
     /// How fast it sends copies while it also carries clients' traffic. Otherwise there is no limit.
     pub copy_bytes_per_second: u64,

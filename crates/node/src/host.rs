@@ -8,7 +8,7 @@ use parvol_io::{Disk, Net, Witness};
 use parvol_store::ReadId;
 use parvol_types::control::NodeCounters;
 use parvol_types::limits::NODE_COPIES;
-use parvol_types::{ChunkId, DiskId, EntryId, Histogram, Index, Range, ReplicaId, Time, TrustId};
+use parvol_types::{ChunkId, DiskId, EntryId, Histogram, Index, NodeId, Range, ReplicaId, Time, TrustId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -17,7 +17,12 @@ use crate::links::GroupLinks;
 use crate::peers::Peers;
 use crate::replica::Client;
 use crate::space::Space;
-use crate::{Config, Piece};
+use crate::{Condition, Config, Piece};
+
+/// A disk that takes this long over an operation counts as behind, and so does one that has kept a frame
+/// waiting this recently.
+const SLOW_DISK: Duration = Duration::from_millis(100);
+const BEHIND_LINGERS: Duration = Duration::from_secs(1);
 
 pub(crate) type Store = parvol_store::Store<Box<dyn Disk>, Box<dyn Witness>>;
 
@@ -42,6 +47,9 @@ pub(crate) struct Host {
     pub held_bytes: u64,
     /// Groups that have entries for a peer whose backlog is full, or that wait for credit.
     pub blocked: BTreeSet<ChunkId>,
+    /// Groups whose peers that are up make no majority.
+    pub without_quorum: BTreeSet<ChunkId>,
+    pub behind_until: Time,
     /// Groups that may have room reserved on a peer.
     pub reserving: BTreeSet<ChunkId>,
     /// The groups that have any [`standby_bytes`](parvol_consensus::Group::standby_bytes).
@@ -101,7 +109,36 @@ impl Host {
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.store.oldest_write_age(self.now) >= self.config.disk_timeout
+        self.store.disk_wait(self.now) >= self.config.disk_timeout
+    }
+
+    /// What a pong to this peer says.
+    pub fn condition(&self, peer: NodeId) -> Condition {
+        Condition {
+            stalled_for: self.is_stalled().then(|| self.store.disk_wait(self.now)),
+            is_behind: self.is_behind(),
+            has_failed_path_check: self.peers.has_failed_path_check(peer),
+        }
+    }
+
+    /// How long its disk keeps it waiting, now or as a rule.
+    pub fn disk_wait(&self) -> Duration {
+        self.store.disk_wait(self.now).max(self.store.usual_disk_wait())
+    }
+
+    /// Whether its disk is reason enough for an answer to be late.
+    pub fn is_behind(&self) -> bool {
+        self.now < self.behind_until || self.disk_wait() >= SLOW_DISK
+    }
+
+    /// A frame has had to wait for the disk.
+    pub fn note_behind(&mut self) {
+        self.behind_until = self.now + BEHIND_LINGERS;
+    }
+
+    /// Whether a group may rely on a peer. A stalled one is better than no majority.
+    pub fn is_up_for(&self, chunk: ChunkId, peer: NodeId) -> bool {
+        self.peers.is_up(peer) || self.peers.is_stalled(peer) && self.without_quorum.contains(&chunk)
     }
 }
 

@@ -10,7 +10,7 @@ use parvol_types::limits::{
 };
 use parvol_types::request::Refusal;
 use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Time, TrafficClass, TrustId, VolumeId};
-use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Payload, Request};
+use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Payload, Request, Response};
 
 use crate::access::{self, Quotas};
 use crate::disk_history;
@@ -29,6 +29,8 @@ enum Calling {
     Stranger,
     Peer((NodeId, DiskId, TrustId), Option<Box<Frame<PeerMessage>>>),
     Client(VolumeId, Option<Box<Frame<Request>>>),
+    /// A peer that has had its echo. No message is lost when it hangs up.
+    Echoed,
 }
 
 /// Why a connection is closed.
@@ -78,7 +80,7 @@ impl Inbound {
         self.strangers.remove(&conn);
         self.quotas.leave(conn);
         if let Some(Calling::Peer((node, ..), _)) = self.connections.remove(&conn)
-            && turn.host.peers.is_up(node)
+            && (turn.host.peers.is_up(node) || turn.host.peers.is_stalled(node))
         {
             turn.host.peers.changed.push(node);
         }
@@ -185,8 +187,14 @@ impl Calling {
                 Self::Peer(..) if turn.host.copy_guard.is_unsaved => return Ok(Flow::Held { had_turn }),
                 Self::Peer(caller, held) => {
                     let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
+                    if frame.header == PeerMessage::Echo {
+                        parvol_wire::send_with(turn.net, conn, &frame.header, &frame.payload);
+                        *self = Self::Echoed;
+                        return Ok(Flow::Drained);
+                    }
                     let is_repair = matches!(frame.header, PeerMessage::Group { talk: Talk::Copy(..), .. });
                     if !disk_can_take(turn, &frame.payload, is_repair) {
+                        turn.host.note_behind();
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
                     }
@@ -195,12 +203,15 @@ impl Calling {
                 Self::Client(volume, held) => {
                     let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
                     let is_reading = turn.net.unsent_bytes(conn) as u64 <= CLIENT_UNSENT_BYTES;
-                    if !is_reading || !disk_can_take(turn, &frame.payload, false) {
+                    let needs_disk = frame.header.ask != Ask::Ping;
+                    if !is_reading || needs_disk && !disk_can_take(turn, &frame.payload, false) {
+                        turn.host.note_behind();
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
                     }
                     from_client(turn, replicas, conn, *volume, frame);
                 }
+                Self::Echoed => return Ok(Flow::Drained),
             }
             had_turn = true;
         }
@@ -255,12 +266,16 @@ fn from_peer(
             } else {
                 Grant::default()
             };
-            let pong =
-                PeerMessage::Pong { node: host.config.id, stalled: host.is_stalled(), grant, recognition };
+            let pong = PeerMessage::Pong {
+                node: host.config.id,
+                condition: host.condition(node),
+                grant,
+                recognition,
+            };
             parvol_wire::send(turn.net, conn, &pong);
         }
         PeerMessage::RecallCredit => turn.host.peers.ping_now(node, turn.host.now),
-        PeerMessage::Pong { .. } => return Err(FrameError::Malformed.into()),
+        PeerMessage::Pong { .. } | PeerMessage::Echo => return Err(FrameError::Malformed.into()),
         PeerMessage::Group { .. } if is_old_copy => {}
         PeerMessage::Group { chunk, from, to, talk } => {
             let from = ReplicaId { node, serial: from };
@@ -280,7 +295,9 @@ fn from_client(
     let Request { tag, chunk, ask } = frame.header;
     let client = Client { conn, tag, asked_at: turn.host.now };
     if ask == Ask::Ping {
-        client.answer(turn, Ok(Answer::Pong));
+        let is_busy = !frame.payload.is_empty() && turn.host.is_behind();
+        let answer = if is_busy { Err(Refusal::Busy) } else { Ok(Answer::Pong) };
+        parvol_wire::send_with(turn.net, conn, &Response { tag, answer }, &frame.payload);
     } else if chunk.volume != volume || !access::may_ask(turn.net.standing(conn), &ask) {
         client.answer(turn, Err(Refusal::Invalid));
     } else if let Some(replica) = replicas.touch(chunk) {

@@ -111,6 +111,8 @@ impl Node {
                 reads: Default::default(),
                 held_bytes: 0,
                 blocked: Default::default(),
+                without_quorum: Default::default(),
+                behind_until: Time::default(),
                 reserving: Default::default(),
                 standby_bytes: Default::default(),
                 abandoned: Vec::new(),
@@ -347,8 +349,8 @@ fn on_net_event(
     match event {
         NetEvent::Accepted(conn) => inbound.on_accepted(turn, conn),
         NetEvent::Received(conn) if turn.host.peers.has_dialled(conn) => {
-            let stalled = turn.host.store.oldest_write_age(now) >= turn.host.config.disk_timeout / 2;
-            turn.host.peers.on_received(turn.net, now, conn, stalled);
+            let own_wait = turn.host.disk_wait();
+            turn.host.peers.on_received(turn.net, now, conn, own_wait);
             disk_history::deliver_delayed(turn, replicas);
         }
         NetEvent::Received(conn) | NetEvent::Drained(conn) => {

@@ -4,6 +4,8 @@
 //! and for the peer's disk. It pings a peer often only while they talk so much that pings cost little
 //! beside it, or when a group misses its leader; `journal/pings.md` says why.
 
+mod fitness;
+
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -14,11 +16,12 @@ use parvol_io::{Conn, Net};
 use parvol_types::control::NodeAddress;
 use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_WRITE_BYTES, SPARE_BACKLOG_BYTES};
 use parvol_types::{NodeId, Time, TrafficClass};
-use parvol_wire::{Hello, Payload};
+use parvol_wire::{Hello, PathCheck, Payload};
 
+use self::fitness::Probation;
 use crate::credit::Credit;
 use crate::detour::Detour;
-use crate::{PeerMessage, Recognition, Talk};
+use crate::{Condition, PeerMessage, Recognition, Talk};
 
 const BUSY_PING: Duration = Duration::from_millis(50);
 const IDLE_PING: Duration = Duration::from_secs(2);
@@ -75,7 +78,7 @@ impl Lane {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Health {
     Up,
-    /// It answers, but its disk does not.
+    /// It answers pings, but its disk is stuck or a check of the path has failed.
     Stalled,
     Silent,
 }
@@ -97,6 +100,18 @@ struct Peer {
     credit: Credit,
     /// Whether its last pong said that it has durably stored this disk's trust id.
     has_stored_trust_id: bool,
+    /// As of its last pong.
+    condition: Condition,
+    path: PathCheck,
+    /// Whether its last check of the path or this node's had failed, at its last pong.
+    is_path_down: bool,
+    probation: Probation,
+    may_reconnect_at: Time,
+    /// The payload that each lane has been given, and how much of it had left at the last pong.
+    queued_bytes: [u64; LANES],
+    sent_bytes: [u64; LANES],
+    /// Whether a lane's queue had moved then, and was not empty.
+    is_draining: bool,
 }
 
 #[derive(Default)]
@@ -105,6 +120,8 @@ pub(crate) struct Peers {
     hello: Option<Hello>,
     peers: BTreeMap<NodeId, Peer>,
     dialled: BTreeMap<Conn, NodeId>,
+    /// The connections of the path checks, as of the last [`Self::advance`].
+    checked: Vec<Conn>,
     unwanted: Vec<Conn>,
     next_due: Option<Time>,
     /// Peers whose health has changed, or to which messages may have been lost.
@@ -127,7 +144,7 @@ impl Peers {
             self.peers.insert(node, peer);
         }
         for (node, peer) in before {
-            self.unwanted.extend(peer.lanes.into_iter().flatten());
+            self.unwanted.extend(peer.lanes.into_iter().flatten().chain(peer.path.conn()));
             self.changed.push(node);
         }
         self.next_due = Some(now);
@@ -230,6 +247,7 @@ impl Peers {
             self.next_due = Some(now);
         }
         let way = peer.spare_for(net, now, lane, message).unwrap_or(lane);
+        peer.queued_bytes[way as usize] += payload.len() as u64;
         if let Some(conn) = self.dial(net, to, way)
             && (lane != Lane::Control || net.unsent_bytes(conn) as u64 <= PEER_BACKLOG_BYTES)
         {
@@ -276,15 +294,21 @@ impl Peers {
     }
 
     pub fn has_dialled(&self, conn: Conn) -> bool {
-        self.dialled.contains_key(&conn)
+        self.dialled.contains_key(&conn) || self.checked.contains(&conn)
     }
 
-    /// Reads the pongs on a connection that this node dialled. A node whose own disk is stalled
-    /// does not hold that against others: they may share the cause, and an election would not help.
-    pub fn on_received(&mut self, net: &mut dyn Net, now: Time, conn: Conn, self_stalled: bool) {
-        let Some(&from) = self.dialled.get(&conn) else { return };
+    /// Reads the answers on a connection that this node dialled. `own_wait` is how long its own disk takes.
+    pub fn on_received(&mut self, net: &mut dyn Net, now: Time, conn: Conn, own_wait: Duration) {
+        let Some(&from) = self.dialled.get(&conn) else {
+            if let Some(peer) = self.checked_on(conn)
+                && let Ok(Some(echo)) = parvol_wire::receive::<PeerMessage>(net, conn)
+            {
+                peer.path.on_echo(now, net, &echo.payload);
+            }
+            return;
+        };
         while let Some(frame) = parvol_wire::receive::<PeerMessage>(net, conn).transpose() {
-            let (Ok(PeerMessage::Pong { node, stalled, grant, recognition }), Some(peer)) =
+            let (Ok(PeerMessage::Pong { node, condition, grant, recognition }), Some(peer)) =
                 (frame.map(|frame| frame.header), self.peers.get_mut(&from))
             else {
                 return self.hang_up(net, now, from);
@@ -296,15 +320,22 @@ impl Peers {
             peer.credit.on_grant(grant);
             peer.has_stored_trust_id = recognition == Recognition::Stored;
             self.is_superseded |= recognition == Recognition::Superseded;
+            let stalled = condition.stalled_for.is_some() || peer.health == Health::Stalled;
             let is_busy =
                 peer.is_hot(now) || stalled || peer.credit.is_unsettled() || !peer.has_stored_trust_id;
             peer.next_ping = on_the_beat(now, if is_busy { BUSY_PING } else { IDLE_PING });
-            self.set_health(from, if stalled && !self_stalled { Health::Stalled } else { Health::Up });
+            self.judge(net, now, from, condition, own_wait);
             self.next_due = Some(now);
         }
     }
 
     pub fn on_closed(&mut self, net: &mut dyn Net, now: Time, conn: Conn) {
+        if self.checked.contains(&conn)
+            && let Some(peer) = self.checked_on(conn)
+        {
+            peer.path.on_closed(now);
+            self.next_due = Some(now);
+        }
         let Some(node) = self.dialled.remove(&conn) else { return };
         let Some(peer) = self.peers.get_mut(&node) else { return };
         match peer.lanes.iter().position(|&lane| lane == Some(conn)) {
@@ -333,6 +364,7 @@ impl Peers {
         }
         if now - due > GRACE {
             self.peers.values_mut().filter_map(|peer| peer.asked.as_mut()).for_each(|asked| *asked = now);
+            self.peers.values_mut().for_each(|peer| peer.path.cancel(net));
         }
         let reservations = LazyCell::new(reservations);
         let overdue = self.peers.iter().filter(|(_, peer)| peer.due(timeout) <= now);
@@ -340,12 +372,18 @@ impl Peers {
             match asked {
                 None => self.ping(net, now, node, reservations.get(&node).copied().unwrap_or(0)),
                 Some(asked) if now - asked < HANG_UP_AFTER.max(timeout) => {
-                    self.set_health(node, Health::Silent)
+                    self.set_health(now, node, Health::Silent)
                 }
                 Some(_) => self.hang_up(net, now, node),
             }
         }
-        self.next_due = self.peers.values().map(|peer| peer.due(timeout)).min();
+        self.advance_path_checks(net, now);
+        self.checked = self.peers.values().filter_map(|peer| peer.path.conn()).collect();
+        self.next_due = self
+            .peers
+            .values()
+            .flat_map(|peer| peer.path.deadline().into_iter().chain([peer.due(timeout)]))
+            .min();
     }
 
     fn ping(&mut self, net: &mut dyn Net, now: Time, node: NodeId, reserved_bytes: u64) {
@@ -380,14 +418,15 @@ impl Peers {
         let waited = peer.asked.take().map_or(Duration::ZERO, |asked| now - asked);
         peer.next_ping = now + peer.redial_after.saturating_sub(waited);
         peer.redial_after = (peer.redial_after * 2).min(LAST_REDIAL);
-        self.set_health(node, Health::Silent);
+        self.set_health(now, node, Health::Silent);
         self.next_due = Some(now);
     }
 
-    fn set_health(&mut self, node: NodeId, health: Health) {
-        if let Some(peer) = self.peers.get_mut(&node)
-            && std::mem::replace(&mut peer.health, health) != health
-        {
+    fn set_health(&mut self, now: Time, node: NodeId, health: Health) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.health != health) {
+            if std::mem::replace(&mut peer.health, health) == Health::Stalled {
+                peer.probation.start(now);
+            }
             tracing::info!(peer = %node, ?health, "a peer's health changed");
             self.changed.push(node);
         }
@@ -410,6 +449,14 @@ impl Peer {
             reserved: [0; LANES],
             credit: Credit::default(),
             has_stored_trust_id: false,
+            condition: Condition::default(),
+            path: PathCheck::default(),
+            is_path_down: false,
+            probation: Probation::default(),
+            may_reconnect_at: now,
+            queued_bytes: [0; LANES],
+            sent_bytes: [0; LANES],
+            is_draining: false,
         }
     }
 

@@ -9,6 +9,7 @@ use parvol_types::Time;
 
 use crate::ReadId;
 use crate::layout::{BLOCK_BYTES, Run, blocks_for};
+use crate::waits::Waits;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
@@ -26,8 +27,8 @@ pub struct Device<D> {
     /// What an unreadable block is filled with. No client may be able to guess it.
     pub filler: u64,
     next_token: u64,
-    /// With the time at which it started, for a write.
-    in_flight: BTreeMap<u64, (Purpose, Option<Time>)>,
+    in_flight: BTreeMap<u64, Purpose>,
+    pub waits: Waits,
 }
 
 /// A write of `parts`, each padded to whole blocks, from `block` on.
@@ -51,11 +52,17 @@ pub fn read_op(run: Run) -> DiskOp {
 
 impl<D: Disk> Device<D> {
     pub fn new(disk: D) -> Self {
-        Self { disk, filler: u64::MAX, next_token: 0, in_flight: BTreeMap::new() }
+        Self { disk, filler: u64::MAX, next_token: 0, in_flight: BTreeMap::new(), waits: Waits::default() }
     }
 
+    /// `started` is absent for a read.
     pub fn submit(&mut self, op: DiskOp, purpose: Purpose, started: Option<Time>) {
-        self.in_flight.insert(self.next_token, (purpose, started));
+        let bytes = if let DiskOp::Write { bytes, .. } = &op { bytes.len() as u64 } else { 0 };
+        match started {
+            Some(started) => self.waits.write_started(self.next_token, started, bytes),
+            None => self.waits.read_started(self.next_token),
+        }
+        self.in_flight.insert(self.next_token, purpose);
         self.disk.submit(self.next_token, op);
         self.next_token += 1;
     }
@@ -84,12 +91,9 @@ impl<D: Disk> Device<D> {
         self.disk.wait().map(|completion| self.identify(completion))
     }
 
-    pub fn oldest_write(&self) -> Option<Time> {
-        self.in_flight.values().filter_map(|&(_, started)| started).min()
-    }
-
     fn identify(&mut self, Completion { token, result }: Completion) -> (Purpose, Outcome) {
-        (self.in_flight.remove(&token).expect("the disk completes only what was submitted").0, result)
+        self.waits.ended(token);
+        (self.in_flight.remove(&token).expect("the disk completes only what was submitted"), result)
     }
 
     /// Blocks for `ops`, which run together. Nothing else may be in flight.

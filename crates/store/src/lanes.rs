@@ -401,6 +401,7 @@ impl Lanes {
         key: u64,
         space: &mut Space,
         device: &mut Device<impl Disk>,
+        now: Time,
     ) -> Vec<(ChunkId, EntryId)> {
         let flight = self.flights.get_mut(&key).expect("the batch is in flight");
         flight.writes -= 1;
@@ -408,7 +409,7 @@ impl Lanes {
             return Vec::new();
         }
         if flight.writes == 0 && !flight.synced && !planted!(ScatteredBatchUnsynced) {
-            device.submit(DiskOp::Sync, Purpose::Batch(key), Some(flight.started));
+            device.submit(DiskOp::Sync, Purpose::Batch(key), Some(now));
             (flight.writes, flight.synced) = (1, true);
         }
         if flight.writes > 0 {

@@ -54,6 +54,7 @@ mod store;
 mod superblock;
 mod sweep;
 mod trust;
+mod waits;
 
 use std::io;
 

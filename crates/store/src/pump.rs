@@ -57,6 +57,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             now,
         );
         self.lanes.end_turn();
+        self.device.waits.note_time(now);
     }
 
     /// When to [`Store::poll`] and [`Store::flush`] again even if the disk is silent. It may have passed.
@@ -212,7 +213,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             (_, Err(error)) => self.fail(error),
             (Purpose::Superblock, Ok(_)) => self.checkpoints.written(&mut self.journal, &mut self.space),
             (Purpose::Batch(key), Ok(_)) => {
-                let entries = self.lanes.written(key, &mut self.space, &mut self.device);
+                let entries = self.lanes.written(key, &mut self.space, &mut self.device, self.now);
                 if !entries.is_empty() {
                     self.report(entries.into_iter().map(|(chunk, id)| Event::Appended { chunk, id }));
                 }

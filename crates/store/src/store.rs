@@ -264,9 +264,15 @@ impl<D: Disk, W: Witness> Store<D, W> {
         }
     }
 
-    /// How long the oldest write in flight has taken so far; zero if there is none.
-    pub fn oldest_write_age(&self, now: Time) -> Duration {
-        self.device.oldest_write().map_or(Duration::ZERO, |started| now - started)
+    /// How long the disk has kept a write or its reads waiting so far; zero if nothing is in flight. A long
+    /// queue of reads that moves does not count.
+    pub fn disk_wait(&self, now: Time) -> Duration {
+        self.device.waits.longest(now)
+    }
+
+    /// How long the disk has lately taken over a write. A single hang does not count.
+    pub fn usual_disk_wait(&self) -> Duration {
+        self.device.waits.usual()
     }
 
     /// Writes the journal afresh and checks the pages of the index, in the background. Call it once in

@@ -6,10 +6,12 @@
 
 mod frame;
 mod message;
+mod path_check;
 mod payload;
 mod stream;
 
 pub use frame::{Decoded, Frame, FrameError, PREFIX_BYTES, VERSION, decode, encode_head};
 pub use message::{Answer, Ask, Caller, DiskIdentity, Hello, Request, Response};
+pub use path_check::PathCheck;
 pub use payload::Payload;
 pub use stream::{receive, receive_hello, send, send_with};

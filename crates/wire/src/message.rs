@@ -80,6 +80,8 @@ pub enum Ask {
         range: Range,
     },
     /// Tells a slow request from a dead node: the event loop answers at once, whatever the chunk.
+    /// The answer echoes any payload, for a [`PathCheck`](crate::PathCheck). An echo is
+    /// [`Refusal::Busy`] if the node's disk is behind.
     Ping,
     /// The client cannot reach the leader, though this replica can, and asks it to request the
     /// leadership. Answered by [`Refusal::Busy`].

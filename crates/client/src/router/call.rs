@@ -25,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const BULK_PATIENCE: Duration = Duration::from_secs(8);
 const MOST_DOUBLINGS: u32 = 3;
 
+/// A connection on which nothing moves for this long is replaced, unless its node is busy.
+const DEAD_AFTER: Duration = Duration::from_secs(7);
 /// A connection that has not taken a call in this long is given up, although its node answers pings.
 const STUCK_AFTER: Duration = Duration::from_secs(60);
 
@@ -75,6 +77,11 @@ impl Call {
     /// The node that owes the answer.
     pub fn node(&self) -> Option<NodeId> {
         self.sent.map(|sent| sent.node)
+    }
+
+    /// Whether that node has said nothing about it for so long that the path to it is in doubt.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.sent.is_some_and(|sent| now - sent.first >= PATIENCE)
     }
 
     /// That node will not answer.
@@ -139,6 +146,13 @@ impl Call {
         };
         links.await_answer(now, sent.node);
         let leader = leader?;
+        if self.is_overdue(now) {
+            if links.is_dead(now, net, sent.conn, DEAD_AFTER) && now - sent.first >= DEAD_AFTER {
+                links.hang_up(now, net, leader);
+                return None;
+            }
+            links.check_path(now, net, leader);
+        }
         if now < sent.again_at {
             return Some(sent.again_at);
         }

@@ -39,6 +39,8 @@ pub(super) struct Route {
     next_round: Time,
     /// Since when replicas have named a leader that we cannot reach.
     cut_off_since: Option<Time>,
+    /// Whether a call is overdue at a leader whose path has failed its check.
+    pub is_stuck: bool,
     /// Calls that were refused as busy wait until then, and go together so that they keep their order.
     resume_at: Time,
     /// Those without a payload also go then, so that reads and trims do not wait as long as writes (C11).
@@ -57,6 +59,7 @@ impl Route {
             last_answer: Time::default(),
             next_round: Time::default(),
             cut_off_since: None,
+            is_stuck: false,
             resume_at: Time::default(),
             resume_without_payload_at: Time::default(),
             small_latency: FIRST_SMALL_LATENCY,
@@ -78,7 +81,7 @@ impl Route {
     /// A call has its final answer.
     pub fn answered(&mut self, now: Time, small_latency: Option<Duration>) {
         self.last_answer = now;
-        self.cut_off_since = None;
+        self.cut_off_since.take_if(|_| !self.is_stuck);
         if let Some(latency) = small_latency {
             let usual = self.small_latency;
             self.small_latency = latency.clamp(usual * 7 / 8, usual * 9 / 8).max(LEAST_SMALL_LATENCY);
@@ -107,13 +110,16 @@ impl Route {
     /// A node has answered a probe as a follower. Returns whether to ask it to take the lead.
     pub fn hinted(&mut self, now: Time, node: NodeId, hint: Option<NodeId>, links: &Links) -> bool {
         self.hint = hint.or(self.hint);
+        // If the fault is on our own side, every path fails and no other leader would help.
+        let is_better =
+            |leader| self.is_stuck && Some(leader) == self.leader && links.has_passed_path_check(now, node);
         match hint {
-            Some(leader) if leader != node && !links.is_reachable(now, leader) => {
+            Some(leader) if leader != node && (is_better(leader) || !links.is_reachable(now, leader)) => {
                 self.cut_off_since.get_or_insert(now);
                 self.cut_off_since.take_if(|since| now - *since >= LEAD_AFTER).is_some()
             }
             Some(_) => {
-                self.cut_off_since = None;
+                self.cut_off_since.take_if(|_| !self.is_stuck);
                 false
             }
             None => false,
@@ -152,7 +158,8 @@ impl Route {
         probe: &Request,
     ) -> Option<Time> {
         let leader = self.leader(now, links);
-        let waited = waited.min(now - self.last_answer);
+        // Small calls may be answered while large ones are stuck.
+        let waited = if self.is_stuck { waited } else { waited.min(now - self.last_answer) };
         if leader.is_some() && waited < DOUBT_AFTER {
             return None;
         }
@@ -162,6 +169,9 @@ impl Route {
             self.next_round = now + interval;
             let stranger = self.hint.filter(|hint| !self.replicas.contains(hint));
             for node in self.replicas.iter().copied().chain(stranger).filter(|node| Some(*node) != leader) {
+                if self.is_stuck {
+                    links.check_path(now, net, node);
+                }
                 if links.is_reachable(now, node) || links.may_redial(now, node) {
                     links.send(now, net, (node, Lane::Control), probe, &Payload::EMPTY);
                 }

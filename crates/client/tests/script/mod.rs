@@ -141,7 +141,7 @@ impl Script {
     fn serve(&mut self, Arrival { node, conn, request, payload }: &Arrival) -> bool {
         let chunk = request.chunk.index as usize;
         let (answer, data) = match (&request.ask, self.leaders[chunk]) {
-            (Ask::Ping, _) => (Ok(Answer::Pong), Vec::new()),
+            (Ask::Ping, _) => (Ok(Answer::Pong), payload.bytes().to_vec()),
             (ask, leader) => match (self.rule)(*node, request) {
                 Some(Twist::Hold) => return false,
                 Some(Twist::Answer(answer)) => (answer, Vec::new()),

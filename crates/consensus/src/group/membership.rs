@@ -10,7 +10,7 @@ use crate::{Action, Links, Members, Stage};
 
 enum Step {
     Change(Members),
-    HandOver(ReplicaId),
+    HandOver(Vec<ReplicaId>),
 }
 
 impl Group {
@@ -55,7 +55,7 @@ impl Group {
                 // With the window full, the next poll tries again.
                 let _ = self.propose(Action::Members(Box::new(members)));
             }
-            Some(Step::HandOver(to)) => self.transfer(to),
+            Some(Step::HandOver(successors)) => self.transfer_to_any(&successors),
             None => {}
         }
     }
@@ -66,7 +66,8 @@ impl Group {
         let is_ready = |id: ReplicaId| {
             leader.progress(id).is_some_and(|peer| peer.is_in_sync(links, self.log.base) && is_close(peer))
         };
-        let hand_over = || members.voters.iter().copied().find(|&id| is_ready(id)).map(Step::HandOver);
+        let hand_over =
+            || Some(Step::HandOver(members.voters.iter().copied().filter(|&id| is_ready(id)).collect()));
         if !members.has_voter(self.me) {
             return hand_over();
         }

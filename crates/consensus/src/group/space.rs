@@ -191,8 +191,7 @@ impl Group {
             return if must_wait { Err(Refusal::Busy) } else { Ok(()) };
         }
         if own == Room::No && leader.members.majority(|id| able.contains(&id)) {
-            // The first that is fit to lead is chosen.
-            able.into_iter().for_each(|to| self.transfer(to));
+            self.transfer_to_any(&able);
         }
         if let Role::Leader(leader) = &mut self.role {
             leader.was_short = true;

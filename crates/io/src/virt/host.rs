@@ -60,6 +60,13 @@ impl Host {
         self.network.borrow_mut().large_cuts.insert((self.ip, other.ip));
     }
 
+    /// Loses the large packets that it sends on the connections that are open now, as a bad member of a
+    /// group of links does. New connections work.
+    pub fn cut_large_packets_on_open_connections(&self) {
+        let ends = &mut self.network.borrow_mut().ends;
+        ends.values_mut().filter(|end| end.ip == self.ip).for_each(|end| end.loses_large_packets = true);
+    }
+
     /// Undoes [`Self::cut_to`] and [`Self::cut_large_packets_to`].
     pub fn mend_to(&self, other: &Host) {
         let mut network = self.network.borrow_mut();
@@ -85,6 +92,16 @@ impl Host {
         if blocked {
             network.blocked_ports.insert(self.address(port));
         } else if network.blocked_ports.remove(&self.address(port)) {
+            network.retransmit();
+        }
+    }
+
+    /// The reverse of [`Self::block_port`]: it can be called, and its own calls are lost.
+    pub fn block_calls(&self, blocked: bool) {
+        let mut network = self.network.borrow_mut();
+        if blocked {
+            network.blocked_callers.insert(self.ip);
+        } else if network.blocked_callers.remove(&self.ip) {
             network.retransmit();
         }
     }

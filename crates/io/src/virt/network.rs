@@ -78,6 +78,7 @@ pub(super) struct End {
     /// Sent and not yet in the peer's inbox.
     window_bytes: usize,
     pub stalled_until: Time,
+    pub loses_large_packets: bool,
     arrived: BytesMut,
     /// How many bytes have ever been added to `arrived`.
     pub arrived_bytes: u64,
@@ -105,6 +106,7 @@ impl End {
             wire: VecDeque::new(),
             window_bytes: 0,
             stalled_until: Time::default(),
+            loses_large_packets: false,
             arrived: BytesMut::new(),
             arrived_bytes: 0,
             first_arrival: None,
@@ -156,6 +158,7 @@ pub(super) struct Network {
     /// From whom to whom large packets are lost.
     pub large_cuts: BTreeSet<(IpAddr, IpAddr)>,
     pub blocked_ports: BTreeSet<SocketAddr>,
+    pub blocked_callers: BTreeSet<IpAddr>,
     pub out_of_descriptors: BTreeSet<IpAddr>,
     pub isolated: BTreeSet<IpAddr>,
     pub refusing: BTreeSet<IpAddr>,
@@ -176,6 +179,7 @@ impl Network {
             cuts: BTreeSet::new(),
             large_cuts: BTreeSet::new(),
             blocked_ports: BTreeSet::new(),
+            blocked_callers: BTreeSet::new(),
             out_of_descriptors: BTreeSet::new(),
             isolated: BTreeSet::new(),
             refusing: BTreeSet::new(),
@@ -265,10 +269,13 @@ impl Network {
         self.cuts.clear();
         self.large_cuts.clear();
         self.blocked_ports.clear();
+        self.blocked_callers.clear();
         self.out_of_descriptors.clear();
         self.isolated.clear();
         self.refusing.clear();
-        self.ends.values_mut().for_each(|end| end.stalled_until = Time::default());
+        self.ends
+            .values_mut()
+            .for_each(|end| (end.stalled_until, end.loses_large_packets) = (Time::default(), false));
         self.retransmit();
     }
 
@@ -342,11 +349,14 @@ impl Network {
 
     /// Whether a fault that spares other packets between the two hosts holds this one up.
     fn holds_up(&self, end: &End, packet: &Packet) -> bool {
+        let caller = if end.ip == end.server.ip() { end.peer_ip } else { end.ip };
         self.blocked_ports.contains(&end.server)
+            || self.blocked_callers.contains(&caller)
             || match packet {
                 Packet::Open => self.out_of_descriptors.contains(&end.peer_ip),
                 Packet::Data(bytes) => {
-                    bytes.len() > SMALL_PACKET_BYTES && self.large_cuts.contains(&(end.ip, end.peer_ip))
+                    bytes.len() > SMALL_PACKET_BYTES
+                        && (end.loses_large_packets || self.large_cuts.contains(&(end.ip, end.peer_ip)))
                 }
                 Packet::HalfClose | Packet::Close => false,
             }

@@ -73,6 +73,13 @@ impl Replica {
         }
     }
 
+    /// The group fetches an intent again by itself. No copy can end while this disk keeps losing it.
+    pub(super) fn note_damaged_intent(&mut self, host: &Host) {
+        if self.mended_at.replace(host.now).is_some_and(|mended_at| host.now - mended_at < RELAPSE_WITHIN) {
+            self.give_way();
+        }
+    }
+
     fn give_way(&mut self) {
         if self.group.is_leader() {
             tracing::warn!(chunk = %self.chunk, "giving up the lead, since damage here is not being mended");
@@ -125,7 +132,7 @@ impl Replica {
         mending.attempts += 1;
         (mending.asked, mending.due) = (None, host.now + ASK_AGAIN_AFTER);
         let mut sources: Vec<ReplicaId> =
-            self.group.peers().filter(|peer| host.peers.is_up(peer.node)).collect();
+            self.group.peers().filter(|peer| host.is_up_for(self.chunk, peer.node)).collect();
         sources.sort_unstable();
         sources.dedup();
         let Some(&source) = sources.get(mending.source % sources.len().max(1)) else { return };

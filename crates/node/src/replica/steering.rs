@@ -13,7 +13,9 @@ use crate::saved::MetadataCopy;
 
 /// A node must have been back, and a leader in office, this long before the leadership is evened out.
 const HAND_OVER_AFTER: Duration = Duration::from_secs(2);
-/// A leader that a gateway asked for stays this long: the gateway could not reach the last one.
+/// How often a leader looks whether its successor has passed the path check.
+const PATH_CHECK_POLL: Duration = Duration::from_millis(50);
+/// A leader that a gateway asked for stays this long. The gateway asks again while it cannot use the last one.
 const VOLUNTEER_STAYS: Duration = Duration::from_secs(60);
 /// How long a new group's other members leave its first election to the preferred leader, whose
 /// orders may come later than theirs. If one of them won, it would only have to hand over.
@@ -113,12 +115,21 @@ impl Replica {
         if self.steering.hand_over_at <= turn.host.now
             && let Some(successor) = self.successor(turn.host)
         {
-            self.steering.wait_to_hand_over(turn.host);
+            let (now, peers) = (turn.host.now, &mut turn.host.peers);
             // A hand-over ends every copy, and would make a long one start again. A full successor
             // would hand back.
-            if self.copies.is_empty() && !turn.host.peers.is_full(successor.node) {
+            if self.copies.is_empty()
+                && !peers.is_full(successor.node)
+                && peers.probation_ends(successor.node) <= now
+            {
+                if !peers.has_passed_path_check(successor.node, now) {
+                    peers.check_path(successor.node, now);
+                    self.steering.hand_over_at = now + PATH_CHECK_POLL;
+                    return;
+                }
                 self.group.transfer(successor);
             }
+            self.steering.wait_to_hand_over(turn.host);
         }
     }
 

@@ -18,7 +18,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const PAGE: u64 = 16 << 10;
-const PORT: u16 = 7000;
+pub const PORT: u16 = 7000;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Machine {
@@ -42,7 +42,7 @@ pub struct Cluster {
     chunks: u32,
     generation: u64,
     owners: u64,
-    volume: Volume,
+    pub volume: Volume,
     net: VirtNet,
     rng: ChaCha8Rng,
     /// The last page written at each offset.
@@ -296,6 +296,11 @@ impl Cluster {
         let (layout, epoch) = (layout(&self.machines, self.chunks), Epoch::new(self.owners));
         self.volume = Volume::attach(layout, epoch, Default::default()).unwrap();
         self.net = self.world.host([10, 0, 2, self.owners as u8]).start();
+    }
+
+    /// The machine of the first gateway.
+    pub fn gateway(&self) -> Host {
+        self.world.host([10, 0, 1, 1])
     }
 
     pub fn page(&self, page: u64) -> Bytes {

@@ -3,7 +3,9 @@
 mod cluster;
 mod full_and_failed;
 mod full_follower;
+mod load;
 mod old_copies;
+mod partial_faults;
 mod replaced_disk;
 mod space;
 

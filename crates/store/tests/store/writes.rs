@@ -41,7 +41,7 @@ fn a_log_append_overtakes_pages_large_writes_and_installs() {
     rig.until_appended(id);
     assert_eq!(rig.world.now() - now, Duration::from_micros(100));
     let now = rig.world.now();
-    assert_eq!(rig.store().oldest_write_age(now), Duration::from_micros(100));
+    assert_eq!(rig.store().disk_wait(now), Duration::from_micros(100));
     assert!(rig.store().backlog_bytes() >= 4 * MIB + 100 * PAGE);
 
     // The witness must name the batches that are still out, or this crash would cost the trust.

@@ -1,0 +1,39 @@
+//! What a leader is waiting for, so that its host can tell when it gets no work done.
+
+use parvol_types::{Index, NodeId};
+
+use super::election::TURNS_OF_OTHERS;
+use super::leadership::Progress;
+use super::{Group, Role};
+use crate::Links;
+
+impl Group {
+    /// The followers that lack entries for which they have room reserved, each with the prefix that it has stored.
+    pub fn awaited_followers(&self) -> impl Iterator<Item = (NodeId, Index)> {
+        let leader = if let Role::Leader(leader) = &self.role { Some(leader) } else { None };
+        leader.into_iter().flat_map(|leader| {
+            let lacks = |peer: &&Progress| peer.stored.prefix() < peer.reserved;
+            leader.followers.iter().filter(lacks).map(|peer| (peer.id.node, peer.stored.prefix()))
+        })
+    }
+
+    /// Whether this leader has entries that it cannot apply, while the other voters could go on without it.
+    pub fn holds_up_sound_voters(&self, links: &impl Links) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let is_sound = |peer: &Progress| {
+            !peer.suspect && !peer.is_short_of_room() && peer.is_within_log(self.log.base, links)
+        };
+        self.log.applied.prefix() < leader.last
+            && leader.members.majority(|id| leader.progress(id).is_some_and(is_sound))
+    }
+
+    /// Steps down, and leaves the other voters time to elect one of themselves.
+    pub fn resign(&mut self) {
+        self.withdraw_for(TURNS_OF_OTHERS);
+    }
+
+    /// Whether the host reaches a majority of the voters.
+    pub fn has_quorum(&self, is_up: impl Fn(NodeId) -> bool) -> bool {
+        self.ledger.members.majority(|id| id == self.me || is_up(id.node))
+    }
+}

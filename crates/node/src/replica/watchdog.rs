@@ -1,0 +1,76 @@
+//! Notices that a leader gets no work done, although its peers answer pings.
+//!
+//! The remedies come in the order of their cost. A follower that stores nothing has its path checked, which
+//! finds most causes and marks the link as down on both sides. Then its connections are replaced. If nothing
+//! commits even so, the leader resigns. Only the check is made while a follower is busy, and none of this
+//! concerns one that is full: a successor would wait just as long.
+
+use std::time::Duration;
+
+use parvol_types::{Index, NodeId, Time};
+
+use super::Replica;
+use crate::host::Turn;
+
+const PERIOD: Duration = Duration::from_secs(1);
+const RECONNECT_AFTER_PERIODS: u32 = 4;
+const RESIGN_AFTER_PERIODS: u32 = 7;
+
+#[derive(Default)]
+pub(super) struct Watchdog {
+    /// It needs no deadline: the group's own timer runs while a follower owes an ack.
+    next_look: Time,
+    awaited: Vec<Awaited>,
+    applied: Index,
+    periods_without_commit: u32,
+}
+
+/// A follower that lacked entries at the last look.
+struct Awaited {
+    node: NodeId,
+    stored: Index,
+    idle_periods: u32,
+}
+
+impl Replica {
+    pub(super) fn advance_watchdog(&mut self, turn: &mut Turn) {
+        if turn.host.now < self.watchdog.next_look {
+            return;
+        }
+        self.watchdog.next_look = turn.host.now + PERIOD;
+        let is_any_storing = self.watch_followers(turn);
+
+        let (watchdog, applied) = (&mut self.watchdog, self.group.applied().prefix());
+        let is_stuck = std::mem::replace(&mut watchdog.applied, applied) == applied
+            && !is_any_storing
+            && self.group.holds_up_sound_voters(&turn.links(self.chunk))
+            && !self.group.peers().any(|peer| turn.host.peers.is_busy(peer.node));
+        watchdog.periods_without_commit = if is_stuck { watchdog.periods_without_commit + 1 } else { 0 };
+        if watchdog.periods_without_commit >= RESIGN_AFTER_PERIODS {
+            tracing::warn!(chunk = %self.chunk, "giving up the lead, since nothing commits");
+            self.group.resign();
+        }
+    }
+
+    /// Returns whether an awaited follower has got further since the last look.
+    fn watch_followers(&mut self, turn: &mut Turn) -> bool {
+        let (before, peers) = (std::mem::take(&mut self.watchdog.awaited), &mut turn.host.peers);
+        let mut is_any_storing = false;
+        for (node, stored) in self.group.awaited_followers().collect::<Vec<_>>() {
+            let mut idle_periods = 0;
+            match before.iter().find(|earlier| earlier.node == node) {
+                Some(earlier) if earlier.stored == stored => {
+                    peers.check_path(node, turn.host.now);
+                    idle_periods = if peers.is_busy(node) { 0 } else { earlier.idle_periods + 1 };
+                }
+                earlier => is_any_storing |= earlier.is_some(),
+            }
+            if idle_periods > 0 && idle_periods % RECONNECT_AFTER_PERIODS == 0 && peers.is_up(node) {
+                // The group then asks the follower where it stands, and one that is mute is no longer in sync.
+                peers.reconnect(turn.net, turn.host.now, node);
+            }
+            self.watchdog.awaited.push(Awaited { node, stored, idle_periods });
+        }
+        is_any_storing
+    }
+}

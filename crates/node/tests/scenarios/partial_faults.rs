@@ -1,0 +1,173 @@
+//! A leader that answers pings and cannot serve is replaced, and one that is merely busy is not (C7).
+
+use std::time::Duration;
+
+use parvol_io::virt::Host;
+use parvol_types::limits::{KIB, MIB};
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE, PORT};
+use crate::load::{Client, Load};
+
+const LONGEST_STALL: Duration = Duration::from_secs(6);
+
+fn readers() -> Vec<Client> {
+    (0..2).map(|chunk| Client::reader(chunk, PAGE).every(SECOND / 2)).collect()
+}
+
+/// The small requests get through where the large ones do not.
+fn readers_and_writers() -> Vec<Client> {
+    let writers = [Client::writer(0, PAGE), Client::writer(1, 144 * KIB), Client::reader(1, 512)];
+    readers().into_iter().chain(writers.map(|client| client.every(SECOND / 2))).collect()
+}
+
+fn peers(cluster: &Cluster) -> Vec<Host> {
+    cluster.machines[1..].iter().map(|machine| machine.host.clone()).collect()
+}
+
+fn everyone(cluster: &Cluster) -> Vec<Host> {
+    peers(cluster).into_iter().chain([cluster.gateway()]).collect()
+}
+
+/// Strikes the leader of every chunk. They must soon answer again, and get that leader back only once it
+/// has been healed.
+#[track_caller]
+fn is_replaced_until_healed(clients: Vec<Client>, fault: impl Fn(&Cluster, &Host)) {
+    let mut cluster = Cluster::with_data(2);
+    let mut load = Load::new(clients);
+    fault(&cluster, &cluster.machines[0].host);
+    let stall = load.run(&mut cluster, 15 * SECOND);
+    assert!(stall < LONGEST_STALL, "a client waited {stall:?}");
+
+    let elections = cluster.elections();
+    let stall = load.run(&mut cluster, 80 * SECOND);
+    assert!(stall < SECOND / 10, "a client waited again, for {stall:?}");
+    assert_eq!(cluster.elections(), elections);
+
+    cluster.world.heal_net();
+    cluster.machines[0].drive.heal();
+    assert!(load.run_until(&mut cluster, 90 * SECOND, Cluster::is_whole));
+    load.finish(&mut cluster);
+    cluster.check();
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_under_reads_alone_is_replaced() {
+    is_replaced_until_healed(readers(), |cluster, _| cluster.machines[0].drive.stall(true));
+}
+
+#[test]
+fn a_leader_whose_reads_hang_while_its_writes_succeed_is_replaced() {
+    is_replaced_until_healed(readers_and_writers(), |cluster, _| cluster.machines[0].drive.hang_reads(true));
+}
+
+#[test]
+fn a_leader_that_can_send_only_small_packets_is_replaced() {
+    for clients in [readers(), readers_and_writers()] {
+        is_replaced_until_healed(clients, |cluster, leader| {
+            everyone(cluster).iter().for_each(|other| leader.cut_large_packets_to(other))
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_can_receive_only_small_packets_is_replaced() {
+    is_replaced_until_healed(readers_and_writers(), |cluster, leader| {
+        everyone(cluster).iter().for_each(|other| other.cut_large_packets_to(leader))
+    });
+}
+
+#[test]
+fn a_leader_whose_large_packets_reach_only_the_gateway_is_replaced() {
+    is_replaced_until_healed(readers_and_writers(), |cluster, leader| {
+        peers(cluster).iter().for_each(|peer| leader.cut_large_packets_to(peer))
+    });
+}
+
+#[test]
+fn a_leader_that_only_the_gateways_large_packets_miss_is_replaced() {
+    is_replaced_until_healed(readers_and_writers(), |cluster, leader| {
+        cluster.gateway().cut_large_packets_to(leader)
+    });
+}
+
+#[test]
+fn a_leader_that_only_the_gateway_cannot_reach_is_not_brought_back() {
+    is_replaced_until_healed(readers_and_writers(), |cluster, leader| cluster.gateway().cut_to(leader));
+}
+
+#[test]
+fn a_leader_without_file_descriptors_is_replaced() {
+    is_replaced_until_healed(readers_and_writers(), |_, leader| leader.exhaust_descriptors(true));
+}
+
+#[test]
+fn a_leader_behind_a_firewall_is_replaced() {
+    is_replaced_until_healed(readers_and_writers(), |_, leader| leader.block_port(PORT, true));
+    is_replaced_until_healed(readers_and_writers(), |_, leader| leader.block_calls(true));
+}
+
+#[test]
+fn dead_connections_are_replaced_although_new_ones_work() {
+    for is_gateway in [false, true] {
+        let mut cluster = Cluster::with_data(2);
+        let mut load = Load::new(readers_and_writers());
+        load.run(&mut cluster, SECOND);
+        let host = if is_gateway { cluster.gateway() } else { cluster.machines[0].host.clone() };
+        host.cut_large_packets_on_open_connections();
+        let stall = load.run(&mut cluster, 20 * SECOND);
+        assert!(stall < 10 * SECOND, "a client waited {stall:?}");
+    }
+}
+
+#[test]
+fn a_follower_that_answers_pings_and_stores_nothing_is_not_in_sync() {
+    let faults: [fn(&Host, &Host); 2] =
+        [|leader, follower| leader.cut_large_packets_to(follower), |_, follower| follower.block_calls(true)];
+    for fault in faults {
+        let mut cluster = Cluster::with_data(1);
+        let mut load = Load::new([Client::writer(0, PAGE).every(SECOND / 2)]);
+        fault(&cluster.machines[0].host, &cluster.machines[2].host);
+        assert!(load.run(&mut cluster, 8 * SECOND) < SECOND / 10);
+        let is_in_sync =
+            |cluster: &Cluster| cluster.report(0).replicas[0].leading.as_ref().unwrap().in_sync.len() == 3;
+        assert!(!load.run_until(&mut cluster, 20 * SECOND, is_in_sync));
+    }
+}
+
+#[test]
+fn a_gateway_whose_own_large_packets_are_lost_changes_no_leader() {
+    let mut cluster = Cluster::with_data(2);
+    cluster.machines.iter().for_each(|machine| cluster.gateway().cut_large_packets_to(&machine.host));
+    let elections = cluster.elections();
+    Load::new(readers_and_writers()).run(&mut cluster, 30 * SECOND);
+    assert_eq!(cluster.elections(), elections);
+}
+
+#[test]
+fn saturated_disks_change_no_leader() {
+    let floods = [
+        Client::writer(0, MIB).flat_out(100),
+        Client::writer(0, 32 * MIB).flat_out(2),
+        Client::writer(0, PAGE).flat_out(400),
+        Client::reader(0, MIB).flat_out(60),
+    ];
+    for flood in floods {
+        let mut cluster = Cluster::with_data(2);
+        cluster.limit_disks([5, 5, 5]);
+        let elections = cluster.elections();
+        let others = [Client::writer(1, 4 * KIB), Client::writer(1, 256 * KIB), Client::reader(1, PAGE)];
+        Load::new(others.into_iter().chain([flood.clone()])).run(&mut cluster, 20 * SECOND);
+        assert_eq!(cluster.elections(), elections, "{flood:?}");
+    }
+}
+
+#[test]
+fn full_disks_change_no_leader() {
+    let mut cluster = Cluster::with_capacities(1, [16; 3]);
+    let mut load = Load::new([Client::writer(0, 256 * KIB).flat_out(8)]);
+    load.run(&mut cluster, 10 * SECOND);
+    let elections = cluster.elections();
+    assert!(load.run(&mut cluster, 30 * SECOND) >= 30 * SECOND);
+    assert_eq!(cluster.elections(), elections);
+}

@@ -1,0 +1,111 @@
+//! A test of whether data can be exchanged with a node.
+//!
+//! Pings are small and use a connection that is already open, so they are answered by a node that is
+//! behind a wrong MTU or has no file descriptors left. A check opens a new connection and has a large
+//! payload echoed on it. The node's event loop does that at once, so a busy node passes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_io::{Conn, Net};
+use parvol_types::Time;
+use parvol_types::limits::ECHO_BYTES;
+
+use crate::Payload;
+
+/// Long enough for TCP to repeat a lost SYN.
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// No check starts this soon after the last has ended.
+const VALID_FOR: Duration = Duration::from_secs(2);
+const REDIAL_AFTER: Duration = Duration::from_millis(200);
+
+static ZEROES: [u8; ECHO_BYTES] = [0; ECHO_BYTES];
+
+/// The checks of the path to one node.
+#[derive(Debug, Default)]
+pub struct PathCheck {
+    attempt: Option<Attempt>,
+    /// When the last check ended.
+    ended: Option<Time>,
+    has_failed: bool,
+}
+
+#[derive(Debug)]
+struct Attempt {
+    conn: Option<Conn>,
+    dial_at: Time,
+    fails_at: Time,
+}
+
+impl PathCheck {
+    /// Starts a check, unless one is running or has just ended.
+    pub fn request(&mut self, now: Time) {
+        if self.attempt.is_none() && !self.is_recent(now) {
+            self.attempt = Some(Attempt { conn: None, dial_at: now, fails_at: now + TIMEOUT });
+        }
+    }
+
+    /// Whether a check has just passed.
+    pub fn has_passed(&self, now: Time) -> bool {
+        !self.has_failed && self.is_recent(now)
+    }
+
+    /// Whether the last check failed, however long ago.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    /// The connection on which the echo is awaited.
+    pub fn conn(&self) -> Option<Conn> {
+        self.attempt.as_ref()?.conn
+    }
+
+    /// When to call [`Self::advance`].
+    pub fn deadline(&self) -> Option<Time> {
+        self.attempt
+            .as_ref()
+            .map(|it| if it.conn.is_some() { it.fails_at } else { it.dial_at.min(it.fails_at) })
+    }
+
+    /// Does what is due. `dial` must open a connection, and ask on it for an echo of the payload.
+    pub fn advance<N: Net + ?Sized>(
+        &mut self,
+        now: Time,
+        net: &mut N,
+        dial: impl FnOnce(&mut N, &Payload) -> Conn,
+    ) {
+        let Some(attempt) = &mut self.attempt else { return };
+        if attempt.fails_at <= now {
+            self.cancel(net);
+            (self.ended, self.has_failed) = (Some(now), true);
+        } else if attempt.conn.is_none() && attempt.dial_at <= now {
+            attempt.conn = Some(dial(net, &Payload::new(Bytes::from_static(&ZEROES))));
+        }
+    }
+
+    /// Takes a frame that has arrived on the check's connection.
+    pub fn on_echo(&mut self, now: Time, net: &mut (impl Net + ?Sized), echo: &Payload) {
+        if echo.len() == ECHO_BYTES {
+            self.cancel(net);
+            (self.ended, self.has_failed) = (Some(now), false);
+        }
+    }
+
+    /// The check's connection was refused or has broken. One such loss does not fail the check.
+    pub fn on_closed(&mut self, now: Time) {
+        if let Some(attempt) = &mut self.attempt {
+            (attempt.conn, attempt.dial_at) = (None, now + REDIAL_AFTER);
+        }
+    }
+
+    /// Ends a running check without a result.
+    pub fn cancel(&mut self, net: &mut (impl Net + ?Sized)) {
+        if let Some(conn) = self.attempt.take().and_then(|attempt| attempt.conn) {
+            net.close(conn);
+        }
+    }
+
+    fn is_recent(&self, now: Time) -> bool {
+        self.ended.is_some_and(|ended| now - ended < VALID_FOR)
+    }
+}

@@ -1,0 +1,27 @@
+# 24. A leader that answers pings but cannot serve keeps its chunks
+
+## How it showed
+A chunk stalled for as long as the fault lasted, beside two sound replicas, when its leader's reads hung, its link lost
+packets of over 1,500 bytes in either direction, or it had no file descriptors left.
+
+## Cause
+Health was judged by small pings on a connection that was already open, and by the age of the oldest write.
+
+## Fix
+- **The disk.** Reads count towards `disk_timeout` (`store/src/waits.rs`). An operation is not charged for a queue that is
+  moving ahead of it, and a peer is stalled only if its disk is more than twice as slow as the judge's own.
+- **The path.** Whoever has waited a second for a node opens a new connection and has 32 KiB echoed on it
+  (`wire/src/path_check.rs`). The event loop echoes at once, so a busy node passes. After a failure two nodes treat each other
+  as stalled, and a gateway asks a follower whose path passes to lead.
+- **Any other cause.** Connections on which nothing moves are replaced, and a leader that commits nothing for 8 s resigns
+  (`node/src/replica/watchdog.rs`), unless a follower is busy or full. So does a leader that keeps finding its intent damaged.
+- **Handing back.** The preferred leader must pass a path check, and must have been up for a time that doubles with each
+  relapse. A gateway that asked for another leader repeats that until the old one passes its check.
+- A stalled peer still counts for a group that has no majority without it.
+
+## Test
+`node/tests/scenarios/partial_faults.rs`. Without the fix a client waited the whole 15 s for each of the faults above, and
+`saturated_disks_change_no_leader` saw eight needless elections.
+
+## What did not work
+Timing each read and write from its submission. On disks of 5 MiB/s a flood of pages then marked every node as stalled in turn.
