@@ -293,7 +293,7 @@ impl Simulation {
             _ = writeln!(text, "  node {}: {}", machine.id, state.as_deref().unwrap_or("down"));
         }
         for (chunk, group) in self.groups().iter().filter(|(_, group)| !is_whole(group)) {
-            for ReplicaReport { replica, term, suspect, leading, .. } in group {
+            for ReplicaReport { replica, term, suspect, leading, data_bytes, .. } in group {
                 tracing::trace!(%chunk, group = ?self.group(replica.node, *chunk), "is stuck");
                 let leading = leading.as_ref().map(|it| {
                     format!(
@@ -305,7 +305,7 @@ impl Simulation {
                 });
                 _ = writeln!(
                     text,
-                    "  chunk {chunk}: {replica}, term {term}, suspect: {suspect} {}",
+                    "  chunk {chunk}: {replica}, term {term}, {data_bytes} bytes, suspect: {suspect} {}",
                     leading.unwrap_or_default()
                 );
             }
