@@ -28,7 +28,7 @@ data (wiped, rolled back, lost), and only one is ever damaged. After each storm 
 if the others can vote, every request must be answered, half of the time without a manager. The simulated
 operator vouches for a disk that lost power only if a peer has lost data and 15 s have not healed it (C9).
 
-**A third of the seeds have nodes that fill up**, and none is ever enlarged: [finite-space.md](finite-space.md).
+**A third of the seeds have nodes that fill up**, and they are enlarged only at a stated limit: [finite-space.md](finite-space.md).
 
 **Every log line counts as reached**, so a branch needs no counter for the fixed seeds to prove it taken.
 

@@ -15,7 +15,7 @@ use crate::{Rng, Simulation};
 /// What a store may need for itself, beside a quarter of its capacity.
 const OVERHEAD_BYTES: u64 = 2 * MIB;
 
-/// The space of one node. A run never enlarges it.
+/// The space of one node. A run enlarges it only at a stated limit of C11.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Capacity {
     /// What the node is told that it may use.

@@ -53,12 +53,13 @@ impl Simulation {
         } else {
             self.require_every_write(volume)?;
             count("limit of C11: a volume was blocked until a node is enlarged", 1);
-            self.delete_blocked(volume);
+            self.enlarge_every_node()?;
         }
         Ok(true)
     }
 
-    /// Deleting a volume must not hide a loss: its applied writes must all be on undamaged disks.
+    /// A blocked volume's applied writes must all be on undamaged disks. Reading them back would not show
+    /// that, since the damage may have spared them.
     fn require_every_write(&self, volume: VolumeId) -> Result<(), Violation> {
         for (&chunk, holders) in self.holders().iter().filter(|(chunk, _)| chunk.volume == volume) {
             let groups = || holders.iter().filter_map(|&node| self.group(node, chunk));
@@ -179,11 +180,12 @@ impl Simulation {
         replicas.any(|it| it.chunk.volume == volume && it.suspect && Some(it.replica.node) != self.victim)
     }
 
-    /// A run never enlarges a node, so it gives the volume up. Deletion must work all the same.
-    fn delete_blocked(&mut self, volume: VolumeId) {
-        if self.replace_volume(volume).is_none() {
-            self.delete(volume);
-        }
+    /// The stall was put down to a lack of room, so room must end it, and every byte must then be read back.
+    fn enlarge_every_node(&mut self) -> Result<(), Violation> {
+        let now = self.now();
+        self.machines.iter_mut().for_each(|machine| machine.enlarge(now));
+        self.demand_answers_to("answers once every node has room")?;
+        self.read_everything()
     }
 
     fn is_damaged(&self, node: NodeId) -> bool {

@@ -5,7 +5,8 @@
 //! broken, in which every request must be answered, then healing and an audit. All along, the
 //! [`History`] of each volume judges every answer. Scenarios drive a [`Simulation`] by hand.
 //!
-//! Some plans give the nodes a small [`Capacity`] and fill it. Only trims and deletions then make room.
+//! Some plans give the nodes a small [`Capacity`] and fill it. Only trims and deletions then make room,
+//! unless the run reaches a stated limit of C11.
 
 mod audit;
 mod capacity;

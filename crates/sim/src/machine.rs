@@ -181,6 +181,16 @@ impl Machine {
         }
     }
 
+    /// Gives it ample space. A running node is restarted if it has to be told.
+    pub fn enlarge(&mut self, now: Time) {
+        let before = std::mem::replace(&mut self.capacity, Capacity::AMPLE);
+        self.drive.set_room_bytes(self.capacity.file_system_bytes);
+        if before.store_bytes != self.capacity.store_bytes && self.running.is_some() {
+            self.kill();
+            self.revive(now);
+        }
+    }
+
     pub fn pause(&mut self, is_paused: bool) {
         if let Some(running) = &mut self.running {
             running.process.is_paused = is_paused;

@@ -190,7 +190,7 @@ impl Simulation {
         self.create_a_volume_if_none()
     }
 
-    /// The last one may have been lost with the metadata, or given up at a limit of C11.
+    /// The last one may have been lost with the metadata.
     pub(crate) fn create_a_volume_if_none(&mut self) -> Result<(), Violation> {
         while self.histories.is_empty() {
             self.create_volume(self.plan.volumes[0]);
