@@ -190,7 +190,9 @@ impl Group {
             let must_wait = is_write && leader.voters().any(|peer| self.must_wait_for(peer, demand, links));
             return if must_wait { Err(Refusal::Busy) } else { Ok(()) };
         }
-        if own == Room::No && leader.members.majority(|id| able.contains(&id)) {
+        // A successor may reach a voter that this leader cannot.
+        let may_store = |id: ReplicaId| able.contains(&id) || id != self.me && !links.is_up(id.node);
+        if own == Room::No && leader.members.majority(may_store) {
             self.transfer_to_any(&able);
         }
         if let Role::Leader(leader) = &mut self.role {

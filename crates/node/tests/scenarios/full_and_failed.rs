@@ -8,11 +8,11 @@ use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::space::pages;
 
-fn group(cluster: &Cluster, at: usize, index: u32) -> &parvol_consensus::Group {
+pub fn group(cluster: &Cluster, at: usize, index: u32) -> &parvol_consensus::Group {
     cluster.machines[at].running.as_ref().unwrap().0.group(ChunkId { volume: VolumeId(1), index }).unwrap()
 }
 
-fn idle(cluster: &mut Cluster, seconds: u32) {
+pub fn idle(cluster: &mut Cluster, seconds: u32) {
     cluster.run_within(seconds * SECOND, |_| false);
 }
 
@@ -25,12 +25,12 @@ fn with_a_full_follower(chunks: u32) -> Cluster {
 }
 
 #[track_caller]
-fn answers(cluster: &mut Cluster, request: Request, what: &str) {
+pub fn answers(cluster: &mut Cluster, request: Request, what: &str) {
     cluster.submit(request);
     assert!(cluster.reply_within(60 * SECOND).is_some(), "{what} got no answer in 60 s");
 }
 
-fn write(mib: u64, bytes: u64) -> Request {
+pub fn write(mib: u64, bytes: u64) -> Request {
     Request::Write { offset: mib * MIB, data: vec![1; bytes as usize].into() }
 }
 

@@ -8,6 +8,7 @@ mod old_copies;
 mod partial_faults;
 mod replaced_disk;
 mod space;
+mod stalls;
 
 use std::time::Duration;
 
