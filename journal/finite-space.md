@@ -61,7 +61,8 @@ replica that was behind. With incomplete replicas, 20 of 312 failed. These were 
 
 The other failures were limits of the design: a chunk needs a full replica, because another is down or a suspect, and that
 replica has no headroom for the writes in flight or for more trims, or a second full replica is behind too. After a stall has lasted the full 60 s, and only if that condition holds, the
-simulated operator brings the broken node back, vouches for the disks, or deletes the volume. Each step is counted.
+simulated operator brings the broken node back, vouches for the disks, or gives every node room and reads every byte back. Each step is counted.
+(The counts below are from when that last step deleted the volume.)
 
 With these mended, the 515 of seeds 0 to 1,499 that are short of space pass. They reached a limit nine times, and six
 of those cost the volume. With a full majority they made 284 takeovers, 546 restarts and 578,325 scattered trims. In all, 21,613

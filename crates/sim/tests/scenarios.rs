@@ -180,6 +180,29 @@ fn a_lost_replica_is_rebuilt_although_the_only_other_follower_is_full() -> Outco
 }
 
 #[test]
+fn a_replacement_that_is_lost_as_it_is_promoted_is_replaced_beside_a_full_follower() -> Outcome {
+    let capacities = vec![Capacity::AMPLE, Capacity::AMPLE, Capacity::of(4 * MIN_STORE_BYTES)];
+    let (mut cluster, _) = start(Plan { capacities, ..Plan::plain(1) })?;
+    (0..24).try_for_each(|at| write(&mut cluster, Range::new(at * MIB, MIB)))?;
+    cluster.run_for(Duration::from_secs(5))?;
+    let voters = |cluster: &Simulation| cluster.group(NODES[0], CHUNK).unwrap().latest_members().voters.len();
+
+    cluster.inflict(Fault::Wipe, NODES[1]);
+    cluster.cure(Fault::Wipe, NODES[1]);
+    while voters(&cluster) == NODES.len() {
+        cluster.run_for(Duration::from_micros(20))?;
+    }
+    cluster.inflict(Fault::Wipe, NODES[1]);
+    cluster.run_for(Duration::from_secs(1))?;
+    assert_eq!(voters(&cluster), 4);
+
+    cluster.cure(Fault::Wipe, NODES[1]);
+    cluster.write(VOLUME, PAGE)?;
+    cluster.demand("a second replica with room", |cluster| cluster.is_idle())?;
+    cluster.audit()
+}
+
+#[test]
 fn a_drained_node_and_a_lost_one_end_up_with_nothing_to_hold() -> Outcome {
     let mut cluster = Simulation::start(Plan { nodes: 5, volumes: vec![6], ..Plan::plain(1) })?;
     cluster.burst(500);

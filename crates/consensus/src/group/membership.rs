@@ -125,9 +125,13 @@ impl Group {
                 && !peer.is_short_of_room()
                 && is_close(peer)
         };
-        next.voters
-            .iter()
-            .any(|&id| leader.progress(id).is_some_and(is_complete))
-            .then_some(Step::Change(next))
+        if next.voters.iter().any(|&id| leader.progress(id).is_some_and(is_complete)) {
+            return Some(Step::Change(next));
+        }
+        // The newcomer has been given up too, and its successor is ready but for a seat. The old three
+        // hold two copies of every committed entry, so going back to them removes none that is needed.
+        let is_succeeded = !target.voters.contains(&new) && members.learners.iter().any(|&id| is_ready(id));
+        (is_succeeded && new != self.me)
+            .then(|| Step::Change(Members { voters: members.voters[..REPLICAS].to_vec(), ..members.clone() }))
     }
 }

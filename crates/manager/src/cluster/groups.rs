@@ -1,7 +1,8 @@
 //! What the reports say of one chunk's group.
 
 use parvol_types::control::{LeaderReport, ReplicaReport};
-use parvol_types::{ChunkId, NodeId, Time};
+use parvol_types::limits::REPLICAS;
+use parvol_types::{ChunkId, NodeId, ReplicaId, Time};
 
 use super::records::Member;
 use super::{ChunkRecord, Cluster};
@@ -45,12 +46,18 @@ impl Cluster {
         let claim = claims.filter(|claim| claim.leading.is_some()).max_by_key(|claim| claim.term)?;
         let report = claim.leading.as_ref()?;
         let in_sync = self.in_sync(record, report).count();
-        let behind = record.members().filter(|member| {
-            report.voters.contains(&member.replica)
-                && !report.in_sync.contains(&member.replica)
-                && self.votes_although_full(now, chunk, member, claim)
-        });
-        let has_majority = 2 * (in_sync + behind.count()) > report.voters.len();
+        let votes = |voter: &&ReplicaId| {
+            record.members().filter(|member| member.replica == **voter).any(|member| {
+                if report.in_sync.contains(voter) {
+                    !self.is_lost(member)
+                } else {
+                    self.votes_although_full(now, chunk, member, claim)
+                }
+            })
+        };
+        // Of four voters, the two that stay come first. They are a majority of the old three and of the new.
+        let has_majority = 2 * report.voters.iter().filter(votes).count() > report.voters.len()
+            || report.voters.iter().take(REPLICAS - 1).filter(votes).count() == REPLICAS - 1;
         has_majority.then_some(Serving { leader: claim.replica.node, report, in_sync })
     }
 
