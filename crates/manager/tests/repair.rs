@@ -387,6 +387,22 @@ fn a_node_that_reports_and_does_no_work_is_named_avoided_and_replaced() {
 }
 
 #[test]
+fn the_members_of_a_replaced_disk_do_not_make_its_node_a_failing_one() {
+    let mut world = with_volume(3, 12);
+    world.node(2).hung = true;
+    world.pass_slowly(2 * A_WHILE);
+    world.node(2).hung = false;
+    world.wipe(2);
+    // The copies take long enough for the node to be judged again.
+    world.copying = false;
+    world.pass_slowly(2 * A_WHILE);
+    assert_eq!(state_of(&world, 2), NodeState::Up);
+    world.copying = true;
+    world.pass_slowly(A_WHILE);
+    assert_whole(&world);
+}
+
+#[test]
 fn a_new_node_that_does_no_work_holds_up_no_repair_and_can_be_removed() {
     for is_removed in [false, true] {
         let mut world = with_volume(4, 24);

@@ -68,10 +68,10 @@ impl Cluster {
             let has_joined = !record.leaving.is_empty()
                 && member == record.newest()
                 && report.in_sync.contains(&member.replica);
-            (member.replica, report.stuck.contains(&member.replica), has_joined)
+            // A member whose disk has been replaced says nothing about the node as it is now.
+            (member.replica, report.stuck.contains(&member.replica) && !self.is_lost(member), has_joined)
         };
-        let present = record.target.iter().filter(|member| !self.is_lost(member));
-        for (replica, is_stuck, has_joined) in present.map(judge).collect::<Vec<_>>() {
+        for (replica, is_stuck, has_joined) in record.target.iter().map(judge).collect::<Vec<_>>() {
             let stuck = &mut self.nodes.get_mut(&replica.node).expect("nodes are never forgotten").stuck;
             if is_stuck {
                 stuck.since.entry((chunk, replica)).or_insert(now);
