@@ -19,13 +19,16 @@ impl PeerCopies {
 
     /// `None` says that the peer is incomplete. Nothing else lowers what is known: once a peer has lost
     /// data, a follower that is behind can no longer make up for the loss of the leader as well.
-    pub(crate) fn note(&mut self, peer: ReplicaId, through: Option<Index>) {
+    /// Returns whether that is news.
+    pub(crate) fn note(&mut self, peer: ReplicaId, through: Option<Index>) -> bool {
+        let before = self.through(peer);
         match (self.0.binary_search_by_key(&peer, |&(id, _)| id), through) {
             (Ok(at), Some(through)) => self.0[at].1 = through.max(self.0[at].1),
             (Ok(at), None) => drop(self.0.remove(at)),
             (Err(at), Some(through)) if through > Index(0) => self.0.insert(at, (peer, through)),
             (Err(_), _) => {}
         }
+        self.through(peer) != before
     }
 
     pub(crate) fn retain(&mut self, is_member: impl Fn(ReplicaId) -> bool) {

@@ -47,6 +47,14 @@ impl World {
         Ok(stopped)
     }
 
+    /// Lands every change on a host's disk, also those that nobody waits for.
+    pub fn flush(&mut self, at: HostId) -> Result<(), Violation> {
+        loop {
+            let Some(n) = self.hosts[at].disk.unsynced().next() else { return Ok(()) };
+            self.step(Step::Sync(at, n))?;
+        }
+    }
+
     /// Puts a packet in flight, ahead of the others.
     pub fn post(&mut self, envelope: Envelope) {
         self.network.insert(0, Shared::new(envelope));
