@@ -3,6 +3,7 @@
 //! Every step is checked against the promises, so each `?` is an assertion.
 
 mod full;
+mod known_issues;
 mod old_terms;
 mod two_copies;
 
