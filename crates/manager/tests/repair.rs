@@ -387,6 +387,23 @@ fn a_node_that_reports_and_does_no_work_is_named_avoided_and_replaced() {
 }
 
 #[test]
+fn an_avoided_node_is_tried_at_once_for_a_copy_that_has_no_other_place() {
+    let mut world = with_volume(4, 12);
+    world.node(2).hung = true;
+    world.pass_slowly(REPAIR_WAIT + 2 * A_WHILE);
+    assert_eq!((world.node(2).disk.replicas.len(), state_of(&world, 2)), (0, NodeState::Failing));
+    world.node(1).up = false;
+    world.pass_slowly(2 * REPAIR_WAIT);
+    let moves = world.moves;
+    world.pass_slowly(REPAIR_WAIT);
+    assert_eq!(world.moves, moves, "a trial that fails is not repeated");
+
+    world.node(2).hung = false;
+    world.pass_slowly(A_WHILE);
+    assert_whole(&world);
+}
+
+#[test]
 fn the_members_of_a_replaced_disk_do_not_make_its_node_a_failing_one() {
     let mut world = with_volume(3, 12);
     world.node(2).hung = true;

@@ -47,8 +47,13 @@ impl Site {
         count as f64 / self.capacity_bytes as f64
     }
 
+    /// Whether it could take a replica, leaving aside how well it has worked.
+    pub fn is_open(&self) -> bool {
+        self.serves && self.up && !self.full
+    }
+
     pub fn is_welcoming(&self) -> bool {
-        self.serves && self.up && !self.full && !self.avoided
+        self.is_open() && !self.avoided
     }
 
     /// Whether it takes replicas that could as well stay where they are. A reserve is not released for those.

@@ -139,11 +139,26 @@ impl Cluster {
         let company = placer.company(record, need.member);
         let fittest = placer.fittest(&company, |site| need.fits(site, 0) && Placer::is_free_of(site, record));
         if fittest.is_empty() {
-            return self.make_room(now, placer, need);
+            return self.make_room(now, placer, need).or_else(|| self.try_avoided_node(placer, need));
         }
         let to = placer
             .emptiest(need.chunk, need.bytes, fittest.into_iter().filter(|site| site.receiving < limit))?
             .id;
+        Some(placer.replace(record, need.member, need.serving.leader, to, need.bytes))
+    }
+
+    /// A chunk that lacks a copy has nothing to lose on a node that was failing, which may work again by now.
+    fn try_avoided_node(&self, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
+        let record = self.chunk(need.chunk);
+        let may_try = |site: &Site| {
+            site.avoided
+                && site.is_open()
+                && site.space.has_room_for_repair(need.bytes)
+                && site.receiving < self.policy.copies_per_node
+                && Placer::is_free_of(site, record)
+        };
+        let sites = placer.fittest(&placer.company(record, need.member), may_try);
+        let to = sites.first().filter(|_| need.serving.in_sync < REPLICAS)?.id;
         Some(placer.replace(record, need.member, need.serving.leader, to, need.bytes))
     }
 
