@@ -207,3 +207,8 @@ Its assertions are unchanged.
 | `disks`: `a_copy_on_another_machine_waits_for_the_original_which_stops_once_it_is_replaced` | It is now `a_refused_copy_replaces_the_original_only_if_told_to_and_the_original_then_stops`. The copy must exit and stay refused, and takes over only with `--replace`. The rest is the same. | It demanded the bug: that a waiting copy takes over when the original is paused. |
 | `manager`: `strangers_are_turned_away`, `a_copy_of_a_disk_is_refused_while_another_runs_or_once_another_has_run` | The newcomer asks until it is no longer told to wait, and a blank disk gets `Duplicate` in place of `NodeIdTaken`. The copy's answers are the same. | One heartbeat no longer decides. |
 | `manager`: `marks_left_and_taken_all_at_once_are_each_handed_out_once` and the other tests that take a mark | Each request names the disk and a run of its own. | A run that repeats its request is now given the same mark again ([bug 7](bugs/07-late-requests.md)). |
+
+## Changed with the simulator's stalls
+| Test | The change | Why |
+|---|---|---|
+| `sim`: every seed that is short of space | At the last stated limit of C11 the operator gives every node ample space, and every request must then be answered and every byte read back. The volume used to be deleted. The conditions of the limits are unchanged. | Deleting it proved less. |
