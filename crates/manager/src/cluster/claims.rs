@@ -45,7 +45,8 @@ impl Cluster {
         let is_known = (record.disk, record.trust) == (report.disk, report.trust)
             || record.location.address == beat.location.address
             || node.heard.as_ref().is_some_and(|heard| heard.run() == beat.incarnation);
-        if is_known {
+        // A recovery may have found no address at which to watch for it.
+        if is_known || record.location.address.ip().is_unspecified() {
             return None;
         }
         let (claim, is_reached) = (claim_of(node, now, beat), self.is_reached(now, beat));

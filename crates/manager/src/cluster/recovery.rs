@@ -8,8 +8,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_types::control::{Founding, Inventory, ReplicaInventory, ReplicaReport};
-use parvol_types::limits::{MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, REPLICAS};
-use parvol_types::{ChunkId, ClusterId, DiskId, NodeId, ReplicaId, TimelineId, TrustId, VolumeId};
+use parvol_types::limits::{MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, REPLICAS, TRANSACTION_OPS};
+use parvol_types::{ChunkId, ClusterId, DiskId, NodeId, ReplicaId, Time, TimelineId, TrustId, VolumeId};
 use serde::Serialize;
 
 use super::records::{ChunkCopy, Member, NodeCopy};
@@ -217,6 +217,29 @@ impl Survey {
             }
         }
         nodes
+    }
+}
+
+impl Cluster {
+    /// A recovery has to guess the disk of a member that only a log names. This gives such a member the disk
+    /// that reports it. It would otherwise count as lost while it votes.
+    pub(super) fn correct_guessed_disks(&self, now: Time) -> Vec<Change> {
+        if self.timelines.recovered_at().is_none() {
+            return Vec::new();
+        }
+        let with_lost =
+            self.nodes.values().filter(|node| node.lost() > 0).flat_map(|node| node.chunks.keys());
+        let correct = |&chunk: &ChunkId| {
+            let mut record = self.chunk(chunk).clone();
+            for member in record.target.iter_mut().chain(&mut record.leaving) {
+                if member.trust == NO_TRUST && self.word_of(now, chunk, member).is_some() {
+                    member.disk = self.nodes[&member.replica.node].record.disk;
+                }
+            }
+            (record != *self.chunk(chunk)).then_some(Change::Chunk(chunk, record))
+        };
+        let chunks: BTreeSet<_> = with_lost.chain(&self.moving).collect();
+        chunks.into_iter().filter_map(correct).take(TRANSACTION_OPS).collect()
     }
 }
 

@@ -36,6 +36,10 @@ impl Cluster {
     /// The next steps of repair, at most one transaction's worth. Ask again once they are applied, after
     /// each report with news, and now and then.
     pub fn repair(&self, now: Time) -> Vec<Change> {
+        let found = self.correct_guessed_disks(now);
+        if !found.is_empty() {
+            return found;
+        }
         let released = self.release_assignments(now);
         if !released.is_empty() {
             return released;
@@ -104,11 +108,10 @@ impl Cluster {
             };
             record.target.iter().find(gone).or_else(|| record.target.iter().find(unwanted))
         } else {
-            Some(record.newest()).filter(|member| {
-                gone(member)
-                    || self.cannot_join(now, chunk, serving, member)
-                    || serving.has_refused(record, member)
-            })
+            // A recovery from a node that missed the end of a move can name any removed voter, not only the newest.
+            let refused = record.target.iter().find(|member| serving.has_refused(record, member));
+            let has_failed = |member: &&Member| gone(member) || self.cannot_join(now, chunk, serving, member);
+            refused.or(Some(record.newest()).filter(has_failed))
         }?;
         Some(Need { chunk, member, serving, bytes: self.data_bytes(now, chunk, record) })
     }

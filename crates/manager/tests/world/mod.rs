@@ -8,12 +8,15 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_manager::api::{ChunkView, Create, Heard, Heartbeat, Location, Status};
-use parvol_manager::cluster::{Change, Cluster, Policy, Rejection};
+use parvol_manager::cluster::{Change, Cluster, Policy, Rejection, Survey};
 use parvol_manager::reporter::Reporter;
-use parvol_types::control::{Assignment, LeaderReport, NodeCounters, NodeReport, ReplicaReport, Target};
+use parvol_types::control::{
+    Assignment, Inventory, LeaderReport, NodeCounters, NodeReport, ReplicaInventory, ReplicaReport, Target,
+};
 use parvol_types::limits::{GIB, REPLICAS, TRANSACTION_OPS};
 use parvol_types::{
-    ChunkId, ClusterId, DiskId, Incarnation, Index, MetadataVersion, NodeId, ReplicaId, Term, Time, TrustId,
+    ChunkId, ClusterId, DiskId, Incarnation, Index, MetadataVersion, NodeId, ReplicaId, Term, Time,
+    TimelineId, TrustId,
 };
 
 pub const REPAIR_WAIT: Duration = Duration::from_secs(60);
@@ -188,6 +191,31 @@ impl World {
     pub fn wipe(&mut self, id: u32) -> Disk {
         let blank = self.blank_disk();
         std::mem::replace(&mut self.node(id).disk, blank)
+    }
+
+    /// Rebuilds the metadata from one node, whose log has these members for the only chunk.
+    pub fn recover_from(&mut self, id: NodeId, generation: u64, members: Vec<ReplicaId>) {
+        let (node, mut survey) = (&self.nodes[&id], Survey::default());
+        let mut report = NodeReport { cluster: Some(self.cluster.id()), ..self.heartbeat(id).report };
+        report.replicas[0].leading = None;
+        let record = node.disk.replicas.values().next().unwrap().record.clone();
+        let replicas = vec![ReplicaInventory { record, generation, members }];
+        survey.insert(
+            node.location.clone(),
+            Inventory { report, record: Vec::new(), peers: Vec::new(), replicas },
+        );
+        let rebuilt = survey.rebuild(TimelineId(9), None, false).unwrap();
+        self.cluster =
+            Cluster::new(rebuilt.cluster, Policy { repair_wait: REPAIR_WAIT, ..Policy::default() }, self.now);
+        self.cluster.apply(rebuilt.revision, rebuilt.changes);
+        self.serial = rebuilt.revision;
+        // A recovery forgets the trust under which each replica was assigned.
+        self.nodes
+            .values_mut()
+            .flat_map(|node| node.disk.replicas.values_mut())
+            .for_each(|it| it.trust = TrustId(0));
+        let up: Vec<_> = self.nodes.iter().filter(|(_, node)| node.up).map(|(&id, _)| id).collect();
+        up.into_iter().for_each(|id| self.report(id));
     }
 
     pub fn decide(
