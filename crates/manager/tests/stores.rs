@@ -401,9 +401,11 @@ fn no_flipped_bit_in_the_file_changes_what_is_read() {
     let crashed = std::fs::read(&path).unwrap();
     drop(store);
     for file in [crashed, std::fs::read(&path).unwrap()] {
-        for at in (0..file.len()).filter(|&at| at < 320 || file[at] != 0 && at % 4096 < 96) {
+        let bytes = (0..file.len()).filter(|&at| at < 320 || file[at] != 0 && at % 4096 < 96);
+        // Each bit of byte 9 is a flag of redb's.
+        for (at, bit) in bytes.map(|at| (at, at % 8)).chain((0..8).map(|bit| (9, bit))) {
             let mut damaged = file.clone();
-            damaged[at] ^= 1 << (at % 8);
+            damaged[at] ^= 1 << bit;
             std::fs::write(&copy, damaged).unwrap();
             match std::panic::catch_unwind(|| Embedded::open(&copy)) {
                 Ok(Ok(store)) => assert_eq!(store.get("key").unwrap().unwrap().value, [3; 8], "byte {at}"),

@@ -172,3 +172,20 @@ fn a_gateway_outlives_a_log_that_cannot_be_written() {
     harness::qemu_io(&format!("nbd+unix:///db?socket={}", socket.display()), &["write 0 4k"]);
     gateway.stop();
 }
+
+#[test]
+fn a_name_server_that_does_not_answer_holds_up_a_call_no_longer_than_a_manager_would() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("client.toml"), "managers = ['manager.invalid:7100']").unwrap();
+    fs::write(dir.path().join("resolv.conf"), "nameserver 127.0.0.1\noptions timeout:20 attempts:1\n")
+        .unwrap();
+    let script = "ip link set lo up && mount --bind resolv.conf /etc/resolv.conf && python3 -c \"$0\" \"$@\"";
+    let silent_server = "import socket, subprocess, sys
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(('127.0.0.1', 53))
+subprocess.run(sys.argv[1:], stderr=sys.stdout)";
+    let mut command = harness::as_root("unshare");
+    command.args(["--mount", "--net", "sh", "-c", script, silent_server, harness::PARVOL]);
+    let complaint = harness::succeed(command.args(["status", "--config", "client.toml"]).current_dir(&dir));
+    assert!(complaint.contains("timeout: resolve"), "{complaint}");
+}

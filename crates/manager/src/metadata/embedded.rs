@@ -98,6 +98,8 @@ impl File {
         }
         drop((keys, counter));
         write.commit()?;
+        // One bit with no checksum chooses between the last two commits, so both must hold this one's keys.
+        self.begin_write()?.commit()?;
         Ok(Some(revision))
     }
 }
