@@ -5,7 +5,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
-use crate::harness::{Attachment, Cluster, Process, Signal, qemu_io, succeed, wait_until};
+use crate::harness::{Attachment, Cluster, Process, Signal, qemu_io, succeed, try_qemu_io, wait_until};
 
 fn with_data() -> (Cluster, Attachment) {
     let cluster = Cluster::start("");
@@ -223,4 +223,59 @@ fn known_issue_a_node_that_shuts_down_after_the_managers_cannot_vote() {
     let is_settled = |status: &serde_json::Value| status["nodes"]["up"] == 2;
     cluster.wait_for_status("both nodes report", is_settled);
     assert!(cluster.json("node list")[2]["suspects"] == 0, "a node that was shut down cleanly may not vote");
+}
+
+/// Nodes 2 and 3 are a majority, and neither holds the second write. Node 1 does, and stays down.
+fn assert_no_old_data_is_read(attachment: &Attachment) {
+    assert!(!try_qemu_io(&attachment.uri, &["read -P 1 0 64k"]), "an old disk voted, and old data was read");
+}
+
+#[test]
+#[should_panic(expected = "an old disk voted, and old data was read")]
+fn known_issue_an_old_copy_votes_if_no_manager_and_no_running_peer_knows_of_the_later_one() {
+    let ((mut cluster, attachment), (_memory, machine)) = (with_data(), another_machine());
+    ["node-2", "node-3"].into_iter().for_each(|name| cluster.signal(name, Signal::KILL));
+    copy_node_2(&cluster, &[machine]);
+    cluster.restart("node-2-copy");
+    cluster.wait_for_status("it asks for trust", |status| {
+        status["problems"].to_string().contains("node trust 2")
+    });
+    cluster.run("node trust 2");
+    qemu_io(&attachment.uri, &["write -P 2 0 64k"]);
+    ["node-1", "node-2-copy", "manager"].into_iter().for_each(|name| cluster.signal(name, Signal::KILL));
+    ["node-2", "node-3"].into_iter().for_each(|name| cluster.restart(name));
+    assert_no_old_data_is_read(&attachment);
+}
+
+#[test]
+#[should_panic(expected = "an old disk voted, and old data was read")]
+fn known_issue_an_old_image_votes_if_the_metadata_is_restored_to_the_same_moment() {
+    let ((mut cluster, attachment), (_memory, machine)) = (with_data(), another_machine());
+    cluster.signal("node-3", Signal::KILL);
+    ["node-2", "manager"].into_iter().for_each(|name| cluster.signal(name, Signal::TERM));
+    let backup = fs::read(cluster.path("manager.redb")).unwrap();
+    copy_node_2(&cluster, &[machine]);
+    ["manager", "node-2"].into_iter().for_each(|name| cluster.restart(name));
+    qemu_io(&attachment.uri, &["write -P 2 0 64k"]);
+    ["node-1", "node-2", "manager"].into_iter().for_each(|name| cluster.signal(name, Signal::KILL));
+    fs::write(cluster.path("manager.redb"), backup).unwrap();
+    ["manager", "node-2-copy", "node-3"].into_iter().for_each(|name| cluster.restart(name));
+    assert_no_old_data_is_read(&attachment);
+}
+
+#[test]
+#[should_panic(expected = "the old copy stopped the running node")]
+fn known_issue_an_old_copy_that_starts_at_its_old_address_without_a_manager_stops_the_running_node() {
+    let ((mut cluster, _attachment), (_memory, machine)) = (with_data(), another_machine());
+    cluster.signal("node-2", Signal::KILL);
+    copy_node_2(&cluster, &[machine, another_address(&cluster)]);
+    cluster.restart("node-2-copy");
+    wait_until("the copy serves", || cluster.log("node-2-copy").contains("listens on"));
+    cluster.wait_healthy();
+    cluster.signal("manager", Signal::KILL);
+    cluster.forget_witness(2);
+    let mut command = cluster.command("node run --config");
+    let mut old = Process::spawn(command.arg(cluster.path("node-2.toml")), cluster.path("node-2.log"));
+    wait_until("one of them stops", || !old.is_running() || cluster.pid("node-2-copy").is_none());
+    assert!(cluster.pid("node-2-copy").is_some(), "the old copy stopped the running node");
 }
