@@ -212,3 +212,9 @@ Its assertions are unchanged.
 | Test | The change | Why |
 |---|---|---|
 | `sim`: every seed that is short of space | At the last stated limit of C11 the operator gives every node ample space, and every request must then be answered and every byte read back. The volume used to be deleted. The conditions of the limits are unchanged. | Deleting it proved less. |
+## Changed with the limit on a node's replicas
+| Test | The change | Why |
+|---|---|---|
+| `manager`: `a_standby_takes_over_with_everything_that_was_decided` | It has 15 nodes instead of 3, and waits for the sum of their assignments instead of one node's. | Three nodes may no longer hold a volume of 8,192 chunks. |
+| `parvol`: `scattered_trims_do_not_kill_full_nodes` | The volume has 32 chunks instead of 205. The nodes and the 150,000 trims are the same. | Nodes of 16 MiB may hold no more, and the trims never reached the other chunks. |
+| `sim`: the seeds that are short of space | The allowance for each replica's metadata, and the capacity that the manager asks for it, are a 16th of those that ship. The capacities and the checks are unchanged. | A store of 4 MiB could otherwise hold only eight replicas, and these seeds give it more. `node/tests/scenarios/hostile` fills nodes with the values that ship. |

@@ -144,10 +144,14 @@ impl Ledger {
         first
     }
 
-    /// What to tell whoever asked for an entry that has just been applied.
+    /// What to tell whoever asked for an entry that has just been applied. Every command has an answer, because
+    /// the host remembers its caller until then. One that a later decision had overtaken has stored nothing.
     pub(crate) fn answer(&self, action: &Action) -> Option<Effect> {
         let (asked, outcome) = match action {
-            Action::Command(seq, op) => (Asked::Command(self.epoch, *seq), self.outcome(op)?),
+            Action::Command(seq, op) => {
+                let outcome = self.outcome(self.epoch, op).unwrap_or(Outcome::Decided(Decision::Abort));
+                (Asked::Command(self.epoch, *seq), outcome)
+            }
             Action::Fence(epoch) => (Asked::Fence(*epoch), self.owned()),
             Action::Members(_) => return None,
         };
@@ -163,25 +167,26 @@ impl Ledger {
         let fenced = |certain| Refusal::Fenced { by: self.epoch, certain };
         if command.epoch >= self.epoch {
             let done = command.epoch == self.epoch && self.done.contains(command.seq);
-            return done.then(|| self.outcome(&command.op).ok_or(Refusal::Invalid));
+            return done.then(|| self.outcome(command.epoch, &command.op).ok_or(Refusal::Invalid));
         }
         Some(match &self.previous {
             Some((epoch, _)) if command.epoch < *epoch => Err(fenced(false)),
             Some((epoch, done)) if command.epoch == *epoch && done.contains(command.seq) => {
-                self.outcome(&command.op).ok_or(fenced(false))
+                self.outcome(command.epoch, &command.op).ok_or(fenced(false))
             }
             _ => Err(fenced(true)),
         })
     }
 
     /// The outcome of an applied command, unless a later border write has replaced its decision.
-    fn outcome(&self, op: &Op) -> Option<Outcome> {
-        match op {
-            Op::Decide(border, _) | Op::Abort(border) => self
-                .decision
-                .filter(|(last, _)| last == border)
-                .map(|(_, decision)| Outcome::Decided(decision)),
-            _ => Some(Outcome::Done),
+    fn outcome(&self, epoch: Epoch, op: &Op) -> Option<Outcome> {
+        let (Op::Decide(border, _) | Op::Abort(border)) = op else { return Some(Outcome::Done) };
+        match self.decision? {
+            (last, decision) if last == *border => Some(Outcome::Decided(decision)),
+            // An earlier owner broke the protocol: it decided a later write before it had resolved this one.
+            // The takeover still needs an answer.
+            (last, _) if last.epoch < epoch => Some(Outcome::Decided(Decision::Abort)),
+            _ => None,
         }
     }
 

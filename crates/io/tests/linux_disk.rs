@@ -105,6 +105,21 @@ fn a_witness_refuses_a_directory_that_others_can_write() {
     assert!(matches!(opened, Err(OpenError::UnfitForWitness(_))));
 }
 
+#[test]
+fn a_witness_has_one_lasting_directory_although_someone_else_has_taken_the_usual_name() {
+    let shared = in_memory();
+    let directory = || MappedWitness::private_directory_in(shared.path(), "mark").unwrap();
+    let usual = directory();
+    std::fs::remove_dir(&usual).unwrap();
+    std::os::unix::fs::symlink("/dev/shm", &usual).unwrap();
+    MappedWitness::open_in(&directory(), "mark").unwrap().set([7; WITNESS_WORDS]);
+
+    // The usual name comes free, and a node that started at the same moment takes it.
+    std::fs::remove_file(&usual).unwrap();
+    std::fs::create_dir(&usual).unwrap();
+    assert_eq!(MappedWitness::open_in(&directory(), "mark").unwrap().get(), Some([7; WITNESS_WORDS]));
+}
+
 /// Runs one of the ignored tests below in a process of its own, and kills it once it is under way.
 /// `then` runs before the process has been reaped, as a hasty restart would.
 fn kill_during(victim: &str, directory: &Path, then: impl FnOnce()) {

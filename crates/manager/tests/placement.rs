@@ -5,10 +5,10 @@ mod world;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use parvol_manager::api::{Health, Location, NodeView};
+use parvol_manager::api::{Health, Location, NodeView, Obstacle};
 use parvol_manager::cluster::{Policy, Rejection};
 use parvol_types::NodeId;
-use parvol_types::limits::{CELL_NODES, GIB};
+use parvol_types::limits::{CELL_NODES, GIB, MIB, NODE_REPLICAS};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use world::{REPAIR_WAIT, World, location};
@@ -205,4 +205,38 @@ fn a_majority_on_one_host_is_refused_is_never_ok_and_is_spread_without_rebalanci
     world.add(5, location(5, None), 4000 * GIB);
     world.settle();
     assert_eq!((world.status().health, most_sharing(&world, |it| Some(&it.host))), (Health::Ok, 1));
+}
+
+#[test]
+fn a_volume_that_would_take_a_node_past_its_replica_limit_is_refused() {
+    let mut world = World::new(3);
+    world.create("first", NODE_REPLICAS as u64 - 10).unwrap();
+    world.create("second", 4).unwrap();
+    world.settle();
+    assert_eq!(world.create("third", 7), Err(Rejection::ReplicaLimit { wanted: 7, placed: 6 }));
+    let grown = world.decide(|cluster, now| cluster.resize(now, "second", 11 * 10 * GIB));
+    assert_eq!(grown, Err(Rejection::ReplicaLimit { wanted: 7, placed: 6 }));
+    world.create("third", 6).unwrap();
+
+    let mut world = World::new(2);
+    world.add(3, location(3, None), 16 * MIB);
+    assert_eq!(world.create("db", 33), Err(Rejection::ReplicaLimit { wanted: 33, placed: 32 }));
+}
+
+#[test]
+fn repair_and_balancing_keep_within_the_replica_limit() {
+    let mut world = World::new(0);
+    // Two nodes share a rack, so balancing would move a replica of every chunk to the fourth.
+    (1..=3).for_each(|id| world.add(id, location(id, Some(id.min(2))), 4000 * GIB));
+    world.create("db", 40).unwrap();
+    world.add(4, location(4, Some(3)), 16 * MIB);
+    let held = |world: &World| world.cluster.node_views(world.now)[3].replicas;
+    world.settle();
+    assert_eq!(held(&world), 32);
+
+    world.node(1).up = false;
+    world.pass(2 * REPAIR_WAIT);
+    world.settle();
+    assert_eq!(held(&world), 32);
+    assert_eq!(world.cluster.glance(world.now).backlog.blocked, Some(Obstacle::ReplicaLimit));
 }

@@ -16,7 +16,7 @@ use parvol_manager::cluster::Policy;
 use parvol_manager::metadata::{Embedded, Entry, Etcd, Op, Store, StoreError, Transaction};
 use parvol_manager::remote::{CallError, Managers};
 use parvol_manager::server::Server;
-use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, TRANSACTION_BYTES, TRANSACTION_OPS};
+use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, NODE_REPLICAS, TRANSACTION_BYTES, TRANSACTION_OPS};
 use parvol_types::{DiskId, Incarnation, NodeId};
 use tempfile::TempDir;
 
@@ -107,7 +107,7 @@ fn hear_from_nodes(managers: &Managers) {
 
 /// Each node reports that it has stored its present orders.
 fn obey_as_nodes(managers: &Managers) {
-    for id in 1..=3 {
+    for NodeId(id) in managers.nodes().unwrap().iter().map(|node| node.id) {
         let mut beat = heartbeat(id);
         beat.report.version = managers.orders(NodeId(id), Tag::default()).unwrap().unwrap().1.version;
         managers.heartbeat(&beat).unwrap();
@@ -200,6 +200,8 @@ fn a_standby_takes_over_with_everything_that_was_decided(store: Arc<dyn Store>) 
     let (_second, second_address) = start(store.clone());
     let managers = reach(&[&second_address, &first_address]);
     create(&managers, "gone", 3).unwrap();
+    let nodes = 1..=(3 * MAX_VOLUME_CHUNKS as u32 / NODE_REPLICAS as u32 + 3);
+    nodes.clone().for_each(|id| _ = managers.heartbeat(&heartbeat(id)).unwrap());
     create(&managers, "largest", MAX_VOLUME_CHUNKS).unwrap();
     create(&managers, "db", 2).unwrap();
     managers.resize("db", 5 * GIB).unwrap();
@@ -208,8 +210,8 @@ fn a_standby_takes_over_with_everything_that_was_decided(store: Arc<dyn Store>) 
     managers.delete("gone", false).unwrap();
     assert!(store.scan(&keys).unwrap().is_empty(), "the deleted volume leaked keys");
     obey_as_nodes(&managers);
-    let assigned = || managers.orders(NodeId(1), Tag::default()).unwrap().unwrap().1.assignments.len();
-    wait_until(|| assigned() as u64 == MAX_VOLUME_CHUNKS + 5);
+    let assigned = |id| managers.orders(NodeId(id), Tag::default()).unwrap().unwrap().1.assignments.len();
+    wait_until(|| nodes.clone().map(assigned).sum::<usize>() as u64 == 3 * (MAX_VOLUME_CHUNKS + 5));
     let attachment = managers.attach("db", &takeover(1)).unwrap();
     let (tag, before) = managers.orders(NodeId(1), Tag::default()).unwrap().unwrap();
 

@@ -220,3 +220,20 @@ fn a_size_that_the_nodes_could_still_forget_does_not_confirm_a_volume() {
         assert_eq!(world.cluster.check_confirmed(volume).is_err(), is_saving_orders);
     }
 }
+
+#[test]
+fn only_a_member_of_a_chunk_is_believed_about_its_owner() {
+    let mut world = World::new(4);
+    world.create("db", 1).unwrap();
+    world.settle();
+    let (id, members) = (world.cluster.lookup("db").unwrap(), world.chunks("db").remove(0).replicas);
+    let outsider = (1..=4).map(NodeId).find(|node| !members.contains(node)).unwrap();
+    let mut claim = world.heartbeat(members[1]).report.replicas.remove(0);
+    claim.newest.epoch = Epoch::new(1000);
+    for (node, epoch) in [(outsider, Epoch::default()), (members[1], claim.newest.epoch)] {
+        let mut beat = world.heartbeat(node);
+        beat.report.replicas = vec![claim.clone()];
+        world.cluster.hear(world.now, beat);
+        assert_eq!(world.cluster.latest_epoch(id), Some(epoch));
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parvol_consensus::{Ordering, Settings};
 use parvol_types::NodeId;
-use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MIB};
+use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MIB, REPLICA_METADATA_BYTES};
 
 /// What an operator chooses for a node. The times decide how soon it reacts, never what is true.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +26,8 @@ pub struct Config {
     pub scrub_bytes_per_second: u64,
     /// The rest before each pass of the scrub.
     pub scrub_pause: Duration,
+    /// How much of a checkpoint the store allows for each replica. Only the simulator changes it.
+    pub replica_metadata_bytes: u64,
 }
 
 impl Config {
@@ -40,6 +42,7 @@ impl Config {
             copy_bytes_per_second: 128 * MIB,
             scrub_bytes_per_second: 16 * MIB,
             scrub_pause: Duration::from_secs(3600),
+            replica_metadata_bytes: REPLICA_METADATA_BYTES,
         }
     }
 }

@@ -193,7 +193,10 @@ impl Calling {
                         return Ok(Flow::Drained);
                     }
                     let is_repair = matches!(frame.header, PeerMessage::Group { talk: Talk::Copy(..), .. });
-                    if !disk_can_take(turn, &frame.payload, is_repair) {
+                    let may_change = matches!(frame.header, PeerMessage::Group { .. });
+                    if may_change && is_journal_behind(turn)
+                        || !disk_can_take(turn, &frame.payload, is_repair)
+                    {
                         turn.host.note_behind();
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
@@ -203,8 +206,12 @@ impl Calling {
                 Self::Client(volume, held) => {
                     let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
                     let is_reading = turn.net.unsent_bytes(conn) as u64 <= CLIENT_UNSENT_BYTES;
+                    let may_change = matches!(frame.header.ask, Ask::Command(_) | Ask::Fence(_));
                     let needs_disk = frame.header.ask != Ask::Ping;
-                    if !is_reading || needs_disk && !disk_can_take(turn, &frame.payload, false) {
+                    if !is_reading
+                        || may_change && is_journal_behind(turn)
+                        || needs_disk && !disk_can_take(turn, &frame.payload, false)
+                    {
                         turn.host.note_behind();
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
@@ -216,6 +223,11 @@ impl Calling {
             had_turn = true;
         }
     }
+}
+
+/// Changes without a payload add to the journal too, and only this holds them back.
+fn is_journal_behind(turn: &Turn) -> bool {
+    turn.host.store.journal_backlog().is_half_full()
 }
 
 fn next_frame<H: serde::de::DeserializeOwned>(

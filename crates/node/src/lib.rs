@@ -28,7 +28,10 @@ mod scrub;
 mod space;
 
 pub use config::Config;
-pub use message::{Claim, Condition, CopyMessage, Grant, MendMessage, PeerMessage, Piece, Recognition, Talk};
+pub use message::{
+    AssignmentMessage, Claim, Condition, CopyMessage, Grant, MendMessage, PeerMessage, Piece, Recognition,
+    Talk,
+};
 pub use node::{Node, OpenError};
 pub use orders::Disobeyed;
 pub use parvol_consensus::Ordering;

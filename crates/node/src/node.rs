@@ -83,7 +83,8 @@ impl Node {
     ) -> Result<Self, OpenError> {
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
         let options = StoreOptions { seed: rng.random(), node: config.id, ..options };
-        let (store, found) = Store::open(Box::new(disk), Box::new(witness), options)?;
+        let (mut store, found) = Store::open(Box::new(disk), Box::new(witness), options)?;
+        store.set_state_allowance(config.replica_metadata_bytes);
         let state = found.node_state.unwrap_or_default();
         let saved = Some(state.strip_prefix(saved::REFUSED).unwrap_or(&state))
             .filter(|bytes| !bytes.is_empty())
@@ -211,7 +212,7 @@ impl Node {
             }
         }
         self.scrub.advance(turn.host, &self.replicas);
-        let worked = self.replicas.advance(turn);
+        let worked = self.replicas.advance(turn, self.has_grown);
         // A manager takes a reported version to mean that the size is durable too, since a recovery reads
         // it from the replicas. They have saved it only now, so the report waits for a later save.
         if let Some(saved) = self.saved.as_ref().filter(|_| std::mem::take(&mut self.has_grown)) {
@@ -240,7 +241,8 @@ impl Node {
     pub fn deadline(&self) -> Option<Time> {
         let Self { host, replicas, inbound, scrub, housekeeping, retry, .. } = self;
         [
-            replicas.deadline(),
+            // The end of the journal's write wakes the loop.
+            replicas.deadline().filter(|_| !host.store.journal_backlog().is_full()),
             host.store.deadline(),
             host.peers.deadline(),
             inbound.deadline(),
@@ -322,7 +324,10 @@ impl Node {
         }
         net.flush();
 
-        if is_full || self.host.space.is_contended(self.host.now) {
+        if self.host.store.journal_backlog().is_full() {
+            // Releasing entries saves state, which must wait too.
+            self.housekeeping = Some(self.host.now + HOUSEKEEPING);
+        } else if is_full || self.host.space.is_contended(self.host.now) {
             let turn = &mut Turn { host: &mut self.host, net };
             self.replicas
                 .touch_where(|replica| replica.group().can_make_room(), |replica| replica.make_room(turn));

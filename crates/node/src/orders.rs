@@ -82,6 +82,12 @@ impl Node {
         Ok(())
     }
 
+    /// Whether the last orders are durable. Each is saved, so a caller that does not wait for this can give
+    /// them faster than the disk takes them.
+    pub fn is_ready_for_orders(&self) -> bool {
+        self.saving.is_none()
+    }
+
     pub(crate) fn make_deferred_replicas(&mut self) {
         let possible = self.deferred.values().filter(|assignment| self.may_make(assignment));
         for assignment in possible.cloned().collect::<Vec<_>>() {

@@ -1,6 +1,6 @@
 //! A node's replicas, and which of them need attention. An idle one costs nothing here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use parvol_types::{ChunkId, NodeId, Time};
 
@@ -20,7 +20,7 @@ struct Slot {
 #[derive(Default)]
 pub(crate) struct Replicas {
     slots: BTreeMap<ChunkId, Box<Slot>>,
-    touched: Vec<ChunkId>,
+    touched: VecDeque<ChunkId>,
     /// Those that have been advanced since the last review.
     unreviewed: Vec<ChunkId>,
     retained_bytes: u64,
@@ -56,7 +56,7 @@ impl Replicas {
     pub fn touch(&mut self, chunk: ChunkId) -> Option<&mut Replica> {
         let slot = self.slots.get_mut(&chunk)?;
         if !std::mem::replace(&mut slot.is_touched, true) {
-            self.touched.push(chunk);
+            self.touched.push_back(chunk);
         }
         Some(&mut slot.replica)
     }
@@ -107,7 +107,10 @@ impl Replicas {
     }
 
     /// Advances the replicas that were touched or are due. Returns whether there were any.
-    pub fn advance(&mut self, turn: &mut Turn) -> bool {
+    ///
+    /// Each may save its state. So once the journal's backlog is full the rest wait for a later step, in order,
+    /// unless `must_finish`.
+    pub fn advance(&mut self, turn: &mut Turn, must_finish: bool) -> bool {
         while let Some(&(due, chunk)) = self.wakeups.first().filter(|(due, _)| *due <= turn.host.now) {
             self.wakeups.pop_first();
             if let Some(slot) = self.slots.get_mut(&chunk).filter(|slot| slot.wakeup == Some(due)) {
@@ -116,7 +119,9 @@ impl Replicas {
             }
         }
         let any = !self.touched.is_empty();
-        for chunk in self.touched.drain(..) {
+        while (must_finish || !turn.host.store.journal_backlog().is_full())
+            && let Some(chunk) = self.touched.pop_front()
+        {
             let Some(slot) = self.slots.get_mut(&chunk) else { continue };
             slot.is_touched = false;
             if !std::mem::replace(&mut slot.is_unreviewed, true) {

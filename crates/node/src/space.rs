@@ -181,9 +181,10 @@ impl Space {
     }
 }
 
-/// Whether one more replica's saved state fits. An election may be waiting for that replica.
+/// Whether the journal's reserve for one more replica fits. An election may be waiting for that replica.
 pub(crate) fn has_room_for_replica(store: &Store) -> bool {
-    store.room_bytes() > headroom_bytes(store) / 8
+    let bytes = store.room_bytes_per_chunk();
+    store.has_room(bytes) && store.room_bytes() > bytes + headroom_bytes(store) / 8
 }
 
 fn headroom_bytes(store: &Store) -> u64 {

@@ -102,6 +102,7 @@ impl ManagerConfig {
             copies_per_node: self.copies_per_node.map_or(default.copies_per_node, usize::from),
             rebalance: self.rebalance.unwrap_or(default.rebalance),
             allow_shared_hosts: self.allow_shared_hosts.unwrap_or(default.allow_shared_hosts),
+            ..default
         }
     }
 }

@@ -84,7 +84,7 @@ fn assert_converged(cluster: &Cluster, attachment: &Attachment) {
 #[test]
 fn scattered_trims_do_not_kill_full_nodes() {
     let mut cluster = start(&[16, 16, 16]);
-    cluster.run("volume create db --size 2T");
+    cluster.run("volume create db --size 320G");
     let attachment = cluster.attach("db", "");
     qemu_io(&attachment.uri, &[WRITE_EARLY_DATA]);
     let _writer = fill(&cluster, &attachment, "1M", &[1, 2, 3]);
@@ -92,7 +92,7 @@ fn scattered_trims_do_not_kill_full_nodes() {
     // One block of every other MiB, in chunks that hold nothing: each trim adds metadata and frees no space.
     succeed(&mut fio(
         &attachment,
-        "--rw=trim:2044k --bs=4k --offset=10G --size=400G --number_ios=150000 --iodepth=128",
+        "--rw=trim:2044k --bs=4k --offset=10G --size=300G --number_ios=150000 --iodepth=128",
     ));
     for name in ["node-1", "node-2", "node-3"] {
         cluster.signal(name, Signal::KILL);

@@ -78,7 +78,7 @@ impl Plan {
                 repair_wait: Duration::from_secs(rng.random_range(4..=8)),
                 copies_per_node: one_of(rng, [1, 4]),
                 rebalance: rng.random(),
-                allow_shared_hosts: false,
+                ..Policy::default()
             },
             control_pause: Duration::from_millis(one_of(rng, [20, 100, 400])),
             net: NetConfig {
@@ -110,6 +110,9 @@ impl Plan {
     /// Makes some nodes small, and the arenas large enough to fill them.
     fn short_of_space(mut self, rng: &mut Rng) -> Self {
         self.capacities = Capacity::draw(rng, self.nodes);
+        // Stores of a few MiB could otherwise hold only a few replicas. These owners leave short states.
+        self.node.replica_metadata_bytes /= 16;
+        self.policy.capacity_per_replica_bytes /= 16;
         self.volumes.iter_mut().for_each(|chunks| *chunks = (*chunks).min(one_of(rng, [1, 2, 4])));
         let small = self.capacities.iter().filter(|&&capacity| capacity != Capacity::AMPLE);
         let largest_bytes = small.map(|capacity| capacity.bytes()).max().expect("one node is small");

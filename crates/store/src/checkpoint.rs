@@ -6,6 +6,7 @@
 
 use parvol_io::Disk;
 use parvol_types::Time;
+use parvol_types::limits::JOURNAL_BACKLOG_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Purpose};
@@ -62,6 +63,19 @@ fn slack_pages(space: &Space) -> u64 {
     (space.total() / 128).clamp(16, 2048)
 }
 
+/// The part of the reserve that does not depend on the state.
+fn spare_blocks(space: &Space) -> u64 {
+    (space.total() / 32).clamp(160, 16384)
+}
+
+/// How many bytes of records may wait to be written, if `room_blocks` are free beyond the reserve.
+///
+/// A sweep's slices wait behind them, so each can come to be in the journal's two mirrors for two sweeps. Half
+/// of the spare blocks covers that on a full disk.
+pub fn backlog_limit_bytes(space: &Space, room_blocks: u64) -> u64 {
+    ((spare_blocks(space) / 2 + room_blocks) / 4 * BLOCK_BYTES).min(JOURNAL_BACKLOG_BYTES)
+}
+
 /// About how much of the reserve is there for this many bytes of state.
 pub fn reserve_blocks_for(state_bytes: u64) -> u64 {
     8 * state_bytes / BLOCK_BYTES
@@ -95,9 +109,11 @@ impl Checkpoints {
     /// The free blocks that the journal may need. At its longest it holds twice the state, then a
     /// sweep, and half as much again that came in meanwhile.
     pub fn reserve_blocks(&self, state: &State, journal: &Journal, space: &Space) -> u64 {
-        let longest = 4 * blocks_for(state.checkpoint_bytes()) + 2 * slack_pages(space);
-        let spare = (space.total() / 32).clamp(160, 16384);
-        (2 * longest).saturating_sub(journal.blocks()) + 2 * blocks_for(journal.backlog_bytes()) + spare
+        let state_bytes = state.checkpoint_bytes() + state.unused_allowance_bytes();
+        let longest = 4 * blocks_for(state_bytes) + 2 * slack_pages(space);
+        (2 * longest).saturating_sub(journal.blocks())
+            + 2 * blocks_for(journal.backlog_bytes())
+            + spare_blocks(space)
     }
 
     /// A commit has started. A sweep begins if one is due, and is given its share of the next commit.

@@ -250,6 +250,27 @@ pub struct LayerExtent {
     pub is_zero: bool,
 }
 
+/// The records that are issued and not yet durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct JournalBacklog {
+    /// Their length.
+    pub bytes: u64,
+    /// The length that the journal has room for.
+    pub limit_bytes: u64,
+}
+
+impl JournalBacklog {
+    /// Whether new work should wait, so that what has begun can finish.
+    pub fn is_half_full(self) -> bool {
+        self.bytes >= self.limit_bytes / 2
+    }
+
+    /// Whether all work that adds to it must wait.
+    pub fn is_full(self) -> bool {
+        self.bytes >= self.limit_bytes
+    }
+}
+
 /// How full a store is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Usage {

@@ -52,12 +52,21 @@ pub struct State {
     pub index: BlockIndex,
     /// The share of a checkpoint that is saved states and held entries.
     saved_bytes: u64,
+    /// The part of that which is the chunks' states.
+    chunk_state_bytes: u64,
+    /// How long each chunk's state is expected to become.
+    pub allowance_bytes: u64,
 }
 
 impl State {
     /// About how long a checkpoint would be.
     pub fn checkpoint_bytes(&self) -> u64 {
         self.saved_bytes + self.chunks.len() as u64 * RECORD_BYTES + self.index.checkpoint_bytes()
+    }
+
+    /// How much the chunks' states may still grow within their allowances.
+    pub fn unused_allowance_bytes(&self) -> u64 {
+        (self.chunks.len() as u64 * self.allowance_bytes).saturating_sub(self.chunk_state_bytes)
     }
 
     /// `releases` is absent in replay, which may also meet a chunk before the checkpoint's copy of its save.
@@ -73,6 +82,8 @@ impl State {
                     Some((id, layer)) => {
                         let chunk = self.chunks.entry(id).or_insert_with(born);
                         chunk.layer = layer;
+                        self.chunk_state_bytes += state.len() as u64;
+                        self.chunk_state_bytes -= chunk.state.len() as u64;
                         &mut chunk.state
                     }
                     None => self.node.get_or_insert_default(),
@@ -95,6 +106,7 @@ impl State {
             Record::Remove { chunk } => {
                 let Some(chunk) = self.chunks.remove(&chunk) else { return };
                 self.saved_bytes -= chunk.state.len() as u64;
+                self.chunk_state_bytes -= chunk.state.len() as u64;
                 if releases.is_some() {
                     let layers: Vec<_> = self.index.chain(chunk.layer).collect();
                     layers.into_iter().for_each(|layer| self.index.orphan(layer));

@@ -10,7 +10,7 @@ use parvol_types::meters::StoreMeters;
 use parvol_types::{ChunkId, EntryId, Index, Range, Time, TrafficClass};
 
 use crate::appends::Appends;
-use crate::checkpoint::Checkpoints;
+use crate::checkpoint::{Checkpoints, backlog_limit_bytes, reserve_blocks_for};
 use crate::compaction::Compaction;
 use crate::device::Device;
 use crate::index::{LayerId, Releases};
@@ -25,7 +25,7 @@ use crate::recount::Recount;
 use crate::space::{Growth, Space};
 use crate::state::State;
 use crate::trust::Identity;
-use crate::{Change, Event, ReadId, Ticket, Usage, Walk};
+use crate::{Change, Event, JournalBacklog, ReadId, Ticket, Usage, Walk};
 
 /// Every replica on one disk. Only [`Store::open`] and [`Store::close`] block.
 ///
@@ -195,8 +195,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.state.index.max_stamp(self.layers(chunk), sectors(range))
     }
 
-    /// Whether a payload may be appended or installed now. Everything else always may. A refusal
-    /// makes the file grow if it can, so unless [`Usage::full`], ask again in a moment.
+    /// Whether a payload may be appended or installed now. Everything else always may, within
+    /// [`Store::journal_backlog`]. A refusal makes the file grow if it can, so unless [`Usage::full`], ask again in a moment.
     pub fn has_room(&self, payload_bytes: u64) -> bool {
         let blocks = blocks_for(payload_bytes);
         let fits = blocks <= self.room_blocks();
@@ -210,6 +210,23 @@ impl<D: Disk, W: Witness> Store<D, W> {
     pub fn room_bytes(&self) -> u64 {
         let ungrown = self.growth.limit_blocks(&self.space) - self.space.total();
         (self.free_blocks() + ungrown).saturating_sub(self.reserve_blocks()) * BLOCK_BYTES
+    }
+
+    /// Keeps enough free for every chunk's state to grow to this length, also once the disk is full.
+    pub fn set_state_allowance(&mut self, bytes: u64) {
+        self.state.allowance_bytes = bytes;
+    }
+
+    /// The room that making a chunk takes from payloads.
+    pub fn room_bytes_per_chunk(&self) -> u64 {
+        reserve_blocks_for(self.state.allowance_bytes) * BLOCK_BYTES
+    }
+
+    /// How many bytes of records wait to be written, and how many may. The store never refuses a record, so
+    /// the caller must stop making changes at that limit, or the journal can outgrow its reserve.
+    pub fn journal_backlog(&self) -> JournalBacklog {
+        let limit_bytes = backlog_limit_bytes(&self.space, self.room_blocks());
+        JournalBacklog { bytes: self.journal.backlog_bytes(), limit_bytes }
     }
 
     /// Whether one more chunk's state fits although payloads may not. It uses the first quarter of the

@@ -84,7 +84,8 @@ pub enum Ask {
     /// [`Refusal::Busy`] if the node's disk is behind.
     Ping,
     /// The client cannot reach the leader, though this replica can, and asks it to request the
-    /// leadership. Answered by [`Refusal::Busy`].
+    /// leadership. Answered by [`Refusal::Busy`], or by [`Refusal::Fenced`] if the caller's grant is for an
+    /// earlier owner.
     Lead,
 }
 

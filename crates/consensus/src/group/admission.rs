@@ -1,7 +1,7 @@
 //! The leader turns commands and fences into entries: each once, and after its predecessors.
 
 use parvol_types::limits::{MAX_COUNTER, MAX_PREDECESSORS, SESSION_COMMANDS};
-use parvol_types::request::{Command, Decision, Op, Outcome, Refusal};
+use parvol_types::request::{BorderId, Command, Decision, Op, Outcome, Refusal};
 use parvol_types::{EntryId, Epoch};
 
 use super::leadership::Leader;
@@ -13,8 +13,7 @@ impl Group {
     /// Takes a command. After [`Refusal::Busy`] it is worth trying again after any poll.
     pub fn submit(&mut self, command: &Command, links: &mut impl Links) -> Result<Admission, Refusal> {
         let Command { epoch, seq, ref after, op } = *command;
-        let ordered = after.len() <= MAX_PREDECESSORS && after.iter().all(|&earlier| earlier < seq);
-        if seq.0 == 0 || !ordered || !is_well_formed(&op, self.settings.chunk_bytes) {
+        if !self.is_well_formed(command) {
             return Err(Refusal::Invalid);
         }
         let leader = self.serving_leader()?;
@@ -55,6 +54,20 @@ impl Group {
         let id = self.propose(action)?;
         self.reserve_room(links);
         Ok(Admission::Appended(id))
+    }
+
+    /// Whether an owner may send this command, whatever the state of the chunk.
+    pub fn is_well_formed(&self, command: &Command) -> bool {
+        let Command { epoch, seq, ref after, op } = *command;
+        let is_ordered = after.len() <= MAX_PREDECESSORS && after.iter().all(|&earlier| earlier < seq);
+        // A decision named for a later epoch would overtake every border write of the owners until then.
+        let is_own_border = match op {
+            Op::Prepare(border, _) => border == BorderId { epoch, seq },
+            Op::Decide(border, _) => border.epoch == epoch,
+            Op::Abort(border) | Op::Resolve(border, _) => border.epoch <= epoch,
+            Op::Write(_) | Op::Zero(_) | Op::Cancel(_) => true,
+        };
+        seq.0 > 0 && is_ordered && is_own_border && is_well_formed(&op, self.settings.chunk_bytes)
     }
 
     /// The latest epoch that this replica has a fence for, whether or not that is applied.

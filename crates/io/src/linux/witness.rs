@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 
 use std::fs::{self, DirBuilder, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -37,13 +38,37 @@ pub struct MappedWitness {
 impl MappedWitness {
     /// Opens or creates the witness of that name, which must be unique to one disk.
     pub fn open(name: &str) -> Result<Self, OpenError> {
-        Self::open_in(&Self::default_directory(), name)
+        Self::open_in(&Self::default_directory(name)?, name)
     }
 
     /// It does not depend on the environment: a node that changed directory and changed back would
     /// find an old mark, and take it for exact.
-    pub fn default_directory() -> PathBuf {
-        format!("/dev/shm/parvol-{}", rustix::process::geteuid().as_raw()).into()
+    pub fn default_directory(name: &str) -> Result<PathBuf, OpenError> {
+        Self::private_directory_in(Path::new("/dev/shm"), name)
+    }
+
+    /// This user's directory for a witness, in one that every user can write. It is made if need be.
+    ///
+    /// It is called `parvol-UID`, with a random suffix if someone else has taken that name. Only directories that
+    /// this user owns are considered, and one that has the witness already comes first, so a witness never moves.
+    pub fn private_directory_in(shared: &Path, name: &str) -> Result<PathBuf, OpenError> {
+        let usual = format!("parvol-{}", rustix::process::geteuid().as_raw());
+        let mut wanted = usual.clone();
+        loop {
+            let paths =
+                fs::read_dir(shared).map_err(OpenError::at(shared))?.flatten().map(|entry| entry.path());
+            let own = paths.filter(|path| path.file_stem() == Some(usual.as_ref()) && is_own_directory(path));
+            if let Some(found) = own.min_by_key(|path| (!path.join(name).exists(), path.clone())) {
+                return Ok(found);
+            }
+            match DirBuilder::new().mode(0o700).create(shared.join(&wanted)) {
+                Ok(()) => return Ok(shared.join(wanted)),
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                    wanted = format!("{usual}.{:016x}", RandomState::new().hash_one(()));
+                }
+                Err(error) => return Err(OpenError::Io(shared.join(wanted), error)),
+            }
+        }
     }
 
     /// As [`Self::open`], in another directory, which is made if it is missing.
@@ -86,6 +111,12 @@ impl MappedWitness {
         // processes from writing or shortening the file.
         unsafe { self.page.as_ref() }
     }
+}
+
+/// A symbolic link to one does not count, since whoever made the link can change it.
+fn is_own_directory(path: &Path) -> bool {
+    path.symlink_metadata()
+        .is_ok_and(|found| found.is_dir() && found.uid() == rustix::process::geteuid().as_raw())
 }
 
 impl Witness for MappedWitness {

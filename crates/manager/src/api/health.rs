@@ -59,6 +59,8 @@ pub enum Obstacle {
     NoEligibleNode,
     /// The nodes that should receive the copies lack the space.
     NoRoom,
+    /// Each node that could take a replica has as many as it may.
+    ReplicaLimit,
     /// The copies have stopped, or keep starting again.
     NoProgress,
 }
@@ -69,6 +71,9 @@ impl fmt::Display for Obstacle {
         f.write_str(match self {
             Self::NoMajority => "some chunks have no majority to copy from; bring their nodes back",
             Self::NoEligibleNode => "no other node can take the replicas; start or add a node",
+            Self::ReplicaLimit => {
+                "the other nodes hold as many replicas as they may; add a node or delete a volume"
+            }
             Self::NoRoom => "there is no room for the replicas; free some space or add a node",
             Self::NoProgress => "the copies make no progress; look at the nodes' logs",
         })

@@ -33,6 +33,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
+use parvol_types::limits::CAPACITY_PER_REPLICA_BYTES;
 use parvol_types::{ChunkId, ClusterId, Epoch, NodeId, Time, VolumeId};
 
 pub use self::gateways::GATEWAY_SILENCE;
@@ -60,6 +61,8 @@ pub struct Policy {
     pub rebalance: bool,
     /// Whether the operator accepts that one host holds two replicas of a chunk while there are not three hosts.
     pub allow_shared_hosts: bool,
+    /// How much of a node's capacity each of its replicas needs. Only the simulator changes it.
+    pub capacity_per_replica_bytes: u64,
 }
 
 impl Default for Policy {
@@ -69,6 +72,7 @@ impl Default for Policy {
             copies_per_node: 4,
             rebalance: true,
             allow_shared_hosts: false,
+            capacity_per_replica_bytes: CAPACITY_PER_REPLICA_BYTES,
         }
     }
 }

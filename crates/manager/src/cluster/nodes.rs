@@ -186,7 +186,7 @@ impl Cluster {
         let chunks: Vec<_> = changed.iter().filter(is_news).map(|replica| replica.chunk).collect();
         heard.replicas.extend(changed.iter().map(|each| ((each.chunk, each.replica), each.clone())));
         node.heard = Some(heard);
-        self.note_epochs(&changed);
+        self.note_epochs(id, &changed);
         for chunk in chunks {
             self.review(id, chunk);
             self.note_stuck_members(now, chunk);

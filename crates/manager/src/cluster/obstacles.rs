@@ -52,11 +52,17 @@ impl Cluster {
             if eligible.peek().is_none() {
                 return Some(Obstacle::NoEligibleNode);
             }
-            match eligible
-                .find(|site| !site.full && site.space.has_room_for_repair(bytes))
-                .map(|site| site.id)
+            let mut vacant = eligible.filter(|site| !site.is_at_replica_limit()).peekable();
+            if vacant.peek().is_none() {
+                return Some(Obstacle::ReplicaLimit);
+            }
+            match vacant.find(|site| !site.full && site.space.has_room_for_repair(bytes)).map(|site| site.id)
             {
-                Some(id) => placer.site_mut(id).space.expect(bytes),
+                Some(id) => {
+                    let site = placer.site_mut(id);
+                    site.space.expect(bytes);
+                    site.load += 1;
+                }
                 None => return Some(Obstacle::NoRoom),
             }
         }

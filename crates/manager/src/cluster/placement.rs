@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Index;
 
 use parvol_types::control::Founding;
-use parvol_types::limits::REPLICAS;
+use parvol_types::limits::{REPLICAS, max_replicas};
 use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Time, TrustId};
 
 use super::nodes::Node;
@@ -23,6 +23,7 @@ pub(super) struct Site {
     pub rack: usize,
     pub cell: u32,
     pub capacity_bytes: u64,
+    max_replicas: usize,
     serves: bool,
     /// Whether it serves and has not been down for so long that it is written off.
     pub counts: bool,
@@ -56,9 +57,14 @@ impl Site {
         self.is_open() && !self.avoided
     }
 
+    /// Whether it has as many replicas as its capacity and its event loop allow.
+    pub fn is_at_replica_limit(&self) -> bool {
+        self.load >= self.max_replicas
+    }
+
     /// Whether it takes replicas that could as well stay where they are. A reserve is not released for those.
     pub fn accepts_moves(&self) -> bool {
-        self.is_welcoming() && self.reserve == Reserve::Held
+        self.is_welcoming() && self.reserve == Reserve::Held && !self.is_at_replica_limit()
     }
 
     fn member(&self, serial: u32) -> Member {
@@ -119,6 +125,7 @@ impl Placer {
                 rack: number(record.rack()),
                 cell: record.cell,
                 capacity_bytes: record.capacity_bytes,
+                max_replicas: max_replicas(record.capacity_bytes, cluster.policy.capacity_per_replica_bytes),
                 serves: record.duty == Duty::Serve,
                 counts: record.duty == Duty::Serve && !cluster.is_dead(now, node),
                 up: live.is_some(),
@@ -177,7 +184,7 @@ impl Placer {
     pub fn found(&mut self, chunk: ChunkId, epoch: Epoch) -> Option<ChunkRecord> {
         let mut sites = Vec::with_capacity(REPLICAS);
         while sites.len() < REPLICAS {
-            let fittest = self.fittest(&sites, |_| true);
+            let fittest = self.fittest(&sites, |site| !site.is_at_replica_limit());
             sites.push(self.emptiest(chunk, 0, fittest)?);
         }
         if 2 * sites.iter().filter(|site| site.up).count() <= REPLICAS {

@@ -1,7 +1,10 @@
 //! Why a request is turned down, in words for the operator.
 
 use parvol_types::NodeId;
-use parvol_types::limits::{GIB, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB, MIN_CHUNK_BYTES};
+use parvol_types::limits::{
+    CAPACITY_PER_REPLICA_BYTES, GIB, KIB, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB,
+    MIN_CHUNK_BYTES, NODE_REPLICAS,
+};
 
 /// A request that cannot be granted. Repeating it unchanged will not help.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,6 +63,13 @@ pub enum Rejection {
          chunks for a new volume"
     )]
     TooManyChunks(u64),
+    #[error(
+        "that needs {wanted} more chunks and the nodes can take {placed}, since a node holds one replica for each \
+         {}K of its capacity and at most {NODE_REPLICAS}; choose a smaller size or a larger --chunk-size, delete a \
+         volume, or start or add nodes",
+        CAPACITY_PER_REPLICA_BYTES / KIB
+    )]
+    ReplicaLimit { wanted: u64, placed: u64 },
     #[error("a volume can only grow; give a size of at least its present {0} bytes")]
     Shrinks(u64),
     #[error("volume {volume} is attached by {owner}; stop that attachment, or pass --force to override it")]

@@ -140,7 +140,8 @@ impl Cluster {
             return None;
         }
         let company = placer.company(record, need.member);
-        let fittest = placer.fittest(&company, |site| need.fits(site, 0) && Placer::is_free_of(site, record));
+        let is_vacant = |site: &Site| !site.is_at_replica_limit() && Placer::is_free_of(site, record);
+        let fittest = placer.fittest(&company, |site| need.fits(site, 0) && is_vacant(site));
         if fittest.is_empty() {
             return self.make_room(now, placer, need).or_else(|| self.try_avoided_node(placer, need));
         }

@@ -139,10 +139,14 @@ impl Cluster {
         volume.record.clone().with_epochs([volume.reported_epoch].into_iter())
     }
 
-    /// Remembers the epochs that replicas report, for [`Self::with_reported_owner`].
-    pub(super) fn note_epochs(&mut self, replicas: &[ReplicaReport]) {
+    /// Remembers the epochs that a node's replicas report, for [`Self::with_reported_owner`]. A node is believed
+    /// only about the chunks that it is a member of.
+    pub(super) fn note_epochs(&mut self, node: NodeId, replicas: &[ReplicaReport]) {
         for replica in replicas.iter().filter(|replica| replica.newest.epoch.number <= MAX_COUNTER) {
-            if let Some(volume) = self.volumes.get_mut(&replica.chunk.volume) {
+            if let Some(volume) = self.volumes.get_mut(&replica.chunk.volume)
+                && let Some(record) = volume.chunks.get(replica.chunk.index as usize)
+                && record.members().any(|member| member.replica.node == node)
+            {
                 volume.reported_epoch = volume.reported_epoch.max(replica.newest.epoch);
             }
         }

@@ -129,8 +129,17 @@ impl Cluster {
         }
         let mut placer = Placer::new(self, now);
         let chunks = (present..needed as u32)
-            .map(|index| placer.found(ChunkId { volume, index }, record.epoch).ok_or(Rejection::TooFewNodes))
-            .collect::<Result<Vec<_>, _>>()?;
+            .map_while(|index| placer.found(ChunkId { volume, index }, record.epoch))
+            .collect::<Vec<_>>();
+        let (wanted, placed) = (needed - u64::from(present), chunks.len() as u64);
+        if placed < wanted {
+            let is_limited = placer.sites.iter().any(|site| site.counts && site.is_at_replica_limit());
+            return Err(if is_limited {
+                Rejection::ReplicaLimit { wanted, placed }
+            } else {
+                Rejection::TooFewNodes
+            });
+        }
         let mut changes = vec![Change::Volume(volume, record)];
         if !chunks.is_empty() {
             if !self.has_three_hosts() && !self.policy.allow_shared_hosts {

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_consensus::{Admission, Asked, Round};
+use parvol_consensus::{Action, Admission, Asked, Round};
 use parvol_io::Conn;
 use parvol_store::ReadId;
+use parvol_types::access::Standing;
 use parvol_types::limits::{
     CLIENT_UNSENT_BYTES, MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS,
 };
@@ -23,6 +24,11 @@ use crate::peers::Lane;
 const PARK: Duration = Duration::from_millis(200);
 /// How often it is tried meanwhile, for the causes that do not touch the group.
 const PARK_RETRY: Duration = Duration::from_millis(5);
+
+/// How long after a fence was turned away the commands of earlier owners yield to it. It is repeated sooner.
+const FENCE_PRIORITY: Duration = Duration::from_secs(1);
+/// A replica asks for the leadership at most this often, so that the group has a leader to fence in between.
+const VOLUNTEER_EVERY: Duration = Duration::from_millis(250);
 
 /// Where an answer goes.
 #[derive(Clone, Copy)]
@@ -44,6 +50,13 @@ struct Request {
     payload: Payload,
 }
 
+impl Request {
+    /// The memory that it takes while it waits.
+    fn held_bytes(&self) -> u64 {
+        (size_of::<Read>() + self.payload.len()) as u64
+    }
+}
+
 /// A read whose blocks are chosen, and that waits for them or for its round.
 struct Read {
     request: Request,
@@ -53,12 +66,22 @@ struct Read {
     blocks: Option<ReadId>,
 }
 
+impl Read {
+    fn held_bytes(&self) -> u64 {
+        let extents = if let Answer::Extents { written, .. } = &self.answer { written.capacity() } else { 0 };
+        self.request.held_bytes() + (extents * size_of::<Range>()) as u64
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Requests {
     parked: VecDeque<Request>,
     admitted: BTreeMap<Asked, Client>,
     reads: VecDeque<Read>,
     confirmed: Round,
+    /// The epoch of the last new fence that was asked for, and until when it has priority if it has no slot yet.
+    waiting_fence: (Epoch, Time),
+    may_volunteer_at: Time,
 }
 
 impl Replica {
@@ -72,7 +95,7 @@ impl Replica {
         let parked = self.requests.parked.len();
         for _ in 0..parked {
             let request = self.requests.parked.pop_front().expect("they were counted");
-            turn.host.held_bytes -= request.payload.len() as u64;
+            turn.host.held_bytes -= request.held_bytes();
             self.serve(turn, request);
         }
         self.requests.parked.len() < parked
@@ -83,28 +106,23 @@ impl Replica {
         let Request { client, ref ask, ref payload, .. } = request;
         let started = match *ask {
             Ask::Command(ref command) => self.submit(turn, client, command, payload).map(|()| None),
-            Ask::Fence(epoch) => {
-                let admission = self.group.fence(epoch);
-                admission
-                    .map(|admission| {
-                        self.admit(turn, client, Asked::Fence(epoch), admission, &Payload::EMPTY)
-                    })
-                    .map(|()| None)
-            }
+            Ask::Fence(epoch) => self.fence(turn, client, epoch).map(|()| None),
             Ask::Read { epoch, range } => self.start_read(turn.host, epoch, range).map(Some),
             Ask::Extents { epoch, range } => self.start_extents(turn.host, epoch, range).map(Some),
             Ask::Digest { range } => self.start_digest(turn.host, range).map(Some),
             Ask::Ping => return client.answer(turn, Ok(Answer::Pong)),
             Ask::Lead => {
-                self.volunteer(turn.host);
-                return client.answer(turn, Err(Refusal::Busy));
+                let refusal = self.on_lead(turn, client);
+                return client.answer(turn, Err(refusal));
             }
         };
         match started {
             Ok(None) => {}
             Ok(Some((round, answer, blocks))) => {
                 let request = Request { payload: Payload::EMPTY, ..request };
-                self.requests.reads.push_back(Read { request, round, answer, blocks });
+                let read = Read { request, round, answer, blocks };
+                turn.host.held_bytes += read.held_bytes();
+                self.requests.reads.push_back(read);
             }
             Err(refusal @ Refusal::NotLeader { leader }) => {
                 // A gateway comes to a follower when it has lost the leader. So may the group have.
@@ -123,6 +141,19 @@ impl Replica {
         }
     }
 
+    /// Asks for the leadership on behalf of an owner that has not been fenced.
+    fn on_lead(&mut self, turn: &mut Turn, client: Client) -> Refusal {
+        let owner = self.group.ledger().epoch;
+        if matches!(turn.net.standing(client.conn), Standing::Owner(_, granted) if granted < owner) {
+            return Refusal::Fenced { by: owner, certain: true };
+        }
+        if turn.host.now >= self.requests.may_volunteer_at {
+            self.requests.may_volunteer_at = turn.host.now + VOLUNTEER_EVERY;
+            self.volunteer(turn.host);
+        }
+        Refusal::Busy
+    }
+
     fn submit(
         &mut self,
         turn: &mut Turn,
@@ -134,12 +165,35 @@ impl Replica {
         if bytes != payload.len() as u64 {
             return Err(Refusal::Invalid);
         }
+        // Otherwise an owner could keep the window so full that its successor's fence never got a slot.
+        let (fence, until) = self.requests.waiting_fence;
+        if turn.host.now < until
+            && self.group.is_serving()
+            && command.epoch < fence
+            && self.group.latest_epoch() < fence
+        {
+            return Err(Refusal::Busy);
+        }
+        self.check_within_volume(turn, command)?;
+        if Action::Command(command.seq, command.op).demand().is_none() {
+            self.check_entry_allowance(turn)?;
+        }
         let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
         self.note_standby_bytes(turn.host);
         if admission == Admission::Pending && Lane::for_payload(payload) == Lane::Urgent {
             self.repeat(turn, command);
         }
         self.admit(turn, client, Asked::Command(command.epoch, command.seq), admission, payload);
+        Ok(())
+    }
+
+    fn fence(&mut self, turn: &mut Turn, client: Client, epoch: Epoch) -> Result<(), Refusal> {
+        if self.group.is_serving() && epoch > self.group.latest_epoch() {
+            self.requests.waiting_fence = (epoch, turn.host.now + FENCE_PRIORITY);
+            self.check_entry_allowance(turn)?;
+        }
+        let admission = self.group.fence(epoch)?;
+        self.admit(turn, client, Asked::Fence(epoch), admission, &Payload::EMPTY);
         Ok(())
     }
 
@@ -181,7 +235,7 @@ impl Replica {
     }
 
     fn start_extents(&mut self, host: &mut Host, epoch: Epoch, range: Range) -> Result<Started, Refusal> {
-        if self.requests.reads.len() >= REPLICA_REQUESTS {
+        if self.requests.reads.len() >= REPLICA_REQUESTS || host.held_bytes >= NODE_HELD_BYTES / 2 {
             return Err(Refusal::Busy);
         }
         let round = self.group.read(epoch, range)?;
@@ -232,10 +286,10 @@ impl Requests {
         let host = &mut *turn.host;
         if host.now < request.client.asked_at + PARK
             && self.parked.len() < REPLICA_REQUESTS
-            // Writes that wait for disk space must leave memory for reads.
-            && host.held_bytes < NODE_HELD_BYTES / if request.payload.is_empty() { 1 } else { 2 }
+            // What waits must leave memory for reads, and writes that wait for disk space must leave some for trims.
+            && host.held_bytes < NODE_HELD_BYTES / 4 * if request.payload.is_empty() { 3 } else { 2 }
         {
-            host.held_bytes += request.payload.len() as u64;
+            host.held_bytes += request.held_bytes();
             self.parked.push_back(request);
         } else {
             request.client.answer(turn, Err(refusal));
@@ -263,6 +317,7 @@ impl Requests {
         let Some(at) = self.reads.iter().position(|read| read.blocks == Some(id)) else { return };
         let Some(bytes) = bytes else {
             let read = self.reads.remove(at).expect("it was just seen");
+            turn.host.held_bytes -= read.held_bytes();
             return self.park_or_refuse(turn, read.request, Refusal::Busy);
         };
         let read = &mut self.reads[at];
@@ -280,9 +335,9 @@ impl Requests {
         if self.reads[at].blocks.is_some() || self.reads[at].round > self.confirmed {
             return false;
         }
+        turn.host.held_bytes -= self.reads[at].held_bytes();
         let Read { request: Request { client, payload, .. }, answer, .. } =
             self.reads.remove(at).expect("it was just seen");
-        turn.host.held_bytes -= payload.len() as u64;
         // Closing the inbox is not enough: a few bytes that were taken before can ask for gigabytes.
         if turn.net.unsent_bytes(client.conn) as u64 > CLIENT_UNSENT_BYTES {
             client.answer(turn, Err(Refusal::Busy));
@@ -308,9 +363,9 @@ impl Requests {
         for client in std::mem::take(&mut self.admitted).into_values() {
             client.answer(turn, Err(Refusal::NotLeader { leader }));
         }
-        for Read { request, .. } in std::mem::take(&mut self.reads) {
-            turn.host.held_bytes -= request.payload.len() as u64;
-            self.park_or_refuse(turn, Request { payload: Payload::EMPTY, ..request }, Refusal::Busy);
+        for read in std::mem::take(&mut self.reads) {
+            turn.host.held_bytes -= read.held_bytes();
+            self.park_or_refuse(turn, Request { payload: Payload::EMPTY, ..read.request }, Refusal::Busy);
         }
     }
 
@@ -320,9 +375,12 @@ impl Requests {
 
     pub fn abandon(self, host: &mut Host) {
         host.abandoned.extend(self.admitted.into_values());
-        for request in self.parked.into_iter().chain(self.reads.into_iter().map(|read| read.request)) {
-            host.held_bytes -= request.payload.len() as u64;
-            host.abandoned.push(request.client);
+        let parked = self.parked.iter().map(|request| (request.client, request.held_bytes()));
+        for (client, bytes) in
+            parked.chain(self.reads.iter().map(|read| (read.request.client, read.held_bytes())))
+        {
+            host.held_bytes -= bytes;
+            host.abandoned.push(client);
         }
     }
 

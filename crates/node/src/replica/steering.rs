@@ -24,6 +24,8 @@ const HEAD_START: Duration = Duration::from_secs(1);
 pub(super) struct Steering {
     target: Option<Target>,
     pub metadata: MetadataCopy,
+    /// Whether that has changed since the replica was last advanced. Any number of changes share one save.
+    has_new_metadata: bool,
     preferred_leader: Option<ReplicaId>,
     hand_over_at: Time,
     head_start_ends: Time,
@@ -44,6 +46,7 @@ impl Steering {
         Self {
             target: None,
             metadata,
+            has_new_metadata: false,
             preferred_leader: None,
             hand_over_at: Time::default(),
             head_start_ends: now + HEAD_START,
@@ -76,13 +79,16 @@ impl Replica {
         self.group.waive_predecessor(successor);
     }
 
+    pub(super) fn target_voters(&self) -> impl Iterator<Item = ReplicaId> {
+        self.steering.target.iter().flat_map(|target| &target.voters).copied()
+    }
+
     pub fn metadata(&self) -> &MetadataCopy {
         &self.steering.metadata
     }
 
     pub fn set_metadata(&mut self, metadata: MetadataCopy) {
-        self.steering.metadata = metadata;
-        self.group.request_save();
+        (self.steering.metadata, self.steering.has_new_metadata) = (metadata, true);
     }
 
     pub fn inventory(&self) -> ReplicaInventory {
@@ -112,6 +118,9 @@ impl Replica {
     }
 
     pub(super) fn advance_steering(&mut self, turn: &mut Turn) {
+        if std::mem::take(&mut self.steering.has_new_metadata) {
+            self.group.request_save();
+        }
         if self.steering.hand_over_at <= turn.host.now
             && let Some(successor) = self.successor(turn.host)
         {

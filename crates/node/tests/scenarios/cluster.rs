@@ -150,40 +150,50 @@ impl Cluster {
     }
 
     fn give_orders(&mut self) {
-        let peers = layout(&self.machines, 0).nodes;
+        for at in 0..self.machines.len() {
+            if let Some(orders) = self.orders(at, &self.layout()) {
+                self.machines[at].running.as_mut().unwrap().0.obey(orders).unwrap();
+            }
+        }
+    }
+
+    pub fn layout(&self) -> Layout {
+        layout(&self.machines, self.chunks)
+    }
+
+    /// The orders that make a machine hold a volume, if it runs.
+    pub fn orders(&self, at: usize, volume: &Layout) -> Option<Orders> {
+        let machine = &self.machines[at];
+        let (node, _) = machine.running.as_ref()?;
         let target = Target {
             generation: self.generation,
             voters: self.machines.iter().map(|machine| machine.member).collect(),
         };
-        for machine in &mut self.machines {
-            let Some((node, _)) = &mut machine.running else { continue };
-            let assignment = |index| Assignment {
-                chunk: ChunkId { volume: VolumeId(1), index },
-                chunk_bytes: MIN_CHUNK_BYTES,
-                replica: machine.member,
-                trust: machine.trust.unwrap(),
-                founding: Founding { voters: (0..3).map(founder).collect(), epoch: Epoch::new(0) },
-                target: target.clone(),
-                preferred_leader: Some(target.voters[0]),
-                vouched_successor: self.vouched_successor,
-                volume_bytes: u64::from(self.chunks) * MIN_CHUNK_BYTES,
-                record: Vec::new(),
-            };
-            let orders = Orders {
-                cluster: ClusterId(1),
-                disk: node.report().disk,
-                version: MetadataVersion { revision: self.generation, ..Default::default() },
-                ancestor: Default::default(),
-                record: Vec::new(),
-                assignments: (0..self.chunks).map(assignment).collect(),
-                removals: Vec::new(),
-                peers: peers.clone(),
-                trusted: None,
-                reserve_released: false,
-                keep_peers: false,
-            };
-            node.obey(orders).unwrap();
-        }
+        let assignment = |index| Assignment {
+            chunk: ChunkId { volume: volume.volume, index },
+            chunk_bytes: MIN_CHUNK_BYTES,
+            replica: machine.member,
+            trust: machine.trust.unwrap(),
+            founding: Founding { voters: (0..3).map(founder).collect(), epoch: Epoch::new(0) },
+            target: target.clone(),
+            preferred_leader: Some(target.voters[0]),
+            vouched_successor: self.vouched_successor,
+            volume_bytes: volume.size_bytes,
+            record: Vec::new(),
+        };
+        Some(Orders {
+            cluster: ClusterId(1),
+            disk: node.report().disk,
+            version: MetadataVersion { revision: self.generation, ..Default::default() },
+            ancestor: Default::default(),
+            record: Vec::new(),
+            assignments: (0..volume.chunks.len() as u32).map(assignment).collect(),
+            removals: Vec::new(),
+            peers: volume.nodes.clone(),
+            trusted: None,
+            reserve_released: false,
+            keep_peers: false,
+        })
     }
 
     pub fn report(&self, at: usize) -> NodeReport {

@@ -3,6 +3,7 @@
 mod cluster;
 mod full_and_failed;
 mod full_follower;
+mod hostile;
 mod load;
 mod old_copies;
 mod partial_faults;

@@ -15,7 +15,7 @@ use parvol_types::{DiskId, Epoch, Incarnation, NodeId, Range, Seq};
 use parvol_wire::{Ask, Caller, Hello, Payload};
 
 use crate::clients::{program, script};
-use crate::harness::{Cluster, qemu_io, succeed};
+use crate::harness::{Cluster, qemu_io, succeed, wait_until};
 use crate::intruder::{Intruder, as_user_of, load, nbds};
 
 fn two_volumes() -> Cluster {
@@ -100,6 +100,19 @@ fn an_owner_cannot_invent_an_epoch_or_touch_another_volume() {
     assert_eq!(admin.ask(mine.volume, Ask::Fence(Epoch::new(1000))), invalid);
     // Had a fence of epoch 1000 been taken, epoch 2 would be shut out.
     qemu_io(&cluster.attach("mine", "--force").uri, &["write -P 1 0 4k", "read -P 1 0 4k"]);
+}
+
+#[test]
+fn a_fenced_owner_cannot_move_the_leadership() {
+    let cluster = two_volumes();
+    let (mine, client) = (cluster.key("mine"), cluster.issue("client", "client mine"));
+    let grant = cluster.take(&client, "mine").unwrap().grant;
+    let mut owner = Intruder::call(&cluster, load(&client).client_config(), grant.as_ref(), as_user_of(mine));
+    assert_eq!(owner.ask(mine.volume, Ask::Lead), Some(Err(Refusal::Busy)));
+    let _successor = cluster.attach("mine", "--force");
+    wait_until("the request is refused", || {
+        matches!(owner.ask(mine.volume, Ask::Lead), Some(Err(Refusal::Fenced { .. })))
+    });
 }
 
 #[test]

@@ -8,7 +8,8 @@ const MOST_ROWS = 50;
 // From best to worst.
 const HEADLINES = { ok: "Healthy", degraded: "Degraded", unknown: "Unknown", unavailable: "Unavailable" };
 const OBSTACLES = {
-  no_majority: "no majority", no_eligible_node: "no eligible node", no_room: "no room", no_progress: "no progress",
+  no_majority: "no majority", no_eligible_node: "no eligible node", no_room: "no room",
+  replica_limit: "too many replicas", no_progress: "no progress",
 };
 
 const plots = [

@@ -24,7 +24,8 @@ const RETRY: Duration = Duration::from_millis(200);
 
 /// What the event loop is asked.
 pub enum Request {
-    Obey(Box<Orders>),
+    /// Drop the sender once the node has taken the orders.
+    Obey(Box<Orders>, SyncSender<()>),
     /// Answer with [`Control::deliver`].
     Report,
     /// The same, for a scrape.
@@ -137,9 +138,12 @@ fn follow(managers: &Managers, id: NodeId, mailbox: &Mailbox<Request>, hearings:
             Ok(None) => {}
             Ok(Some((tag, orders))) => {
                 seen = tag;
-                if !mailbox.send(Request::Obey(Box::new(orders))) {
+                let (pending, taken) = mpsc::sync_channel(0);
+                if !mailbox.send(Request::Obey(Box::new(orders), pending)) {
                     return;
                 }
+                // Changes gather at the manager meanwhile, so orders come no faster than the disk saves them.
+                taken.recv().ok();
             }
             Err(_) if hearings.recv_timeout(RETRY) == Err(RecvTimeoutError::Disconnected) => return,
             Err(_) => {}

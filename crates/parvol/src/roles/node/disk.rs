@@ -17,7 +17,8 @@ pub struct NodeDisk {
     pub path: PathBuf,
     pub disk: DirectDisk,
     pub options: Options,
-    witness_dir: PathBuf,
+    /// Absent for the default.
+    witness_dir: Option<PathBuf>,
 }
 
 impl NodeDisk {
@@ -37,8 +38,7 @@ impl NodeDisk {
             options.capacity_bytes = options.capacity_bytes.min(disk.size_bytes());
         }
         options.check().with_context(|| format!("cannot use {}", path.display()))?;
-        let witness_dir =
-            config.witness_dir.as_ref().map_or_else(MappedWitness::default_directory, |dir| base.join(dir));
+        let witness_dir = config.witness_dir.as_ref().map(|dir| base.join(dir));
         Ok(Self { path, disk, options, witness_dir })
     }
 
@@ -86,16 +86,20 @@ impl NodeDisk {
 
     /// Opens and locks the witness that every copy of this store shares.
     pub fn witness(&self, label: &Label) -> Result<MappedWitness> {
-        MappedWitness::open_in(&self.witness_dir, &witness_name(label)).map_err(|error| match error {
+        MappedWitness::open_in(&self.witness_dir(label)?, &witness_name(label)).map_err(|error| match error {
             OpenError::InUse(_) => running_elsewhere(label),
             error => error.into(),
         })
     }
 
+    fn witness_dir(&self, label: &Label) -> Result<PathBuf, OpenError> {
+        self.witness_dir.clone().map_or_else(|| MappedWitness::default_directory(&witness_name(label)), Ok)
+    }
+
     /// Fails if a node on this machine runs this store. The kernel does not know when two device names
     /// are one disk, but they share a witness, which that node has locked.
     pub fn check_unused(&self, label: &Label) -> Result<()> {
-        let witness = File::open(self.witness_dir.join(witness_name(label)));
+        let witness = File::open(self.witness_dir(label)?.join(witness_name(label)));
         if witness.is_ok_and(|file| file.try_lock().is_err()) {
             Err(running_elsewhere(label))
         } else {

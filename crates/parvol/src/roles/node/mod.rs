@@ -116,19 +116,23 @@ fn serve(
     control: &Control,
 ) -> Result<End> {
     let mut announced = node.report_version();
+    let mut pending_orders = None;
     loop {
         while let Ok(request) = requests.try_recv() {
             match request {
-                Request::Obey(orders) => match node.obey(*orders) {
-                    Ok(()) | Err(Disobeyed::Stale) => {}
-                    Err(disobeyed) => error!("{disobeyed}"),
-                },
+                Request::Obey(orders, sender) => pending_orders = Some((orders, sender)),
                 Request::Report => control.deliver(node.report()),
                 Request::Measure(reply) => _ = reply.send(node.report()),
                 Request::Inventory(reply) => _ = reply.send(node.inventory()),
                 Request::Stop => return Ok(End::Stopped),
                 Request::Replaced => return Ok(End::Replaced),
                 Request::Duplicate(address) => return Ok(End::Duplicate(address)),
+            }
+        }
+        if let Some((orders, _sender)) = pending_orders.take_if(|_| node.is_ready_for_orders()) {
+            match node.obey(*orders) {
+                Ok(()) | Err(Disobeyed::Stale) => {}
+                Err(disobeyed) => error!("{disobeyed}"),
             }
         }
         node.step(now(), &mut shield.over(reactor.net()))?;
@@ -139,6 +143,7 @@ fn serve(
             control.announce();
         }
         reactor.set_long_turns(node.is_streaming());
-        shield.wait(reactor, node.deadline());
+        let has_orders = pending_orders.is_some() && node.is_ready_for_orders();
+        shield.wait(reactor, if has_orders { Some(now()) } else { node.deadline() });
     }
 }

@@ -1,0 +1,97 @@
+//! A fourth node, which is a peer of the others and holds no replica of the chunk that it speaks of.
+
+use parvol_consensus::{Body, Message};
+use parvol_io::virt::VirtNet;
+use parvol_io::{Conn, Net, NetEvent};
+use parvol_node::{MendMessage, PeerMessage, Talk};
+use parvol_types::control::NodeAddress;
+use parvol_types::{ChunkId, EntryId, Index, NodeId, Range, ReplicaId, Term, VolumeId};
+use parvol_wire::{Caller, Hello};
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+
+const CHUNK: ChunkId = ChunkId { volume: VolumeId(1), index: 0 };
+const OUTSIDER: ReplicaId = ReplicaId { node: NodeId(9), serial: 9 };
+/// The machine that is spoken to, which is a follower.
+const FOLLOWER: usize = 2;
+
+struct Outsider {
+    cluster: Cluster,
+    net: VirtNet,
+    conn: Conn,
+    greeted: Vec<Conn>,
+}
+
+impl Outsider {
+    /// The machines in `told` are given a target that names it.
+    fn start(told: &[usize]) -> Self {
+        let mut cluster = Cluster::start(1, |_| {});
+        cluster.write([0]);
+        cluster.settle();
+        let (host, layout) = (cluster.world.host([10, 0, 0, 9]), cluster.layout());
+        for at in 0..3 {
+            let mut orders = cluster.orders(at, &layout).unwrap();
+            orders.peers.push(NodeAddress { node: OUTSIDER.node, address: host.address(7000) });
+            if told.contains(&at) {
+                orders.assignments[0].target.voters[0] = OUTSIDER;
+            }
+            cluster.machines[at].running.as_mut().unwrap().0.obey(orders).unwrap();
+        }
+        let mut net = host.listen(7000);
+        let conn = net.connect(layout.nodes[FOLLOWER].address);
+        let from = Caller::Node { node: OUTSIDER.node, disk: Default::default() };
+        parvol_wire::send(&mut net, conn, &Hello { cluster: layout.cluster, from });
+        Self { cluster, net, conn, greeted: Vec::new() }
+    }
+
+    /// Says this a few times, and gives all that any replica says in return.
+    fn say(&mut self, talk: Talk) -> Vec<Talk> {
+        let Self { cluster, net, conn, greeted } = self;
+        let to = cluster.report(FOLLOWER).replicas[0].replica;
+        let message = PeerMessage::Group { chunk: CHUNK, from: OUTSIDER.serial, to, talk };
+        let mut heard = Vec::new();
+        for _ in 0..3 {
+            parvol_wire::send(net, *conn, &message);
+            net.flush();
+            cluster.run_within(SECOND / 20, |_| {
+                while let Some(event) = net.poll() {
+                    let NetEvent::Received(conn) = event else { continue };
+                    if !greeted.contains(&conn) {
+                        greeted.extend(parvol_wire::receive_hello(net, conn).unwrap().map(|_| conn));
+                    }
+                    while let Some(frame) = parvol_wire::receive::<PeerMessage>(net, conn).unwrap() {
+                        let PeerMessage::Group { talk, .. } = frame.header else { continue };
+                        heard.push(talk);
+                    }
+                }
+                false
+            });
+        }
+        heard
+    }
+}
+
+fn ask_for_blocks() -> Talk {
+    Talk::Mend(1, MendMessage::Ask(Range::new(0, PAGE), Index(0)))
+}
+
+#[test]
+fn a_peer_that_does_not_hold_a_chunk_can_neither_read_it_nor_take_part_in_its_group() {
+    let mut outsider = Outsider::start(&[]);
+    assert_eq!(outsider.say(ask_for_blocks()), []);
+
+    let term = outsider.cluster.report(FOLLOWER).replicas[0].term;
+    let later = Term(term.0 + 1);
+    let want = Body::Want(EntryId { index: Index(2), term });
+    for (term, body) in [(term, want), (later, Body::Stale), (later, Body::TakeOver)] {
+        assert_eq!(outsider.say(Talk::Consensus(Message { term, body })), []);
+    }
+    assert_eq!(outsider.cluster.report(FOLLOWER).replicas[0].term, term);
+}
+
+#[test]
+fn a_replica_that_has_missed_a_move_hears_the_new_member_on_the_word_of_another() {
+    let heard = Outsider::start(&[1]).say(ask_for_blocks());
+    assert!(matches!(heard[..], [Talk::Mend(_, MendMessage::Data(_)), ..]), "{heard:?}");
+}
