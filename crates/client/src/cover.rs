@@ -4,6 +4,8 @@
 //! space that the trim would free. But no read can ever see a write that a later trim wholly covers,
 //! unless it was issued between the two. So such a write is cancelled, and is acknowledged when the
 //! trim has taken effect: the volume is then just as if both had. If the trim fails, so does the write.
+//!
+//! A short trim needs space too, and is treated as a write here. It may also cover earlier writes.
 
 use std::collections::BTreeSet;
 
@@ -25,16 +27,25 @@ impl Covers {
         assert!(cover.write < cover.trim && self.0.insert(cover), "a write is cancelled once");
     }
 
+    /// Whether some write has been cancelled for this trim.
+    pub fn relies_on(&self, trim: RequestId) -> bool {
+        self.of(trim).next().is_some()
+    }
+
     /// Removes a trim's covers in the chunks for which `outcome` is known, and pairs each write with it.
     pub fn take_decided<T>(
         &mut self,
         trim: RequestId,
         outcome: impl Fn(usize) -> Option<T>,
     ) -> Vec<(RequestId, T)> {
-        let first = Cover { trim, chunk: 0, write: RequestId(0) };
-        let own = self.0.range(first..).take_while(|cover| cover.trim == trim);
-        let decided: Vec<_> = own.filter_map(|&cover| Some((cover, outcome(cover.chunk)?))).collect();
+        let decided: Vec<_> =
+            self.of(trim).filter_map(|&cover| Some((cover, outcome(cover.chunk)?))).collect();
         decided.iter().for_each(|(cover, _)| _ = self.0.remove(cover));
         decided.into_iter().map(|(cover, outcome)| (cover.write, outcome)).collect()
+    }
+
+    fn of(&self, trim: RequestId) -> impl Iterator<Item = &Cover> {
+        let first = Cover { trim, chunk: 0, write: RequestId(0) };
+        self.0.range(first..).take_while(move |cover| cover.trim == trim)
     }
 }

@@ -6,6 +6,7 @@
 
 use std::mem::take;
 
+use parvol_types::limits::space_for_trim;
 use parvol_types::meters::VolumeMeters;
 use parvol_types::request::{BorderId, Command, Decision, Op, Outcome, Refusal};
 use parvol_types::{Range, Time, TrafficClass};
@@ -43,6 +44,8 @@ enum Stage {
 struct Piece {
     range: Range,
     stage: Stage,
+    /// Whether it is part of a trim, and its command has been cancelled.
+    is_cancelled: bool,
     /// What is yet to be written, or has been read.
     data: Payload,
 }
@@ -58,9 +61,11 @@ pub(crate) struct Job {
     /// The offset of that chunk in the volume.
     base: u64,
     pieces: SmallVec<[Piece; 1]>,
-    /// Counts the pieces that have not ended, and the trims that a cancelled write waits for.
+    /// Counts the pieces that have not ended.
     unended: usize,
-    /// Whether it is a write that was cancelled because trims cover it.
+    /// Counts the trims that it waits for because it was cancelled for them.
+    awaited_covers: usize,
+    /// Whether it was cancelled because trims cover it.
     covered: bool,
     /// Whether its caller has gone, and is to be told nothing.
     abandoned: bool,
@@ -98,7 +103,7 @@ impl Job {
         for (chunk, range) in layout::split(range, chunk_bytes).take(most_pieces) {
             sessions.claim(chunk, id, range, access);
             let data = Payload::new(data.split_to(data.len().min(range.len as usize))).with_class(class);
-            pieces.push(Piece { range, stage: Stage::Waiting, data });
+            pieces.push(Piece { range, stage: Stage::Waiting, is_cancelled: false, data });
         }
         Self {
             submitted: now,
@@ -109,6 +114,7 @@ impl Job {
             base: first_chunk * chunk_bytes,
             unended: pieces.len(),
             pieces,
+            awaited_covers: 0,
             covered: false,
             abandoned: false,
             overdue: false,
@@ -226,9 +232,9 @@ impl Job {
         self.fail_unissued(Failure::TimedOut { certain: true }, sessions);
         for at in 0..self.pieces.len() {
             let Stage::Issued(call) = self.pieces[at].stage else { continue };
-            if let Some(burden) = self.burden() {
+            if let Some(burden) = self.overdue_burden() {
                 sessions.begin_overdue(self.first_chunk + at, self.id, burden);
-            } else {
+            } else if self.burden().is_none() {
                 sessions.router.forget(call);
                 self.end_piece(at, false, sessions);
             }
@@ -253,32 +259,52 @@ impl Job {
         }
     }
 
-    /// The trim that covers each piece of a write, if every piece has one.
-    pub fn covers(&self, sessions: &Sessions, is_trim: impl Fn(RequestId) -> bool) -> Option<Vec<Cover>> {
+    /// The trim that covers each piece that would be cancelled with its command in `stalled_chunk`, if each has one.
+    pub fn covers(
+        &self,
+        stalled_chunk: usize,
+        sessions: &Sessions,
+        can_cover: impl Fn(RequestId, usize) -> bool,
+    ) -> Option<Vec<Cover>> {
         let cover = |chunk| {
-            let trim = sessions.covering_trim(chunk, self.id, &is_trim)?;
+            let trim = sessions.covering_trim(chunk, self.id, |later| can_cover(later, chunk))?;
             Some(Cover { trim, chunk, write: self.id })
         };
-        (self.first_chunk..self.first_chunk + self.pieces.len()).map(cover).collect()
+        let chunks = self.first_chunk..self.first_chunk + self.pieces.len();
+        chunks.filter(|&chunk| !self.is_trim() || chunk == stalled_chunk).map(cover).collect()
+    }
+
+    /// Replaces its stalled command in `chunk` with the cancelled one.
+    pub fn cancel(&mut self, chunk: usize, sessions: &mut Sessions) {
+        let is_trim = self.is_trim();
+        let piece = &mut self.pieces[chunk - self.first_chunk];
+        let Stage::Issued(call) = piece.stage else { unreachable!("a stalled command has been issued") };
+        piece.is_cancelled = is_trim;
+        sessions.router.cancel_write(call);
     }
 
     /// Keeps a cancelled write from ending until [`cover_ended`](Self::cover_ended) is called.
     pub fn await_cover(&mut self) {
-        self.unended += 1;
+        self.awaited_covers += 1;
         self.covered = true;
     }
 
     /// If the trim has failed, nobody knows whether the write or its cancellation took effect.
     pub fn cover_ended(&mut self, outcome: Result<(), Failure>) {
-        self.unended -= 1;
+        self.awaited_covers -= 1;
         if let Err(failure) = outcome {
             (self.result, self.touched) = (Err(failure), true);
         }
     }
 
-    /// How its piece in `chunk` has ended, if it has.
+    /// How its piece in `chunk` has ended, if it has. One that was cancelled for a trim ends as that does.
     pub fn outcome_in(&self, chunk: usize) -> Option<Result<(), Failure>> {
-        let Stage::Ended { served } = self.pieces[chunk - self.first_chunk].stage else { return None };
+        let piece = &self.pieces[chunk - self.first_chunk];
+        let Stage::Ended { served } = piece.stage else { return None };
+        if piece.is_cancelled {
+            return (self.awaited_covers == 0)
+                .then(|| self.result.as_ref().map(drop).map_err(|&failure| failure));
+        }
         Some(if served { Ok(()) } else { Err(*self.result.as_ref().expect_err("a piece has failed")) })
     }
 
@@ -293,7 +319,7 @@ impl Job {
     }
 
     pub fn has_ended(&self) -> bool {
-        self.unended == 0
+        self.unended == 0 && self.awaited_covers == 0
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -307,6 +333,17 @@ impl Job {
 
     pub fn is_trim(&self) -> bool {
         self.kind == Kind::Zero
+    }
+
+    /// Whether it is a trim that has not been cancelled in `chunk`.
+    pub fn can_cover(&self, chunk: usize) -> bool {
+        self.is_trim() && !self.pieces[chunk - self.first_chunk].is_cancelled
+    }
+
+    /// Whether it is a change that needs space in each of its chunks, as a long trim does not.
+    pub fn needs_space(&self) -> bool {
+        self.data_bytes > 0
+            || self.is_trim() && self.pieces.iter().all(|piece| space_for_trim(piece.range) > 0)
     }
 
     /// Counts it, if it has just been served and its caller still waits.
@@ -344,10 +381,16 @@ impl Job {
         self.unended -= 1;
         sessions.release(self.first_chunk + at, self.id);
         if self.overdue
-            && let Some(burden) = self.burden()
+            && let Some(burden) = self.overdue_burden()
         {
             sessions.end_overdue(self.first_chunk + at, burden);
         }
+    }
+
+    /// What its chunks are sent no more of while it is overdue. A write across a border holds back nothing else,
+    /// since one of its chunks may be healthy. Its claims are exclusive already, so each border has at most one.
+    fn overdue_burden(&self) -> Option<Burden> {
+        self.burden().filter(|_| self.kind != Kind::BorderWrite)
     }
 
     fn burden(&self) -> Option<Burden> {

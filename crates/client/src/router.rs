@@ -128,10 +128,10 @@ impl Router {
         self.answers.pop_front()
     }
 
-    /// An unanswered write that its chunk keeps refusing. It is returned again after each refusal.
-    pub fn poll_stalled(&mut self) -> Option<(RequestId, CallId)> {
+    /// An unanswered write or short trim, and the chunk that keeps refusing it. It is returned again after each refusal.
+    pub fn poll_stalled(&mut self) -> Option<(RequestId, usize)> {
         std::iter::from_fn(|| self.stalled.pop_first())
-            .find_map(|id| Some((self.calls.get(&id)?.request?, id)))
+            .find_map(|id| self.calls.get(&id).and_then(|call| Some((call.request?, call.chunk()))))
     }
 
     pub fn deadline(&self) -> Option<Time> {

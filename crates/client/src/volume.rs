@@ -16,13 +16,17 @@ use tracing::debug;
 use crate::classifier::Classifier;
 use crate::cover::Covers;
 use crate::job::Job;
-use crate::router::{Answered, CallId, Router};
+use crate::router::{Answered, Router};
 use crate::session::Sessions;
 use crate::takeover::Takeover;
 use crate::{Completion, Failure, LayoutError, Request, RequestId, layout};
 
 /// A request this old is copied out of the buffer that it arrived in, which it would keep alive.
 const DETACH_AFTER: Duration = Duration::from_millis(200);
+
+/// How many times the gateway's limits may be overdue. A chunk that stalls is sent up to one such load before
+/// its first request times out, and that must leave room for the others (C7).
+const OVERDUE_LOADS: usize = 2;
 
 /// The choices that an attachment has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -157,9 +161,12 @@ impl Volume {
     /// Follows moved replicas, new addresses and growth. New chunks are fenced before they are used.
     pub fn set_layout(&mut self, layout: Layout) -> Result<(), LayoutError> {
         layout::check_successor(&self.layout, &layout)?;
-        if layout != self.layout && self.stopped.is_none() {
+        if layout != self.layout {
+            // After a stop too, since the requests in flight must still find the nodes that can answer them.
             self.sessions.router.set_layout(&layout);
-            self.takeover.extend_to(layout.chunks.len(), &mut self.sessions);
+            if self.stopped.is_none() {
+                self.takeover.extend_to(layout.chunks.len(), &mut self.sessions);
+            }
             self.layout = layout;
         }
         Ok(())
@@ -175,7 +182,7 @@ impl Volume {
     /// Whether there is room for a request with this much data to write. A front end that submits
     /// only then keeps the volume's memory bounded. A read takes none until it is answered.
     pub fn has_room(&self, data_bytes: u64) -> bool {
-        self.awaited.has_room(data_bytes)
+        self.awaited.has_room(1, data_bytes)
     }
 
     /// Whether no request is in progress, not even one that has timed out.
@@ -246,9 +253,9 @@ impl Volume {
         while let Some(answered) = self.sessions.router.poll() {
             self.answered(now, answered);
         }
-        while let Some((id, call)) = self.sessions.router.poll_stalled() {
+        while let Some((id, chunk)) = self.sessions.router.poll_stalled() {
             self.has_stalled = true;
-            self.cancel_if_unneeded(id, call);
+            self.cancel_if_unneeded(id, chunk);
             self.drop_abandoned_writes();
         }
     }
@@ -288,7 +295,7 @@ impl Volume {
             Err(Failure::Malformed)
         } else if range.end() > self.layout.size_bytes {
             Err(Failure::BeyondEnd)
-        } else if changes.is_some_and(|data_bytes| !self.overdue.has_room(data_bytes)) {
+        } else if changes.is_some_and(|data_bytes| !self.overdue.has_room(OVERDUE_LOADS, data_bytes)) {
             // Its caller has chosen errors over stalls, and there is no room for one more to be overdue.
             Err(Failure::TimedOut { certain: true })
         } else {
@@ -318,11 +325,12 @@ impl Volume {
     }
 
     /// A stalled write holds up all that overlaps it, so it is cancelled if its data is not needed (C11).
-    fn cancel_if_unneeded(&mut self, id: RequestId, call: CallId) {
+    fn cancel_if_unneeded(&mut self, id: RequestId, chunk: usize) {
         let job = &self.jobs[&id];
-        if !job.has_caller() {
+        let can_cover = |later, chunk| self.jobs[&later].can_cover(chunk);
+        if !job.has_caller() && !self.covers.relies_on(id) {
             debug!("cancelling a stalled write that nobody waits for");
-        } else if let Some(covers) = job.covers(&self.sessions, |later| self.jobs[&later].is_trim()) {
+        } else if let Some(covers) = job.covers(chunk, &self.sessions, can_cover) {
             debug!("cancelling a stalled write that a trim covers");
             for cover in covers {
                 self.jobs.get_mut(&id).expect("it was just seen").await_cover();
@@ -331,17 +339,18 @@ impl Volume {
         } else {
             return;
         }
-        self.sessions.router.cancel_write(call);
+        self.jobs.get_mut(&id).expect("it was just seen").cancel(chunk, &mut self.sessions);
     }
 
-    /// Drops the abandoned writes that have yet to be issued. Each would otherwise stall, and be
+    /// Drops the abandoned writes and short trims that have yet to be issued. Each would otherwise stall, and be
     /// cancelled, only after the one before it.
     fn drop_abandoned_writes(&mut self) {
         if !std::mem::take(&mut self.has_abandoned) {
             return;
         }
-        let unneeded = self.jobs.iter().filter(|(_, job)| !job.has_caller() && !job.is_trim());
-        for id in unneeded.map(|(&id, _)| id).collect::<Vec<_>>() {
+        let abandoned = self.jobs.iter().filter(|(_, job)| !job.has_caller() && job.needs_space());
+        let unneeded = abandoned.map(|(&id, _)| id).filter(|&id| !self.covers.relies_on(id));
+        for id in unneeded.collect::<Vec<_>>() {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
             job.fail_unissued(Failure::TimedOut { certain: true }, &mut self.sessions);
             self.retire_if_ended(id);
@@ -408,9 +417,10 @@ impl Volume {
 
 impl Load {
     /// The last write may overshoot, so that small ones cannot starve a large one.
-    fn has_room(&self, data_bytes: u64) -> bool {
-        let takes_writes = self.writes < GATEWAY_WRITES && self.data_bytes < GATEWAY_DATA_BYTES;
-        self.requests < GATEWAY_REQUESTS && (data_bytes == 0 || takes_writes)
+    fn has_room(&self, full_loads: usize, data_bytes: u64) -> bool {
+        let takes_writes = self.writes < full_loads * GATEWAY_WRITES
+            && self.data_bytes < full_loads as u64 * GATEWAY_DATA_BYTES;
+        self.requests < full_loads * GATEWAY_REQUESTS && (data_bytes == 0 || takes_writes)
     }
 
     fn add(&mut self, job: &Job) {

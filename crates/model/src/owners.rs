@@ -160,7 +160,10 @@ impl Owners {
         let Some(at) = self.open.iter().position(|open| open.0 == id) else { return };
         let mut request = self.requests[id].clone();
         let Some(command) = &mut request.command else { return };
-        let Some(cancelled) = command.op.cancelled() else { return };
+        // A short trim is cancelled just as a write is, so the model leaves that out.
+        let Some(cancelled) = command.op.cancelled().filter(|_| command.op.payload_bytes() > 0) else {
+            return;
+        };
         if let Op::Decide(..) = command.op {
             let later =
                 self.requests[id..].iter().filter(|it| (it.epoch, it.chunk) == (request.epoch, UPPER));

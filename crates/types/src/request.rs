@@ -64,12 +64,13 @@ impl Op {
         }
     }
 
-    /// The operation without a payload that an owner may send in this one's place, with the same
+    /// The operation that needs no space and that an owner may send in this one's place, with the same
     /// number and predecessors. Exactly one of the two takes effect, and both get the same answer.
     /// A `Decide` may be cancelled only if no command names it as a predecessor.
     pub fn cancelled(&self) -> Option<Self> {
         match *self {
             Self::Write(range) | Self::Prepare(_, range) => Some(Self::Cancel(range)),
+            Self::Zero(range) if crate::limits::space_for_trim(range) > 0 => Some(Self::Cancel(range)),
             Self::Decide(border, _) => Some(Self::Abort(border)),
             Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) => None,
         }

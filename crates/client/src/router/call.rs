@@ -89,10 +89,11 @@ impl Call {
         self.sent = None;
     }
 
-    /// That node has refused it as busy. Returns whether it is a stalled write.
+    /// That node has refused it as busy. Returns whether it is a stalled write or short trim.
     pub fn refused(&mut self, now: Time) -> bool {
         self.recall();
-        now - *self.first_refused.get_or_insert(now) >= STALLED_AFTER && !self.payload.is_empty()
+        now - *self.first_refused.get_or_insert(now) >= STALLED_AFTER
+            && matches!(&self.message.ask, Ask::Command(command) if command.op.cancelled().is_some())
     }
 
     /// Makes further copies carry the [cancelled](Op::cancelled) command. Earlier ones may still win.

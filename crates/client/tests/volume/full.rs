@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use parvol_client::{Failure, Request, RequestId};
-use parvol_types::limits::{GATEWAY_DATA_BYTES, MAX_PREDECESSORS, MIB, SESSION_COMMANDS, SESSION_WRITES};
+use parvol_types::limits::{
+    GATEWAY_DATA_BYTES, MAX_PREDECESSORS, MIB, SESSION_COMMANDS, SESSION_WRITES, space_for_trim,
+};
 use parvol_types::request::{Op, Refusal};
 use parvol_types::{Epoch, Range, Seq};
 use parvol_wire::{self as wire, Ask};
@@ -311,4 +313,67 @@ fn a_trim_is_served_behind_a_write_across_a_border_that_waits_for_the_window() {
     let across = rig.submit(write(CHUNK - 512, 1024, 3));
     let trimming = rig.submit(trim(0, 2 * CHUNK));
     [stalled, across, trimming].into_iter().for_each(|id| assert_eq!(rig.ending(id), DONE));
+}
+
+/// Makes every chunk refuse writes and short trims, as one does whose headroom is used up.
+fn use_up_headroom(rig: &mut Rig, held: fn(&wire::Request) -> bool) {
+    rig.script.set_rule(move |_, request| match op_of(request) {
+        Some(Op::Write(_)) => BUSY,
+        Some(Op::Zero(range)) if space_for_trim(range) > 0 => BUSY,
+        _ => held(request).then_some(Twist::Hold),
+    });
+}
+
+#[test]
+fn the_stalled_short_trims_of_a_caller_that_has_gone_hold_up_nothing() {
+    let mut rig = Rig::new(1, 2, None);
+    use_up_headroom(&mut rig, |_| false);
+    let shorts = (0..64).map(|at| trim(at * 512, 1024)).chain([trim(CHUNK - 512, 1024)]);
+    let shorts: Vec<_> = shorts.map(|request| rig.submit(request)).collect();
+    assert!(is_waiting(&mut rig, &shorts) && rig.count(is_cancellation) == 0);
+    shorts.into_iter().for_each(|id| rig.owner.volume.abandon(id));
+    assert_eq!(rig.ask(read(0, 4096)), data(4096, 0));
+    rig.until(|rig| rig.owner.volume.is_idle());
+}
+
+#[test]
+fn a_cancelled_short_trim_and_the_write_under_it_end_with_the_trim_that_covers_both() {
+    for (is_abandoned, is_fenced) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut rig = Rig::new(1, 2, None);
+        use_up_headroom(&mut rig, is_trim);
+        let (covered, short) = (rig.submit(write(0, 512, 1)), rig.submit(trim(0, 1024)));
+        // Only its second piece is short.
+        let across = rig.submit(trim(CHUNK - MIB, MIB + 512));
+        assert!(is_waiting(&mut rig, &[covered, short, across]));
+        if is_abandoned {
+            rig.owner.volume.abandon(short);
+        }
+        assert!(is_waiting(&mut rig, &[covered]));
+        let long = rig.submit(trim(0, 2 * CHUNK));
+        assert!(is_waiting(&mut rig, &[covered, short, across, long]));
+
+        rig.script.chunks.iter_mut().for_each(|chunk| chunk.epoch = Epoch::new(1 + u64::from(is_fenced)));
+        use_up_headroom(&mut rig, |_| false);
+        assert_eq!(rig.ending(long).is_err(), is_fenced);
+        let ending = if is_fenced { Err(Failure::Fenced { certain: false }) } else { DONE };
+        assert_eq!((rig.ending(covered), rig.ending(across)), (ending.clone(), ending));
+        rig.until(|rig| rig.owner.volume.is_idle());
+    }
+}
+
+#[test]
+fn a_short_trim_that_was_cancelled_covers_no_write() {
+    let mut rig = Rig::new(1, 1, None);
+    rig.script.set_rule(|_, request| match op_of(request)? {
+        Op::Zero(_) => BUSY,
+        _ => Some(Twist::Hold),
+    });
+    let (kept, short) = (rig.submit(write(0, 512, 1)), rig.submit(trim(0, 1024)));
+    rig.pass(millis(10));
+    rig.owner.volume.abandon(short);
+    rig.until(|rig| rig.count(is_cancellation) > 0);
+    use_up_headroom(&mut rig, |_| false);
+    assert!(is_waiting(&mut rig, &[kept]));
+    rig.script.hold(|_| false);
+    assert_eq!((rig.ending(kept), rig.ask(read(0, 512))), (DONE, data(512, 1)));
 }

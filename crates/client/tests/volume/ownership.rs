@@ -2,6 +2,7 @@
 
 use parvol_client::{Failure, LayoutError, State};
 use parvol_types::Epoch;
+use parvol_types::control::Layout;
 use parvol_types::request::{Op, Refusal};
 use parvol_wire::Ask;
 
@@ -97,4 +98,18 @@ fn a_command_refused_as_invalid_stops_the_volume() {
     assert_eq!((rig.ask(read(0, 512)), rig.owner.volume.state()), (Err(Failure::Refused), State::Ready));
     assert_eq!(rig.ask(write(0, 512, 1)), Err(Failure::Refused));
     assert_eq!(rig.owner.volume.state(), State::Broken { chunk: 0 });
+}
+
+#[test]
+fn a_fenced_owner_follows_moved_replicas_to_learn_its_requests_fates() {
+    let mut rig = Rig::new(1, 1, None);
+    let on = |rig: &Rig, node: usize| Layout { chunks: vec![vec![NODES[node]]], ..rig.script.layout(1) };
+    rig.owner.volume.set_layout(on(&rig, 0)).unwrap();
+    rig.script.kill(NODES[0]);
+    let ids = [rig.submit(write(0, 512, 1)), rig.submit(read(512, 512))];
+    rig.pass(millis(1000));
+    (rig.script.leaders[0], rig.script.chunks[0].epoch) = (Some(NODES[1]), Epoch::new(2));
+    rig.owner.volume.set_owner(Epoch::new(2));
+    rig.owner.volume.set_layout(on(&rig, 1)).unwrap();
+    ids.into_iter().for_each(|id| assert_eq!(rig.ending(id), Err(Failure::Fenced { certain: true })));
 }

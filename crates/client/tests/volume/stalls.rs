@@ -111,3 +111,32 @@ fn numbering_stops_a_window_past_the_oldest_unanswered_command() {
     rig.script.hold(|_| false);
     rig.until(|rig| rig.owner.volume.is_idle());
 }
+
+#[test]
+fn a_timed_out_write_across_a_border_holds_up_only_what_overlaps_it() {
+    for (stalled, healthy) in [(0, 1), (1, 0)] {
+        let mut rig = Rig::new(1, 2, Some(millis(1000)));
+        rig.script.leaders[stalled] = None;
+        assert_eq!(rig.ask(write(CHUNK - 512, 1024, 1)), Err(Failure::TimedOut { certain: false }));
+        assert_eq!(rig.ask(write(healthy * CHUNK + MIB, 512, 2)), DONE);
+        let overlapping = write(CHUNK - 512 + healthy * 512, 512, 3);
+        assert_eq!(rig.ask(overlapping), Err(Failure::TimedOut { certain: true }));
+        rig.script.leaders[stalled] = Some(NODES[1]);
+        rig.until(|rig| rig.owner.volume.is_idle());
+        assert_eq!(rig.ask(read(CHUNK - 512, 1024)), data(1024, 1));
+    }
+}
+
+#[test]
+fn all_the_writes_that_can_time_out_in_one_chunk_leave_room_for_another() {
+    let mut rig = Rig::new(1, 2, Some(millis(100)));
+    rig.script.leaders[0] = None;
+    let large = write(0, 32 * MIB, 1);
+    for _ in 0..3 {
+        while rig.owner.volume.has_room(32 * MIB) {
+            rig.submit(large.clone());
+        }
+        rig.pass(millis(200));
+        assert_eq!(rig.ask(write(CHUNK, 512, 2)), DONE);
+    }
+}
