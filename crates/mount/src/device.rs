@@ -3,8 +3,10 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 
-use crate::tool::{BLKID, MOUNT, UMOUNT};
+use crate::tool::{BLKID, MOUNT, SH, SYNC, UMOUNT};
 use crate::{fuse, kernel};
 
 /// How the kernel reaches the socket.
@@ -25,7 +27,7 @@ impl Driver {
     /// Says what is missing for a mount through this driver.
     pub fn check(self) -> Result<()> {
         ensure!(rustix::process::geteuid().is_root(), "only root may mount; run this with sudo");
-        [BLKID, MOUNT, UMOUNT].iter().try_for_each(|tool| tool.find().map(drop))?;
+        [BLKID, MOUNT, SH, SYNC, UMOUNT].iter().try_for_each(|tool| tool.find().map(drop))?;
         match self {
             Self::Nbd => kernel::check(),
             Self::Fuse => fuse::check(),
@@ -46,16 +48,13 @@ pub trait Device {
     /// Its name in `/dev`.
     fn path(&self) -> &Path;
 
-    /// Tells it that a file system now holds it, so that it may go when that does.
-    fn mounted(&mut self) -> Result<()> {
-        Ok(())
+    /// Whether the file system has let go. It can outlive its mount, in a container for example.
+    fn is_unused(&self) -> bool {
+        let flags = OFlags::RDONLY | OFlags::EXCL | OFlags::CLOEXEC;
+        rustix::fs::open(self.path(), flags, Mode::empty()).err() != Some(Errno::BUSY)
     }
 
-    /// Whether the file system has let go. It can outlive its mount, in a container for example.
-    fn is_unused(&mut self) -> bool;
-
-    /// Fails if it has stopped working. That means nothing once the file system has let go: nbdfuse
-    /// then ends, now and then with an error.
+    /// Fails if it is known to have stopped working, which is for good. It does not wait for I/O.
     fn check(&mut self) -> Result<()> {
         Ok(())
     }

@@ -6,16 +6,17 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 
 use crate::Device;
-use crate::tool::{self, BLKID, MKFS, MOUNT, NBDINFO, UMOUNT, run};
+use crate::tool::{self, BLKID, MKFS, MOUNT, NBDINFO, SYNC, UMOUNT, run};
 
 /// The type of the device's file system. Anything else that is recognised, such as a partition table,
 /// is an error.
-pub fn probe(device: &dyn Device) -> Result<Option<String>> {
+pub fn probe(device: &mut dyn Device) -> Result<Option<String>> {
     const NOTHING_FOUND: i32 = 2;
     let mut command = BLKID.command()?;
     let output = tool::output(command.args(["--probe", "--output", "export"]).arg(device.path()))?;
     if output.status.code() == Some(NOTHING_FOUND) {
-        return Ok(None);
+        // It says the same of a device that it cannot read.
+        return flush(device).context("cannot read the volume").map(|()| None);
     }
     let found = tool::expect_success(&command, &output)?;
     let field = |name| found.lines().find_map(|line| line.strip_prefix(name));
@@ -26,6 +27,13 @@ pub fn probe(device: &dyn Device) -> Result<Option<String>> {
             kind.unwrap_or("a partition table")
         ),
     }
+}
+
+/// Sends the device a flush. One that answers has worked all along, because its failures are for good.
+pub fn flush(device: &mut dyn Device) -> Result<()> {
+    device.check()?;
+    let flushed = run(SYNC.command()?.arg(device.path()));
+    device.check().and(flushed.map(drop))
 }
 
 /// Says what is missing for [`is_blank`] and [`format()`].
@@ -63,14 +71,12 @@ pub struct Mount {
 
 impl Mount {
     /// `options` are those of `mount -o`.
-    pub fn new(device: &mut dyn Device, kind: &str, point: &Path, options: Option<&str>) -> Result<Self> {
+    pub fn new(device: &dyn Device, kind: &str, point: &Path, options: Option<&str>) -> Result<Self> {
         let options = options.into_iter().flat_map(|options| ["-o", options]);
         run(MOUNT.command()?.args(["-t", kind]).args(options).arg(device.path()).arg(point))?;
         let (table, source) = (mount_table(), format!(" {} ", device.path().display()));
         let line = table.lines().rfind(|line| line.contains(&source)).context("it was unmounted at once")?;
-        let mount = Self { point: point.to_owned(), identity: line.split_inclusive(' ').take(5).collect() };
-        device.mounted()?;
-        Ok(mount)
+        Ok(Self { point: point.to_owned(), identity: line.split_inclusive(' ').take(5).collect() })
     }
 
     /// Somebody else may have unmounted it.
@@ -81,6 +87,17 @@ impl Mount {
     /// Writes everything out and unmounts. It fails, and nothing changes, while the mount is busy.
     pub fn unmount(&self) -> Result<()> {
         self.umount(&[])
+    }
+
+    /// Whether some process has a file open or its directory there. After the unmount, that is in a copy of the
+    /// mount which another mount namespace has.
+    pub fn has_users(&self) -> bool {
+        let entries =
+            |directory: &Path| fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path());
+        entries(Path::new("/proc")).any(|process| {
+            let mut links = entries(&process.join("fd")).chain(["cwd", "exe"].map(|name| process.join(name)));
+            links.any(|link| fs::read_link(link).is_ok_and(|target| target.starts_with(&self.point)))
+        })
     }
 
     fn umount(&self, options: &[&str]) -> Result<()> {

@@ -1,6 +1,6 @@
 //! For a kernel without NBD: nbdfuse shows the export as a file, and a loop device makes that a disk.
 //!
-//! Each layer is kept alive only by the one above it. So `umount` takes all of them away, even after
+//! Each layer is kept alive only by the one above it, and by this process. So `umount` takes all of them away, even after
 //! this process was killed.
 
 use std::fs::{self, File};
@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use tracing::warn;
 
-use crate::Device;
 use crate::tool::{self, LOSETUP, NBDFUSE, UMOUNT, run};
+use crate::{Device, Guard};
 
 const POLL: Duration = Duration::from_millis(5);
 /// How long nbdfuse has to end by itself once nothing should be using it.
@@ -36,8 +36,9 @@ pub fn check() -> Result<()> {
 
 pub struct Loop {
     path: PathBuf,
-    /// Once this is set, the device may be somebody else's at any moment.
-    released: bool,
+    /// It keeps the device and nbdfuse beyond the unmount, so that they can show that they worked to the end.
+    /// It is dropped first.
+    guard: Guard,
     server: Server,
 }
 
@@ -50,11 +51,13 @@ impl Loop {
         File::create(&file)?;
         let mut server = Server::start(socket, &file)?;
 
-        let path = server
-            .await_mount(&file, private.path())
-            .and_then(|()| run(LOSETUP.command()?.args(["--find", "--show", "--direct-io=on"]).arg(&file)));
+        let held = server.await_mount(&file, private.path()).and_then(|()| {
+            let path = run(LOSETUP.command()?.args(["--find", "--show", "--direct-io=on"]).arg(&file))?;
+            Ok((Self::hold(path.as_ref())?, path))
+        });
         let hidden = run(UMOUNT.command()?.args(["--lazy", "--no-canonicalize"]).arg(&file));
-        let device = Self { path: path?.into(), released: false, server };
+        let (guard, path) = held?;
+        let device = Self { path: path.into(), guard, server };
         hidden?;
         // Otherwise the device would answer writes from a page cache, and cut them up on their way out.
         let direct = Path::new("/sys/block").join(device.path.strip_prefix("/dev")?).join("loop/dio");
@@ -65,13 +68,11 @@ impl Loop {
         Ok(device)
     }
 
-    /// The kernel detaches a loop device that is in use when its last user goes.
-    fn release(&mut self) -> Result<()> {
-        if !self.released {
-            run(LOSETUP.command()?.arg("--detach").arg(&self.path))?;
-            self.released = true;
-        }
-        Ok(())
+    /// The kernel detaches a loop device that is open when its last user goes.
+    fn hold(path: &Path) -> Result<Guard> {
+        let guard = Guard::holding(path);
+        run(LOSETUP.command()?.arg("--detach").arg(path))?;
+        guard
     }
 }
 
@@ -80,24 +81,10 @@ impl Device for Loop {
         &self.path
     }
 
-    fn mounted(&mut self) -> Result<()> {
-        self.release()
-    }
-
-    fn is_unused(&mut self) -> bool {
-        self.server.has_ended()
-    }
-
     fn check(&mut self) -> Result<()> {
-        self.server.check()
-    }
-}
-
-impl Drop for Loop {
-    fn drop(&mut self) {
-        if let Err(error) = self.release() {
-            warn!("{error}; free the device with `losetup --detach {}`", self.path.display());
-        }
+        self.server.check()?;
+        ensure!(!self.guard.has_ended(), "the process that holds {} open has ended", self.path.display());
+        Ok(())
     }
 }
 

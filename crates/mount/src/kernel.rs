@@ -3,8 +3,6 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{Mode, OFlags};
-use rustix::io::Errno;
 use tracing::warn;
 
 use crate::Device;
@@ -37,11 +35,6 @@ impl Nbd {
 impl Device for Nbd {
     fn path(&self) -> &Path {
         &self.path
-    }
-
-    fn is_unused(&mut self) -> bool {
-        let flags = OFlags::RDONLY | OFlags::EXCL | OFlags::CLOEXEC;
-        rustix::fs::open(&self.path, flags, Mode::empty()).err() != Some(Errno::BUSY)
     }
 }
 

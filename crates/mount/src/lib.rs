@@ -8,10 +8,12 @@ mod device;
 mod dirty;
 mod filesystem;
 mod fuse;
+mod guard;
 mod kernel;
 pub mod signatures;
 mod tool;
 
 pub use crate::device::{Device, Driver};
 pub use crate::dirty::DirtyLimit;
-pub use crate::filesystem::{Mount, check_formatter, format, is_blank, probe};
+pub use crate::filesystem::{Mount, check_formatter, flush, format, is_blank, probe};
+pub use crate::guard::Guard;

@@ -22,6 +22,8 @@ pub const MOUNT: Tool = Tool { name: "mount", package: "mount" };
 pub const NBD_CLIENT: Tool = Tool { name: "nbd-client", package: "nbd-client" };
 pub const NBDFUSE: Tool = Tool { name: "nbdfuse", package: "libnbd-bin" };
 pub const NBDINFO: Tool = Tool { name: "nbdinfo", package: "libnbd-bin" };
+pub const SH: Tool = Tool { name: "sh", package: "dash" };
+pub const SYNC: Tool = Tool { name: "sync", package: "coreutils" };
 pub const UMOUNT: Tool = Tool { name: "umount", package: "mount" };
 pub const WIPEFS: Tool = Tool { name: "wipefs", package: "util-linux" };
 
@@ -35,10 +37,12 @@ impl Tool {
         found.with_context(|| format!("{name} is missing; install it (on Debian: apt install {package})"))
     }
 
-    /// It has a process group of its own, so that Ctrl-C does not take it from under the file system.
+    /// No request to stop takes it from under the file system: neither Ctrl-C, nor the SIGTERM that a
+    /// service manager sends to every process of a service.
     pub fn command(self) -> Result<Command> {
         let mut command = Command::new(self.find()?);
         command.process_group(0).stdin(Stdio::null()).env("LC_ALL", "C");
+        parvol_io::block_stop_signals(&mut command);
         Ok(command)
     }
 }

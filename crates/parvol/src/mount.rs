@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use parvol_mount::{Device, DirtyLimit, Driver, Mount};
+use parvol_mount::{Device, DirtyLimit, Driver, Guard, Mount};
 use serde_json::json;
 use signal_hook::consts::SIGHUP;
 use tracing::{error, info, warn};
@@ -48,6 +48,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     let private = Permissions::from_mode(0o700);
     let directory = tempfile::Builder::new().prefix("parvol-").permissions(private).tempdir_in("/run")?;
     let socket = directory.path().join("nbd");
+    let cleaner = Guard::removing(directory.path())?;
 
     // Memory is freed by writing through this process, which must therefore not wait for that.
     rustix::process::configure_io_flusher_behavior(true).ok();
@@ -66,11 +67,11 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
         let mounted = match news.recv() {
             Ok(News::Gateway(Event::Ready { reserve_bytes, .. })) => {
                 driver.connect(&socket).and_then(|mut device| {
-                    let kind = file_system(options, &*device, &socket)?;
+                    let kind = file_system(options, &mut *device, &socket)?;
                     // The other half is for the journal, and for whatever frees space.
                     let limit = DirtyLimit::new(&*device, reserve_bytes / 2);
-                    let mount = Mount::new(&mut *device, &kind, &point.path, options.options.as_deref())?;
-                    drop(directory);
+                    let mount = Mount::new(&*device, &kind, &point.path, options.options.as_deref())?;
+                    drop(cleaner);
                     announce(global, options, &*device, &point.path);
                     watch(&mount, &mut *device, limit.as_ref(), &point, &news)
                 })
@@ -84,7 +85,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
 }
 
 /// The type of the volume's file system, which is made first if that is allowed.
-fn file_system(options: &cli::Mount, device: &dyn Device, socket: &Path) -> Result<String> {
+fn file_system(options: &cli::Mount, device: &mut dyn Device, socket: &Path) -> Result<String> {
     let name = &options.name;
     if let Some(kind) = parvol_mount::probe(device)? {
         return Ok(kind);
@@ -126,7 +127,7 @@ fn watch(
                 stopping = true;
                 None
             }
-            _ => device.check().err().filter(|_| mount.is_mounted()),
+            _ => device.check().err(),
         };
         if let Some(trouble) = trouble.filter(|_| loss.is_none()) {
             error!("{trouble}; nothing more can be written to {point}");
@@ -136,10 +137,16 @@ fn watch(
             limit.inspect(|limit| limit.renew());
             continue;
         }
-        if mount.unmount().inspect(|()| place.remove()).is_ok() && device.is_unused() {
-            // An unmount succeeds even if its writes fail.
-            ensure!(!news.try_iter().any(|news| matches!(news, News::CutOff)), cut_off(&point));
-            break;
+        if mount.unmount().is_ok() {
+            if !device.is_unused() && !mount.has_users() {
+                place.remove();
+            }
+            if device.is_unused() {
+                // An unmount succeeds even if its writes fail.
+                loss = loss.or_else(|| parvol_mount::flush(device).err());
+                ensure!(!news.try_iter().any(|news| matches!(news, News::CutOff)), cut_off(&point));
+                break;
+            }
         }
         // The advice comes only when another signal would count.
         if !advised && busy_since.get_or_insert_with(Instant::now).elapsed() >= ECHO {
@@ -150,7 +157,7 @@ fn watch(
             );
         }
     }
-    loss.map_or(Ok(()), Err).with_context(|| format!("{point} was lost"))
+    loss.map_or(Ok(()), Err).with_context(|| format!("{point} was lost, and kept only what had been synced"))
 }
 
 fn cut_off(point: &impl std::fmt::Display) -> anyhow::Error {
@@ -203,7 +210,7 @@ impl MountPoint {
         Ok(Self { path, made })
     }
 
-    /// That also frees the copies of the mount that new mount namespaces took with them by chance.
+    /// That also unmounts the copies of the mount that new mount namespaces took with them, used or not.
     fn remove(&self) {
         if self.made {
             fs::remove_dir(&self.path).ok();

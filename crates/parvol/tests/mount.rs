@@ -20,11 +20,29 @@ struct Mount {
 
 impl Mount {
     fn begin(cluster: &Cluster, arguments: &str) -> Self {
+        Self::begin_with(as_root(PARVOL), cluster, arguments)
+    }
+
+    /// Starts it so that it stops before it runs `tool`, until the file that this gives is removed.
+    fn begin_until(tool: &str, cluster: &Cluster, arguments: &str) -> (Self, PathBuf) {
+        let (tools, waiting) = (cluster.path("tools"), cluster.path("waiting"));
+        let wait = format!("touch '{0}'; while [ -e '{0}' ]; do sleep 0.02; done", waiting.display());
+        let path = "/usr/sbin:/usr/bin:/sbin:/bin";
+        fs::create_dir(&tools).unwrap();
+        fs::write(tools.join("script"), format!("#!/bin/sh\n{wait}\nPATH={path} exec {tool} \"$@\"\n"))
+            .unwrap();
+        // A file that this process has written may still be open in a child, and could not be run.
+        succeed(Command::new("install").arg(tools.join("script")).arg(tools.join(tool)));
+        let mut command = as_root("env");
+        command.arg(format!("PATH={}:{path}", tools.display())).arg(PARVOL);
+        (Self::begin_with(command, cluster, arguments), waiting)
+    }
+
+    fn begin_with(mut command: Command, cluster: &Cluster, arguments: &str) -> Self {
         let name = format!("mount {:08x}", rand::random::<u32>());
         let (point, pid_file) = (cluster.path(&name), cluster.path(&format!("{name}.id")));
         // If root made it, only root could read it.
         File::create(&pid_file).unwrap();
-        let mut command = as_root(PARVOL);
         command.args(["mount", "db", "--driver=fuse"]).arg(&point).args(arguments.split_whitespace());
         command.arg("--config").arg(cluster.path("client.toml")).arg("--pid-file").arg(&pid_file);
         Self { process: Process::spawn(&mut command, cluster.path(&format!("{name}.log"))), point, pid_file }
@@ -55,9 +73,18 @@ impl Mount {
 
     /// The nbdfuse under it.
     fn server(&self) -> PathBuf {
+        self.child("nbdfuse").unwrap()
+    }
+
+    fn children(&self) -> Vec<String> {
         let pid = fs::read_to_string(&self.pid_file).unwrap();
-        let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", pid.trim())).unwrap();
-        Path::new("/proc").join(children.split_whitespace().next().unwrap())
+        let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", pid.trim()));
+        children.unwrap_or_default().split_whitespace().map(String::from).collect()
+    }
+
+    fn child(&self, name: &str) -> Option<PathBuf> {
+        let mut children = self.children().into_iter().map(|child| Path::new("/proc").join(child));
+        children.find(|child| fs::read_to_string(child.join("comm")).is_ok_and(|comm| comm.trim() == name))
     }
 
     fn save(&self, name: &str, data: &[u8]) -> std::io::Result<File> {
@@ -105,6 +132,10 @@ fn noise() -> Vec<u8> {
 #[track_caller]
 fn await_end(server: &Path) {
     wait_until("nbdfuse has ended", || fs::read(server.join("cmdline")).unwrap_or_default().is_empty());
+}
+
+fn kill(process: &Path) {
+    succeed(as_root("sh").args(["-c", &format!("kill -KILL {}", process.file_name().unwrap().display())]));
 }
 
 #[test]
@@ -205,10 +236,80 @@ fn a_mount_whose_nbdfuse_dies_says_so_and_releases_the_volume() {
     let (cluster, data) = (cluster(), noise());
     let mut mount = Mount::start(&cluster, "--format");
     mount.save("kept", &data).unwrap();
-    let server = mount.server().file_name().unwrap().display().to_string();
-    succeed(as_root("sh").args(["-c", &format!("kill -KILL {server}")]));
+    kill(&mount.server());
     mount.ends(false, "nbdfuse ended");
     assert!(Mount::start(&cluster, "").load("kept") == data);
+}
+
+#[test]
+fn a_signal_to_all_its_processes_loses_nothing() {
+    let (cluster, data) = (cluster(), noise());
+    let mut mount = Mount::start(&cluster, "--format");
+    fs::write(mount.point.join("unsynced"), &data).unwrap();
+    succeed(as_root("sh").args(["-c", &format!("kill -TERM {}", mount.children().join(" "))]));
+    mount.signal("TERM");
+    mount.ends(true, "is mounted at");
+    assert!(Mount::start(&cluster, "").load("unsynced") == data);
+}
+
+#[test]
+fn an_unmount_whose_writes_fail_is_a_failure() {
+    let cluster = cluster();
+    let (mut mount, waiting) = Mount::begin_until("umount", &cluster, "--format");
+    // The first is that of nbdfuse's file.
+    wait_until("it hides the file", || fs::remove_file(&waiting).is_ok());
+    mount.await_words("is mounted at");
+    succeed(as_root("touch").arg(mount.point.join("unsynced")));
+    mount.signal("TERM");
+    wait_until("it unmounts", || waiting.exists());
+    kill(&mount.server());
+    fs::remove_file(waiting).unwrap();
+    mount.ends(false, "kept only what had been synced");
+}
+
+#[test]
+fn a_device_that_cannot_be_read_is_not_called_unformatted() {
+    let cluster = cluster();
+    let (mut mount, waiting) = Mount::begin_until("blkid", &cluster, "");
+    wait_until("it probes", || waiting.exists());
+    let server = mount.server();
+    kill(&server);
+    await_end(&server);
+    fs::remove_file(waiting).unwrap();
+    mount.ends(false, "cannot read the volume");
+}
+
+#[test]
+fn a_mount_that_is_killed_before_it_has_mounted_leaves_no_device_and_no_socket() {
+    let cluster = cluster();
+    let (mut mount, waiting) = Mount::begin_until("blkid", &cluster, "");
+    wait_until("it probes", || waiting.exists());
+    let server = mount.server();
+    let words = fs::read_to_string(server.join("cmdline")).unwrap();
+    let socket = Path::new(words.split('\0').find(|word| word.starts_with("/run/")).unwrap());
+    mount.signal("KILL");
+    mount.process.wait();
+    fs::remove_file(waiting).unwrap();
+    wait_until("the socket's directory has gone", || !socket.parent().unwrap().exists());
+    await_end(&server);
+}
+
+#[test]
+fn a_container_that_uses_a_copy_of_the_mount_keeps_it_until_it_is_done() {
+    let cluster = cluster();
+    let mut mount = Mount::start(&cluster, "--format");
+    let script =
+        r#"exec 3>"$0/open"; echo ready; until [ -e "$1" ]; do sleep 0.02; done; echo late >"$0/late""#;
+    let mut unshare = as_root("unshare");
+    unshare.args(["--mount", "--propagation=private", "sh", "-c", script]).arg(&mount.point);
+    let mut container = Process::spawn(unshare.arg(cluster.path("go")), cluster.path("container.log"));
+    wait_until("it has a file open", || container.log().contains("ready"));
+    mount.signal("TERM");
+    mount.await_words("is busy");
+    File::create(cluster.path("go")).unwrap();
+    assert!(container.wait().success(), "{}", container.log());
+    mount.ends(true, "");
+    assert_eq!(Mount::start(&cluster, "").load("late"), b"late\n");
 }
 
 /// The writer has far more to write than the cluster can hold, and syncs nothing.

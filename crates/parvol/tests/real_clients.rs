@@ -36,15 +36,28 @@ fn a_client_that_half_closes_its_socket_gets_every_reply() {
     succeed(script("half_close.py").arg(&disk.socket));
 }
 
-#[test]
-fn the_write_of_a_client_that_hangs_or_dies_does_not_undo_its_successors() {
+/// Gives the port too.
+fn three_chunks_over_tcp() -> (Cluster, Process, String) {
     let cluster = Cluster::start("");
     cluster.run("volume create disk --size 192M --chunk-size 64M");
     let mut attach = cluster.command("attach disk --listen 127.0.0.1:0");
     let gateway = Process::spawn(&mut attach, cluster.path("attach.log"));
     let port = || Some(gateway.log().split_once("nbd://127.0.0.1:")?.1.split_once('/')?.0.to_owned());
     wait_until("it listens", || port().is_some());
-    succeed(script("successors.py").args([port().unwrap(), gateway.pid().as_raw_nonzero().to_string()]));
+    let port = port().unwrap();
+    (cluster, gateway, port)
+}
+
+#[test]
+fn the_write_of_a_client_that_hangs_or_dies_does_not_undo_its_successors() {
+    let (_cluster, gateway, port) = three_chunks_over_tcp();
+    succeed(script("successors.py").args([port, gateway.pid().as_raw_nonzero().to_string()]));
+}
+
+#[test]
+fn a_clients_connection_outlasts_an_outage_that_ends_a_link_to_a_node() {
+    let (_cluster, _gateway, port) = three_chunks_over_tcp();
+    succeed(script("outage.py").arg(port));
 }
 
 #[test]

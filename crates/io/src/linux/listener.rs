@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 
-use super::tcp;
+use super::tcp::{self, Peer};
 
 pub struct Listener {
     pub socket: OwnedFd,
@@ -19,15 +19,16 @@ pub struct Listener {
     /// Whether connections may be waiting.
     pub ready: bool,
     starved: bool,
+    peer: Peer,
 }
 
 impl Listener {
-    pub fn tcp(address: SocketAddr) -> io::Result<(Self, SocketAddr)> {
+    pub fn tcp(address: SocketAddr, peer: Peer) -> io::Result<(Self, SocketAddr)> {
         let socket = tcp::socket(address)?;
         rustix::net::bind(&socket, &address)?;
         rustix::net::listen(&socket, i32::MAX)?;
         let bound = rustix::net::getsockname(&socket)?.try_into()?;
-        Ok((Self { socket, file: None, ready: false, starved: false }, bound))
+        Ok((Self { socket, file: None, ready: false, starved: false, peer }, bound))
     }
 
     pub fn unix(path: &Path) -> io::Result<Self> {
@@ -38,7 +39,7 @@ impl Listener {
         let socket = UnixListener::bind(path)?;
         socket.set_nonblocking(true)?;
         let file = Some((path.to_owned(), path.metadata()?.ino()));
-        Ok(Self { socket: socket.into(), file, ready: false, starved: false })
+        Ok(Self { socket: socket.into(), file, ready: false, starved: false, peer: Peer::Client })
     }
 
     pub fn has_work(&self) -> bool {
@@ -48,7 +49,7 @@ impl Listener {
     pub fn accept(&mut self) -> Option<OwnedFd> {
         while self.ready {
             match rustix::net::accept_with(&self.socket, tcp::FLAGS) {
-                Ok(socket) if self.file.is_some() || tcp::tune(&socket).is_ok() => {
+                Ok(socket) if self.file.is_some() || tcp::tune(&socket, self.peer).is_ok() => {
                     self.starved = false;
                     return Some(socket);
                 }

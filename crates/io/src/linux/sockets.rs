@@ -20,7 +20,7 @@ use super::inbox::Blocks;
 use super::listener::Listener;
 use super::outbox::Outbox;
 use super::ration::Ration;
-use super::tcp::{self, Delivery};
+use super::tcp::{self, Delivery, Peer};
 use crate::{Conn, Net, NetEvent, Remote};
 
 /// A `Conn` is a serial number above the slot in the table. Serial 0 names what is not a connection.
@@ -98,7 +98,13 @@ impl Sockets {
 
     /// Accepts TCP connections, and tells the address, which matters if its port was 0.
     pub fn listen_tcp(&mut self, address: SocketAddr) -> io::Result<SocketAddr> {
-        let (listener, bound) = Listener::tcp(address)?;
+        let (listener, bound) = Listener::tcp(address, Peer::Redialling)?;
+        self.listen(listener).map(|()| bound)
+    }
+
+    /// The same for callers that do not dial again. Their connections outlast a long outage, but resume later after it.
+    pub fn listen_tcp_for_clients(&mut self, address: SocketAddr) -> io::Result<SocketAddr> {
+        let (listener, bound) = Listener::tcp(address, Peer::Client)?;
         self.listen(listener).map(|()| bound)
     }
 

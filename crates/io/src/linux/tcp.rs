@@ -18,7 +18,7 @@ pub const FLAGS: SocketFlags = SocketFlags::NONBLOCK.union(SocketFlags::CLOEXEC)
 /// Starts to connect.
 pub fn connect(address: SocketAddr) -> io::Result<OwnedFd> {
     let socket = socket(address)?;
-    tune(&socket)?;
+    tune(&socket, Peer::Redialling)?;
     match rustix::net::connect(&socket, &address) {
         Ok(()) | Err(Errno::INPROGRESS) => {}
         Err(errno) => return Err(errno.into()),
@@ -39,7 +39,16 @@ pub fn socket(address: SocketAddr) -> io::Result<OwnedFd> {
     Ok(socket)
 }
 
-pub fn tune(socket: &OwnedFd) -> io::Result<()> {
+/// What the loss of a connection costs its other end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Peer {
+    /// A node or a gateway, which dials again.
+    Redialling,
+    /// A program whose I/O fails with its connection. That outlasts an outage of a quarter of an hour.
+    Client,
+}
+
+pub fn tune(socket: &OwnedFd, peer: Peer) -> io::Result<()> {
     sockopt::set_tcp_nodelay(socket, true)?;
     // Not for failure detection: this only frees a silent connection whose peer has lost power.
     sockopt::set_socket_keepalive(socket, true)?;
@@ -49,8 +58,11 @@ pub fn tune(socket: &OwnedFd) -> io::Result<()> {
     // kernel takes no less than two of its ticks, whose length it does not tell.
     let _lowered =
         [2_000, 4_000, 8_000, 20_000].into_iter().any(|micros| set(socket, TCP_RTO_MIN_US, micros));
-    // So that a connection resumes within a second of a partition's end.
-    set(socket, TCP_RTO_MAX_MS, 1_000);
+    match peer {
+        // It resumes within a second of a partition's end. But TCP counts retries, so it also gives up after 15 s.
+        Peer::Redialling => _ = set(socket, TCP_RTO_MAX_MS, 1_000),
+        Peer::Client => sockopt::set_tcp_keepcnt(socket, 90)?,
+    }
     Ok(())
 }
 

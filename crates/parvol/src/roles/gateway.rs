@@ -249,7 +249,7 @@ impl Session<'_> {
                 net.listen_unix(path).map(|()| format!("nbd+unix:///{name}?socket={}", path.display()))
             }
             (None, Some(address)) => {
-                net.listen_tcp(address).map(|bound| format!("{scheme}://{bound}/{name}"))
+                net.listen_tcp_for_clients(address).map(|bound| format!("{scheme}://{bound}/{name}"))
             }
             (None, None) => unreachable!("the command line demands one"),
         };
