@@ -14,7 +14,8 @@ help: ## This list
 .PHONY: run
 
 run: ## A local cluster of three nodes with a volume attached, until Ctrl-C
-	scripts/need qemu-utils
+	scripts/need e2fsprogs libnbd-bin qemu-utils
+	if test -d /sys/module/nbd || /sbin/modinfo nbd >/dev/null 2>&1; then scripts/need nbd-client; fi
 	$(RELEASE)
 	exec target/release/parvol dev --dir target/demo --attach demo
 

@@ -5,8 +5,9 @@ mod harness;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 
-use harness::{Cluster, Signal, qemu_io, try_qemu_io, wait_until};
+use harness::{Cluster, Signal, qemu_io, succeed, try_qemu_io, wait_until};
 use serde_json::json;
 
 #[test]
@@ -77,6 +78,41 @@ fn a_takeover_names_the_chunks_that_it_waits_for() {
     });
     cluster.restart("node-2");
     attachment.wait_ready();
+}
+
+#[test]
+fn a_takeover_that_is_abandoned_does_not_leave_the_volume_without_an_owner() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 64M");
+    let mut owner = cluster.attach("db", "");
+    owner.process.signal(Signal::STOP);
+    cluster.signal("node-1", Signal::KILL);
+    cluster.signal("node-2", Signal::KILL);
+    let mut successor = cluster.begin_attach("db", "--force");
+    wait_until("it waits", || successor.process.log().contains("waits for chunks"));
+    successor.process.stop();
+    assert!(cluster.json("volume show db")["owner"].is_string(), "the old owner has not been fenced");
+    assert!(cluster.fail("volume delete db").contains("is attached by"));
+}
+
+#[test]
+fn an_attachment_waits_for_a_manager() {
+    let mut cluster = Cluster::start("");
+    cluster.run("volume create db --size 64M");
+    cluster.signal("manager", Signal::KILL);
+    let mut attachment = cluster.begin_attach("db", "");
+    wait_until("it says so", || attachment.process.log().contains("no manager could answer"));
+    cluster.restart("manager");
+    attachment.wait_ready();
+}
+
+#[test]
+fn make_run_installs_what_a_mount_needs() {
+    let mut make = Command::new("make");
+    let plan = succeed(make.args(["--dry-run", "run", "-C", concat!(env!("CARGO_MANIFEST_DIR"), "/../..")]));
+    for package in ["e2fsprogs", "libnbd-bin", "nbd-client"] {
+        assert!(plan.contains(package), "it does not install {package}");
+    }
 }
 
 #[test]

@@ -104,6 +104,11 @@ impl Credential {
         self.authorities.iter().any(|authority| other.authorities.contains(authority))
     }
 
+    /// Whether it trusts every authority that `other` does.
+    pub(crate) fn trusts_all_of(&self, other: &Self) -> bool {
+        other.authorities.iter().all(|authority| self.authorities.contains(authority))
+    }
+
     /// Its holder's certificate.
     pub fn certificate(&self) -> &CertificateDer<'static> {
         &self.identity.cert[0]

@@ -42,6 +42,8 @@ pub struct Shield {
     holding: BTreeSet<Conn>,
     /// Strangers whose handshakes wait for a turn, so that a crowd of them cannot hold up the loop.
     queue: VecDeque<Conn>,
+    /// Sessions to be closed, because a renewal has withdrawn the trust in their other ends.
+    distrusted: Vec<Conn>,
     handshakes_this_turn: usize,
     events: VecDeque<NetEvent>,
     quiet_until: Option<Time>,
@@ -59,8 +61,13 @@ impl Shield {
         self.callers
     }
 
-    /// Changes what later connections show. Those that are open go on.
+    /// Changes what later connections show. Those that are open go on, unless an authority is no longer trusted
+    /// and they have not shown a certificate of one that is. The next poll closes those.
     pub fn renew(&mut self, credential: Credential, grant: Grant) {
+        if self.credential.as_ref().is_some_and(|old| !credential.trusts_all_of(old)) {
+            let distrusted = self.sessions.iter().filter(|(_, session)| !session.is_trusted_by(&credential));
+            self.distrusted.extend(distrusted.map(|(&conn, _)| conn));
+        }
         (self.credential, self.grant) = (Some(credential), Some(grant));
     }
 
@@ -81,6 +88,7 @@ impl Shield {
         self.handshakes_this_turn = 0;
         self.holding.retain(|conn| self.sessions.get_mut(conn).is_some_and(|session| session.holds_memory()));
         !self.events.is_empty()
+            || !self.distrusted.is_empty()
             || !self.queue.is_empty()
             || self.unopened.iter().any(|conn| self.sessions[conn].has_room())
             || self.unsealed.iter().any(|&conn| net.unsent_bytes(conn) == 0)
@@ -315,7 +323,9 @@ impl<N: Net> Net for Shielded<'_, N> {
         loop {
             let shield = &mut *self.shield;
             // What has arrived is decrypted first, since the socket's `Closed` takes it away.
-            let event = if let Some(event) = shield.events.pop_front() {
+            let event = if let Some(conn) = shield.distrusted.pop() {
+                shield.sessions.contains_key(&conn).then(|| self.refuse(conn, &Refused::Authority))
+            } else if let Some(event) = shield.events.pop_front() {
                 shield.sessions.contains_key(&event.conn()).then_some(event)
             } else if let Some(&conn) = shield.unopened.iter().find(|conn| shield.sessions[conn].has_room()) {
                 self.open(conn)

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io;
+use std::mem::discriminant;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::UnixStream;
@@ -17,9 +18,9 @@ use parvol_manager::api::{self, Attachment, GatewayReport, Owner};
 use parvol_manager::metrics::Page;
 use parvol_manager::remote::{CallError, Managers};
 use parvol_nbd::Gateway;
-use parvol_tls::{Callers, Shield};
+use parvol_tls::{Callers, Credential, Shield};
 use parvol_types::access::VolumeKey;
-use parvol_types::{Epoch, Time};
+use parvol_types::{Epoch, Time, VolumeId};
 use rustix::net::{AddressFamily, SocketType};
 use serde_json::json;
 use tracing::{error, info, warn};
@@ -65,6 +66,8 @@ struct Session<'a> {
     /// The chunk whose turn it last was for a health check.
     checked_chunk: u32,
     stop_by: Option<Time>,
+    /// Whether every earlier owner has been fenced.
+    was_ready: bool,
 }
 
 pub fn run(global: &Global, options: &Attach) -> Result<()> {
@@ -119,12 +122,14 @@ pub fn serve(
     let reporting = (managers.with_patience(Duration::ZERO), mailbox.clone());
     let follower =
         Follower { managers: managers.with_patience(Duration::ZERO), volume, owner: request.owner, mailbox };
+    // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
+    let mut may_release = !options.force;
     let served = mailbox::spawn("layout", move || follower.run()).and_then(|()| {
         mailbox::spawn("report", move || metrics::report(reporting.0, volume.volume, &reporting.1))?;
         let volume = Volume::attach(layout, epoch, Options { io_timeout: options.io_timeout })?;
         let (gateway, state) = (Gateway::new(&options.name, volume), State::Attaching);
         let awaited = (Vec::new(), now() + COMPLAIN_AFTER);
-        Session {
+        let mut session = Session {
             options,
             tell,
             reactor,
@@ -138,29 +143,45 @@ pub fn serve(
             awaited,
             checked_chunk: 0,
             stop_by: None,
-        }
-        .serve()
+            was_ready: false,
+        };
+        let served = session.serve();
+        may_release |= session.was_ready;
+        served
     });
-    if let Err(error) = managers.with_patience(Duration::from_secs(2)).release(volume.volume, epoch) {
+    if !may_release {
+        warn!(
+            "the takeover did not finish and the old owner may still be working, so the next attach will need --force"
+        );
+    } else if let Err(error) = release(&managers, volume.volume, epoch) {
         warn!("the volume was not released, so the next attach will need --force: {error}");
     }
     served
 }
 
-/// Waits for as long as the manager waits for the volume's nodes. Gives `None` if told to stop first.
+/// The credential that the gateway began with may have expired, or its authority may have been replaced.
+fn release(managers: &Managers, volume: VolumeId, epoch: Epoch) -> Result<(), CallError> {
+    let release = |managers: &Managers| managers.with_patience(Duration::from_secs(2)).release(volume, epoch);
+    match managers.credential().and_then(Credential::renewed) {
+        Some(renewed) => release(&managers.with_credential(Some(renewed))).or_else(|_| release(managers)),
+        None => release(managers),
+    }
+}
+
+/// Waits for a manager, and for as long as that waits for the volume's nodes. Gives `None` if told to stop first.
 fn take_epoch(
     managers: &Managers,
     name: &str,
     request: &api::Attach,
     news: &Receiver<News>,
 ) -> Result<Option<Attachment>> {
-    let mut warned = false;
+    let mut warned_of = None;
     while !news.try_iter().any(|news| matches!(news, News::Stop)) {
         match managers.attach(name, request) {
-            Err(CallError::TooEarly(_)) if warned => {}
-            Err(CallError::TooEarly(reason)) => {
-                warn!("the attachment waits: {reason}");
-                warned = true;
+            Err(reason @ (CallError::TooEarly(_) | CallError::Unreachable(_))) => {
+                if warned_of.replace(discriminant(&reason)) != warned_of {
+                    warn!("the attachment waits: {reason}");
+                }
             }
             attachment => return Ok(Some(attachment?)),
         }
@@ -169,7 +190,7 @@ fn take_epoch(
 }
 
 impl Session<'_> {
-    fn serve(mut self) -> Result<()> {
+    fn serve(&mut self) -> Result<()> {
         loop {
             let now = now();
             while let Ok(news) = self.news.try_recv() {
@@ -228,6 +249,7 @@ impl Session<'_> {
 
     fn change_state(&mut self) -> Result<()> {
         self.state = self.gateway.volume().state();
+        self.was_ready |= self.state == State::Ready;
         if let Some(loss) = self.loss() {
             self.reactor.net().stop_listening();
             if self.gateway.clients() > 0 {

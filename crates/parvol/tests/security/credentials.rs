@@ -1,13 +1,15 @@
 //! Credentials over a cluster's life: without managers, through renewal, in a browser and at etcd.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 
 use parvol_tls::Role;
 use parvol_types::NodeId;
 
-use crate::clients::{Load, program};
+use crate::clients::{Load, program, script};
 use crate::harness::{Cluster, Etcd, Process, Signal, succeed, wait_until};
+use crate::intruder::nbds;
 
 fn restart_each_node(cluster: &mut Cluster, load: &mut Load, wait_healthy: bool) {
     for name in ["node-1", "node-2", "node-3"] {
@@ -64,6 +66,49 @@ fn every_credential_and_the_authority_itself_are_replaced_under_load() {
     load.stop();
     load.check(&disk);
     cluster.run("volume verify disk");
+}
+
+/// Returns once the client has a connection, over which it then reads until that is closed.
+fn reader(cluster: &Cluster, gateway: SocketAddr, name: &str) -> Process {
+    let uri = nbds(gateway, &cluster.issue(name, "client disk"));
+    let reader = Process::spawn(script("reader.py").arg(uri), cluster.path(&format!("{name}.log")));
+    wait_until("the client has connected", || reader.log().contains("connected"));
+    reader
+}
+
+#[test]
+fn a_gateway_drops_the_clients_of_an_authority_that_was_replaced_and_still_releases_its_volume() {
+    let mut cluster = Cluster::start("--tls");
+    cluster.run("volume create disk --size 64M");
+    let (mut gateway, address) = cluster.serve(&cluster.issue("gateway", "client disk"), "disk");
+    let mut clients = vec![reader(&cluster, address, "stolen")];
+
+    let (home, successor) = (cluster.path("tls/authority"), cluster.path("successor"));
+    succeed(cluster.command("tls init").arg(&successor));
+    let files = |name| [&home, &successor].map(|dir| fs::read_to_string(dir.join(name)).unwrap());
+    let ([old, new], [_, new_key]) = (files("ca-cert.pem"), files("ca-key.pem"));
+    fs::write(home.join("ca-key.pem"), new_key).unwrap();
+    for (round, trusted) in (1..).zip([format!("{new}{old}"), new]) {
+        assert!(clients.iter_mut().all(Process::is_running));
+        fs::write(home.join("ca-cert.pem"), trusted).unwrap();
+        for holder in ["admin", "manager", "node 1", "node 2", "node 3"] {
+            cluster.issue(&holder.replace(' ', "-"), holder);
+        }
+        for name in ["manager", "node-1", "node-2", "node-3"] {
+            cluster.signal(name, Signal::KILL);
+            cluster.restart(name);
+        }
+        cluster.issue("gateway", "client disk");
+        wait_until("the gateway has renewed", || {
+            gateway.log().matches("renewed credential").count() >= round
+        });
+        clients.push(reader(&cluster, address, &format!("user-{round}")));
+    }
+    assert!(clients[0].wait().success());
+    assert!(clients[1..].iter_mut().all(Process::is_running));
+
+    gateway.stop();
+    assert!(cluster.json("volume show disk")["owner"].is_null(), "{}", gateway.log());
 }
 
 #[test]

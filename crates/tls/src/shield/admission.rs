@@ -28,6 +28,8 @@ pub enum Refused {
     Tls(#[from] rustls::Error),
     #[error("TLS failed ({0})")]
     Record(#[from] std::io::Error),
+    #[error("its credential is of an authority that is no longer trusted")]
+    Authority,
     #[error("its credential gives it no business here")]
     Role,
     #[error("its grant was not made for it by a manager whose credential is still valid")]

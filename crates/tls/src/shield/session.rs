@@ -6,7 +6,7 @@ use std::io::{BufRead, IoSlice, Write};
 use bytes::{Buf, Bytes, BytesMut};
 use parvol_types::access::Standing;
 use parvol_types::limits::{INBOX_BYTES, SEAL_BYTES};
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConnection, Connection, ServerConnection};
 
 use super::admission::{Callers, Refused};
@@ -20,6 +20,7 @@ const FRAMING_BYTES: usize = 512;
 
 pub struct Session {
     tls: Connection,
+    began: UnixTime,
     pub standing: Standing,
     pub inbox: BytesMut,
     /// The inbox as it is shown until the caller has been admitted.
@@ -59,6 +60,7 @@ impl Session {
         tls.set_buffer_limit(None);
         Self {
             tls,
+            began: UnixTime::now(),
             standing,
             inbox: BytesMut::new(),
             nothing: BytesMut::new(),
@@ -76,6 +78,14 @@ impl Session {
     /// The other end's certificate, once it has been verified and its key has been proved.
     pub fn certificate(&self) -> Option<&CertificateDer<'static>> {
         self.tls.peer_certificates().filter(|_| !self.tls.is_handshaking())?.first()
+    }
+
+    /// Whether the other end has shown a certificate that `credential` would have accepted. It may have expired since.
+    pub fn is_trusted_by(&self, credential: &Credential) -> bool {
+        let chain = self.tls.peer_certificates().filter(|_| !self.tls.is_handshaking());
+        chain.and_then(<[_]>::split_first).is_some_and(|(certificate, intermediates)| {
+            credential.verifier.verify_client_cert(certificate, intermediates, self.began).is_ok()
+        })
     }
 
     pub fn push_copy(&mut self, bytes: &[u8]) {
