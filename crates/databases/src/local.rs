@@ -43,10 +43,10 @@ impl MountedExport {
     pub fn new(site: &Site, server: &mut Command, socket: &Path) -> Result<Self> {
         let mut server = Process::start(server, &site.fresh("export.log"))?;
         server.await_that("the NBD server listens", |_| socket.exists())?;
-        let (mut device, path) = (Driver::Fuse.connect(socket)?, site.fresh("mount"));
+        let (device, path) = (Driver::Fuse.connect(socket)?, site.fresh("mount"));
         parvol_mount::format(&*device)?;
         fs::create_dir(&path)?;
-        let mount = Mount::new(&mut *device, "ext4", &path, Some(&site.options.mount_options))?;
+        let mount = Mount::new(&*device, "ext4", &path, Some(&site.options.mount_options))?;
         Ok(Self { path, _mount: mount, device, _server: server })
     }
 }
