@@ -6,6 +6,7 @@
 //! show it all to people.
 
 pub mod api;
+mod checksum;
 pub mod cluster;
 mod https;
 pub mod metadata;

@@ -20,6 +20,7 @@ use crate::api::{
     LONG_POLL, Location, MarkRequest, NodeView, Overview, Owner, Release, Reserve, Resize, Status, Tag,
     VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, other_version,
 };
+use crate::checksum;
 use crate::cluster::{Rejection, check_name};
 use crate::https;
 
@@ -367,8 +368,11 @@ impl Managers {
     ) -> Result<Response<Vec<u8>>, ureq::Error> {
         let (kind, body) = body.unwrap_or(("text/plain", &[]));
         let request = Request::builder().method(method).uri(format!("http://{address}{path}"));
-        let request =
-            request.header(header::CONTENT_TYPE, kind).header(VERSION_HEADER, VERSION).body(body)?;
+        let request = request
+            .header(header::CONTENT_TYPE, kind)
+            .header(VERSION_HEADER, VERSION)
+            .header(checksum::HEADER, checksum::of_request(method, path, body))
+            .body(body)?;
         // A timeout that covers the look-up costs a thread, so only a name gets one.
         let is_name = address.parse::<SocketAddr>().is_err();
         let request = self
@@ -383,6 +387,9 @@ impl Managers {
             .build();
         let mut response = self.agent.run(request)?;
         let body = response.body_mut().with_config().limit(MAX_CONTROL_BYTES as u64).read_to_vec()?;
+        if checksum::is_damaged(response.headers(), &checksum::of_answer(response.status(), &body)) {
+            return Err(std::io::Error::other("its answer was damaged on the way").into());
+        }
         Ok(response.map(|_| body))
     }
 }

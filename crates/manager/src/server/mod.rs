@@ -25,6 +25,7 @@ use tokio::runtime::Runtime;
 
 pub use self::exporter::export;
 pub use self::recovery::{Recovery, RecoveryError};
+pub(crate) use self::routes::failure;
 use self::seat::{Seat, VIGIL};
 use self::tenure::{Denial, Tenure, lock};
 pub use self::window::Window;

@@ -27,6 +27,7 @@ use super::tenure::{Denial, lock};
 use super::version::refuse_other_versions;
 use super::{door, runtime};
 use crate::api::{Farewell, Heard, Heartbeat, Location, MarkRequest};
+use crate::checksum;
 use crate::cluster::{Cluster, Findings, Policy, Survey};
 use crate::metadata::schema::SEAT;
 use crate::metadata::state::{Scan, Stored};
@@ -180,6 +181,7 @@ fn survey(
         .route("/v1/heartbeats", post(heartbeat))
         .route("/v1/inventories", post(inventory))
         .route("/v1/nodes/{id}/farewell", delete(take_mark))
+        .route_layer(middleware::from_fn(checksum::check_and_add))
         .route_layer(middleware::from_fn(keep_to_roles))
         .fallback(async || Denial::Unavailable("the metadata is being recovered".into()))
         .layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES))

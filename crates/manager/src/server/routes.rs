@@ -29,6 +29,7 @@ use super::holders::{Holder, take_turns};
 use super::tenure::{Denial, Tenure, deposed, lock};
 use super::version::refuse_other_versions;
 use crate::api::{CUT_OFF, Failure, LONG_POLL, Tag};
+use crate::checksum;
 use crate::cluster::{Change, Cluster, Rejection, Topic};
 use crate::metrics::{self, Page};
 
@@ -61,6 +62,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
     let description = description.to_pretty_json().expect("it serialises");
     router
         .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
+        .route_layer(middleware::from_fn(checksum::check_and_add))
         .route_layer(middleware::from_fn(keep_to_roles))
         .layer(DefaultBodyLimit::max(MAX_API_REQUEST_BYTES))
         .layer(middleware::from_fn(take_turns))
@@ -190,7 +192,7 @@ pub(super) fn garbled() -> Response {
     failure(StatusCode::BAD_REQUEST, "the request is garbled; run the same version of parvol everywhere")
 }
 
-pub(super) fn failure(status: StatusCode, error: impl ToString) -> Response {
+pub(crate) fn failure(status: StatusCode, error: impl ToString) -> Response {
     (status, Json(Failure { error: error.to_string() })).into_response()
 }
 

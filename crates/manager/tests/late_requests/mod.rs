@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use parvol_manager::api::{Duty, Farewell, Heard, Heartbeat, MarkRequest, NodeState, Reserve, Tag};
+use parvol_manager::api::{Create, Duty, Farewell, Heard, Heartbeat, MarkRequest, NodeState, Reserve, Tag};
 use parvol_manager::metadata::Embedded;
 use parvol_manager::remote::Managers;
 use parvol_manager::server::Server;
@@ -159,4 +159,17 @@ fn a_mark_is_given_only_to_the_disk_that_left_it() {
     let refusal = rig.direct.leave_farewell(NODE, &Farewell { disk: DiskId(99), ..farewell.clone() });
     assert!(refusal.unwrap_err().to_string().contains("another disk"));
     assert_eq!(rig.direct.take_farewell(NODE, new_run(disk)), Ok(Some(farewell)));
+}
+
+#[test]
+fn a_bit_that_flips_on_the_way_changes_no_request_and_no_answer() {
+    let rig = Rig::new();
+    let damage = |sound, damaged| *rig.relay.damage.lock().unwrap() = Some((sound, damaged));
+    let request = Create { name: "db".into(), size: GIB, chunk_size: GIB, token: 1 };
+    damage("\"db\"", "\"dc\"");
+    rig.relayed.create(&request).unwrap();
+    assert_eq!(rig.direct.volumes().unwrap()[0].name, "db");
+    damage("1073741824", "1073741825");
+    assert_eq!(rig.relayed.volumes().unwrap()[0].size, GIB);
+    assert!(rig.relay.damage.lock().unwrap().is_none());
 }

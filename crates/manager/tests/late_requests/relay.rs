@@ -10,6 +10,8 @@ pub struct Relay {
     pub address: String,
     /// While it is set, requests for changes are kept and not delivered.
     pub withholds: AtomicBool,
+    /// The first bytes of this value that pass, in either direction, become the second.
+    pub damage: Mutex<Option<(&'static str, &'static str)>>,
     target: String,
     kept: Mutex<Vec<Vec<u8>>>,
 }
@@ -20,6 +22,7 @@ impl Relay {
         let relay = Arc::new(Self {
             address,
             withholds: false.into(),
+            damage: Mutex::default(),
             target: target.into(),
             kept: Mutex::default(),
         });
@@ -48,8 +51,19 @@ impl Relay {
                     return;
                 }
             }
-            caller.get_mut().write_all(&send(&self.target, &request)).ok();
+            caller.get_mut().write_all(&self.carry(send(&self.target, &self.carry(request)))).ok();
         }
+    }
+
+    fn carry(&self, mut message: Vec<u8>) -> Vec<u8> {
+        let mut damage = self.damage.lock().unwrap();
+        if let Some((sound, damaged)) = *damage
+            && let Some(at) = message.windows(sound.len()).position(|bytes| bytes == sound.as_bytes())
+        {
+            message[at..at + sound.len()].copy_from_slice(damaged.as_bytes());
+            *damage = None;
+        }
+        message
     }
 }
 
