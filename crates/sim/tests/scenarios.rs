@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use parvol_client::Request;
+use parvol_io::virt::Latency;
 use parvol_sim::{Capacity, Fault, Plan, Simulation, Violation};
 use parvol_types::limits::{KIB, MIB, MIN_STORE_BYTES};
 use parvol_types::{ChunkId, NodeId, Range, VolumeId};
@@ -248,6 +249,29 @@ fn a_leader_that_can_read_nothing_gives_way() -> Outcome {
     cluster.inflict(Fault::FailReads, leader);
     cluster.submit(VOLUME, Request::Read(range))?;
     cluster.demand_answers()
+}
+
+/// Its reads fail sooner than a follower can sync, so each of its terms ends before it is sealed.
+#[test]
+fn a_leader_that_cannot_read_its_entries_lets_the_others_stand_first() -> Outcome {
+    let (mut cluster, [leader, holder, absent]) = start(Plan::plain(1))?;
+    cluster.inflict(Fault::Kill, absent);
+    cluster.host(holder).cut_to(&cluster.host(leader));
+    cluster.write(VOLUME, PAGE)?;
+    cluster.run_for(Duration::from_millis(20))?;
+    cluster.inflict(Fault::Kill, leader);
+    cluster.inflict(Fault::Kill, holder);
+
+    for node in [holder, absent] {
+        cluster.drive(node).set_latency(Latency::micros(5000, 5000));
+    }
+    cluster.cure(Fault::Cut, holder);
+    NODES.into_iter().for_each(|node| cluster.cure(Fault::Kill, node));
+    cluster.run_for(Duration::ZERO)?;
+    cluster.inflict(Fault::FailReads, leader);
+    cluster.demand_answers()?;
+    assert_eq!(cluster.report(leader).unwrap().counters.elections, 1);
+    Ok(())
 }
 
 #[test]

@@ -28,7 +28,9 @@ impl Group {
         match &mut self.role {
             Role::Follower(follower) => follower.owes_ack = true,
             // The next merge finds a sound copy, or proves that the entry can be dropped.
-            Role::Candidate(_) | Role::Leader(_) => self.step_down(),
+            Role::Candidate(_) => self.step_down(),
+            // It has the latest lineage and would win again at once, although its disk may read nothing.
+            Role::Leader(_) => self.withdraw(),
         }
     }
 
