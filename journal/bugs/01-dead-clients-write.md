@@ -28,3 +28,4 @@ Without the fix, the pages hold the old write, and the overtaken writes are ackn
 ## What did not work
 - Remembering that a connection lacked room from one turn to the next. When a stall ended, the first to be served overtook the others.
 - Judging that a connection had caught up by an old count of its socket.
+- Counting the second by the wall clock. After a pause of the gateway, a healthy client whose write had partly arrived was refused.

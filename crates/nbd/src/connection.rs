@@ -16,7 +16,7 @@ use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NBD_OPTION_BYTES, NBD
 use tracing::warn;
 
 use crate::handshake::{self, Export, Next, Replies, Terms};
-use crate::order::{Order, Ticket};
+use crate::order::{Accepted, Order};
 use crate::parse::{self, COMMAND_BYTES, Command, FLAGS_BYTES, OPTION_BYTES, Verb, Violation};
 use crate::reply::{self, Error};
 
@@ -64,16 +64,15 @@ pub(crate) enum Pause {
     Input,
     /// Replies must leave or requests must end first.
     Room,
-    /// Another connection's input comes first. It is to be served again by this time.
-    Turn(Time),
+    /// Another connection's input comes first.
+    Turn,
     Closed,
 }
 
 #[derive(Debug)]
 pub(crate) struct Connection {
     conn: Conn,
-    accepted: Time,
-    ticket: Ticket,
+    accepted: Accepted,
     phase: Phase,
     terms: Terms,
     /// Present until the transmission phase.
@@ -86,12 +85,11 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn greet(now: Time, net: &mut impl Net, conn: Conn, ticket: Ticket) -> Self {
+    pub fn greet(now: Time, net: &mut impl Net, conn: Conn, accepted: Accepted) -> Self {
         net.send_copy(conn, &handshake::greeting());
         Self {
             conn,
-            accepted: now,
-            ticket,
+            accepted,
             phase: Phase::Flags,
             terms: Terms::default(),
             handshake_by: Some(now + HANDSHAKE_TIME),
@@ -157,8 +155,8 @@ impl Connection {
             }
             Phase::Options if unsent_bytes >= NBD_OPTION_BYTES => return Ok(Some(Pause::Room)),
             Phase::Flags => {
-                if let Some(due) = service.order.handshake_waits(now, self.ticket, self.accepted) {
-                    return Ok(Some(Pause::Turn(due)));
+                if service.order.holds_up_handshake(self.accepted) {
+                    return Ok(Some(Pause::Turn));
                 }
                 let Some(flags) = parse::flags(inbox)? else { return Ok(Some(Pause::Input)) };
                 inbox.advance(FLAGS_BYTES);
@@ -200,7 +198,7 @@ impl Connection {
         };
         self.end_option(net, &replies, next);
         if self.phase == Phase::Commands {
-            service.order.join(net, self.conn, self.ticket);
+            service.order.join(net, self.conn, self.accepted);
         }
         Ok(None)
     }
@@ -239,8 +237,8 @@ impl Connection {
         if !refusing && !service.volume.has_room(command.data_bytes.into()) {
             return Ok(Some(Pause::Room));
         }
-        if let Err(due) = service.order.admit(now, net, self.conn, command) {
-            return Ok(Some(Pause::Turn(due)));
+        if !service.order.admit(net, self.conn, command) {
+            return Ok(Some(Pause::Turn));
         }
         let Some(data) = self.take_message(net, COMMAND_BYTES, command.data_bytes) else {
             return Ok(Some(Pause::Input));

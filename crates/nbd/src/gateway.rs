@@ -9,7 +9,7 @@ use parvol_types::limits::{NBD_CONNECTIONS, NBD_STRANGERS};
 use tracing::warn;
 
 use crate::connection::{Connection, Pause, Service};
-use crate::order::{Order, Ticket};
+use crate::order::{Order, RECHECK, Ticket};
 
 /// Serves a volume to every client that connects to the network's listeners.
 ///
@@ -74,11 +74,12 @@ impl Gateway {
 
     /// Takes all the network's news, does all that is due, and flushes.
     pub fn step(&mut self, now: Time, net: &mut impl Net) {
+        self.service.order.set_time(now);
         while let Some(event) = net.poll() {
             self.handle(now, net, event);
         }
         self.close_dawdlers(now, net);
-        self.service.order.update(now, net);
+        self.service.order.update(net);
         while let Some(conn) = self.service.order.reclaim() {
             warn!(
                 "closing an NBD client's connection: too many requests of others have overtaken its commands"
@@ -116,8 +117,8 @@ impl Gateway {
                 if let Some((&oldest, _)) = oldest.filter(|_| strangers >= NBD_STRANGERS) {
                     self.close(net, oldest);
                 }
-                let ticket = self.service.order.connect(now, net);
-                self.connections.insert(conn, Connection::greet(now, net, conn, ticket));
+                let accepted = self.service.order.connect(net);
+                self.connections.insert(conn, Connection::greet(now, net, conn, accepted));
             }
             NetEvent::Received(conn) if self.connections.contains_key(&conn) => {
                 // Commands are taken at once, before a close can drop them.
@@ -172,8 +173,8 @@ impl Gateway {
         };
         match pause {
             Pause::Input => {}
-            Pause::Turn(due) => {
-                self.next_turn = Some(self.next_turn.map_or(due, |other| other.min(due)));
+            Pause::Turn => {
+                self.next_turn = Some(now + RECHECK);
                 self.waiting.push(conn);
             }
             Pause::Room if remote != Remote::Gone => {

@@ -23,16 +23,25 @@ use crate::usage::Usage;
 
 /// How long a connection that has no room, or that has sent part of a write, is waited for.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How often a connection that waits for its turn is served again.
+pub(crate) const RECHECK: Duration = Duration::from_millis(50);
 
 /// A place in the order. Arrivals and new connections draw from one sequence, which starts at 1.
 pub(crate) type Ticket = u64;
+
+/// When a connection was accepted.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Accepted {
+    ticket: Ticket,
+    uptime: Duration,
+}
 
 /// The bytes of a connection's stream from the end of the arrival before.
 #[derive(Clone, Copy, Debug)]
 struct Arrival {
     ticket: Ticket,
     end: u64,
-    seen: Time,
+    seen: Duration,
 }
 
 /// A command that has had its turn, and is still in the inbox because its data is incomplete.
@@ -40,7 +49,7 @@ struct Arrival {
 struct Admitted {
     ticket: Ticket,
     command: Command,
-    since: Time,
+    awaited_since: Option<Duration>,
 }
 
 /// Input that may have been sent before a newer connection was made.
@@ -82,14 +91,14 @@ impl Input {
         self.backlog.take_if(|it| self.admitted.is_none() && it.end < header_end);
     }
 
-    /// If it holds up another connection's command, the time at which to ask again at the latest.
-    fn holds_up(&self, now: Time, ticket: Ticket, command: &Command) -> Option<Time> {
+    /// Whether another connection's command must wait for this input.
+    fn holds_up(&mut self, uptime: Duration, ticket: Ticket, command: &Command) -> bool {
         let unread = self.arrivals.front().filter(|it| it.ticket < ticket);
+        let incomplete =
+            self.admitted.as_mut().filter(|it| it.ticket < ticket && overlap(&it.command, command));
         // With room, its input only has to be read from the socket, which no client can delay.
-        let unread = unread.map(|it| if self.lacks_room { it.seen } else { now });
-        let incomplete = self.admitted.filter(|it| it.ticket < ticket && overlap(&it.command, command));
-        let ends = unread.into_iter().chain(incomplete.map(|it| it.since)).map(|since| since + PATIENCE);
-        ends.filter(|&end| end > now).min()
+        unread.is_some_and(|it| !self.lacks_room || uptime < it.seen + PATIENCE)
+            || incomplete.is_some_and(|it| uptime < *it.awaited_since.get_or_insert(uptime) + PATIENCE)
     }
 }
 
@@ -98,6 +107,9 @@ pub(crate) struct Order {
     /// The connections that may send commands.
     inputs: BTreeMap<Conn, Input>,
     last_ticket: Ticket,
+    /// The clock for [`PATIENCE`]. It leaves out long gaps between steps, since a paused gateway is no client's fault.
+    uptime: Duration,
+    last_step: Time,
     /// The tickets of the requests that have overtaken an arrival.
     overtakers: Usage,
     /// The tickets of the connections whose requests have overtaken a [`Backlog`].
@@ -106,9 +118,14 @@ pub(crate) struct Order {
 }
 
 impl Order {
-    /// Gives the ticket of a connection that has just been accepted.
-    pub fn connect(&mut self, now: Time, net: &mut impl Net) -> Ticket {
-        self.note_arrivals(now, net);
+    /// Begins a step of the gateway.
+    pub fn set_time(&mut self, now: Time) {
+        self.uptime += (now - std::mem::replace(&mut self.last_step, now)).min(2 * RECHECK);
+    }
+
+    /// A connection has just been accepted.
+    pub fn connect(&mut self, net: &mut impl Net) -> Accepted {
+        self.note_arrivals(net);
         self.last_ticket += 1;
         for (&conn, input) in &mut self.inputs {
             if input.arrived < net.position(conn, 1) {
@@ -117,19 +134,21 @@ impl Order {
             let before = input.backlog.map_or(self.last_ticket, |it| it.before);
             input.backlog = Some(Backlog { before, end: input.arrived + NBD_SEND_BUFFER_BYTES });
         }
-        self.last_ticket
+        Accepted { ticket: self.last_ticket, uptime: self.uptime }
     }
 
-    /// Until when a new connection's handshake waits for the backlogs of older ones.
-    pub fn handshake_waits(&self, now: Time, connected: Ticket, accepted: Time) -> Option<Time> {
-        Some(accepted + PATIENCE).filter(|&end| end > now && self.has_backlog_before(connected))
+    /// Whether a new connection's handshake must wait for the backlogs of older ones.
+    pub fn holds_up_handshake(&self, accepted: Accepted) -> bool {
+        self.uptime < accepted.uptime + PATIENCE && self.has_backlog_before(accepted.ticket)
     }
 
     /// The connection's handshake has been answered, and the answer has yet to leave.
-    pub fn join(&mut self, net: &mut impl Net, conn: Conn, connected: Ticket) {
-        let arrived = net.arrivals(&[conn]).first().map_or(0, |&(_, end)| end);
-        let undated_end = if self.has_had_requests { arrived } else { 0 };
-        self.inputs.insert(conn, Input { connected, undated_end, ..Input::default() });
+    pub fn join(&mut self, net: &mut impl Net, conn: Conn, accepted: Accepted) {
+        let is_first = self.inputs.is_empty() && !self.has_had_requests;
+        self.inputs.insert(conn, Input { connected: accepted.ticket, ..Input::default() });
+        self.note_arrivals(net);
+        let input = self.inputs.get_mut(&conn).expect("it has just joined");
+        input.undated_end = if is_first { 0 } else { input.arrived };
     }
 
     /// No more of the connection's commands will be taken.
@@ -138,10 +157,10 @@ impl Order {
     }
 
     /// Keeps the order of what arrives while some connection is behind.
-    pub fn update(&mut self, now: Time, net: &mut impl Net) {
+    pub fn update(&mut self, net: &mut impl Net) {
         self.prune(net);
         if self.inputs.values().any(|it| it.lacks_room || it.backlog.is_some() || !it.arrivals.is_empty()) {
-            self.note_arrivals(now, net);
+            self.note_arrivals(net);
         }
     }
 
@@ -160,25 +179,27 @@ impl Order {
         self.inputs.get_mut(&conn).is_some_and(|input| !std::mem::replace(&mut input.lacks_room, true))
     }
 
-    /// Gives the command at the front of the inbox its turn, or says when to ask again at the latest.
-    pub fn admit(&mut self, now: Time, net: &mut impl Net, conn: Conn, command: Command) -> Result<(), Time> {
+    /// Gives the command at the front of the inbox its turn, unless it must wait.
+    pub fn admit(&mut self, net: &mut impl Net, conn: Conn, command: Command) -> bool {
         if self.inputs[&conn].admitted.is_some() {
-            return Ok(());
+            return true;
         }
         self.inputs.get_mut(&conn).expect("it has joined").prune(net, conn);
         if self.inputs.len() > 1 && self.inputs[&conn].arrivals.is_empty() {
-            self.note_arrivals(now, net);
+            self.note_arrivals(net);
         }
         // A connection that is alone needs no tickets of its own.
         let ticket = self.inputs[&conn].first_ticket().unwrap_or(self.last_ticket);
         for (&other, input) in self.inputs.iter_mut().filter(|(other, _)| **other != conn) {
             input.prune(net, other);
-            input.holds_up(now, ticket, &command).map_or(Ok(()), Err)?;
+            if input.holds_up(self.uptime, ticket, &command) {
+                return false;
+            }
         }
         let input = self.inputs.get_mut(&conn).expect("it has joined");
         let ticket = if net.position(conn, COMMAND_BYTES) <= input.undated_end { 0 } else { ticket };
-        input.admitted = Some(Admitted { ticket, command, since: now });
-        Ok(())
+        input.admitted = Some(Admitted { ticket, command, awaited_since: None });
+        true
     }
 
     /// Whether the admitted command overlaps a request that arrived later and was taken first.
@@ -239,7 +260,7 @@ impl Order {
     }
 
     /// Gives a ticket to all that has arrived since the last call.
-    fn note_arrivals(&mut self, now: Time, net: &mut impl Net) {
+    fn note_arrivals(&mut self, net: &mut impl Net) {
         let mut arrivals = net.arrivals(&self.inputs.keys().copied().collect::<Vec<_>>());
         // The kernel tells only whose input began first. A client that has hung up may have been replaced since.
         arrivals.sort_by_key(|&(conn, _)| net.remote(conn) == Remote::Open);
@@ -256,7 +277,7 @@ impl Order {
                 Some(last) if is_full => last.end = end,
                 _ => {
                     self.last_ticket += 1;
-                    input.arrivals.push_back(Arrival { ticket: self.last_ticket, end, seen: now });
+                    input.arrivals.push_back(Arrival { ticket: self.last_ticket, end, seen: self.uptime });
                 }
             }
         }

@@ -134,6 +134,21 @@ fn a_write_that_has_partly_arrived_is_waited_for_and_then_overtaken() {
 }
 
 #[test]
+fn the_time_for_which_the_gateway_is_paused_counts_against_no_client() {
+    let mut rig = Rig::new(1);
+    let (first, second) = (rig.connect(), rig.connect());
+    let old = write(1, 0, 4 * MIB as u32, OLD);
+    rig.send(first, &old[..5000]);
+    rig.pass(SECOND / 100);
+    rig.send(second, &write(2, 0, 512, NEW));
+    rig.pass(SECOND / 100);
+    rig.pause_gateway(5 * SECOND);
+    rig.send(first, &old[5000..]);
+    assert_eq!((rig.reply(first), rig.reply(second)), ((1, 0), (2, 0)));
+    rig.assert_holds(second, 0, NEW);
+}
+
+#[test]
 fn writes_that_wait_for_the_gateways_room_keep_their_order_however_long() {
     let mut rig = Rig::new(1);
     let conns = [rig.connect(), rig.connect()];
