@@ -19,3 +19,4 @@ the newer mark, which makes that node catch up before it votes and loses nothing
 ## Test
 `late_requests` in `manager/tests/stores.rs` records each request in a relay and delivers it again later. With the checks
 taken out, each of its tests fails: the new volume is gone, the epoch has moved, the later trust id is vouched for, and so on.
+`a_detach_that_is_delayed_spares_the_next_owner` (`parvol/tests/commands.rs`) saw `volume detach` succeed against the new owner.

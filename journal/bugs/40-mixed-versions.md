@@ -12,6 +12,7 @@ Every request and answer has a `parvol-version` header. A manager refuses anothe
 knows by their user agent. Since an earlier manager checks nothing, a caller sends no change to an address until that has answered
 a read as this version. The metadata's checksum now covers the format byte, so another version is told from damage, and both
 `manager run` and `manager recover` refuse it. The wire already had a version, and a node now logs a mismatch. operate.md says that there is no upgrade.
+An earlier manager still calls this version's metadata damaged, but its recovery hears no node and changes nothing.
 
 ## Test
 `no_change_is_sent_to_a_manager_of_another_version` and `a_caller_of_another_version_changes_nothing` (`manager/tests/stores.rs`),

@@ -1,5 +1,7 @@
 # 44. An old copy of a disk votes if nobody in reach knows of the later one
 
+**This bug is open.**
+
 ## How it showed
 Node 2 crashes while node 3 is down. Its disk is copied to another machine, is given its vote with `parvol node trust`, and acknowledges
 writes with node 1. Those two and the managers then go down, and nodes 2 and 3 start on their old machines, of which node 2's has not

@@ -1,5 +1,7 @@
 # 45. An old image of a node votes if the metadata is restored to the same moment
 
+**This bug is open.**
+
 ## How it showed
 Node 3 is down. Node 2 is stopped cleanly, and its disk and the metadata are backed up. It runs again and acknowledges writes with node 1.
 Both backups are restored while node 1 is down, and nodes 2 and 3 serve the data from before those writes. This breaks C9 and C16.

@@ -1,5 +1,7 @@
 # 46. An old copy that starts while no manager answers stops the running node
 
+**This bug is open.**
+
 ## How it showed
 A store is copied to another machine and address after a crash, and runs there. The old machine reboots and starts its copy while no manager
 answers. The running node exits, and its chunks have two replicas until a manager is back. No data is lost, since the old copy must catch up before it votes.

@@ -160,14 +160,24 @@ impl Managers {
 
     /// Takes a volume's next epoch. If another attachment comes first, this one is asked for again.
     pub fn attach(&self, name: &str, request: &Attach) -> Result<Attachment, CallError> {
-        let (path, VolumeIdentity { id, epoch }) = (volume_path(name)?, self.identify(name)?);
-        let attach = |epoch| self.post(&format!("{path}/attach?id={id}&epoch={epoch}"), request);
-        let mut answer = attach(epoch);
+        let seen = self.identify(name)?;
+        let mut answer = self.attach_exactly(name, seen, request);
         for _ in 1..RACES {
             let Err(CallError::Changed(_)) = answer else { break };
-            answer = attach(self.identify(name)?.epoch);
+            answer =
+                self.attach_exactly(name, VolumeIdentity { id: seen.id, ..self.identify(name)? }, request);
         }
         answer
+    }
+
+    /// Takes the epoch after the one `seen`, or none.
+    pub fn attach_exactly(
+        &self,
+        name: &str,
+        seen: VolumeIdentity,
+        request: &Attach,
+    ) -> Result<Attachment, CallError> {
+        self.post(&format!("{}/attach?id={}&epoch={}", volume_path(name)?, seen.id, seen.epoch), request)
     }
 
     /// A new grant for the caller's credential, if `owner` still owns the volume. It takes no epoch.
@@ -328,10 +338,10 @@ impl Managers {
                     }
                 }
             }
-            if let Some(refusal) = refusal {
-                return Err(CallError::Rejected(refusal));
-            } else if Instant::now() >= deadline {
-                return Err(CallError::Unreachable(excuses.join("; ")));
+            if Instant::now() >= deadline || excuses.is_empty() {
+                return Err(
+                    refusal.map_or_else(|| CallError::Unreachable(excuses.join("; ")), CallError::Rejected)
+                );
             }
             thread::sleep(RETRY_PAUSE);
         }

@@ -478,6 +478,13 @@ fn status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_sa
         (newest.voter_serial, newest.is_replacing) = (successor.serial, true);
         assert_eq!(ask(world, &beat), Heard::Current);
     };
+    // Only the new disk has the promotion, and node 1 has gone on to a later term without it.
+    let mut beat = world.heartbeat(rebuilt);
+    let report = &mut beat.report.replicas[0];
+    (report.term.0, report.newest.voter_serial, report.newest.is_replacing) = (0, successor.serial, true);
+    ask(&mut world, &beat);
+    assert_eq!(trust(&mut world), None);
+
     let new = std::mem::replace(&mut world.node(2).disk, old);
     let beat = world::heartbeat(rebuilt, world::location(2, None), world.node(2).disk.id);
     ask(&mut world, &beat);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use clap::error::ErrorKind;
 use clap::{ArgGroup, Args, CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
+use parvol_manager::api::VolumeIdentity;
 use parvol_types::limits::DEFAULT_CHUNK_BYTES;
 
 use crate::config::Ordering;
@@ -161,6 +162,9 @@ pub struct Attach {
     /// Write this process's id to a file
     #[arg(long, value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
+    /// The only attachment that this one may replace.
+    #[arg(skip)]
+    pub replaces: Option<VolumeIdentity>,
 }
 
 #[derive(Debug, Args)]
@@ -311,6 +315,7 @@ pub enum NodeCommand {
     ///
     /// After a power cut a node cannot prove that its disk is current. If another replica is down as
     /// well, its chunks wait for this. Vouching for a disk that is in fact old can lose acknowledged writes.
+    /// For a node's new disk, this also vouches that the one which it replaces has not served since.
     Trust {
         /// The nodes
         #[arg(required = true)]

@@ -4,8 +4,10 @@ mod harness;
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
 
 use harness::{Cluster, Signal, qemu_io, succeed, try_qemu_io, wait_until};
 use serde_json::json;
@@ -224,4 +226,53 @@ subprocess.run(sys.argv[1:], stderr=sys.stdout)";
     command.args(["--mount", "--net", "sh", "-c", script, silent_server, harness::PARVOL]);
     let complaint = harness::succeed(command.args(["status", "--config", "client.toml"]).current_dir(&dir));
     assert!(complaint.contains("timeout: resolve"), "{complaint}");
+}
+
+/// Passes requests on to the manager, but sends on `held` and waits for `released` before the first POST.
+fn relay_that_holds_a_change(
+    manager: String,
+    held: mpsc::Sender<()>,
+    released: mpsc::Receiver<()>,
+) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, gate) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(Some((held, released)))));
+    thread::spawn(move || {
+        for mut caller in listener.incoming().flatten() {
+            let (mut server, gate) = (TcpStream::connect(&manager).unwrap(), gate.clone());
+            let mut answers = (server.try_clone().unwrap(), caller.try_clone().unwrap());
+            thread::spawn(move || std::io::copy(&mut answers.0, &mut answers.1));
+            thread::spawn(move || {
+                let mut bytes = [0; 4096];
+                while let Ok(length @ 1..) = caller.read(&mut bytes) {
+                    if let Some((held, released)) =
+                        gate.lock().unwrap().take_if(|_| bytes.starts_with(b"POST"))
+                    {
+                        held.send(()).unwrap();
+                        released.recv().ok();
+                    }
+                    server.write_all(&bytes[..length]).ok();
+                }
+            });
+        }
+    });
+    address
+}
+
+#[test]
+fn a_detach_that_is_delayed_spares_the_next_owner() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 64M --chunk-size 64M");
+    drop(cluster.attach("db", ""));
+    let manager = fs::read_to_string(cluster.path("client.toml")).unwrap().split('"').nth(1).unwrap().into();
+    let ((held, is_held), (release, released)) = (mpsc::channel(), mpsc::channel());
+    let relay = relay_that_holds_a_change(manager, held, released);
+    fs::write(cluster.path("slow.toml"), format!("managers = ['{relay}']")).unwrap();
+    let mut command = cluster.command("volume detach db --force --config");
+    let mut detach =
+        harness::Process::spawn(command.arg(cluster.path("slow.toml")), cluster.path("detach.log"));
+    is_held.recv_timeout(harness::LIMIT).unwrap();
+    let owner = cluster.attach("db", "--force");
+    release.send(()).unwrap();
+    assert!(!detach.wait().success() && detach.log().contains("attached again"));
+    qemu_io(&owner.uri, &["write -P 1 0 4k"]);
 }

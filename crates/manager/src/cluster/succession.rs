@@ -51,7 +51,12 @@ impl Cluster {
         chunk: ChunkId,
         record: &ChunkRecord,
     ) -> impl Iterator<Item = Newest> {
-        let reports = record.members().filter_map(move |member| self.word_of(now, chunk, member));
-        reports.map(|report| report.newest).filter(|it| it.voter_serial == record.newest().replica.serial)
+        let reports = move || record.members().filter_map(move |member| self.word_of(now, chunk, member));
+        // A later term may have dropped the promotion.
+        let term = reports().map(|report| report.term).max();
+        reports()
+            .filter(move |report| Some(report.term) == term)
+            .map(|report| report.newest)
+            .filter(|it| it.voter_serial == record.newest().replica.serial)
     }
 }

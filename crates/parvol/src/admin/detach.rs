@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use parvol_manager::api::{GatewayState, VolumeSummary};
+use parvol_manager::api::{GatewayState, VolumeIdentity, VolumeSummary};
 use parvol_manager::cluster::GATEWAY_SILENCE;
 use serde_json::json;
 
@@ -29,7 +29,8 @@ impl Admin {
             );
             let private = tempfile::tempdir()?;
             let socket = Some(private.path().join("nbd"));
-            let attach = Attach { name: name.into(), socket, force: true, ..Attach::default() };
+            let replaces = Some(VolumeIdentity { id: volume.id, epoch: volume.epoch.number });
+            let attach = Attach { name: name.into(), socket, force: true, replaces, ..Attach::default() };
             let (stop, stops) = mpsc::channel();
             gateway::serve(global, &attach, stops.into_iter(), &|_ready| _ = stop.send(()))?;
             let owner = self.managers.volume(name)?.summary.owner;

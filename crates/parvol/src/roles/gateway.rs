@@ -110,7 +110,7 @@ pub fn serve(
     let name = format!("process {} on {}", std::process::id(), process::host_name());
     let request = api::Attach { owner: Owner { name, token: rand::random() }, force: options.force };
     let Some(Attachment { epoch, layout, grant, reserve_bytes, .. }) =
-        take_epoch(&managers, &options.name, &request, &news)?
+        take_epoch(&managers, options, &request, &news)?
     else {
         return Ok(());
     };
@@ -171,13 +171,17 @@ fn release(managers: &Managers, volume: VolumeId, epoch: Epoch) -> Result<(), Ca
 /// Waits for a manager, and for as long as that waits for the volume's nodes. Gives `None` if told to stop first.
 fn take_epoch(
     managers: &Managers,
-    name: &str,
+    options: &Attach,
     request: &api::Attach,
     news: &Receiver<News>,
 ) -> Result<Option<Attachment>> {
     let mut warned_of = None;
     while !news.try_iter().any(|news| matches!(news, News::Stop)) {
-        match managers.attach(name, request) {
+        let answer = match options.replaces {
+            Some(seen) => managers.attach_exactly(&options.name, seen, request),
+            None => managers.attach(&options.name, request),
+        };
+        match answer {
             Err(reason @ (CallError::TooEarly(_) | CallError::Unreachable(_))) => {
                 if warned_of.replace(discriminant(&reason)) != warned_of {
                     warn!("the attachment waits: {reason}");
