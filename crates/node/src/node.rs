@@ -222,6 +222,7 @@ impl Node {
         // The longer way starts first. For a read that is the disk, and for a write a follower's copy.
         turn.host.store.disk_mut().hurry();
         turn.net.flush();
+        turn.host.store.keep_free(turn.host.space.write_floor_bytes(&turn.host.store));
         turn.host.store.flush(now);
 
         let is_due = self.housekeeping.take_if(|due| *due <= now).is_some();

@@ -67,7 +67,8 @@ impl Space {
         if self.is_reserve_released { 0 } else { reserve_bytes(store.capacity_bytes()) }
     }
 
-    fn write_floor_bytes(&self, store: &Store) -> u64 {
+    /// The room that is kept from writes.
+    pub fn write_floor_bytes(&self, store: &Store) -> u64 {
         self.reserve_bytes(store) + headroom_bytes(store)
     }
 

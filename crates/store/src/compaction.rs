@@ -3,14 +3,18 @@
 //! Whole pieces are never moved, since their space is reused where it lies. But a ragged extent pins
 //! more than it holds, and without this a volume of tiny writes would take many times its size, on
 //! the disk and in memory. A sweep of the leaves finds them, so there is no map from place to owner.
+//!
+//! Short gaps are filled with zeroes, which no trim will come back for. So the next rewrite of those
+//! sectors leaves out the zeroes that no longer lie between data.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use parvol_io::{Disk, Witness};
 use parvol_types::Index;
 
 use crate::index::{LeafExtents, LeafKey};
-use crate::layout::{BLOCK_SECTORS, Extent, Extents, Span, blocks_for, byte_range};
+use crate::layout::{BLOCK_SECTORS, Extent, Extents, Span, byte_range, sector_bytes};
 use crate::reads::Answer;
 use crate::{ReadId, Store};
 
@@ -50,21 +54,45 @@ impl Patch {
     }
 
     fn blocks(&self) -> u64 {
-        blocks_for(byte_range(self.span()).len)
+        blocks_of(&[self.span()])
     }
 
     fn waste(&self) -> u64 {
         self.extents.iter().map(|extent| extent.waste()).sum()
     }
 
-    /// Whether it would take fewer blocks, or has more extents than blocks.
-    fn gains(&self) -> bool {
+    /// Whether it is worth reading. A short rest of a piece may be only the zeroes that filled a gap.
+    fn may_gain(&self) -> bool {
+        let may_be_filler = |extent: &Extent| !extent.is_whole() && u32::from(extent.len) < BLOCK_SECTORS;
+        self.gains(self.blocks()) || self.extents.iter().all(may_be_filler)
+    }
+
+    /// The parts of its payload to keep: all but the zeroes at its ends, and stretches of them that are as
+    /// long as a block.
+    fn data_spans(&self, payload: &[u8]) -> Vec<Span> {
+        let mut spans: Vec<Span> = Vec::new();
+        let sectors = self.span().zip(payload.chunks(sector_bytes(1)));
+        for (sector, _) in sectors.filter(|(_, bytes)| bytes.iter().any(|&byte| byte != 0)) {
+            match spans.last_mut().filter(|last| sector - last.end < BLOCK_SECTORS) {
+                Some(last) => last.end = sector + 1,
+                None => spans.push(sector..sector + 1),
+            }
+        }
+        spans
+    }
+
+    /// Whether it takes more than this many blocks now, or has more extents than that.
+    fn gains(&self, blocks: u64) -> bool {
         let mut runs: Vec<_> = self.extents.iter().map(|extent| extent.piece.run()).collect();
         runs.sort_unstable();
         runs.dedup();
         let pinned: u64 = runs.iter().map(|run| u64::from(run.len)).sum();
-        self.blocks() < pinned.max(self.extents.len() as u64)
+        blocks < pinned.max(self.extents.len() as u64)
     }
+}
+
+fn blocks_of(spans: &[Span]) -> u64 {
+    spans.iter().map(|span| (span.len() as u64).div_ceil(BLOCK_SECTORS.into())).sum()
 }
 
 #[derive(Default)]
@@ -72,8 +100,8 @@ pub struct Compaction {
     /// The leaf and the sector at which the sweep goes on, if there is one.
     cursor: Option<(LeafKey, u32)>,
     reading: BTreeMap<ReadId, Patch>,
-    /// The waste that the last sweep could do nothing about, which must not start another.
-    stubborn: u64,
+    /// How much of all the waste ever made has had its sweep. What that left must not start another.
+    swept_sectors: u64,
     pub moved_bytes: u64,
 }
 
@@ -91,24 +119,23 @@ impl<D: Disk, W: Witness> Store<D, W> {
         // A patch whose leaf has been evicted is dropped, and the next sweep would only read it again.
         self.compaction.reading.values().for_each(|patch| self.state.index.keep_cached(patch.leaf));
         if self.compaction.cursor.is_none() && self.compaction.reading.is_empty() {
-            let waste_sectors = self.state.index.totals().waste_sectors;
-            self.compaction.stubborn = self.compaction.stubborn.min(waste_sectors);
-            let waste = (waste_sectors - self.compaction.stubborn) / u64::from(BLOCK_SECTORS);
+            let made = self.state.index.waste_sectors_made();
+            let waste_sectors =
+                self.state.index.totals().waste_sectors.min(made - self.compaction.swept_sectors);
+            let waste = waste_sectors / u64::from(BLOCK_SECTORS);
             // Waste that is left alone for a while is often overwritten, so wait until it matters.
             let (total, used) = (self.space.total(), self.space.total() - self.space.free());
             let left = self.room_blocks() + self.growth.limit_blocks(&self.space) - total;
             if waste > (used / 3).min(left).max(total / 256) {
-                (self.compaction.cursor, self.compaction.stubborn) = (Some(Default::default()), 0);
+                (self.compaction.cursor, self.compaction.swept_sectors) = (Some(Default::default()), made);
             }
         }
         for _ in 0..STEPS_PER_TURN {
             if !self.can_compact() {
                 break;
             }
-            match self.next_patch() {
-                Some(patch) if patch.gains() => self.read_patch(patch),
-                Some(patch) => self.compaction.stubborn += patch.waste(),
-                None => {}
+            if let Some(patch) = self.next_patch().filter(Patch::may_gain) {
+                self.read_patch(patch);
             }
         }
     }
@@ -118,7 +145,10 @@ impl<D: Disk, W: Witness> Store<D, W> {
         let (from, sector) = self.compaction.cursor.take()?;
         let (key, leaf) = self.state.index.leaf_from(from)?;
         self.compaction.cursor = Some((LeafKey { first: key.span().end, ..key }, 0));
-        if leaf.occupancy.waste_sectors == 0 || self.state.index.layer(key.layer).is_orphan {
+        if leaf.occupancy.waste_sectors == 0
+            || leaf.failed_reads > 0
+            || self.state.index.layer(key.layer).is_orphan
+        {
             return None;
         }
         let sector = if key == from { sector } else { 0 };
@@ -141,15 +171,40 @@ impl<D: Disk, W: Witness> Store<D, W> {
             && self.settle_leaf(patch.leaf).is_some_and(is_same);
         match answer {
             Ok(payload) if unchanged && !self.failed && self.may_borrow(patch.blocks()) => {
-                self.compaction.moved_bytes += payload.len() as u64;
-                // Each new extent inherits the stamps of those that it replaces.
-                self.put_in_background(patch.leaf.layer, byte_range(patch.span()).offset, &payload, Index(0));
+                self.rewrite(&patch, &payload);
             }
-            Ok(_) => {}
+            // It is left for another sweep.
+            Ok(_) => {
+                self.compaction.swept_sectors = self.compaction.swept_sectors.saturating_sub(patch.waste())
+            }
             // Damage stays where it is, and so stays damage.
-            Err(_) => self.compaction.stubborn += patch.waste(),
+            Err(_) => {}
         }
         None
+    }
+
+    fn rewrite(&mut self, patch: &Patch, payload: &Bytes) {
+        let (layer, whole) = (patch.leaf.layer, patch.span());
+        // Above a parent no gap was filled, and zeroes hide what the parent holds.
+        let has_parent = self.state.index.parent(layer).is_some();
+        let spans = if has_parent { vec![whole.clone()] } else { patch.data_spans(payload) };
+        if !patch.gains(blocks_of(&spans)) {
+            return;
+        }
+        let mut done = whole.start;
+        for span in spans.into_iter().chain(std::iter::once(whole.end..whole.end)) {
+            if done < span.start {
+                self.zero_layer(layer, done..span.start, Index(0));
+            }
+            done = span.end;
+            let part =
+                payload.slice(sector_bytes(span.start - whole.start)..sector_bytes(span.end - whole.start));
+            if !part.is_empty() {
+                self.compaction.moved_bytes += part.len() as u64;
+                // Each new extent inherits the stamps of those that it replaces.
+                self.put_in_background(layer, byte_range(span).offset, &part, Index(0));
+            }
+        }
     }
 
     fn read_patch(&mut self, patch: Patch) {

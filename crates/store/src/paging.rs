@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use crate::checkpoint::reserve_blocks_for;
 use crate::index::{
-    CHANGE_BYTES, LayerId, Leaf, LeafChange, LeafExtents, LeafKey, LeafPage, Releases, overlay,
+    CHANGE_BYTES, LayerId, Leaf, LeafChange, LeafExtents, LeafKey, LeafPage, Releases, Wanted, overlay,
 };
 use crate::layout::{BLOCK_BYTES, Extent, Extents, Pieces, Run, Span, blocks_for, sectors};
 use crate::reads::Answer;
@@ -44,7 +44,7 @@ const MOST_FAILED_READS: u16 = 3000;
 /// many also do not count towards the budget of changes, so that other leaves are not affected.
 const MOST_BLOCKED_CHANGES: usize = 1 << 14;
 /// The pause before an unreadable page is read again. All background work pauses for as long if the
-/// whole disk seems to fail, or a page finds no room.
+/// whole disk seems to fail.
 const REST: Duration = Duration::from_millis(200);
 /// The pause between the leaves whose copies a scrub checks.
 const SCRUB_PAUSE: Duration = Duration::from_millis(5);
@@ -83,9 +83,13 @@ enum PageRead {
 #[derive(Default)]
 pub struct Paging {
     memory_bytes: u64,
+    /// See [`Store::keep_free`].
+    pub kept_free_bytes: u64,
     page_reads: BTreeMap<ReadId, (LeafKey, PageRead)>,
     /// The leaves being read. Each has the reads that wait for it.
     loading: BTreeMap<LeafKey, Vec<Waiter>>,
+    /// Those of them that background work asked for. Only these count towards its limit on reads.
+    background_loads: BTreeSet<LeafKey>,
     gathering: BTreeMap<ReadId, Gathering>,
     /// The leaves being read for which the disk has given an error.
     read_errors: BTreeSet<LeafKey>,
@@ -295,6 +299,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
             }
         });
 
+        self.paging.background_loads.remove(&key);
         for waiter in self.paging.loading.remove(&key).expect("it was being read") {
             self.gather(key, waiter);
         }
@@ -340,13 +345,19 @@ impl<D: Disk, W: Witness> Store<D, W> {
             if now < self.paging.rests_until || !self.can_page() {
                 break;
             }
-            let Some(key) = self.state.index.next_work(self.is_over_budget()) else { continue };
+            let next = if self.state.index.has_writable() {
+                self.state.index.next_writable()
+            } else {
+                self.state.index.next_work(self.wanted_work())
+            };
+            let Some(key) = next else { continue };
             if self.state.index.leaf(key).is_some_and(|leaf| leaf.awaits_retry) {
                 continue;
             }
             self.drop_stand_in(key);
             if self.settle_leaf(key).is_none() {
                 self.load(key);
+                self.paging.background_loads.insert(key);
             } else if self.state.index.leaf(key).is_some_and(|leaf| leaf.should_be_written()) {
                 self.write_leaf(key);
             }
@@ -360,11 +371,16 @@ impl<D: Disk, W: Witness> Store<D, W> {
                 (0..2).for_each(|copy| self.read_page(key, copy, PageRead::Check));
             }
         }
+        self.state.index.evict(self.cache_bytes(), now);
+    }
+
+    /// How much memory is left for the cache.
+    fn cache_bytes(&self) -> u64 {
         let fixed_bytes = self.space.total() / 4
             + self.state.index.totals().leaves * LEAF_MEMORY_BYTES
             + self.paging.most_changes() * 3 / 2 * CHANGE_MEMORY_BYTES;
         // A fifth is left for what the allocator loses.
-        self.state.index.evict(self.paging.memory_bytes.saturating_sub(fixed_bytes) / 5 * 4, now);
+        self.paging.memory_bytes.saturating_sub(fixed_bytes) / 5 * 4
     }
 
     pub(crate) fn paging_deadline(&self) -> Option<Time> {
@@ -377,21 +393,20 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// fast as they change.
     pub(crate) fn paging_backlog_bytes(&self) -> u64 {
         let excess = self.budgeted_changes().saturating_sub(self.paging.most_changes() * 3 / 2);
-        if excess > 0 && self.is_over_budget() { excess * BLOCK_BYTES } else { 0 }
+        if excess > 0 && self.wanted_work().fewer_changes { excess * BLOCK_BYTES } else { 0 }
     }
 
     fn budgeted_changes(&self) -> u64 {
         let totals = self.state.index.totals();
-        totals.changes - totals.blocked_changes.min(MOST_BLOCKED_CHANGES as u64)
+        totals.changes - totals.deferred_changes - totals.blocked_changes.min(MOST_BLOCKED_CHANGES as u64)
     }
 
     fn can_page(&self) -> bool {
-        if !self.state.index.has_work(self.is_over_budget()) {
-            return false;
-        }
         let is_behind = self.budgeted_changes() > self.paging.most_changes() / 8 * 9;
-        (is_behind || self.lanes.may_start_bulk())
-            && self.paging.loading.len() < if is_behind { CATCH_UP_READS } else { BACKGROUND_READS }
+        let may_load =
+            self.paging.background_loads.len() < if is_behind { CATCH_UP_READS } else { BACKGROUND_READS };
+        (self.state.index.has_writable() || may_load && self.state.index.has_work(self.wanted_work()))
+            && (is_behind || self.lanes.may_start_bulk())
             && self.is_index_output_short()
     }
 
@@ -400,14 +415,20 @@ impl<D: Disk, W: Witness> Store<D, W> {
             && self.space.pending_releases() < MOST_PENDING_RELEASES
     }
 
-    /// Whether the leaves that changed first should be written, to save memory and replay, or because
-    /// their changes keep too much space from being released.
-    fn is_over_budget(&self) -> bool {
-        let index = &self.state.index;
-        self.budgeted_changes() > self.paging.most_changes() && self.may_borrow(LARGEST_PAGES_BLOCKS)
-            || index.totals().unsettled_blocks > 0
-                && index.totals().unsettled_blocks > self.room_blocks() / 16
-            || index.is_mostly_stale(index.changed().len())
+    fn wanted_work(&self) -> Wanted {
+        let totals = self.state.index.totals();
+        Wanted {
+            fewer_changes: self.budgeted_changes() > self.paging.most_changes()
+                && self.may_borrow(LARGEST_PAGES_BLOCKS),
+            settling: totals.unsettled_blocks > 0 && totals.unsettled_blocks > self.room_blocks() / 16,
+            deferred_pages: totals.deferred_changes > 0 && self.has_room_to_spend(LARGEST_PAGES_BLOCKS),
+        }
+    }
+
+    /// Whether there is room for a page that takes more than it gives back. Like a client's write, it
+    /// must leave what is kept free for other work.
+    fn has_room_to_spend(&self, blocks: u64) -> bool {
+        self.room_bytes() >= self.paging.kept_free_bytes + blocks * BLOCK_BYTES && self.may_borrow(blocks)
     }
 
     /// Whether there is room for a page that gives back more than it takes. It may use nearly all of the
@@ -423,10 +444,10 @@ impl<D: Disk, W: Witness> Store<D, W> {
         let freed = old_page.map(|piece| u64::from(piece.run().len)).sum::<u64>()
             + reserve_blocks_for(leaf.change_count() as u64 * CHANGE_BYTES);
         let gains = blocks <= freed || leaf.current().is_some_and(LeafExtents::is_page_lost);
-        if blocks == 0 || self.may_borrow(blocks) || gains && self.has_room_to_gain(blocks) {
+        if !gains && !self.has_room_to_spend(blocks) {
+            self.state.index.edit(key, |leaf| leaf.is_deferred = true);
+        } else if blocks == 0 || self.may_borrow(blocks) || self.has_room_to_gain(blocks) {
             self.replace_page(key);
-        } else {
-            self.paging.must_rest = true;
         }
     }
 
@@ -481,7 +502,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// Settles changes that replay found, waiting for the leaves that this reads. Until a change is settled,
     /// what it replaces counts as in use, so a store that was nearly full may seem to have no room at all.
     pub(crate) fn settle_after_replay(&mut self) {
-        let changed: Vec<LeafKey> = self.state.index.changed().iter().copied().collect();
+        let changed: Vec<LeafKey> = self.state.index.changed().collect();
         let mut work = 0;
         for keys in changed.chunks(CATCH_UP_READS) {
             if work >= OPEN_SETTLE_WORK && self.room_blocks() > 0 {
@@ -496,6 +517,13 @@ impl<D: Disk, W: Witness> Store<D, W> {
             }
             while let Some((purpose, outcome)) = self.device.wait() {
                 self.complete(purpose, outcome);
+            }
+            for &key in keys {
+                if self.state.index.totals().cached_bytes > self.cache_bytes()
+                    && self.state.index.leaf(key).is_some()
+                {
+                    self.state.index.edit(key, Leaf::evict);
+                }
             }
             while self.space.can_reclaim(self.journal.durable()) {
                 self.space.reclaim(self.journal.durable());

@@ -229,6 +229,12 @@ impl<D: Disk, W: Witness> Store<D, W> {
         JournalBacklog { bytes: self.journal.backlog_bytes(), limit_bytes }
     }
 
+    /// Says how much of [`Store::room_bytes`] the owner keeps from clients' writes. Background work that
+    /// frees nothing leaves that much too.
+    pub fn keep_free(&mut self, bytes: u64) {
+        self.paging.kept_free_bytes = bytes;
+    }
+
     /// Whether one more chunk's state fits although payloads may not. It uses the first quarter of the
     /// journal's reserve.
     pub fn has_room_for_state(&self) -> bool {

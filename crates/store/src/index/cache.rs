@@ -91,7 +91,7 @@ impl BlockIndex {
     }
 
     /// Whether a queue of this length must name many leaves that are gone, or name them twice.
-    pub fn is_mostly_stale(&self, queue_len: usize) -> bool {
+    fn is_mostly_stale(&self, queue_len: usize) -> bool {
         queue_len as u64 > 2 * self.totals.leaves + 1024
     }
 }

@@ -4,6 +4,8 @@
 //! which is when the pieces that it replaces are released. The extents in memory are only a cache,
 //! and can be dropped at any time.
 
+use std::num::NonZeroU64;
+
 use parvol_types::{Index, Time};
 use serde::{Deserialize, Serialize};
 
@@ -105,9 +107,12 @@ pub struct Leaf {
     settled: u32,
     /// The blocks that the unsettled changes put, and so about how many they will release.
     pub unsettled_blocks: u32,
-    /// Whether it is in the queue of leaves with changes, and in that of leaves with work due.
-    pub is_listed: bool,
+    /// Its place among the leaves with changes.
+    pub listed_as: Option<NonZeroU64>,
+    /// Whether it is in the queue of leaves with work due.
     pub is_due: bool,
+    /// Whether its page found no room. Its changes then stay in the journal, outside the budget of changes.
+    pub is_deferred: bool,
     /// Whether to write it although it has few changes.
     pub must_write: bool,
     /// How often in a row the disk has failed to read its page.
@@ -237,6 +242,7 @@ impl Leaf {
     pub fn restate(&mut self, page: Option<LeafPage>, changes: Vec<LeafChange>) -> Option<LeafPage> {
         let cached = self.cached.as_mut().expect("it is current");
         (cached.applied, self.released, self.failed_reads) = (changes.len(), Box::default(), 0);
+        self.is_deferred = false;
         (self.settled, self.must_write, self.saved.changes) = (changes.len() as u32, false, changes);
         std::mem::replace(&mut self.saved.page, page)
     }

@@ -15,7 +15,7 @@ mod walks;
 mod work;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_types::Index;
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,8 @@ pub use self::layer::Layer;
 use self::layer::leaf_start;
 pub use self::leaf::{Leaf, LeafChange, LeafPage, SavedLeaf};
 pub use self::parents::{Parent, overlay};
-use self::queue::Queue;
+pub use self::work::Wanted;
+use self::work::Work;
 use crate::layout::{Extent, Run, Span};
 use crate::record::Position;
 use crate::space::{Counts, Space};
@@ -71,9 +72,12 @@ pub struct Totals {
     pub changes: u64,
     /// Those of `changes` that are in leaves whose pages cannot be read.
     pub blocked_changes: u64,
+    /// Those of the other `changes` that are in [deferred](Leaf::is_deferred) leaves.
+    pub deferred_changes: u64,
     pub page_pieces: u64,
     /// Without those of leaves whose pages cannot be read, which no work on the index would release.
     pub unsettled_blocks: u64,
+    /// Likewise, since compaction can do nothing about theirs.
     pub waste_sectors: u64,
     pub cached_bytes: u64,
 }
@@ -85,9 +89,10 @@ impl Totals {
             leaves: 1,
             changes,
             blocked_changes: if is_blocked { changes } else { 0 },
+            deferred_changes: if leaf.is_deferred && !is_blocked { changes } else { 0 },
             page_pieces: leaf.saved.page.as_ref().map_or(0, |page| page.pieces.len() as u64),
             unsettled_blocks: if is_blocked { 0 } else { leaf.unsettled_blocks.into() },
-            waste_sectors: leaf.occupancy.waste_sectors.into(),
+            waste_sectors: if is_blocked { 0 } else { leaf.occupancy.waste_sectors.into() },
             cached_bytes: leaf.cached.as_ref().map_or(0, |cached| cached.extents.memory_bytes() as u64),
         }
     }
@@ -96,6 +101,7 @@ impl Totals {
         self.leaves = self.leaves + new.leaves - old.leaves;
         self.changes = self.changes + new.changes - old.changes;
         self.blocked_changes = self.blocked_changes + new.blocked_changes - old.blocked_changes;
+        self.deferred_changes = self.deferred_changes + new.deferred_changes - old.deferred_changes;
         self.page_pieces = self.page_pieces + new.page_pieces - old.page_pieces;
         self.unsettled_blocks = self.unsettled_blocks + new.unsettled_blocks - old.unsettled_blocks;
         self.waste_sectors = self.waste_sectors + new.waste_sectors - old.waste_sectors;
@@ -114,21 +120,18 @@ pub struct BlockIndex {
     totals: Totals,
     steps: u64,
     cache: Cache,
-    /// The leaves that have changes, ordered by their oldest change.
-    changed: Queue<LeafKey>,
-    /// The leaves to settle, and perhaps write, soon.
-    due: Queue<LeafKey>,
-    /// For each layer whose chunk has been removed, the next leaf to release.
-    orphans: VecDeque<LeafKey>,
-    /// The leaves that have been read and should be written. They go first, before they are evicted.
-    writable: VecDeque<LeafKey>,
-    /// Which of `due`, `changed` and `orphans` was served last. They take turns, so that none starves.
-    last_queue: usize,
+    work: Work,
+    /// How much waste leaves have gained in all, whatever they have lost.
+    waste_sectors_made: u64,
 }
 
 impl BlockIndex {
     pub fn totals(&self) -> &Totals {
         &self.totals
+    }
+
+    pub fn waste_sectors_made(&self) -> u64 {
+        self.waste_sectors_made
     }
 
     /// About how long its part of a checkpoint would be.
@@ -171,18 +174,23 @@ impl BlockIndex {
         let layer = self.layers.entry(key.layer).or_default();
         let mut old = Totals::default();
         let leaf = layer.leaves.entry(key.first).and_modify(|leaf| old = Totals::of(leaf)).or_default();
-        let (old_bytes, was_due) = (leaf.occupancy.data_bytes, leaf.is_due);
+        let (old_bytes, was_due, was_deferred) = (leaf.occupancy.data_bytes, leaf.is_due, leaf.is_deferred);
         leaf.expand_trim(key.span());
         let result = change(leaf);
         let new = Totals::of(leaf);
         self.totals.replace(old, new);
+        self.waste_sectors_made += new.waste_sectors.saturating_sub(old.waste_sectors);
         layer.data_bytes = layer.data_bytes + u64::from(leaf.occupancy.data_bytes) - u64::from(old_bytes);
         if old.cached_bytes == 0 && new.cached_bytes > 0 {
             self.cache.admit(key);
         }
-        self.due.extend((leaf.is_due && !was_due).then_some(key));
-        if new.changes > 0 && !std::mem::replace(&mut leaf.is_listed, true) {
-            self.changed.push_back(key);
+        self.work.due.extend((leaf.is_due && !was_due).then_some(key));
+        self.work.relist(key, leaf);
+        if new.unsettled_blocks != old.unsettled_blocks {
+            self.work.set_unsettled(key, new.unsettled_blocks > 0);
+        }
+        if leaf.is_deferred != was_deferred {
+            self.work.set_deferred(key, leaf.is_deferred);
         }
         result
     }
@@ -215,7 +223,7 @@ impl BlockIndex {
                 edited.push(key);
             } else {
                 leaf.is_trimmed = true;
-                self.due.extend((!std::mem::replace(&mut leaf.is_due, true)).then_some(key));
+                self.work.due.extend((!std::mem::replace(&mut leaf.is_due, true)).then_some(key));
             }
         }
         for key in edited {
@@ -274,7 +282,7 @@ impl BlockIndex {
     /// Replaces all that is known of a leaf, as replay does.
     pub fn restore(&mut self, key: LeafKey, saved: SavedLeaf) {
         let is_empty = saved.page.is_none() && saved.changes.is_empty();
-        self.edit(key, |leaf| leaf.is_listed = std::mem::replace(leaf, Leaf::new(saved)).is_listed);
+        self.edit(key, |leaf| leaf.listed_as = std::mem::replace(leaf, Leaf::new(saved)).listed_as);
         if is_empty {
             self.remove_leaf(key);
         }
@@ -283,7 +291,9 @@ impl BlockIndex {
     /// Forgets a leaf that maps nothing.
     pub fn remove_leaf(&mut self, key: LeafKey) {
         let layer = self.layers.get_mut(&key.layer).expect("the leaf exists");
-        let leaf = layer.leaves.remove(&key.first).expect("the leaf exists");
+        let mut leaf = layer.leaves.remove(&key.first).expect("the leaf exists");
+        self.work.unlist(&mut leaf);
+        self.work.set_deferred(key, false);
         self.totals.replace(Totals::of(&leaf), Totals::default());
         self.drop_if_finished(key.layer);
     }
@@ -292,7 +302,7 @@ impl BlockIndex {
     pub fn orphan(&mut self, id: LayerId) {
         self.set_parent(id, None);
         self.edit_zeroed(id, |layer| (layer.is_orphan, layer.zeroed) = (true, Default::default()));
-        self.orphans.push_back(LeafKey { layer: id, first: 0 });
+        self.work.orphans.push_back(LeafKey { layer: id, first: 0 });
         self.drop_if_finished(id);
     }
 
@@ -311,16 +321,15 @@ impl BlockIndex {
                 leaf.saved.runs().for_each(|run| pins.add(run));
                 let has_trim = leaf.saved.changes.iter().any(|change| matches!(change, LeafChange::Zero(_)));
                 leaf.is_due = has_trim || leaf.should_be_written();
-                leaf.is_listed = !leaf.saved.changes.is_empty();
+                self.work.unlist(leaf);
                 let key = LeafKey { layer: id, first };
-                self.due.extend(leaf.is_due.then_some(key));
-                changed.extend(leaf.is_listed.then_some((leaf.saved.changes.len(), key)));
+                self.work.due.extend(leaf.is_due.then_some(key));
+                changed.extend((!leaf.saved.changes.is_empty()).then_some((leaf.saved.changes.len(), key)));
             }
         }
         // The journal does not say which leaves changed first. Those with the most changes probably did.
         changed.sort_by_key(|&(changes, _)| Reverse(changes));
-        self.changed = Queue::default();
-        self.changed.extend(changed.into_iter().map(|(_, key)| key));
+        changed.into_iter().for_each(|(_, key)| self.edit(key, |_| {}));
         let layers = self.layers.keys().chain(self.parents.keys()).copied();
         let orphans: BTreeSet<_> = layers.filter(|&id| !is_in_use(id)).collect();
         orphans.into_iter().for_each(|id| self.orphan(id));

@@ -23,10 +23,6 @@ impl<T> Queue<T> {
         self.len == 0
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.segments.iter().flatten()
-    }
-
     pub fn push_back(&mut self, item: T) {
         match self.segments.back_mut().filter(|segment| segment.len() < SEGMENT_ITEMS) {
             Some(segment) => segment.push_back(item),

@@ -7,6 +7,7 @@ use parvol_io::virt::{DriveConfig, Latency};
 use parvol_store::Event;
 use parvol_types::limits::{MIB, STORE_MARGIN_BYTES};
 use parvol_types::{Index, Range};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -189,4 +190,24 @@ fn a_store_that_metadata_has_filled_opens_with_a_greater_capacity() {
     rig.reopen();
     assert!(rig.read(CHUNK, 0, filled).is_ok());
     rig.write(filled, PAGE);
+}
+
+#[test]
+fn trims_of_single_sectors_free_the_space_and_spare_the_other_sectors() {
+    let (mut rig, _) = Rig::new(32 * MIB);
+    let mut expected =
+        [rig.write(0, 2 * MIB), rig.write(2 * MIB, 2 * MIB), rig.write(4 * MIB, 2 * MIB)].concat();
+    let mut offsets: Vec<u64> = (0..6 * MIB).step_by(SECTOR as usize).collect();
+    offsets.shuffle(&mut ChaCha8Rng::seed_from_u64(1));
+    for together in offsets.chunks(64) {
+        for &offset in together {
+            rig.store().zero(CHUNK, Range::new(offset, SECTOR), Index(9));
+            expected[offset as usize..][..SECTOR as usize].fill(0);
+        }
+        rig.settle();
+        assert!(rig.read(CHUNK, 0, 6 * MIB).unwrap() == expected);
+    }
+    let data_bytes = rig.store().data_bytes(CHUNK);
+    // Compaction does not start for less.
+    assert!(data_bytes < 6 * MIB / 4, "{data_bytes} bytes are still in use");
 }
