@@ -15,7 +15,7 @@ and is the new one as strict? None hid a fault of the system. Several were loose
 | `manager`: `an_old_disk_that_returns_resurrects_nothing` | expects no renewed replica if the successors never caught up | Yes, for the same reason. But a count of zero also holds for an empty node | It names the member that every chunk must have there |
 | `parvol`: NBD without TLS | `nbdinfo` must fail and list no export | Its first form was never committed. This one passes whatever the reason for the failure | LIST, INFO and GO must each be answered "TLS required" on the wire |
 | [operate.md](../docs/operate.md): a majority is gone | the recipes, which are run as a test | They agree with C9. But `check` read only the first chunk, which need not be one that stalled, so `node trust` could have done nothing | `check` reads every chunk |
-| `io`: no write of a killed process lands after its successor's | the last assertion was dropped | It was blind, not wrong: with the lock made shared it still passes here 20 times in 20 | It is back, for disks that reorder more. **Only the exclusion of a live process is proved**; the rest is [measured](system-calls.md) |
+| `io`: no write of a killed process lands after its successor's | the last assertion was dropped | It was blind, not wrong: with the lock made shared it still passes here 20 times in 20 | It is back, for disks that reorder more. It proves only the exclusion of a live process; [a later test](bugs/43a-smaller-points-of-the-store.md) proves the rest |
 
 With both of its limits narrowed, the simulator passed its fixed seeds and 1,200 new ones.
 

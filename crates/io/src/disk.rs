@@ -55,6 +55,12 @@ impl DiskOp {
     }
 }
 
+/// Whether an operation failed only for lack of space, which is no fault of the disk.
+pub fn is_out_of_space(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull, WriteZero};
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge | WriteZero)
+}
+
 /// The end of one [`DiskOp`].
 #[derive(Debug)]
 pub struct Completion {

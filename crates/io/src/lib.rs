@@ -12,7 +12,7 @@ mod slots;
 pub mod virt;
 
 pub use buffer::{ALIGN_BYTES, Buffer};
-pub use disk::{Completion, Disk, DiskOp, WITNESS_WORDS, Witness};
+pub use disk::{Completion, Disk, DiskOp, WITNESS_WORDS, Witness, is_out_of_space};
 pub use linux::{
     DirectDisk, MappedWitness, OpenError, Polling, Reactor, Sockets, Waker, block_stop_signals, now,
 };

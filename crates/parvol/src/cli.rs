@@ -285,6 +285,9 @@ pub enum NodeCommand {
         /// After a clean shutdown or a move, start even if no manager answers; the node then catches up before it votes
         #[arg(long)]
         without_manager: bool,
+        /// A directory on another disk, in which a failure of the node's disk is noted; the node then refuses that disk
+        #[arg(long, value_name = "DIR")]
+        retired_dir: Option<PathBuf>,
         /// Start on a disk that was refused as a duplicate of the node, now that the other process has stopped for good
         #[arg(long)]
         replace: bool,

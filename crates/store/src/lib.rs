@@ -205,7 +205,7 @@ pub enum Event {
         /// All the bytes, or none.
         result: Result<Bytes, Damage>,
     },
-    /// A write or a sync failed. The disk is retired: only reads are answered from now on.
+    /// A write or a sync failed. See [`advice`]. Only reads are answered from now on.
     Failed(io::Error),
 }
 
@@ -287,9 +287,9 @@ pub struct Usage {
 /// Why a store did not open.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    /// The disk refused a write or a sync.
-    #[error("the disk failed while the store was being opened ({0}); repair or replace it")]
-    Io(#[from] io::Error),
+    /// The disk refused an operation.
+    #[error("{}", advice(.0))]
+    Io(io::Error),
     /// The options are out of range.
     #[error("a store's capacity must be from 4 MiB to 15 TiB, not {0} bytes")]
     Capacity(u64),
@@ -310,13 +310,35 @@ pub enum OpenError {
     /// The disk is not blank, and has no sound superblock.
     #[error(
         "it holds data but no superblock of a store: it is something else, or a store that has lost both; check \
-         the path, or erase it with `parvol node format --force` and the node's replicas are rebuilt"
+         the path, and once `parvol status` shows that every chunk serves without this node, erase it with \
+         `parvol node format --force`"
     )]
     NotAStore,
     /// Nothing on the disk can be trusted.
     #[error(
-        "the store cannot be read, because {0}; erase it with `parvol node format --force` and the node's \
-         replicas are rebuilt"
+        "the store cannot be read, because {0}; check that the disk can be read, and once `parvol status` shows \
+         that every chunk serves without this node, erase it with `parvol node format --force`"
     )]
     Damaged(&'static str),
+}
+
+impl From<io::Error> for OpenError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
+}
+
+/// What an error of the disk means for the store, and what its operator should do.
+pub fn advice(error: &io::Error) -> String {
+    if parvol_io::is_out_of_space(error) {
+        format!(
+            "the store has run out of space ({error}); the disk is sound and its data is intact, so free some space \
+             in its file system or raise its `capacity`, and start the node again"
+        )
+    } else {
+        format!(
+            "the disk failed ({error}); check it and its connection, and replace it only once `parvol status` shows \
+             that every chunk serves without this node"
+        )
+    }
 }

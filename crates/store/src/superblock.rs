@@ -78,10 +78,10 @@ impl Copies {
                 *copy = Superblock::decode(block)?;
             }
         }
-        if copies == [None; 2] && blocks.iter().any(Result::is_err) {
-            return Err(OpenError::Damaged("the disk gives errors where its superblocks should be"));
+        match blocks.into_iter().find_map(Result::err) {
+            Some(error) if copies == [None; 2] => Err(OpenError::Io(error)),
+            _ => Ok(Self(copies)),
         }
-        Ok(Self(copies))
     }
 
     /// The copy to recover from, as an open store has it.

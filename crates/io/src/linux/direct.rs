@@ -51,6 +51,11 @@ impl DirectDisk {
         Ok(Self { ring: Rc::new(RefCell::new(ring)), sector_bytes, in_memory, is_device })
     }
 
+    /// Blocks to allocate whatever a copy has left out of the file or shares with another.
+    pub fn restore_allocation(&self) -> std::io::Result<()> {
+        if self.is_device { Ok(()) } else { super::allocation::restore(self.ring.borrow().file()) }
+    }
+
     /// False on tmpfs, which is only for measuring the software.
     pub fn is_durable(&self) -> bool {
         !self.in_memory

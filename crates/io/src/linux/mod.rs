@@ -1,5 +1,6 @@
 //! The seam's Linux side: sockets under epoll, disks under io_uring, one thread waiting for both.
 
+mod allocation;
 mod connection;
 mod direct;
 mod error;

@@ -117,6 +117,10 @@ impl Ring {
         self.size_bytes
     }
 
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
     pub fn available_bytes(&self) -> u64 {
         rustix::fs::fstatvfs(&self.file).map_or(0, |system| system.f_bavail.saturating_mul(system.f_frsize))
     }

@@ -11,13 +11,13 @@ use crate::harness::{Cluster, PARVOL, Signal, as_root, qemu_io, succeed, wait_un
 const DEVICE_BYTES: u64 = 320 * MIB;
 
 /// A loop device that this user may open. Dropping it unmounts and detaches it.
-struct Device {
-    path: String,
+pub struct Device {
+    pub path: String,
 }
 
 impl Device {
     /// On the file `image`, which is made sparse if it is missing. Configures `name` to run node 3 on it.
-    fn attach(cluster: &Cluster, name: &str, image: &str) -> Self {
+    pub fn attach(cluster: &Cluster, name: &str, image: &str) -> Self {
         let image = cluster.path(image);
         File::options().create(true).append(true).open(&image).unwrap().set_len(DEVICE_BYTES).unwrap();
         let path = succeed(as_root("losetup").args(["--find", "--show", "--partscan"]).arg(image));
@@ -29,7 +29,7 @@ impl Device {
 
     /// Runs a script as root, with the device as `$0`.
     #[track_caller]
-    fn run(&self, script: &str) -> String {
+    pub fn run(&self, script: &str) -> String {
         succeed(as_root("sh").args(["-ec", script, &self.path]))
     }
 
@@ -57,7 +57,7 @@ impl Drop for Device {
 }
 
 #[track_caller]
-fn format(cluster: &Cluster, name: &str, flags: &str) {
+pub fn format(cluster: &Cluster, name: &str, flags: &str) {
     let config = cluster.path(&format!("{name}.toml"));
     succeed(
         as_root(PARVOL).args(["node", "format"]).args(flags.split_whitespace()).arg("--config").arg(config),
@@ -65,7 +65,7 @@ fn format(cluster: &Cluster, name: &str, flags: &str) {
 }
 
 /// A cluster whose node 3 has stopped, so that it can be given other disks.
-fn without_node_3() -> Cluster {
+pub fn without_node_3() -> Cluster {
     let cluster = Cluster::start("");
     cluster.signal("node-3", Signal::KILL);
     cluster

@@ -1,10 +1,11 @@
-//! Operators' mistakes with disks, on real processes and loop devices: old copies (C9) and devices that
-//! hold something else (C17). It needs root, or sudo without a password.
+//! Operators' mistakes with disks, on real processes and loop devices: old copies (C9), devices that
+//! hold something else (C17), and disks that are full (C11) or fail (C10). It needs root, or sudo without a password.
 
 mod copies;
 mod devices;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod space_and_failure;
 
 use std::fs;
 

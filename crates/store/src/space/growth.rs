@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::io;
 use std::time::Duration;
 
-use parvol_io::{Disk, DiskOp};
+use parvol_io::{Disk, DiskOp, is_out_of_space};
 use parvol_types::Time;
 use parvol_types::limits::GIB;
 
@@ -175,19 +175,17 @@ impl Growth {
         device: &mut Device<impl Disk>,
         now: Time,
     ) -> io::Result<()> {
-        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull, Unsupported, WriteZero};
         let step = self.in_flight.take().expect("a step is in flight");
-        match (step, result.as_ref().map_err(io::Error::kind)) {
+        match (step, &result) {
             (Step::Allocating(run), Ok(())) => self.start(Step::Syncing(run), device, now),
-            (Step::Allocating(_), Err(Unsupported)) => self.can_allocate = false,
+            (Step::Allocating(_), Err(error)) if error.kind() == io::ErrorKind::Unsupported => {
+                self.can_allocate = false
+            }
             (Step::Syncing(run) | Step::Extending(run), Ok(())) => {
                 (self.starved, self.most_step) = (false, (2 * self.most_step).min(MOST_STEP_BLOCKS));
                 space.grow_to(run.end(), matches!(step, Step::Extending(_)));
             }
-            (
-                Step::Allocating(run) | Step::Extending(run),
-                Err(StorageFull | QuotaExceeded | FileTooLarge | WriteZero),
-            ) => {
+            (Step::Allocating(run) | Step::Extending(run), Err(error)) if is_out_of_space(error) => {
                 self.starved = run.len <= SEGMENT_BLOCKS;
                 self.most_step =
                     u64::from(run.len / 2).next_multiple_of(SEGMENT_BLOCKS.into()).max(SEGMENT_BLOCKS.into());

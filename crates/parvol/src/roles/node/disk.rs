@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parvol_io::virt::VirtWitness;
-use parvol_io::{DirectDisk, Disk, MappedWitness, OpenError, Reactor};
+use parvol_io::{DirectDisk, Disk, MappedWitness, OpenError, Reactor, is_out_of_space};
 use parvol_mount::signatures;
-use parvol_store::{Label, Options, Store};
+use parvol_store::{Label, Options, Store, advice};
 
 use crate::config::NodeConfig;
 
@@ -70,6 +70,21 @@ impl NodeDisk {
         Ok(label)
     }
 
+    /// Gives a store that was copied its reserve back, without which it could not work on a full file system (C11).
+    pub fn restore_allocation(&self) -> Result<()> {
+        self.disk.restore_allocation().map_err(|error| {
+            if is_out_of_space(&error) {
+                anyhow!(
+                    "it is a sparse copy, and its file system has no room for all {} bytes of it; its data is intact, \
+                     so free some space there and start the node again",
+                    self.disk.size_bytes()
+                )
+            } else {
+                anyhow!(advice(&error))
+            }
+        })
+    }
+
     /// Makes an empty store. Without `overwrite`, every byte must be zero.
     pub fn format(&mut self, overwrite: bool) -> Result<Label> {
         // An empty store has acknowledged nothing, so it needs no lasting witness.
@@ -80,7 +95,7 @@ impl NodeDisk {
         } else {
             Store::open(disk, witness, options)
         };
-        opened?.0.stop()?;
+        opened?.0.stop().map_err(|error| anyhow!(advice(&error)))?;
         Label::read(&mut self.disk)?.context("it does not keep what is written to it; replace it")
     }
 

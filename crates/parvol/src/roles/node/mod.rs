@@ -5,9 +5,12 @@ mod control;
 mod disk;
 mod format;
 mod mark;
+mod retirement;
 mod start;
 
+use std::io;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Context, Result, bail};
@@ -37,7 +40,7 @@ enum End {
     Duplicate(SocketAddr),
 }
 
-pub fn run(global: &Global, without_manager: bool, replace: bool) -> Result<()> {
+pub fn run(global: &Global, without_manager: bool, replace: bool, retired_dir: Option<&Path>) -> Result<()> {
     let (config, base) = global.load::<NodeConfig>()?;
     let credential = security::load_as(&Role::Node(config.id), base, config.credential.as_deref())?;
     global.check_exposure(config.listen, credential.as_ref())?;
@@ -64,7 +67,7 @@ pub fn run(global: &Global, without_manager: bool, replace: bool) -> Result<()> 
     let mark = Mark::new(config.id, incarnation, &managers);
     let take_mark =
         |disk| if without_manager { Ok(mark.ask(disk).ok().flatten()) } else { mark.take(disk, go_on) };
-    let mut node = start::open(&config, base, &mut reactor, take_mark)?;
+    let (mut node, retirement) = start::open(&config, base, retired_dir, &mut reactor, take_mark)?;
     start::check_not_refused(&mut node, replace)?;
     let listening = reactor.net().listen_tcp(config.listen);
     listening.with_context(|| format!("cannot listen on {}", config.listen))?;
@@ -78,7 +81,7 @@ pub fn run(global: &Global, without_manager: bool, replace: bool) -> Result<()> 
         }
         warn!("another copy of this disk has run since this one did, so it must catch up before it votes");
         start::distrust(node, &config, base, &mut reactor)?;
-        node = start::open(&config, base, &mut reactor, |_| Ok(None))?;
+        (node, _) = start::open(&config, base, retired_dir, &mut reactor, |_| Ok(None))?;
     }
     let (replicas, disk) = (node.report().replicas.len(), node.report().disk.0);
     info!(
@@ -87,9 +90,9 @@ pub fn run(global: &Global, without_manager: bool, replace: bool) -> Result<()> 
     );
     let control = Control::start(managers, reporter, mailbox)?;
 
-    let failed = "the disk failed and is retired; replace it, and its replicas are rebuilt";
+    let failed = |error| retirement.note(&error);
     let shield = Shield::new(credential, None, Callers::Cluster);
-    let end = serve(&mut node, &mut reactor, shield, &requests, &control).context(failed)?;
+    let end = serve(&mut node, &mut reactor, shield, &requests, &control).map_err(failed)?;
     if let End::Duplicate(address) = end {
         drop(reactor);
         return start::stop_duplicate(node, address);
@@ -103,7 +106,7 @@ pub fn run(global: &Global, without_manager: bool, replace: bool) -> Result<()> 
     }
     // Peers fail over as soon as the sockets close.
     drop((reactor, requests, control));
-    mark.stop_and_leave(node).context(failed)?;
+    mark.stop_and_leave(node).map_err(failed)?;
     info!("node {} has stopped", config.id);
     Ok(())
 }
@@ -114,7 +117,7 @@ fn serve(
     mut shield: Shield,
     requests: &Receiver<Request>,
     control: &Control,
-) -> Result<End> {
+) -> io::Result<End> {
     let mut announced = node.report_version();
     let mut pending_orders = None;
     loop {

@@ -15,6 +15,7 @@ use tracing::warn;
 
 use super::control;
 use super::disk::NodeDisk;
+use super::retirement::Retirement;
 use crate::config::{self, NodeConfig, Ordering};
 
 /// How long each manager may hold up a start. A node must start without them too (C12).
@@ -27,17 +28,30 @@ const IF_REFUSED: &str =
 pub fn open(
     config: &NodeConfig,
     base: &Path,
+    retired_dir: Option<&Path>,
     reactor: &mut Reactor,
     take_mark: impl FnOnce(DiskId) -> Result<Option<CleanMark>>,
-) -> Result<Node> {
+) -> Result<(Node, Retirement)> {
     let mut disk = NodeDisk::claim(config, base, reactor)?;
     let cannot = format!("cannot use {}", disk.path.display());
     let label = disk.identify().context(cannot.clone())?;
     let witness = disk.witness(&label).context(cannot.clone())?;
+    let retirement = Retirement::check(retired_dir, &label).context(cannot.clone())?;
+    // Before the mark is taken, which can be done only once.
+    disk.restore_allocation().context(cannot.clone())?;
     if label.mark_issued {
         disk.options.clean_mark = take_mark(label.disk)?;
     }
-    Node::open(settings(config), disk.disk, witness, disk.options, now()).context(cannot)
+    let node = Node::open(settings(config), disk.disk, witness, disk.options, now()).context(cannot)?;
+    let store_bytes = node.report().capacity_bytes;
+    if store_bytes > config.capacity.0 {
+        warn!(
+            "`capacity` is {} bytes, but the store already has {store_bytes} and never shrinks; to make it smaller, \
+             drain the node and format it again",
+            config.capacity.0
+        );
+    }
+    Ok((node, retirement))
 }
 
 /// Stops a node whose witness is out of date, and makes sure that its next start catches up first.
