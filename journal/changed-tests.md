@@ -218,3 +218,8 @@ Its assertions are unchanged.
 | `manager`: `a_standby_takes_over_with_everything_that_was_decided` | It has 15 nodes instead of 3, and waits for the sum of their assignments instead of one node's. | Three nodes may no longer hold a volume of 8,192 chunks. |
 | `parvol`: `scattered_trims_do_not_kill_full_nodes` | The volume has 32 chunks instead of 205. The nodes and the 150,000 trims are the same. | Nodes of 16 MiB may hold no more, and the trims never reached the other chunks. |
 | `sim`: the seeds that are short of space | The allowance for each replica's metadata, and the capacity that the manager asks for it, are a 16th of those that ship. The capacities and the checks are unchanged. | A store of 4 MiB could otherwise hold only eight replicas, and these seeds give it more. `node/tests/scenarios/hostile` fills nodes with the values that ship. |
+
+## Changed with the trial loss of each disk
+| Test | The change | Why |
+|---|---|---|
+| `model`: `may_lose_data` | A disk that is rolled back to an image of an incomplete replica counts as a loss until its copy has finished, and no longer only until it is cleared. | The rollback itself took its blocks, and no rule could have kept them. `status` says degraded throughout, so a second loss is outside the guarantees. Walk 2,000,018,922 failed its trial that way. A replica that the protocol makes incomplete still counts as whole. |

@@ -143,6 +143,9 @@ pub struct Host {
     pub backup: Option<Shared<Image>>,
     /// Whether it was rolled back and is not yet cleared.
     pub forgetful: bool,
+    /// Whether it was rolled back to an image of an incomplete replica, and no copy has finished since.
+    /// Clearing it does not bring back its blocks.
+    pub lost_its_blocks: bool,
     /// The synced entries that it has lost to a rollback or to damage, and the slot through which it had blocks.
     pub forgotten: Vec<EntryId>,
     pub forgotten_through: Index,
@@ -170,6 +173,7 @@ impl Host {
             unannounced: false,
             backup: None,
             forgetful: false,
+            lost_its_blocks: false,
             forgotten: Vec::new(),
             forgotten_through: Index(0),
             successor_to: None,
@@ -198,6 +202,7 @@ impl Host {
         self.forgotten_through = self.forgotten_through.max(lost.complete_through());
         out.sights.note(Sight::Forgot, self.forgotten.len() > before);
         backup.state.suspect = true;
+        self.lost_its_blocks = backup.state.incomplete_after.is_some();
         (self.disk, self.forgetful) = (Disk::holding(backup, self.disk.capacity), true);
     }
 
@@ -292,6 +297,7 @@ impl Host {
 
     pub fn poll(&mut self, out: &mut Outbox) {
         self.forgetful &= self.disk.durable.state.suspect;
+        self.lost_its_blocks &= self.disk.durable.state.incomplete_after.is_some();
         if let Some(process) = &mut self.process {
             while process.poll(&mut self.disk, out) {}
             if self.disk.room() <= HEADROOM && process.group.can_compact() {
