@@ -15,6 +15,7 @@ its followers, which forget nothing else (`group/old_terms.rs`). An incomplete r
 
 A lineage must stay small enough to save. Beyond 8,192 terms and no-ops, the leader also forgets what a majority of complete voters has durably
 applied. Without such a majority it admits only changes of members, so the lineage stops growing and no needed term is ever forgotten.
+A member that has been rolled back beyond the incomplete replica's log needs no term, and nothing waits for it.
 
 ## Test
 `model/tests/scenarios/old_terms.rs`. Without the fix, `two_replicas_that_hold_every_entry_between_them_outlast_the_third` ends with "neither
