@@ -12,6 +12,7 @@ use parvol_types::{ChunkId, DiskId, EntryId, Histogram, Index, NodeId, Range, Re
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::backlog::Backlog;
 use crate::disk_history::CopyGuard;
 use crate::links::GroupLinks;
 use crate::peers::Peers;
@@ -33,6 +34,7 @@ pub(crate) struct Host {
     pub rng: ChaCha8Rng,
     pub store: Store,
     pub space: Space,
+    pub backlog: Backlog,
     pub disk: DiskId,
     pub trust: TrustId,
     pub copy_guard: CopyGuard,
@@ -117,6 +119,7 @@ impl Host {
         Condition {
             stalled_for: self.is_stalled().then(|| self.store.disk_wait(self.now)),
             is_behind: self.is_behind(),
+            load: self.backlog.load(),
             has_failed_path_check: self.peers.has_failed_path_check(peer),
         }
     }

@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parvol_io::Conn;
-use parvol_types::limits::{
-    CLIENT_UNSENT_BYTES, DISK_BACKLOG_BYTES, NODE_CONNECTIONS, REPAIR_BACKLOG_BYTES, SMALL_WRITE_BYTES,
-    STRANGERS,
-};
+use parvol_store::WriteQueue;
+use parvol_types::limits::{CLIENT_UNSENT_BYTES, NODE_CONNECTIONS, SMALL_WRITE_BYTES, STRANGERS};
 use parvol_types::request::Refusal;
-use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Time, TrafficClass, TrustId, VolumeId};
+use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Time, TrustId, VolumeId};
 use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Payload, Request, Response};
 
 use crate::access::{self, Quotas};
@@ -249,13 +247,12 @@ fn next_frame<H: serde::de::DeserializeOwned>(
 /// that would hold up the trims and reads behind the frame.
 fn disk_can_take(turn: &Turn, payload: &Payload, is_repair: bool) -> bool {
     let (bytes, store) = (payload.len() as u64, &turn.host.store);
-    let backlog_limit = match bytes {
+    let queue = match bytes {
         0 => return true,
-        _ if is_repair => REPAIR_BACKLOG_BYTES,
-        _ if payload.class() == TrafficClass::Urgent => 2 * DISK_BACKLOG_BYTES,
-        _ => DISK_BACKLOG_BYTES,
+        _ if is_repair => WriteQueue::Background,
+        _ => WriteQueue::for_append(payload.class(), bytes),
     };
-    store.backlog_bytes() < backlog_limit && (store.has_room(bytes) || store.room_bytes() < bytes)
+    turn.host.backlog.admits(store, queue) && (store.has_room(bytes) || store.room_bytes() < bytes)
 }
 
 fn from_peer(

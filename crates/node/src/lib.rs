@@ -9,6 +9,7 @@
 //! `credit` know who has room.
 
 mod access;
+mod backlog;
 mod config;
 mod credit;
 mod detour;
@@ -29,8 +30,8 @@ mod space;
 
 pub use config::Config;
 pub use message::{
-    AssignmentMessage, Claim, Condition, CopyMessage, Grant, MendMessage, PeerMessage, Piece, Recognition,
-    Talk,
+    AssignmentMessage, Claim, Condition, CopyMessage, DiskLoad, Grant, MendMessage, PeerMessage, Piece,
+    Recognition, Talk,
 };
 pub use node::{Node, OpenError};
 pub use orders::Disobeyed;

@@ -15,6 +15,7 @@ use parvol_wire::{Caller, Hello, Payload};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::backlog::Backlog;
 use crate::disk_history::{self, CopyGuard};
 use crate::host::{Host, Purpose, Store, Turn};
 use crate::inbound::Inbound;
@@ -101,6 +102,7 @@ impl Node {
                 rng,
                 store,
                 space: Default::default(),
+                backlog: Backlog::new(now),
                 disk: found.disk,
                 trust: found.trust,
                 copy_guard: CopyGuard::new(disks, config.id, found.disk, found.trust),
@@ -224,6 +226,7 @@ impl Node {
         turn.net.flush();
         turn.host.store.keep_free(turn.host.space.write_floor_bytes(&turn.host.store));
         turn.host.store.flush(now);
+        turn.host.backlog.measure(&turn.host.store, turn.host.counters.read_bytes, now);
 
         let is_due = self.housekeeping.take_if(|due| *due <= now).is_some();
         if is_due {

@@ -5,6 +5,7 @@
 //! beside it, or when a group misses its leader; `journal/pings.md` says why.
 
 mod fitness;
+mod turns;
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -15,10 +16,11 @@ use parvol_consensus::{Body, Message};
 use parvol_io::{Conn, Net};
 use parvol_types::control::NodeAddress;
 use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_WRITE_BYTES, SPARE_BACKLOG_BYTES};
-use parvol_types::{NodeId, Time, TrafficClass};
+use parvol_types::{ChunkId, NodeId, Time, TrafficClass};
 use parvol_wire::{Hello, PathCheck, Payload};
 
 use self::fitness::Probation;
+use self::turns::Turns;
 use crate::credit::Credit;
 use crate::detour::Detour;
 use crate::{Condition, PeerMessage, Recognition, Talk};
@@ -97,6 +99,7 @@ struct Peer {
     redial_after: Duration,
     /// The payload of entries that groups were allowed to send and that is not yet queued, by lane.
     reserved: [u64; LANES],
+    turns: [Turns; LANES],
     credit: Credit,
     /// Whether its last pong said that it has durably stored this disk's trust id.
     has_stored_trust_id: bool,
@@ -218,12 +221,19 @@ impl Peers {
         self.peers.get(&node).map_or(0, |peer| peer.credit.headroom_bytes())
     }
 
-    /// Takes room for one entry in a peer's backlog, if there is any.
-    pub fn reserve(&mut self, net: &dyn Net, node: NodeId, payload_bytes: u64) -> bool {
+    /// Takes room for one entry in a peer's backlog, if there is any and it is this chunk's turn.
+    pub fn reserve(
+        &mut self,
+        net: &dyn Net,
+        now: Time,
+        node: NodeId,
+        chunk: ChunkId,
+        payload_bytes: u64,
+    ) -> bool {
         let Some(peer) = self.peers.get_mut(&node) else { return false };
         let lane = Lane::by_size(payload_bytes) as usize;
         let unsent = peer.lanes[lane].map_or(0, |conn| net.unsent_bytes(conn));
-        let fits = unsent as u64 + peer.reserved[lane] < PEER_BACKLOG_BYTES;
+        let fits = peer.turns[lane].admit(chunk, unsent as u64 + peer.reserved[lane], now);
         if fits {
             peer.reserved[lane] += payload_bytes;
         }
@@ -447,6 +457,7 @@ impl Peer {
             cold_at: now,
             redial_after: FIRST_REDIAL,
             reserved: [0; LANES],
+            turns: Default::default(),
             credit: Credit::default(),
             has_stored_trust_id: false,
             condition: Condition::default(),

@@ -47,6 +47,30 @@ const SLOW_DISK_DEPTH: usize = 14;
 const SLOW_DISK: Duration = Duration::from_millis(4);
 const _: () = assert!(DEPTHS[URGENT] + SLOW_DISK_DEPTH <= BATCHES_IN_FLIGHT);
 
+/// The queues that payloads from outside the store join. Each has its own writes in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteQueue {
+    /// Urgent appends.
+    Urgent = URGENT as isize,
+    /// Other appends that fit a batch.
+    Pages = PAGES as isize,
+    /// Longer appends.
+    Large = LARGE as isize,
+    /// Installs.
+    Background = BACKGROUND as isize,
+}
+
+impl WriteQueue {
+    /// The queue that an append usually joins.
+    pub fn for_append(class: TrafficClass, payload_bytes: u64) -> Self {
+        match class {
+            _ if payload_bytes > BATCH_BYTES => Self::Large,
+            TrafficClass::Urgent => Self::Urgent,
+            TrafficClass::Bulk => Self::Pages,
+        }
+    }
+}
+
 fn write_size(lane: usize) -> WriteSize {
     if lane == URGENT { WriteSize::Short } else { WriteSize::Long }
 }
@@ -101,6 +125,8 @@ struct Lane {
     is_in_long_run: bool,
     queue: VecDeque<Batch>,
     in_flight: usize,
+    /// The payload that is queued or in flight.
+    backlog_bytes: u64,
 }
 
 impl Lane {
@@ -130,7 +156,6 @@ pub struct Lanes {
     unjournaled: VecDeque<Unjournaled>,
     /// What reads must take from memory, by block.
     unwritten: BTreeMap<u32, Bytes>,
-    backlog_bytes: u64,
     /// The lane of each batch that has just ended, and when it began. Only the next launch is told the time.
     landed: Vec<(usize, Time)>,
     pub sync_times: Histogram,
@@ -153,7 +178,6 @@ impl Lanes {
             next_number: 0,
             unjournaled: VecDeque::new(),
             unwritten: BTreeMap::new(),
-            backlog_bytes: 0,
             landed: Vec::new(),
             sync_times: Histogram::default(),
             written_bytes: 0,
@@ -170,10 +194,10 @@ impl Lanes {
         space: &mut Space,
     ) -> bool {
         let payload_bytes = payload.len() as u64;
-        if payload_bytes > BATCH_BYTES {
+        let lane = WriteQueue::for_append(class, payload_bytes) as usize;
+        if lane == LARGE {
             return false;
         }
-        let lane = if class == TrafficClass::Urgent { URGENT } else { PAGES };
         let blocks = blocks_for(payload_bytes);
         let joins = self.lanes[lane].queue.back().is_some_and(|batch| {
             batch.body.len() + batch::most_bytes(entry, blocks) <= batch::BODY_BYTES
@@ -268,7 +292,7 @@ impl Lanes {
             let batch = queue.back_mut().expect("a batch is open");
             batch.payload_bytes += len;
             batch.parts.push((run.start, bytes.clone()));
-            self.backlog_bytes += len;
+            self.lanes[lane].backlog_bytes += len;
             self.unwritten.insert(run.start, bytes);
         }
         pieces
@@ -420,7 +444,7 @@ impl Lanes {
         self.written_bytes += batch.payload_bytes;
         self.lanes[lane].in_flight -= 1;
         self.has_append_ended |= lane == URGENT;
-        self.backlog_bytes -= batch.payload_bytes;
+        self.lanes[lane].backlog_bytes -= batch.payload_bytes;
         for (block, bytes) in batch.parts {
             self.unwritten.remove(&block);
             space.unpin(Run { start: block, len: blocks_for(bytes.len() as u64) as u32 });
@@ -444,7 +468,11 @@ impl Lanes {
     }
 
     pub fn backlog_bytes(&self) -> u64 {
-        self.backlog_bytes + self.lanes.iter().map(|lane| lane.queue.len() as u64).sum::<u64>() * BLOCK_BYTES
+        self.lanes.iter().map(|lane| lane.backlog_bytes + lane.queue.len() as u64 * BLOCK_BYTES).sum()
+    }
+
+    pub fn queued_bytes(&self, queue: WriteQueue) -> u64 {
+        self.lanes[queue as usize].backlog_bytes
     }
 
     pub fn background_bytes(&self) -> u64 {

@@ -64,6 +64,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+pub use lanes::WriteQueue;
 #[cfg(feature = "planted-faults")]
 pub use planted::{Fault, PLANTED};
 pub use store::Store;

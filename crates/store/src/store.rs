@@ -15,7 +15,7 @@ use crate::compaction::Compaction;
 use crate::device::Device;
 use crate::index::{LayerId, Releases};
 use crate::journal::Journal;
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, WriteQueue};
 use crate::layout::{BLOCK_BYTES, CHUNK_SECTORS, Extent, Span, blocks_for, byte_range, push_joined, sectors};
 use crate::merge::Merge;
 use crate::paging::Paging;
@@ -254,7 +254,22 @@ impl<D: Disk, W: Witness> Store<D, W> {
 
     /// How many bytes have been accepted and are not yet durable. The caller bounds this.
     pub fn backlog_bytes(&self) -> u64 {
-        self.lanes.backlog_bytes() + self.journal.backlog_bytes() + self.paging_backlog_bytes()
+        self.lanes.backlog_bytes() + self.metadata_backlog_bytes()
+    }
+
+    /// The part of [`Store::backlog_bytes`] that is the payload in one queue.
+    pub fn queued_bytes(&self, queue: WriteQueue) -> u64 {
+        self.lanes.queued_bytes(queue)
+    }
+
+    /// The part of it that waits for the journal or the index.
+    pub fn metadata_backlog_bytes(&self) -> u64 {
+        self.journal.backlog_bytes() + self.paging_backlog_bytes()
+    }
+
+    /// The payload that it has written since it was opened.
+    pub fn written_bytes(&self) -> u64 {
+        self.lanes.written_bytes
     }
 
     /// How full the store is.

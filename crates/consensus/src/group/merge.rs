@@ -121,6 +121,11 @@ impl Group {
         }
     }
 
+    /// Whether it is a candidate with too few votes.
+    pub fn awaits_votes(&self) -> bool {
+        matches!(&self.role, Role::Candidate(candidate) if !self.has_votes(candidate))
+    }
+
     pub(super) fn has_votes(&self, candidate: &Candidate) -> bool {
         let vote = |id| candidate.votes.get(&id).map(|vote| vote.suspect);
         is_enough(&candidate.members, |id| if id == self.me { Some(self.suspect) } else { vote(id) })

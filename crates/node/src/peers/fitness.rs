@@ -6,13 +6,15 @@ use parvol_io::{Conn, Net};
 use parvol_types::{NodeId, Time};
 
 use super::{Health, Lane, Peer, Peers};
-use crate::{Condition, PeerMessage};
+use crate::{Condition, DiskLoad, PeerMessage};
 
 /// How long a peer that was stalled must be up before it is handed a leadership. It doubles with each
 /// relapse, so that a disk that hangs now and then does not stall its chunks each time.
 const FIRST_PROBATION: Duration = Duration::from_secs(2);
 const LONGEST_PROBATION: Duration = Duration::from_secs(32);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(120);
+/// The same wait for a peer that was overloaded.
+const OVERLOADED_PROBATION: Duration = Duration::from_secs(10);
 const RECONNECT_EVERY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -39,6 +41,11 @@ impl Peers {
     /// Whether a peer's disk or the link to it was working through a queue at its last pong.
     pub fn is_busy(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.condition.is_behind || peer.is_draining)
+    }
+
+    /// As of its last pong.
+    pub fn disk_load(&self, node: NodeId) -> Option<DiskLoad> {
+        self.peers.get(&node).map(|peer| peer.condition.load)
     }
 
     pub fn has_failed_path_check(&self, node: NodeId) -> bool {
@@ -93,6 +100,9 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         peer.condition = condition;
         peer.note_draining(net);
+        if condition.load == DiskLoad::Overloaded {
+            peer.probation.ends = peer.probation.ends.max(now + OVERLOADED_PROBATION);
+        }
         // A disk that is about as slow as this node's is no reason for an election: they may share the cause.
         let is_disk_stalled = condition.stalled_for.is_some_and(|wait| wait / 2 > own_wait);
         let is_path_down = peer.path.has_failed() || condition.has_failed_path_check;

@@ -26,7 +26,7 @@ pub(super) fn slice_of(bytes: &Bytes, range: Range, part: Range) -> Bytes {
 }
 
 /// One bit for each block, up to the last that was ever in the set.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Blocks {
     words: Vec<u64>,
     /// No word before this one has a bit set.

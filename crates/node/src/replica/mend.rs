@@ -195,6 +195,7 @@ impl Replica {
                 host.counters.damage_mended += 1;
                 self.mended_at = Some(host.now);
                 mending.pass_on();
+                self.note_own_change(range);
             }
             _ => (mending.asked, mending.due) = (None, host.now + ASK_AGAIN_AFTER),
         }

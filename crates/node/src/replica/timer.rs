@@ -1,4 +1,7 @@
 //! How long a group waits for each thing.
+//!
+//! An election needs one save on the candidate and then one on a voter, and must end however long those take.
+//! So no election's timer runs during the replica's own save, and the wait for votes has no fixed limit.
 
 use std::time::Duration;
 
@@ -13,13 +16,18 @@ const POLL: Duration = Duration::from_millis(40);
 const DOUBT: Duration = Duration::from_millis(200);
 const MERGE: Duration = Duration::from_millis(300);
 const LONGEST: Duration = Duration::from_secs(3);
+const MOST_DOUBLINGS: u32 = 12;
 
 #[derive(Default)]
 pub(super) struct GroupTimer {
     running: Option<(Timer, Term, Time)>,
-    /// Timeouts since the group last had a working leader. Each doubles the next wait, so that an
-    /// election succeeds however slow the disks are.
+    /// Timeouts since the group last had a working leader. Each doubles the next wait, up to `LONGEST`.
     failures: u32,
+    /// Those of them in which it stood and the votes did not come. Each doubles the next wait for votes.
+    unanswered_candidacies: u32,
+    saving_since: Option<Time>,
+    /// How long its last save in this election took. A voter's is likely to take as long.
+    save_time: Duration,
 }
 
 impl GroupTimer {
@@ -29,24 +37,47 @@ impl GroupTimer {
         ran_out
     }
 
+    pub fn note_unanswered_candidacy(&mut self) {
+        self.unanswered_candidacies += 1;
+    }
+
+    /// Says whether an urgent save of the replica is in flight.
+    pub fn note_saving(&mut self, now: Time, is_saving: bool) {
+        if is_saving {
+            self.saving_since.get_or_insert(now);
+        } else if let Some(since) = self.saving_since.take() {
+            self.save_time = now - since;
+        }
+    }
+
     /// Keeps the timer running if it is for the same thing, and returns when it runs out.
     pub fn set(&mut self, host: &mut Host, wanted: Option<Timer>, term: Term) -> Option<Time> {
         if matches!(wanted, None | Some(Timer::Lead | Timer::Rest)) {
-            self.failures = 0;
+            (self.failures, self.unanswered_candidacies, self.save_time) = (0, 0, Duration::ZERO);
+        } else if self.saving_since.is_some() {
+            self.running = None;
+            return None;
         }
         if self.running.map(|(timer, term, _)| (timer, term)) != wanted.map(|timer| (timer, term)) {
-            self.running = wanted.map(|timer| {
-                let first = match timer {
-                    Timer::Lead => LEAD,
-                    Timer::Rest => REST,
-                    Timer::Poll => POLL,
-                    Timer::Doubt => DOUBT,
-                    Timer::Merge => MERGE,
-                };
-                (timer, term, host.jittered((first * (1 << self.failures.min(8))).min(LONGEST)))
-            });
+            self.running = wanted.map(|timer| (timer, term, host.jittered(self.wait(timer))));
         }
         self.running.map(|(_, _, due)| due)
+    }
+
+    fn wait(&self, timer: Timer) -> Duration {
+        let backed_off = |first: Duration| (first * (1 << self.failures.min(8))).min(LONGEST);
+        // It is capped because the save may have met a hang that is over.
+        let for_a_save = (2 * self.save_time).min(LONGEST);
+        match timer {
+            Timer::Lead => LEAD,
+            Timer::Rest => REST,
+            Timer::Poll => backed_off(POLL),
+            Timer::Doubt => backed_off(DOUBT) + for_a_save,
+            Timer::Merge => {
+                let for_votes = (MERGE + for_a_save) * (1 << self.unanswered_candidacies.min(MOST_DOUBLINGS));
+                for_votes.max(backed_off(MERGE))
+            }
+        }
     }
 
     /// What made the last attempts fail may have changed.
@@ -57,6 +88,6 @@ impl GroupTimer {
     }
 
     pub fn is_set(&self) -> bool {
-        self.running.is_some()
+        self.running.is_some() || self.saving_since.is_some()
     }
 }

@@ -7,9 +7,10 @@
 
 use std::time::Duration;
 
-use parvol_types::{Index, NodeId, Time};
+use parvol_types::{Index, NodeId, ReplicaId, Time};
 
 use super::Replica;
+use crate::DiskLoad;
 use crate::host::Turn;
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -38,6 +39,7 @@ impl Replica {
             return;
         }
         self.watchdog.next_look = turn.host.now + PERIOD;
+        self.hand_over_if_overloaded(turn);
         let is_any_storing = self.watch_followers(turn);
 
         let (watchdog, applied) = (&mut self.watchdog, self.group.applied().prefix());
@@ -49,6 +51,20 @@ impl Replica {
         if watchdog.periods_without_commit >= RESIGN_AFTER_PERIODS {
             tracing::warn!(chunk = %self.chunk, "giving up the lead, since nothing commits");
             self.group.resign();
+        }
+    }
+
+    /// A leader takes writes no faster than its own disk does, although they commit without it. The followers
+    /// store the same writes, so if they are mostly idle, their disks are several times as fast.
+    fn hand_over_if_overloaded(&mut self, turn: &mut Turn) {
+        if turn.host.backlog.load() == DiskLoad::Overloaded {
+            let mut successors: Vec<ReplicaId> =
+                self.group.report(&turn.links(self.chunk)).map_or(Vec::new(), |report| report.in_sync);
+            successors.retain(|&voter| voter != self.id());
+            let is_light = |peer: &ReplicaId| turn.host.peers.disk_load(peer.node) == Some(DiskLoad::Light);
+            if successors.len() >= 2 && successors.iter().all(is_light) {
+                self.group.transfer(successors[self.chunk.index as usize % successors.len()]);
+            }
         }
     }
 

@@ -41,6 +41,8 @@ pub struct Cluster {
     vouched_successor: Option<ReplicaId>,
     chunks: u32,
     generation: u64,
+    /// The chunks that prefer another leader than machine 0.
+    preferred: BTreeMap<u32, usize>,
     owners: u64,
     pub volume: Volume,
     net: VirtNet,
@@ -101,6 +103,7 @@ impl Cluster {
             vouched_successor: None,
             chunks,
             generation: 0,
+            preferred: BTreeMap::new(),
             owners: 1,
             rng: ChaCha8Rng::seed_from_u64(2),
             pages: BTreeMap::new(),
@@ -149,6 +152,12 @@ impl Cluster {
         self.give_orders();
     }
 
+    pub fn prefer_leader(&mut self, chunk: u32, at: usize) {
+        self.preferred.insert(chunk, at);
+        self.generation += 1;
+        self.give_orders();
+    }
+
     fn give_orders(&mut self) {
         for at in 0..self.machines.len() {
             if let Some(orders) = self.orders(at, &self.layout()) {
@@ -176,7 +185,7 @@ impl Cluster {
             trust: machine.trust.unwrap(),
             founding: Founding { voters: (0..3).map(founder).collect(), epoch: Epoch::new(0) },
             target: target.clone(),
-            preferred_leader: Some(target.voters[0]),
+            preferred_leader: Some(target.voters[self.preferred.get(&index).copied().unwrap_or(0)]),
             vouched_successor: self.vouched_successor,
             volume_bytes: volume.size_bytes,
             record: Vec::new(),

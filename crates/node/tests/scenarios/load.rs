@@ -21,6 +21,8 @@ pub struct Client {
     chunk: u64,
     bytes: u64,
     is_writer: bool,
+    /// How many places each request is from the last. A gateway takes sequential writes for a log.
+    stride: u64,
     depth: usize,
     /// The least time from one request to the next.
     interval: Duration,
@@ -34,7 +36,7 @@ pub struct Client {
 impl Client {
     /// It sends one request at a time, up to 50 in a second.
     pub fn reader(chunk: u64, bytes: u64) -> Self {
-        Self { chunk, bytes, depth: 1, interval: Duration::from_millis(20), ..Self::default() }
+        Self { chunk, bytes, stride: 1, depth: 1, interval: Duration::from_millis(20), ..Self::default() }
     }
 
     pub fn writer(chunk: u64, bytes: u64) -> Self {
@@ -43,6 +45,10 @@ impl Client {
 
     pub fn flat_out(self, depth: usize) -> Self {
         Self { depth, interval: Duration::ZERO, ..self }
+    }
+
+    pub fn scattered(self) -> Self {
+        Self { stride: 37, ..self }
     }
 
     pub fn every(self, interval: Duration) -> Self {
@@ -58,7 +64,7 @@ impl Client {
         }
         (self.sent, self.in_flight, self.next_at) = (self.sent + 1, self.in_flight + 1, now + self.interval);
         let start = self.chunk * MIN_CHUNK_BYTES;
-        let position = |within_bytes: u64| self.sent % (within_bytes / self.bytes) * self.bytes;
+        let position = |within_bytes: u64| self.sent * self.stride % (within_bytes / self.bytes) * self.bytes;
         Some(if self.is_writer {
             let data = Bytes::from(vec![self.sent as u8 | 1; self.bytes as usize]);
             Request::Write { offset: start + WRITTEN.offset + position(WRITTEN.len), data }
@@ -103,14 +109,14 @@ impl Load {
     }
 
     /// Waits for the requests in flight.
-    pub fn finish(self, cluster: &mut Cluster) {
+    pub fn finish(&mut self, cluster: &mut Cluster) {
         cluster.run_until(|cluster| {
-            while cluster.volume.poll().is_some() {}
-            cluster.volume.is_idle()
+            self.take_answers(cluster);
+            self.in_flight.is_empty()
         });
     }
 
-    fn step(&mut self, cluster: &mut Cluster) {
+    fn take_answers(&mut self, cluster: &mut Cluster) {
         let now = cluster.world.now();
         for client in self.clients.iter_mut().filter(|client| client.in_flight > 0) {
             client.longest_wait = client.longest_wait.max(now - client.waiting_since);
@@ -120,6 +126,11 @@ impl Load {
             let client = &mut self.clients[self.in_flight.remove(&completion.id).unwrap()];
             (client.in_flight, client.waiting_since) = (client.in_flight - 1, now);
         }
+    }
+
+    fn step(&mut self, cluster: &mut Cluster) {
+        self.take_answers(cluster);
+        let now = cluster.world.now();
         for (at, client) in self.clients.iter_mut().enumerate() {
             while let Some(request) = client.next_request(now) {
                 self.in_flight.insert(cluster.volume.submit(now, request).unwrap(), at);

@@ -4,10 +4,12 @@ mod cluster;
 mod full_and_failed;
 mod full_follower;
 mod hostile;
+mod interrupted_copies;
 mod load;
 mod old_copies;
 mod partial_faults;
 mod replaced_disk;
+mod slow_disks;
 mod space;
 mod stalls;
 

@@ -1,0 +1,41 @@
+//! Shares a connection whose queue is long between the groups that wait for it.
+
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
+
+use parvol_types::limits::PEER_BACKLOG_BYTES;
+use parvol_types::{ChunkId, Time};
+
+/// A group that waits asks again every millisecond. One that misses its turn by this much has given up.
+const TURN_LASTS: Duration = Duration::from_millis(5);
+
+/// The first half of the queue is open to all. Room in the second goes round the groups that were refused.
+#[derive(Default)]
+pub(super) struct Turns {
+    waiting: BTreeSet<ChunkId>,
+    last_served: ChunkId,
+    /// Since when there has been room for the group whose turn it is.
+    offered: Option<Time>,
+}
+
+impl Turns {
+    /// Whether a group may add one entry to a queue of this length.
+    pub fn admit(&mut self, chunk: ChunkId, backlog_bytes: u64, now: Time) -> bool {
+        if backlog_bytes < PEER_BACKLOG_BYTES / 2 {
+            self.waiting.remove(&chunk);
+            return true;
+        }
+        self.waiting.insert(chunk);
+        if backlog_bytes >= PEER_BACKLOG_BYTES {
+            return false;
+        }
+        let later = self.waiting.range((Excluded(self.last_served), Unbounded)).next();
+        let next = later.or(self.waiting.first()).copied().unwrap_or(chunk);
+        if next == chunk || now - *self.offered.get_or_insert(now) >= TURN_LASTS {
+            self.waiting.remove(&next);
+            (self.last_served, self.offered) = (next, None);
+        }
+        next == chunk
+    }
+}

@@ -1,0 +1,107 @@
+//! Every kind of work keeps a share of a saturated disk, and elections end however slow the disks are.
+
+use std::time::Duration;
+
+use parvol_io::virt::{Latency, NetConfig};
+use parvol_types::limits::{KIB, MIB, MIN_CHUNK_BYTES};
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::load::{Client, Load};
+
+fn is_in_sync(cluster: &Cluster, chunk: usize) -> bool {
+    cluster.report(0).replicas[chunk].leading.as_ref().is_some_and(|leading| leading.in_sync.len() == 3)
+}
+
+#[test]
+fn a_copy_ends_while_writes_saturate_the_disks() {
+    for flood in [Client::writer(0, MIB).flat_out(64), Client::writer(0, 128 * KIB).flat_out(512)] {
+        let mut cluster = Cluster::start(2, |config| config.group.retain_entries = 600);
+        cluster.kill(2);
+        cluster.write((0..700).map(|page| MIN_CHUNK_BYTES / PAGE + page));
+        cluster.run_within(SECOND, |_| false);
+        cluster.limit_disks([20, 20, 20]);
+        cluster.boot(2);
+        let mut load = Load::new([flood.clone()]);
+        assert!(load.run_until(&mut cluster, 15 * SECOND, |cluster| is_in_sync(cluster, 1)), "{flood:?}");
+    }
+}
+
+#[test]
+fn log_appends_do_not_keep_pages_and_reads_from_a_slow_leader() {
+    let mut cluster = Cluster::with_data(2);
+    // A file that had to grow would hold the appends up.
+    cluster.write(256..8192 - 256);
+    cluster.trim(256..8192 - 256);
+    cluster.write(4096..4096 + 256);
+    cluster.settle();
+    // The followers commit the appends. The leader is not so slow that it would hand over.
+    cluster.machines[0].drive.set_bytes_per_second(Some(24 * MIB));
+    cluster.world.configure_net(NetConfig { latency: Latency::micros(10, 20), ..NetConfig::default() });
+    cluster.machines.iter().for_each(|machine| machine.drive.set_latency(Latency::micros(10, 20)));
+    let appends = Client::writer(0, 8 * KIB).flat_out(1);
+    let mut load = Load::new([appends, Client::writer(1, PAGE).scattered(), Client::reader(1, PAGE)]);
+    let stall = load.run(&mut cluster, 7 * SECOND);
+    assert!(stall < SECOND, "a client waited {stall:?}");
+}
+
+#[test]
+fn a_leader_whose_disk_alone_is_very_slow_hands_over_for_as_long_as_it_is_behind() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.machines[0].drive.set_bytes_per_second(Some(MIB));
+    let mut load = Load::new([Client::writer(0, 256 * KIB).flat_out(64).every(SECOND / 16)]);
+    let has_moved = |cluster: &Cluster| cluster.report(0).replicas[0].leading.is_none();
+    assert!(load.run_until(&mut cluster, 8 * SECOND, has_moved));
+    load.run(&mut cluster, 2 * SECOND);
+    let stall = load.run(&mut cluster, 15 * SECOND);
+    assert!(stall < SECOND / 10, "a client waited {stall:?}");
+}
+
+#[test]
+fn a_flood_to_one_chunk_does_not_keep_another_from_slow_followers() {
+    let mut cluster = Cluster::with_capacities(2, [8192; 3]);
+    cluster.limit_disks([1000, 20, 20]);
+    let mut load = Load::new([Client::writer(0, MIB).flat_out(150), Client::writer(1, MIB)]);
+    let stall = load.run(&mut cluster, 10 * SECOND);
+    assert!(stall < 3 * SECOND, "a client waited {stall:?}");
+}
+
+#[test]
+fn an_election_ends_while_writes_saturate_slow_disks() {
+    let mut cluster = Cluster::with_data(2);
+    // The second chunk's leader stays, so its flood goes on through the other's election.
+    cluster.prefer_leader(1, 1);
+    cluster.run_until(|cluster| cluster.report(1).replicas[1].leading.is_some());
+    cluster.limit_disks([5, 5, 5]);
+    let mut load = Load::new([Client::reader(0, 4 * KIB), Client::writer(1, MIB).flat_out(64)]);
+    load.run(&mut cluster, 10 * SECOND);
+    cluster.kill(0);
+    let stall = load.run(&mut cluster, 15 * SECOND);
+    assert!(stall < 6 * SECOND, "a client waited {stall:?}");
+}
+
+#[test]
+fn an_election_ends_however_long_a_write_takes() {
+    for millis in [[1300, 1300], [2000, 2000], [10_000, 10_000], [1, 5000], [5000, 1]] {
+        let mut cluster = Cluster::start(1, |_| {});
+        for (machine, millis) in cluster.machines[1..].iter().zip(millis) {
+            machine.drive.set_latency(Latency::micros(900 * millis, 1000 * millis));
+        }
+        cluster.kill(0);
+        let write_time = Duration::from_millis(millis[0].max(millis[1]));
+        let stall = Load::new([Client::writer(0, PAGE)]).run(&mut cluster, 30 * write_time);
+        assert!(stall < 15 * write_time, "with writes of {millis:?} ms a client waited {stall:?}");
+    }
+}
+
+#[test]
+fn a_restarted_cluster_of_very_slow_disks_serves() {
+    let mut cluster = Cluster::start(3, |_| {});
+    for at in 0..3 {
+        cluster.kill(at);
+        cluster.machines[at].drive.set_latency(Latency::micros(1_800_000, 2_000_000));
+    }
+    (0..3).for_each(|at| cluster.boot(at));
+    let stall = Load::new((0..3).map(|chunk| Client::writer(chunk, PAGE))).run(&mut cluster, 90 * SECOND);
+    assert!(stall < 45 * SECOND, "a client waited {stall:?}");
+}
