@@ -25,3 +25,5 @@ Health was judged by small pings on a connection that was already open, and by t
 
 ## What did not work
 Timing each read and write from its submission. On disks of 5 MiB/s a flood of pages then marked every node as stalled in turn.
+
+Timing a call from when it was sent to its node. A real kernel breaks a connection that loses packets after about a second, so that time kept starting again.

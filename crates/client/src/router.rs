@@ -303,9 +303,7 @@ impl Router {
             let ask = if fencing { Ask::Fence(self.epoch) } else { read };
             let probe = Request { tag: PROBE_TAG | chunk as u64, chunk: self.chunk_id(chunk), ask };
             let route = &mut self.routes[chunk];
-            let has_failed = |leader| self.links.has_failed_path_check(leader);
-            route.is_stuck =
-                overdue.contains(&chunk) && route.leader(now, &self.links).is_some_and(has_failed);
+            route.note_overdue(overdue.contains(&chunk), &self.links);
             if let Some(due) = route.search(now, net, &mut self.links, now - made, &probe) {
                 self.sweep_by(due);
             }

@@ -56,6 +56,7 @@ pub(super) struct Call {
     copies: u32,
     sent: Option<Sent>,
     first_refused: Option<Time>,
+    last_refused: Time,
 }
 
 impl Call {
@@ -67,7 +68,17 @@ impl Call {
             _ => Lane::Control,
         };
         let made = Time::default();
-        Self { request, message, payload, made, lane, copies: 0, sent: None, first_refused: None }
+        Self {
+            request,
+            message,
+            payload,
+            made,
+            lane,
+            copies: 0,
+            sent: None,
+            first_refused: None,
+            last_refused: made,
+        }
     }
 
     pub fn chunk(&self) -> usize {
@@ -79,9 +90,10 @@ impl Call {
         self.sent.map(|sent| sent.node)
     }
 
-    /// Whether that node has said nothing about it for so long that the path to it is in doubt.
+    /// Whether no node has said anything about it for so long that the path to the leader is in doubt. A
+    /// connection that loses packets may break sooner than that, so sending it again does not count.
     pub fn is_overdue(&self, now: Time) -> bool {
-        self.sent.is_some_and(|sent| now - sent.first >= PATIENCE)
+        self.copies > 0 && now - self.made.max(self.last_refused) >= PATIENCE
     }
 
     /// That node will not answer.
@@ -92,6 +104,7 @@ impl Call {
     /// That node has refused it as busy. Returns whether it is a stalled write or short trim.
     pub fn refused(&mut self, now: Time) -> bool {
         self.recall();
+        self.last_refused = now;
         now - *self.first_refused.get_or_insert(now) >= STALLED_AFTER
             && matches!(&self.message.ask, Ask::Command(command) if command.op.cancelled().is_some())
     }

@@ -40,7 +40,7 @@ pub(super) struct Route {
     /// Since when replicas have named a leader that we cannot reach.
     cut_off_since: Option<Time>,
     /// Whether a call is overdue at a leader whose path has failed its check.
-    pub is_stuck: bool,
+    is_stuck: bool,
     /// Calls that were refused as busy wait until then, and go together so that they keep their order.
     resume_at: Time,
     /// Those without a payload also go then, so that reads and trims do not wait as long as writes (C11).
@@ -76,6 +76,11 @@ impl Route {
     /// Where calls go, unless they must wait for a search.
     pub fn leader(&self, now: Time, links: &Links) -> Option<NodeId> {
         self.leader.filter(|leader| links.is_reachable(now, *leader))
+    }
+
+    /// Says whether the chunk has an overdue call.
+    pub fn note_overdue(&mut self, is_overdue: bool, links: &Links) {
+        self.is_stuck = is_overdue && self.leader.is_some_and(|leader| links.has_failed_path_check(leader));
     }
 
     /// A call has its final answer.

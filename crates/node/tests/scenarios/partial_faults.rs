@@ -91,6 +91,19 @@ fn a_leader_that_only_the_gateways_large_packets_miss_is_replaced() {
     });
 }
 
+/// A real kernel gives up on a connection whose packets are lost, so no call waits long on any one.
+#[test]
+fn a_leader_is_replaced_although_the_connections_that_lose_large_packets_keep_breaking() {
+    let mut cluster = Cluster::with_data(1);
+    let mut load = Load::new([Client::writer(0, PAGE)]);
+    cluster.gateway().cut_large_packets_to(&cluster.machines[0].host);
+    for _ in 0..8 {
+        load.run(&mut cluster, 3 * SECOND / 4);
+        (0..20).for_each(|_| _ = cluster.gateway().reset_one());
+    }
+    assert!(cluster.report(0).replicas[0].leading.is_none());
+}
+
 #[test]
 fn a_leader_that_only_the_gateway_cannot_reach_is_not_brought_back() {
     is_replaced_until_healed(readers_and_writers(), |cluster, leader| cluster.gateway().cut_to(leader));
