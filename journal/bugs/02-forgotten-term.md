@@ -15,7 +15,6 @@ its followers, which forget nothing else (`group/old_terms.rs`). An incomplete r
 
 A lineage must stay small enough to save. Beyond 8,192 terms and no-ops, the leader also forgets what a majority of complete voters has durably
 applied. Without such a majority it admits only changes of members, so the lineage stops growing and no needed term is ever forgotten.
-A member that has been rolled back beyond the incomplete replica's log needs no term, and nothing waits for it.
 
 ## Test
 `model/tests/scenarios/old_terms.rs`. Without the fix, `two_replicas_that_hold_every_entry_between_them_outlast_the_third` ends with "neither
@@ -26,3 +25,4 @@ in turn and demands a read (`world/loss.rs`), and `make planted` shows that this
 - A member's applied prefix or base is not durable when it is reported, so neither will do.
 - If only leaders forget, a lineage grows for ever while the lead changes hands, since each follower keeps the one that it was offered.
 - Making requests wait whenever the lineage was overgrown and *any* voter was incomplete stalled groups with two sound replicas.
+- Letting the terms go for a member that was rolled back beyond the incomplete replica's log. That replica then released the second copy of its entries.

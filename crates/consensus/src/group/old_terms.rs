@@ -15,29 +15,16 @@ use super::leadership::{Leader, Progress};
 use super::{Group, Role};
 use crate::Stage;
 
-impl Leader {
-    /// Whether a follower has been rolled back to before an incomplete voter's log. Only a copy can bring
-    /// it up to date, so no term is worth keeping for it.
-    fn is_rolled_back_too_far(&self, peer: &Progress) -> bool {
-        let is_ahead =
-            |other: &Progress| other.incomplete_after.is_some() && other.base > peer.stored.prefix();
-        peer.suspect && peer.stage != Stage::Unaware && self.voters().any(is_ahead)
-    }
-}
-
 impl Group {
     fn is_overgrown(&self) -> bool {
         self.log.accepted.lineage.items() > self.settings.lineage_items
     }
 
     /// Whether clients' requests must wait, because a term that has entries makes the lineage longer.
-    pub(super) fn must_not_lengthen_lineage(&self) -> bool {
+    pub fn must_not_lengthen_lineage(&self) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
-        let lets_terms_go = |peer: &Progress| {
-            peer.stage == Stage::Joined && peer.incomplete_after.is_none()
-                || leader.is_rolled_back_too_far(peer)
-        };
-        self.is_overgrown() && !leader.members.majority(|id| leader.progress(id).is_none_or(lets_terms_go))
+        let is_complete = |peer: &Progress| peer.stage == Stage::Joined && peer.incomplete_after.is_none();
+        self.is_overgrown() && !leader.members.majority(|id| leader.progress(id).is_none_or(is_complete))
     }
 
     pub(super) fn forget_old_terms(&mut self) {
@@ -63,7 +50,6 @@ impl Group {
 
     fn synced_by_complete_majority(&self, leader: &Leader) -> Index {
         leader.members.majority(|id| match leader.progress(id) {
-            Some(peer) if leader.is_rolled_back_too_far(peer) => self.synced,
             Some(peer) if peer.incomplete_after.is_none() => peer.synced,
             None if !self.is_incomplete() => self.synced,
             _ => Index(0),

@@ -66,7 +66,8 @@ impl World {
     }
 
     /// Whether a group is at one of the limits of C11 that `docs/guarantees.md` states:
-    /// it lacks headroom, or two voters are full and behind, and one of them has been rolled back.
+    /// it lacks headroom, or a host that was rolled back has no room to catch up. The group needs that host
+    /// if another is full and behind too, or if its lineage is overgrown.
     pub(super) fn is_at_a_limit(&self) -> bool {
         (0..self.setup.chunks).any(|chunk| {
             let hosts = self.hosts_of(chunk);
@@ -74,7 +75,10 @@ impl World {
             let latest = hosts.iter().filter_map(|&at| applied(at)).max();
             let is_stuck = |&at: &HostId| self.hosts[at].disk.room() <= HEADROOM && applied(at) < latest;
             let stuck = || hosts.iter().copied().filter(is_stuck);
-            self.lacks_headroom(chunk) || stuck().count() > 1 && stuck().any(|at| self.hosts[at].forgetful)
+            let is_overgrown =
+                hosts.iter().filter_map(|&at| self.group(at)).any(Group::must_not_lengthen_lineage);
+            self.lacks_headroom(chunk)
+                || stuck().any(|at| self.hosts[at].forgetful) && (stuck().count() > 1 || is_overgrown)
         })
     }
 

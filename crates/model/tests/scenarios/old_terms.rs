@@ -14,7 +14,6 @@ fn world_without_b(lineage_items: usize) -> Result<World, Violation> {
     let capacities = [None, None, Some(1), None, None];
     let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
     world.elect(A, 1, &[A, B, C])?;
-    world.step(Step::Backup(B))?;
     for page in [P, Q] {
         world.write(A, page)?;
         world.drain()?;
@@ -84,22 +83,6 @@ fn an_overgrown_lineage_stops_growing_and_keeps_the_term_that_the_second_copy_ne
         let fence = take_over_in_a_new_term(&mut world, term)?;
         assert_eq!(world.is_answered(fence), term <= 4, "in term {term}");
     }
-    world.heal()
-}
-
-#[test]
-fn an_overgrown_lineage_is_not_kept_for_a_replica_that_only_a_copy_can_help() -> Result<(), Violation> {
-    let mut world = world_without_b(4)?;
-    let fences = (2..=5).map(|term| take_over_in_a_new_term(&mut world, term));
-    let waiting = fences.collect::<Result<Vec<_>, _>>()?[3];
-    // B returns without its entries, and its copy gets nowhere.
-    for step in [Step::Restore(B), Step::StartSuspect(B), Step::Link(A, B, Link::Up)] {
-        world.step(step)?;
-    }
-    world.run_if(is_no_block)?;
-    world.step(Step::Submit(waiting, A))?;
-    world.run_if(is_no_block)?;
-    assert!(world.is_answered(waiting));
     world.heal()
 }
 
