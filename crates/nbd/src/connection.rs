@@ -66,6 +66,8 @@ pub(crate) enum Pause {
     Room,
     /// Another connection's input comes first.
     Turn,
+    /// An earlier write that the command overlaps has yet to be taken.
+    Overlap,
     Closed,
 }
 
@@ -77,8 +79,7 @@ pub(crate) struct Connection {
     terms: Terms,
     /// Present until the transmission phase.
     pub handshake_by: Option<Time>,
-    /// Whether that is why it last paused.
-    pub lacks_room: bool,
+    pub last_pause: Pause,
     requests: usize,
     /// The data that the replies to those requests will carry.
     owed_bytes: u64,
@@ -93,7 +94,7 @@ impl Connection {
             phase: Phase::Flags,
             terms: Terms::default(),
             handshake_by: Some(now + HANDSHAKE_TIME),
-            lacks_room: false,
+            last_pause: Pause::Input,
             requests: 0,
             owed_bytes: 0,
         }
@@ -112,7 +113,7 @@ impl Connection {
                     if self.phase == Phase::Closing {
                         service.order.leave(self.conn);
                     }
-                    self.lacks_room = pause == Pause::Room;
+                    self.last_pause = pause;
                     return (taken, pause);
                 }
                 Err(violation) => {
@@ -239,6 +240,11 @@ impl Connection {
         }
         if !service.order.admit(net, self.conn, command) {
             return Ok(Some(Pause::Turn));
+        }
+        let is_whole =
+            net.inbox(self.conn).expect("it is open").len() >= COMMAND_BYTES + command.data_bytes as usize;
+        if is_whole && service.order.awaits_overlap(self.conn) {
+            return Ok(Some(Pause::Overlap));
         }
         let Some(data) = self.take_message(net, COMMAND_BYTES, command.data_bytes) else {
             return Ok(Some(Pause::Input));

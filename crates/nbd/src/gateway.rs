@@ -140,7 +140,7 @@ impl Gateway {
     /// Serves the waiting connections until none can go on. Returns whether any did.
     fn serve_waiting(&mut self, now: Time, net: &mut impl Net) -> bool {
         let mut any = false;
-        self.service.order.recheck_room();
+        self.service.order.recheck_blocked();
         loop {
             let mut waiting = std::mem::take(&mut self.waiting);
             // Whatever room there is goes to the earliest command.
@@ -149,8 +149,9 @@ impl Gateway {
             let mut has_changed = false;
             for conn in waiting {
                 let has_progressed = self.serve(now, net, conn);
-                let lacks_room = self.connections.get(&conn).is_some_and(|it| it.lacks_room);
-                has_changed |= has_progressed | (lacks_room && self.service.order.note_lack_of_room(conn));
+                let pause = self.connections.get(&conn).map(|connection| connection.last_pause);
+                let is_blocked = matches!(pause, Some(Pause::Room | Pause::Overlap));
+                has_changed |= has_progressed | (is_blocked && self.service.order.note_blocked(conn));
                 any |= has_progressed;
             }
             if !has_changed || self.next_turn.is_none() {
@@ -166,14 +167,14 @@ impl Gateway {
         let connection = self.connections.get_mut(&conn).expect("it was just seen");
         let remote = net.remote(conn);
         // A failed send discards the replies that were queued, which must not count as making room.
-        let (taken, pause) = if remote == Remote::Gone && connection.lacks_room {
+        let (taken, pause) = if remote == Remote::Gone && connection.last_pause == Pause::Room {
             (0, Pause::Closed)
         } else {
             connection.serve(now, net, &mut self.service)
         };
         match pause {
             Pause::Input => {}
-            Pause::Turn => {
+            Pause::Turn | Pause::Overlap => {
                 self.next_turn = Some(now + RECHECK);
                 self.waiting.push(conn);
             }
@@ -237,7 +238,7 @@ impl Gateway {
         }
         self.half_closed.remove(&conn);
         self.service.order.leave(conn);
-        self.service.order.recheck_room();
+        self.service.order.recheck_blocked();
         net.close(conn);
     }
 }

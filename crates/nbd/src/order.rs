@@ -44,12 +44,14 @@ struct Arrival {
     seen: Duration,
 }
 
-/// A command that has had its turn, and is still in the inbox because its data is incomplete.
+/// A command that has had its turn, and is still in the inbox because its data or that of an overlapping write is incomplete.
 #[derive(Clone, Copy, Debug)]
 struct Admitted {
     ticket: Ticket,
     command: Command,
+    /// When another command first waited for it, and when it first waited for another.
     awaited_since: Option<Duration>,
+    waiting_since: Option<Duration>,
 }
 
 /// Input that may have been sent before a newer connection was made.
@@ -70,7 +72,8 @@ struct Input {
     arrivals: VecDeque<Arrival>,
     admitted: Option<Admitted>,
     backlog: Option<Backlog>,
-    lacks_room: bool,
+    /// Whether it waits for something that a client or a stalled chunk can delay for ever.
+    is_blocked: bool,
 }
 
 impl Input {
@@ -91,14 +94,11 @@ impl Input {
         self.backlog.take_if(|it| self.admitted.is_none() && it.end < header_end);
     }
 
-    /// Whether another connection's command must wait for this input.
-    fn holds_up(&mut self, uptime: Duration, ticket: Ticket, command: &Command) -> bool {
+    /// Whether it has unread commands that one with this ticket must wait for.
+    fn holds_up(&self, uptime: Duration, ticket: Ticket) -> bool {
+        // Unless it is blocked, they only have to be read from the socket, which no client can delay.
         let unread = self.arrivals.front().filter(|it| it.ticket < ticket);
-        let incomplete =
-            self.admitted.as_mut().filter(|it| it.ticket < ticket && overlap(&it.command, command));
-        // With room, its input only has to be read from the socket, which no client can delay.
-        unread.is_some_and(|it| !self.lacks_room || uptime < it.seen + PATIENCE)
-            || incomplete.is_some_and(|it| uptime < *it.awaited_since.get_or_insert(uptime) + PATIENCE)
+        unread.is_some_and(|it| !self.is_blocked || uptime < it.seen + PATIENCE)
     }
 }
 
@@ -159,7 +159,7 @@ impl Order {
     /// Keeps the order of what arrives while some connection is behind.
     pub fn update(&mut self, net: &mut impl Net) {
         self.prune(net);
-        if self.inputs.values().any(|it| it.lacks_room || it.backlog.is_some() || !it.arrivals.is_empty()) {
+        if self.inputs.values().any(|it| it.is_blocked || it.backlog.is_some() || !it.arrivals.is_empty()) {
             self.note_arrivals(net);
         }
     }
@@ -169,14 +169,14 @@ impl Order {
         self.inputs.get(&conn)?.first_ticket()
     }
 
-    /// Room may have appeared, so no connection is overtaken until it has been found to lack room again.
-    pub fn recheck_room(&mut self) {
-        self.inputs.values_mut().for_each(|input| input.lacks_room = false);
+    /// Room or data may have appeared, so no connection is overtaken until it has been found blocked again.
+    pub fn recheck_blocked(&mut self) {
+        self.inputs.values_mut().for_each(|input| input.is_blocked = false);
     }
 
-    /// The connection's next command must wait for room. Gives whether that is news.
-    pub fn note_lack_of_room(&mut self, conn: Conn) -> bool {
-        self.inputs.get_mut(&conn).is_some_and(|input| !std::mem::replace(&mut input.lacks_room, true))
+    /// The connection's next command waits for room, or for another's data. Gives whether that is news.
+    pub fn note_blocked(&mut self, conn: Conn) -> bool {
+        self.inputs.get_mut(&conn).is_some_and(|input| !std::mem::replace(&mut input.is_blocked, true))
     }
 
     /// Gives the command at the front of the inbox its turn, unless it must wait.
@@ -192,14 +192,28 @@ impl Order {
         let ticket = self.inputs[&conn].first_ticket().unwrap_or(self.last_ticket);
         for (&other, input) in self.inputs.iter_mut().filter(|(other, _)| **other != conn) {
             input.prune(net, other);
-            if input.holds_up(self.uptime, ticket, &command) {
+            if input.holds_up(self.uptime, ticket) {
                 return false;
             }
         }
         let input = self.inputs.get_mut(&conn).expect("it has joined");
         let ticket = if net.position(conn, COMMAND_BYTES) <= input.undated_end { 0 } else { ticket };
-        input.admitted = Some(Admitted { ticket, command, awaited_since: None });
+        input.admitted = Some(Admitted { ticket, command, awaited_since: None, waiting_since: None });
         true
+    }
+
+    /// Whether the admitted command, which is whole, must wait for an earlier one that it overlaps.
+    pub fn awaits_overlap(&mut self, conn: Conn) -> bool {
+        let (uptime, own) = (self.uptime, self.inputs[&conn].admitted.expect("it has had its turn"));
+        let is_recent = |since: &mut Option<Duration>| uptime < *since.get_or_insert(uptime) + PATIENCE;
+        let mut must_wait = false;
+        for earlier in self.inputs.values_mut().filter_map(|input| input.admitted.as_mut()) {
+            if earlier.ticket < own.ticket && overlap(&earlier.command, &own.command) {
+                must_wait |= is_recent(&mut earlier.awaited_since);
+            }
+        }
+        let own = self.inputs.get_mut(&conn).and_then(|input| input.admitted.as_mut());
+        must_wait && is_recent(&mut own.expect("it was just seen").waiting_since)
     }
 
     /// Whether the admitted command overlaps a request that arrived later and was taken first.
@@ -216,6 +230,7 @@ impl Order {
         let input = self.inputs.get_mut(&conn).expect("it has joined");
         let (ticket, connected) =
             (input.admitted.take().expect("it has had its turn").ticket, input.connected);
+        input.is_blocked = false;
         let Some(range) = request else { return };
         self.has_had_requests = true;
         if self.oldest(Input::first_ticket).is_some_and(|(oldest, _)| oldest < ticket) {

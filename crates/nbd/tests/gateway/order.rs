@@ -134,6 +134,28 @@ fn a_write_that_has_partly_arrived_is_waited_for_and_then_overtaken() {
 }
 
 #[test]
+fn slow_writers_to_one_block_hold_up_the_others_for_a_second_at_most() {
+    // Each has sent part of a write, with or without a whole one before it.
+    for (whole_writes, longest) in [(0, SECOND / 10), (1, 3 * SECOND / 2)] {
+        let mut rig = Rig::new(1);
+        let (sound, slow) = (rig.connect(), [(); 30].map(|()| rig.connect()));
+        for conn in slow {
+            rig.send(
+                conn,
+                &[write(1, 0, 512, OLD).repeat(whole_writes), write(2, 0, 8192, OLD)[..100].into()].concat(),
+            );
+            rig.pass(SECOND / 1000);
+        }
+        for (offset, longest) in [(MIB, longest), (0, 5 * SECOND / 2)] {
+            let began = rig.script.world.now();
+            rig.prove_alive(sound, offset);
+            let waited = rig.script.world.now() - began;
+            assert!(waited < longest, "it waited {waited:?} at {offset}");
+        }
+    }
+}
+
+#[test]
 fn the_time_for_which_the_gateway_is_paused_counts_against_no_client() {
     let mut rig = Rig::new(1);
     let (first, second) = (rig.connect(), rig.connect());
