@@ -6,7 +6,8 @@ with scattered numbers did the same, and so did two takeovers of a volume with t
 
 ## Cause
 The reserve was worked out from the state as it was, and three things grew without asking for room: each replica's saved state, the
-entries without a payload, and the queue of records. A checkpoint's slices wait in that queue, so the journal could not be trimmed.
+entries without a payload, and the queue of records. The hostile owner then found a fourth: the changes that long trims add to
+the index when they free nothing. A checkpoint's slices wait in that queue, so the journal could not be trimmed.
 
 ## Fix
 Each is now [reserved for or held back](../../docs/format.md#the-reserve), and the manager gives a node
@@ -14,7 +15,7 @@ Each is now [reserved for or held back](../../docs/format.md#the-reserve), and t
 which is 50 MiB on a node of the target's 4 TB. A node without spare room takes at most 32 long trims at a time in each chunk.
 
 ## Test
-`node/tests/scenarios/hostile/journal.rs`. Without the fix, all four ended with that error from a node.
+`node/tests/scenarios/hostile/journal.rs`. Without the fix, each ended with that error from a node.
 `manager/tests/placement.rs` has the limit.
 
 ## What did not work

@@ -10,8 +10,8 @@ down, and the elections that followed delayed the next.
 ## Fix
 A node is given [at most 2,048 replicas](../../docs/configuration.md#replicas), which is five times the target's 400. The storm needed over 8,000.
 
-At that limit, a node that had missed a write in every chunk was restarted on a machine with a load of 80 on 32 cores. Health was ok when it was
-first judged, after 4 s, and at most 11 chunks lacked a leader at once. That also held with all three nodes confined to one core.
+At that limit, a node that had missed a write in every chunk was restarted on a machine with a load of 80 on 32 cores. In three runs health was
+ok within 6 s, also with all three nodes confined to one core. On that one core, it was ok 5 s after a restart of all three.
 
 ## Test
 `a_volume_that_would_take_a_node_past_its_replica_limit_is_refused` and `repair_and_balancing_keep_within_the_replica_limit` in

@@ -53,6 +53,7 @@ mod state;
 mod store;
 mod superblock;
 mod sweep;
+mod trims;
 mod trust;
 mod waits;
 

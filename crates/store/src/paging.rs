@@ -132,8 +132,9 @@ impl Paging {
 /// The blocks that both copies of a new page of a settled leaf take. None if the journal will describe it.
 fn page_blocks(leaf: &Leaf) -> u64 {
     let extents = leaf.current().expect("it was just settled");
-    let is_inline = extents.len() == 0
-        || extents.len() <= MOST_INLINE_EXTENTS && !leaf.must_write && extents.are_separate();
+    let needs_page = leaf.must_write && !leaf.should_condense;
+    let is_inline =
+        extents.len() == 0 || extents.len() <= MOST_INLINE_EXTENTS && !needs_page && extents.are_separate();
     if is_inline { 0 } else { 2 * blocks_for(extents.page_bytes() as u64) }
 }
 
@@ -427,7 +428,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
 
     /// Whether there is room for a page that takes more than it gives back. Like a client's write, it
     /// must leave what is kept free for other work.
-    fn has_room_to_spend(&self, blocks: u64) -> bool {
+    pub(crate) fn has_room_to_spend(&self, blocks: u64) -> bool {
         self.room_bytes() >= self.paging.kept_free_bytes + blocks * BLOCK_BYTES && self.may_borrow(blocks)
     }
 
@@ -444,11 +445,13 @@ impl<D: Disk, W: Witness> Store<D, W> {
         let freed = old_page.map(|piece| u64::from(piece.run().len)).sum::<u64>()
             + reserve_blocks_for(leaf.change_count() as u64 * CHANGE_BYTES);
         let gains = blocks <= freed || leaf.current().is_some_and(LeafExtents::is_page_lost);
-        if !gains && !self.has_room_to_spend(blocks) {
+        let is_wanted = gains || leaf.needs_writing();
+        if is_wanted && !gains && !self.has_room_to_spend(blocks) {
             self.state.index.edit(key, |leaf| leaf.is_deferred = true);
-        } else if blocks == 0 || self.may_borrow(blocks) || self.has_room_to_gain(blocks) {
-            self.replace_page(key);
+        } else if is_wanted && (blocks == 0 || self.may_borrow(blocks) || self.has_room_to_gain(blocks)) {
+            return self.replace_page(key);
         }
+        self.state.index.edit(key, |leaf| leaf.should_condense = false);
     }
 
     /// Like [`Self::write_leaf`], for a caller that has seen to the room.

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::{Disk, Witness};
-use parvol_types::limits::{MAX_ENTRY_HEADER_BYTES, MAX_REQUEST_BYTES, MAX_STATE_BYTES, SECTOR_BYTES};
+use parvol_types::limits::{
+    MAX_ENTRY_HEADER_BYTES, MAX_REQUEST_BYTES, MAX_STATE_BYTES, SECTOR_BYTES, space_for_trim,
+};
 use parvol_types::meters::StoreMeters;
 use parvol_types::{ChunkId, EntryId, Index, Range, Time, TrafficClass};
 
@@ -101,7 +103,11 @@ impl<D: Disk, W: Witness> Store<D, W> {
     /// Makes a range read as zeroes, and frees its space in the background. Ordered. [`Range::ALL`] is
     /// allowed.
     pub fn zero(&mut self, chunk: ChunkId, range: Range, stamp: Index) {
-        self.zero_layer(self.state.existing(chunk).layer, sectors(range), stamp);
+        let layer = self.state.existing(chunk).layer;
+        self.zero_layer(layer, sectors(range), stamp);
+        if space_for_trim(range) == 0 {
+            self.condense_after_trim(layer, sectors(range));
+        }
     }
 
     /// Makes `payload` the blocks at `offset`, yielding to appends. Ordered. [`Store::has_room`] must

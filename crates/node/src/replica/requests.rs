@@ -175,9 +175,7 @@ impl Replica {
             return Err(Refusal::Busy);
         }
         self.check_within_volume(turn, command)?;
-        if Action::Command(command.seq, command.op).demand().is_none() {
-            self.check_entry_allowance(turn)?;
-        }
+        self.check_entry_allowance(turn, &Action::Command(command.seq, command.op))?;
         let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
         self.note_standby_bytes(turn.host);
         if admission == Admission::Pending && Lane::for_payload(payload) == Lane::Urgent {
@@ -190,7 +188,7 @@ impl Replica {
     fn fence(&mut self, turn: &mut Turn, client: Client, epoch: Epoch) -> Result<(), Refusal> {
         if self.group.is_serving() && epoch > self.group.latest_epoch() {
             self.requests.waiting_fence = (epoch, turn.host.now + FENCE_PRIORITY);
-            self.check_entry_allowance(turn)?;
+            self.check_entry_allowance(turn, &Action::Fence(epoch))?;
         }
         let admission = self.group.fence(epoch)?;
         self.admit(turn, client, Asked::Fence(epoch), admission, &Payload::EMPTY);

@@ -4,21 +4,23 @@
 //! some of the journal until it is released. The store allows for [`RESERVED_ENTRIES`] of them in every replica.
 //! While its node has no spare room a replica keeps within those, and so cannot take what another one needs.
 
-use parvol_consensus::Entry;
+use parvol_consensus::{Action, Entry};
 use parvol_types::Index;
 use parvol_types::limits::{RESERVED_ENTRIES, space_for_entry};
-use parvol_types::request::Refusal;
+use parvol_types::request::{Op, Refusal};
 
 use super::Replica;
-use crate::host::Turn;
+use crate::host::{Host, Turn};
 use crate::space::spare_bytes;
 
 impl Replica {
     /// Refuses a leader's next entry if it would exceed the allowance. A leader uses only half of it, which leaves
     /// the rest for a follower that learns of commits later.
-    pub(super) fn check_entry_allowance(&mut self, turn: &mut Turn) -> Result<(), Refusal> {
+    pub(super) fn check_entry_allowance(&mut self, turn: &mut Turn, action: &Action) -> Result<(), Refusal> {
         let next = self.group.held_slots().end;
-        let may_hold = !self.group.is_serving() || self.may_hold(turn, next, RESERVED_ENTRIES / 2);
+        let may_hold = action.demand().is_some()
+            || !self.group.is_serving()
+            || self.may_apply(turn.host, action) && self.may_hold(turn, next, RESERVED_ENTRIES / 2);
         if may_hold { Ok(()) } else { Err(Refusal::Busy) }
     }
 
@@ -27,8 +29,15 @@ impl Replica {
         // A replica that has yet to join its leader, or is incomplete, cannot release the entries that it has to
         // make room for more. It may use the first part of the journal's reserve instead.
         entry.action.demand().is_some()
-            || self.may_hold(turn, entry.id.index, RESERVED_ENTRIES)
+            || self.may_apply(turn.host, &entry.action)
+                && self.may_hold(turn, entry.id.index, RESERVED_ENTRIES)
             || !self.group.releases_as_it_applies() && turn.host.store.has_room_for_state()
+    }
+
+    fn may_apply(&self, host: &Host, action: &Action) -> bool {
+        let Action::Command(_, Op::Zero(range)) = action else { return true };
+        // The group refuses a malformed range.
+        !range.is_sectors_within(self.chunk_bytes) || host.store.has_room_for_trim(self.chunk, *range)
     }
 
     /// The limit is on slots and not on a count, so that later entries never take the place of the one that

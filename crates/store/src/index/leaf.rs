@@ -115,6 +115,8 @@ pub struct Leaf {
     pub is_deferred: bool,
     /// Whether to write it although it has few changes.
     pub must_write: bool,
+    /// Whether to write it if that takes no more space than it frees.
+    pub should_condense: bool,
     /// How often in a row the disk has failed to read its page.
     pub failed_reads: u16,
     /// Whether background work leaves it alone until it is time to read its page again.
@@ -180,6 +182,11 @@ impl Leaf {
     }
 
     pub fn should_be_written(&self) -> bool {
+        self.should_condense || self.needs_writing()
+    }
+
+    /// Whether it should be written even if that takes space.
+    pub fn needs_writing(&self) -> bool {
         self.must_write
             || self.saved.changes.len() >= MOST_CHANGES
             || self.current().is_some_and(|it| it.len() == 0)
@@ -242,7 +249,7 @@ impl Leaf {
     pub fn restate(&mut self, page: Option<LeafPage>, changes: Vec<LeafChange>) -> Option<LeafPage> {
         let cached = self.cached.as_mut().expect("it is current");
         (cached.applied, self.released, self.failed_reads) = (changes.len(), Box::default(), 0);
-        self.is_deferred = false;
+        (self.is_deferred, self.should_condense) = (false, false);
         (self.settled, self.must_write, self.saved.changes) = (changes.len() as u32, false, changes);
         std::mem::replace(&mut self.saved.page, page)
     }

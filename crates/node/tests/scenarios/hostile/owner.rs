@@ -113,6 +113,14 @@ impl HostileOwner {
         panic!("the nodes are larger than the first volume");
     }
 
+    /// Grows the volume on full nodes, until its new replicas have left them no spare room either.
+    pub fn use_up_spare_room(&mut self) {
+        while (0..3).any(|at| self.node(at).unwrap().spare_bytes() > 0) {
+            self.resize(self.layout.size_bytes + MIN_CHUNK_BYTES, 0..3);
+            self.wait(SECOND / 2);
+        }
+    }
+
     pub fn command(&self, seq: u64, op: Op) -> Ask {
         Ask::Command(Command { epoch: self.epoch, seq: Seq(seq), after: Default::default(), op })
     }
