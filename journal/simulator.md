@@ -30,6 +30,11 @@ operator vouches for a disk that lost power only if a peer has lost data and 15 
 
 **A third of the seeds have nodes that fill up**, and they are enlarged only at a stated limit: [finite-space.md](finite-space.md).
 
+**A sixth of the seeds begin with a partial failure** that lasts: a disk whose reads hang, a disk that hangs while its node reports, a link that
+drops large packets, a blocked port, a one-way cut during a move, or one dead node among saturated disks. While it lasts, every chunk is asked
+again and again and must answer within 17 s, which is 10 s on the slowest clock. Each must also return to three copies if a node can take the third.
+The same faults, but for the load, also strike at random in the storms. [36b](bugs/36b-stalls-in-the-simulator.md) has how they failed at first.
+
 **Every log line counts as reached**, so a branch needs no counter for the fixed seeds to prove it taken.
 
 ## What it found
@@ -89,5 +94,5 @@ Those need messages to overtake each other in ways that streams seldom allow. Th
 
 ## Not simulated
 
-The NBD server, TLS, HTTP, etcd and the Linux side of `io`. Disks and the network have latency and no
-bandwidth. A stall is found only if it lasts a minute. Opening a store takes no virtual time.
+The NBD server, TLS, HTTP, etcd and the Linux side of `io`. The network has latency and no bandwidth, and
+so has a disk unless a fault limits it. Outside a partial failure, a stall is found only if it lasts a minute. Opening a store takes no virtual time.

@@ -39,3 +39,14 @@ Each of these failed without its fix, because a request got no answer or no lead
 | 4 | `a_copy_does_not_wait_for_room_for_a_border_write_that_has_since_been_aborted` | `node/tests/scenarios/stalls.rs` |
 | 5 | `a_replacement_that_is_lost_as_it_is_promoted_is_replaced_beside_a_full_follower` | `sim/tests/scenarios.rs` |
 | 6, 7 | expected to fail | `model/tests/scenarios/known_issues.rs` |
+
+The partial failures are the tests `chunks_serve_and_are_repaired_...` in `sim/tests/seeds.rs`. On 161ab0e they failed as follows.
+
+| Failure | Plans | A request waited over 17 s | No third copy in a minute |
+|---|---|---|---|
+| A disk whose reads hang | 16 | 13 | 3 |
+| A hung disk | 16 | 3 | 10 |
+| A link that drops large packets | 16 | 13 | 1 |
+| A blocked port | 16 | 0 | 12 |
+| A one-way cut during a move | 16 | 0 | 4 |
+| Saturated disks | 8 | 6 | 2 |

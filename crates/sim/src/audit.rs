@@ -59,8 +59,12 @@ impl Simulation {
         awaited: &'static str,
         holds: impl FnMut(&mut Self) -> bool,
     ) -> Result<(), Violation> {
+        self.demand_within(self.time_to_move_every_chunk(), awaited, holds)
+    }
+
+    pub(crate) fn time_to_move_every_chunk(&self) -> Duration {
         let chunks = self.plan.volumes.len() as u64 * self.plan.volumes.iter().max().unwrap_or(&0);
-        self.demand_within(PATIENCE + PATIENCE_PER_CHUNK * chunks as u32, awaited, holds)
+        PATIENCE + PATIENCE_PER_CHUNK * chunks as u32
     }
 
     fn demand_within(
@@ -106,6 +110,7 @@ impl Simulation {
         for fault in [
             Fault::FailWrites,
             Fault::SlowDisk,
+            Fault::ThrottleDisk,
             Fault::FillFileSystem,
             Fault::Isolate,
             Fault::Pause,

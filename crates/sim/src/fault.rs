@@ -6,13 +6,13 @@ use parvol_io::Net;
 use parvol_io::virt::{Failure, Host, Image, Latency};
 use parvol_manager::api::{Duty, Farewell};
 use parvol_types::control::ReplicaReport;
-use parvol_types::limits::{MIN_STORE_BYTES, STORE_MARGIN_BYTES};
+use parvol_types::limits::{MIB, MIN_STORE_BYTES, STORE_MARGIN_BYTES};
 use parvol_types::{NodeId, VolumeId};
 use parvol_wire::{Ask, Caller, Request};
 use rand::Rng as _;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use crate::machine::Machine;
+use crate::machine::{Machine, PORT};
 use crate::recorder::{act_as, count};
 use crate::verification::Verification;
 use crate::{Probe, Simulation, sectors};
@@ -56,14 +56,24 @@ faults! {
     Mute,
     /// One other host is lost to it, one way or both.
     Cut,
+    /// Large packets are lost on their way to it, from it, or both.
+    DropLargePackets,
+    /// Nothing passes on the connections that others open to it.
+    BlockPort,
+    /// It can neither open nor accept a connection.
+    ExhaustDescriptors,
     /// Some of its connections break.
     Reset,
     /// Some of its connections wait, as after a lost packet.
     HoldUp,
     /// Its disk finishes nothing.
     StallDisk,
+    /// Its disk finishes no read.
+    HangReads,
     /// Its disk takes a hundred times as long.
     SlowDisk,
+    /// Its disk transfers a few MiB a second.
+    ThrottleDisk,
     /// Writes get EIO.
     FailWrites,
     /// Syncs get EIO, and lose what they should have kept.
@@ -150,11 +160,19 @@ impl Simulation {
                 (ways & 1 != 0).then(|| machine.host.cut_to(other));
                 (ways & 2 != 0).then(|| other.cut_to(&machine.host));
             }
+            Fault::DropLargePackets => {
+                let ways = rng.random_range(1..=3);
+                self.drop_large_packets(node, ways & 1 != 0, ways & 2 != 0);
+            }
+            Fault::BlockPort => machine.host.block_port(PORT, true),
+            Fault::ExhaustDescriptors => machine.host.exhaust_descriptors(true),
             Fault::Reset => (0..rng.random_range(1..6)).for_each(|_| _ = machine.host.reset_one()),
             Fault::HoldUp => (0..rng.random_range(1..12))
                 .for_each(|_| _ = machine.host.stall_one(Duration::from_millis(gap))),
             Fault::StallDisk => machine.drive.stall(true),
             Fault::SlowDisk => machine.drive.set_latency(Latency::micros(1000, 60_000)),
+            Fault::HangReads => machine.drive.hang_reads(true),
+            Fault::ThrottleDisk => machine.drive.set_bytes_per_second(Some(rng.random_range(2..=16) * MIB)),
             Fault::FailWrites => machine.drive.fail(Failure::Writes),
             Fault::FailSyncs => machine.drive.fail(Failure::Syncs),
             Fault::FailReads => machine.drive.fail(Failure::Reads),
@@ -208,11 +226,17 @@ impl Simulation {
                 machine.host.isolate(false);
                 machine.is_isolated = false;
             }
-            Fault::Deafen | Fault::Mute | Fault::Cut => others.iter().for_each(|other| {
-                other.mend_to(&machine.host);
-                machine.host.mend_to(other);
-            }),
+            Fault::Deafen | Fault::Mute | Fault::Cut | Fault::DropLargePackets => {
+                others.iter().for_each(|other| {
+                    other.mend_to(&machine.host);
+                    machine.host.mend_to(other);
+                })
+            }
+            Fault::BlockPort => machine.host.block_port(PORT, false),
+            Fault::ExhaustDescriptors => machine.host.exhaust_descriptors(false),
             Fault::StallDisk => machine.drive.stall(false),
+            Fault::HangReads => machine.drive.hang_reads(false),
+            Fault::ThrottleDisk => machine.drive.set_bytes_per_second(None),
             Fault::SlowDisk => machine.drive.set_latency(self.plan.drive.latency),
             Fault::FailWrites | Fault::FailSyncs | Fault::FailReads => machine.drive.heal(),
             Fault::FillFileSystem => machine.drive.set_room_bytes(machine.capacity.room_bytes()),
@@ -227,6 +251,14 @@ impl Simulation {
             Fault::Reset | Fault::HoldUp | Fault::BadSectors | Fault::FlipData | Fault::FlipMetadata => {}
             Fault::Inspect | Fault::Verify => {}
             Fault::BackUp | Fault::KillGateway | Fault::TakeOver | Fault::Grow | Fault::ReplaceVolume => {}
+        }
+    }
+
+    pub(crate) fn drop_large_packets(&self, node: NodeId, outbound: bool, inbound: bool) {
+        let host = self.host(node);
+        for other in self.other_hosts(node) {
+            outbound.then(|| host.cut_large_packets_to(&other));
+            inbound.then(|| other.cut_large_packets_to(&host));
         }
     }
 

@@ -155,6 +155,6 @@ impl Simulation {
     }
 }
 
-fn cut(range: Range, len: u64) -> impl Iterator<Item = Range> {
+pub(crate) fn cut(range: Range, len: u64) -> impl Iterator<Item = Range> {
     (range.offset..range.end()).step_by(len as usize).map(move |at| Range::new(at, len.min(range.end() - at)))
 }

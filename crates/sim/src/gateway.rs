@@ -91,6 +91,11 @@ impl Gateway {
         }
     }
 
+    /// Changes how many requests it keeps in flight.
+    pub fn set_depth(&mut self, depth: usize) {
+        self.workload.depth = depth;
+    }
+
     pub fn size_bytes(&self) -> u64 {
         self.volume.layout().size_bytes
     }

@@ -5,6 +5,8 @@
 //! broken, in which every request must be answered, then healing and an audit. All along, the
 //! [`History`] of each volume judges every answer. Scenarios drive a [`Simulation`] by hand.
 //!
+//! Some plans begin with a [`PartialFailure`], which must neither stall a request nor keep a chunk at two copies.
+//!
 //! Some plans give the nodes a small [`Capacity`] and fill it. Only trims and deletions then make room,
 //! unless the run reaches a stated limit of C11.
 
@@ -19,6 +21,7 @@ mod gateway;
 mod history;
 mod machine;
 mod metadata;
+mod partial_failure;
 mod plan;
 mod probe;
 mod process;
@@ -35,6 +38,7 @@ pub use capacity::Capacity;
 pub use fault::Fault;
 pub use history::{History, Turn};
 pub use metadata::MetadataMistake;
+pub use partial_failure::PartialFailure;
 pub use plan::Plan;
 pub use probe::Probe;
 pub use recorder::{Reached, record};

@@ -184,7 +184,7 @@ impl Machine {
     /// Gives it ample space. A running node is restarted if it has to be told.
     pub fn enlarge(&mut self, now: Time) {
         let before = std::mem::replace(&mut self.capacity, Capacity::AMPLE);
-        self.drive.set_room_bytes(self.capacity.file_system_bytes);
+        self.drive.set_room_bytes(self.capacity.room_bytes());
         if before.store_bytes != self.capacity.store_bytes && self.running.is_some() {
             self.kill();
             self.revive(now);

@@ -30,6 +30,9 @@ enum Command {
         /// Play only the seeds whose nodes are small enough to fill.
         #[arg(long)]
         short_of_space: bool,
+        /// Play only the seeds that begin with a partial failure.
+        #[arg(long, conflicts_with = "short_of_space")]
+        partial_failures: bool,
     },
     /// Plays one seed again, exactly, and tells all that happens.
     Replay {
@@ -40,10 +43,14 @@ enum Command {
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
-        Command::Soak { seeds, from, threads, most_failures, short_of_space } => {
+        Command::Soak { seeds, from, threads, most_failures, short_of_space, partial_failures } => {
             let from = from.unwrap_or_else(|| rand::random_range(1..1_000_000) * 1_000_000);
             let threads = threads.or(available_parallelism().ok()).map_or(1, NonZero::get);
-            soak(from..from + seeds, threads, most_failures, short_of_space)
+            let is_wanted = |plan: &Plan| {
+                (!short_of_space || plan.is_short_of_space())
+                    && (!partial_failures || plan.partial_failure.is_some())
+            };
+            soak(from..from + seeds, threads, most_failures, is_wanted)
         }
         Command::Replay { seed } => {
             let plan = Plan::draw(seed);
@@ -56,7 +63,12 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn soak(seeds: std::ops::Range<u64>, threads: usize, most_failures: usize, short_of_space: bool) -> bool {
+fn soak(
+    seeds: std::ops::Range<u64>,
+    threads: usize,
+    most_failures: usize,
+    is_wanted: impl Fn(&Plan) -> bool + Send,
+) -> bool {
     println!("playing seeds {seeds:?} on {threads} threads");
     let (began, mut told, mut shown) = (Instant::now(), Instant::now(), 0);
     let summary = |soak: &Soak| {
@@ -66,7 +78,7 @@ fn soak(seeds: std::ops::Range<u64>, threads: usize, most_failures: usize, short
             began.elapsed()
         );
     };
-    let plans = seeds.map(Plan::draw).filter(|plan| !short_of_space || plan.is_short_of_space());
+    let plans = seeds.map(Plan::draw).filter(is_wanted);
     let soak = parvol_sim::soak(plans, threads, |soak| {
         soak.failed[shown..].iter().for_each(|failed| println!("{failed}"));
         shown = soak.failed.len();

@@ -11,7 +11,7 @@ use parvol_types::limits::{
 };
 use rand::{Rng as _, SeedableRng};
 
-use crate::{Capacity, Fault, MetadataMistake, Rng, Workload};
+use crate::{Capacity, Fault, MetadataMistake, PartialFailure, Rng, Workload};
 
 /// The settings of one run.
 #[derive(Clone, Debug)]
@@ -42,6 +42,8 @@ pub struct Plan {
     pub workload: Workload,
     /// The I/O timeout, for the gateways that have one.
     pub io_timeout: Option<Duration>,
+    /// What the cluster must bear before the first storm.
+    pub partial_failure: Option<PartialFailure>,
     /// The faults that are switched on. With all of them at once, each would hide the others' bugs.
     pub faults: Vec<Fault>,
     /// The chance that a fault comes on top of a [`Fault::HoldUp`].
@@ -96,6 +98,7 @@ impl Plan {
             workload: Workload::draw(rng, volumes.iter().sum()),
             io_timeout: rng.random_ratio(1, 3).then(|| Duration::from_millis(one_of(rng, [5, 100, 1000]))),
             volumes,
+            partial_failure: None,
             faults,
             hold_up_chance: one_of(rng, [0.0, 0.3, 0.9]),
             rounds,
@@ -104,7 +107,26 @@ impl Plan {
             sets_metadata_back: seed % 4 == 3,
             metadata_mistake: None,
         };
-        if rng.random_ratio(1, 3) { plan.short_of_space(rng) } else { plan }
+        match rng.random_range(0..3) {
+            0 => plan.short_of_space(rng),
+            1 if rng.random() => plan.with_partial_failure(one_of(rng, PartialFailure::ALL)),
+            _ => plan,
+        }
+    }
+
+    /// Makes the run begin with this failure.
+    fn with_partial_failure(mut self, failure: PartialFailure) -> Self {
+        match failure {
+            // A drain needs a node to move to.
+            PartialFailure::CutDuringMove => self.nodes = self.nodes.max(REPLICAS + 1),
+            // A follower can catch up under a full load only with a log as long as the one that ships.
+            PartialFailure::SaturatedDisks => {
+                self.node = Config::new(NodeId(0), self.node.group.ordering);
+                self.volumes.iter_mut().for_each(|chunks| *chunks = (*chunks).min(4));
+            }
+            _ => {}
+        }
+        Self { partial_failure: Some(failure), ..self }
     }
 
     /// Makes some nodes small, and the arenas large enough to fill them.
@@ -158,6 +180,7 @@ impl Plan {
                 crossing: 0.02,
             },
             io_timeout: None,
+            partial_failure: None,
             faults: Vec::new(),
             hold_up_chance: 0.0,
             rounds: 0,

@@ -209,12 +209,12 @@ impl Simulation {
         Some(())
     }
 
-    pub(crate) fn create_volume(&mut self, chunks: u64) -> Option<()> {
+    pub(crate) fn create_volume(&mut self, chunks: u64) -> Option<VolumeId> {
         let volume = self.control.create(self.now(), chunks, self.plan.workload.chunk_bytes)?;
         // There are none, unless a planted mistake has repeated the id.
         self.detach(volume);
         self.histories.insert(volume, History::new(volume, self.plan.workload.chunk_bytes));
-        self.attach(volume, self.plan.io_timeout)
+        self.attach(volume, self.plan.io_timeout).map(|()| volume)
     }
 
     pub(crate) fn volumes(&self) -> Vec<VolumeId> {

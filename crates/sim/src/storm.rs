@@ -12,7 +12,7 @@ use crate::recorder::count;
 use crate::{Fault, Simulation, Violation};
 
 /// Each of these leaves a majority of every chunk healthy.
-const OUTAGES: [Fault; 10] = [
+const OUTAGES: [Fault; 14] = [
     Fault::Kill,
     Fault::Pause,
     Fault::PowerLoss,
@@ -20,7 +20,11 @@ const OUTAGES: [Fault; 10] = [
     Fault::Deafen,
     Fault::Mute,
     Fault::Cut,
+    Fault::DropLargePackets,
+    Fault::BlockPort,
+    Fault::ExhaustDescriptors,
     Fault::StallDisk,
+    Fault::HangReads,
     Fault::FailWrites,
     Fault::FailReads,
 ];
@@ -38,6 +42,9 @@ struct Storm {
 impl Simulation {
     /// Plays every round of the plan.
     pub fn play(&mut self) -> Result<(), Violation> {
+        if let Some(failure) = self.plan.partial_failure {
+            self.endure(failure)?;
+        }
         for _ in 0..self.plan.rounds {
             self.create_a_volume_if_none()?;
             // No audit finds all damage, so only one disk ever has any.

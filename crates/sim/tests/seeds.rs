@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::thread::available_parallelism;
 
-use parvol_sim::{Plan, Soak, Violation, run, soak};
+use parvol_sim::{PartialFailure, Plan, Soak, Violation, run, soak};
 
 const SEEDS: u64 = 400;
 
@@ -128,4 +128,42 @@ fn missing_defences_against_old_metadata_are_caught() {
         let soak = soak((0..3000).map(plan), threads(), |soak| harm(soak).is_none());
         println!("{mistake:?}: {}", harm(&soak).unwrap_or_else(|| panic!("{mistake:?} was missed")));
     }
+}
+
+/// Plays the first seeds that begin with a partial failure, without the storms that follow it.
+fn endure(failure: PartialFailure, seeds: usize) {
+    let plans = (SEEDS..).map(Plan::draw).filter(|plan| plan.partial_failure == Some(failure)).take(seeds);
+    let soak = soak(plans.map(|plan| Plan { rounds: 0, ..plan }), threads(), |_| true);
+    let failures: Vec<String> = soak.failed.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{} of {seeds} failed\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn chunks_serve_and_are_repaired_beside_a_disk_whose_reads_hang() {
+    endure(PartialFailure::HungReads, 16);
+}
+
+#[test]
+fn chunks_serve_and_are_repaired_beside_a_hung_disk() {
+    endure(PartialFailure::HungDisk, 16);
+}
+
+#[test]
+fn chunks_serve_and_are_repaired_beside_a_link_that_drops_large_packets() {
+    endure(PartialFailure::WrongMtu, 16);
+}
+
+#[test]
+fn chunks_serve_and_are_repaired_beside_a_blocked_port() {
+    endure(PartialFailure::BlockedPort, 16);
+}
+
+#[test]
+fn chunks_serve_and_are_repaired_after_a_one_way_cut_during_a_move() {
+    endure(PartialFailure::CutDuringMove, 16);
+}
+
+#[test]
+fn chunks_serve_and_are_repaired_on_saturated_disks() {
+    endure(PartialFailure::SaturatedDisks, 8);
 }
