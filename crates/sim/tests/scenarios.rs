@@ -321,6 +321,24 @@ fn a_mend_does_not_undo_what_a_copy_has_brought() -> Outcome {
     cluster.audit()
 }
 
+/// The follower that waits for the copy may have the faster clock, and then gives each pass up first.
+#[test]
+fn a_leader_whose_large_packets_are_lost_is_replaced_while_a_follower_needs_a_copy() -> Outcome {
+    for seed in 0..8 {
+        let mut plan = Plan { drift: 400, ..Plan::plain(seed) };
+        plan.node.group.retain_entries = 2;
+        let (mut cluster, [leader, sound, laggard]) = start(plan)?;
+        cluster.inflict(Fault::Kill, laggard);
+        write_pages(&mut cluster, 16)?;
+        cluster.run_for(Duration::from_secs(2))?;
+        [sound, laggard].iter().for_each(|&to| cluster.host(leader).cut_large_packets_to(&cluster.host(to)));
+        cluster.cure(Fault::Kill, laggard);
+        cluster.write(VOLUME, PAGE)?;
+        cluster.demand_answers()?;
+    }
+    Ok(())
+}
+
 /// Each would take one of its node's few places for seconds, from copies that a majority depends on.
 #[test]
 fn copies_that_wait_for_their_turn_are_not_begun_to_a_node_that_is_gone() -> Outcome {
