@@ -24,3 +24,8 @@ In `manager/tests/repair.rs`: `a_node_that_reports_and_does_no_work_is_named_avo
 ## What did not work
 Two simpler rules were rejected on paper. Counting a node's own report of a stalled disk misses every fault of the network. Blaming a node for any
 one stuck member would let one leader with a bad link take sound nodes out of placement.
+
+## Found later
+The simulator cut one link during a drain. A new member behind that link was stuck while its node was not failing, so its move kept one of the leader's
+places for copies, and with `copies_per_node = 1` blocked its own replacement. A move whose new member is stuck no longer takes a place.
+Without that, the drain in `a_move_across_a_cut_link_holds_up_no_other` (`sim/tests/scenarios.rs`) never ends.

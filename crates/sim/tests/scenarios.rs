@@ -241,6 +241,21 @@ fn a_leader_that_is_drained_passes_over_a_successor_that_cannot_answer() -> Outc
 }
 
 #[test]
+fn a_move_across_a_cut_link_holds_up_no_other() -> Outcome {
+    for other in (2..=6).map(NodeId) {
+        let mut plan = Plan { nodes: 6, volumes: vec![24], ..Plan::plain(1) };
+        plan.policy.copies_per_node = 1;
+        let mut cluster = Simulation::start(plan)?;
+        cluster.demand("every leader", |cluster| cluster.is_whole())?;
+        cut(&cluster, NodeId(1), other);
+        cluster.inflict(Fault::Drain, NodeId(1));
+        let is_drained = |cluster: &mut Simulation| cluster.report(NodeId(1)).unwrap().replicas.is_empty();
+        assert!(cluster.run_until(4 * LONG, is_drained)?, "the drain never ended beside node {other}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_leader_that_can_read_nothing_gives_way() -> Outcome {
     let (mut cluster, [leader, ..]) = start(Plan::plain(1))?;
     // Long enough that its first part has left memory by the time that its last is mended.

@@ -153,6 +153,7 @@ impl Placer {
                 && placer[joiner.replica.node].is_welcoming()
                 && !cluster.is_lost(joiner)
                 && !serving.has_refused(record, joiner)
+                && !cluster.is_stuck(now, chunk, serving, joiner)
             {
                 placer.site_mut(serving.leader).sending += 1;
                 placer.site_mut(joiner.replica.node).receiving += 1;
