@@ -17,6 +17,7 @@ Health was judged by small pings on a connection that was already open, and by t
   (`node/src/replica/watchdog.rs`), unless a follower is busy or full. So does a leader that keeps finding its intent damaged.
 - **Handing back.** The preferred leader must pass a path check, and must have been up for a time that doubles with each
   relapse. A gateway that asked for another leader repeats that until the old one passes its check.
+  No check can vouch for a leader that resigned, so that one waits a minute, and twice as long each time.
 - A stalled peer still counts for a group that has no majority without it.
 
 ## Test

@@ -66,7 +66,7 @@ struct Link {
     /// Present from the loss of its connections until it is heard again.
     outage: Option<Outage>,
     path: PathCheck,
-    /// Whether the node's last echo said that its disk is behind.
+    /// Whether the node's last echo said that its answers may be waiting for a disk.
     is_busy: bool,
 }
 

@@ -18,12 +18,14 @@ use crate::links::GroupLinks;
 use crate::peers::Peers;
 use crate::replica::Client;
 use crate::space::Space;
-use crate::{Condition, Config, Piece};
+use crate::{Condition, Config, DiskLoad, Piece};
 
 /// A disk that takes this long over an operation counts as behind, and so does one that has kept a frame
 /// waiting this recently.
 const SLOW_DISK: Duration = Duration::from_millis(100);
 const BEHIND_LINGERS: Duration = Duration::from_secs(1);
+const FIRST_DECLINE: Duration = Duration::from_secs(60);
+const LONGEST_DECLINE: Duration = Duration::from_secs(3600);
 
 pub(crate) type Store = parvol_store::Store<Box<dyn Disk>, Box<dyn Witness>>;
 
@@ -52,6 +54,9 @@ pub(crate) struct Host {
     /// Groups whose peers that are up make no majority.
     pub without_quorum: BTreeSet<ChunkId>,
     pub behind_until: Time,
+    /// The end and the length of the time for which it declines to lead, after a leader here has resigned.
+    pub declines_lead_until: Time,
+    pub declines_lead_for: Duration,
     /// Groups that may have room reserved on a peer.
     pub reserving: BTreeSet<ChunkId>,
     /// The groups that have any [`standby_bytes`](parvol_consensus::Group::standby_bytes).
@@ -119,6 +124,7 @@ impl Host {
         Condition {
             stalled_for: self.is_stalled().then(|| self.store.disk_wait(self.now)),
             is_behind: self.is_behind(),
+            declines_lead: self.backlog.load() == DiskLoad::Overloaded || self.now < self.declines_lead_until,
             load: self.backlog.load(),
             has_failed_path_check: self.peers.has_failed_path_check(peer),
         }
@@ -132,6 +138,14 @@ impl Host {
     /// Whether its disk is reason enough for an answer to be late.
     pub fn is_behind(&self) -> bool {
         self.now < self.behind_until || self.disk_wait() >= SLOW_DISK
+    }
+
+    /// A leader here has resigned for a reason that no check finds, so no check can show that it has gone.
+    pub fn note_resignation(&mut self) {
+        if self.declines_lead_until <= self.now {
+            self.declines_lead_for = (2 * self.declines_lead_for).clamp(FIRST_DECLINE, LONGEST_DECLINE);
+            self.declines_lead_until = self.now + self.declines_lead_for;
+        }
     }
 
     /// A frame has had to wait for the disk.

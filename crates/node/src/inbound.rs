@@ -304,7 +304,7 @@ fn from_client(
     let Request { tag, chunk, ask } = frame.header;
     let client = Client { conn, tag, asked_at: turn.host.now };
     if ask == Ask::Ping {
-        let is_busy = !frame.payload.is_empty() && turn.host.is_behind();
+        let is_busy = !frame.payload.is_empty() && (turn.host.is_behind() || turn.host.peers.is_any_busy());
         let answer = if is_busy { Err(Refusal::Busy) } else { Ok(Answer::Pong) };
         parvol_wire::send_with(turn.net, conn, &Response { tag, answer }, &frame.payload);
     } else if chunk.volume != volume || !access::may_ask(turn.net.standing(conn), &ask) {

@@ -116,6 +116,8 @@ impl Node {
                 blocked: Default::default(),
                 without_quorum: Default::default(),
                 behind_until: Time::default(),
+                declines_lead_until: Time::default(),
+                declines_lead_for: Duration::ZERO,
                 reserving: Default::default(),
                 standby_bytes: Default::default(),
                 abandoned: Vec::new(),

@@ -110,10 +110,11 @@ struct Peer {
     is_path_down: bool,
     probation: Probation,
     may_reconnect_at: Time,
-    /// The payload that each lane has been given, and how much of it had left at the last pong.
+    /// The payload that each lane has been given.
     queued_bytes: [u64; LANES],
-    sent_bytes: [u64; LANES],
-    /// Whether a lane's queue had moved then, and was not empty.
+    /// The connections that had a queue at the last pong, and how much of that payload had left.
+    backed_up: [Option<(Conn, u64)>; LANES],
+    /// Whether such a queue had moved since the pong before.
     is_draining: bool,
 }
 
@@ -466,7 +467,7 @@ impl Peer {
             probation: Probation::default(),
             may_reconnect_at: now,
             queued_bytes: [0; LANES],
-            sent_bytes: [0; LANES],
+            backed_up: [None; LANES],
             is_draining: false,
         }
     }

@@ -81,7 +81,7 @@ pub enum Ask {
     },
     /// Tells a slow request from a dead node: the event loop answers at once, whatever the chunk.
     /// The answer echoes any payload, for a [`PathCheck`](crate::PathCheck). An echo is
-    /// [`Refusal::Busy`] if the node's disk is behind.
+    /// [`Refusal::Busy`] if the node's disk, or a peer's, is behind.
     Ping,
     /// The client cannot reach the leader, though this replica can, and asks it to request the
     /// leadership. Answered by [`Refusal::Busy`], or by [`Refusal::Fenced`] if the caller's grant is for an

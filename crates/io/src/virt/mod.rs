@@ -122,6 +122,11 @@ impl World {
         self.network.borrow_mut().config = config;
     }
 
+    /// Changes what [`Host::cut_large_packets_to`] lets through.
+    pub fn set_small_packet_bytes(&self, bytes: usize) {
+        self.network.borrow_mut().small_packet_bytes = bytes;
+    }
+
     /// Ends every fault of the network.
     pub fn heal_net(&self) {
         self.network.borrow_mut().heal();

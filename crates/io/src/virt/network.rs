@@ -16,9 +16,6 @@ use rand_chacha::ChaCha8Rng;
 use super::{Clock, Latency};
 use crate::{Conn, NetEvent, Remote};
 
-/// The largest fragment that passes a link with a wrong MTU.
-const SMALL_PACKET_BYTES: usize = 1500;
-
 /// How the network behaves.
 #[derive(Clone, Copy, Debug)]
 pub struct NetConfig {
@@ -157,6 +154,8 @@ pub(super) struct Network {
     pub cuts: BTreeSet<(IpAddr, IpAddr)>,
     /// From whom to whom large packets are lost.
     pub large_cuts: BTreeSet<(IpAddr, IpAddr)>,
+    /// The largest fragment that passes where large ones are lost.
+    pub small_packet_bytes: usize,
     pub blocked_ports: BTreeSet<SocketAddr>,
     pub blocked_callers: BTreeSet<IpAddr>,
     pub out_of_descriptors: BTreeSet<IpAddr>,
@@ -178,6 +177,7 @@ impl Network {
             agenda: BTreeSet::new(),
             cuts: BTreeSet::new(),
             large_cuts: BTreeSet::new(),
+            small_packet_bytes: 1500,
             blocked_ports: BTreeSet::new(),
             blocked_callers: BTreeSet::new(),
             out_of_descriptors: BTreeSet::new(),
@@ -355,7 +355,7 @@ impl Network {
             || match packet {
                 Packet::Open => self.out_of_descriptors.contains(&end.peer_ip),
                 Packet::Data(bytes) => {
-                    bytes.len() > SMALL_PACKET_BYTES
+                    bytes.len() > self.small_packet_bytes
                         && (end.loses_large_packets || self.large_cuts.contains(&(end.ip, end.peer_ip)))
                 }
                 Packet::HalfClose | Packet::Close => false,

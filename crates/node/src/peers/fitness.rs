@@ -13,8 +13,8 @@ use crate::{Condition, DiskLoad, PeerMessage};
 const FIRST_PROBATION: Duration = Duration::from_secs(2);
 const LONGEST_PROBATION: Duration = Duration::from_secs(32);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(120);
-/// The same wait for a peer that was overloaded.
-const OVERLOADED_PROBATION: Duration = Duration::from_secs(10);
+/// The same wait for a peer that has declined to lead.
+const DECLINED_PROBATION: Duration = Duration::from_secs(10);
 const RECONNECT_EVERY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -41,6 +41,10 @@ impl Peers {
     /// Whether a peer's disk or the link to it was working through a queue at its last pong.
     pub fn is_busy(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.condition.is_behind || peer.is_draining)
+    }
+
+    pub fn is_any_busy(&self) -> bool {
+        self.peers.keys().any(|&node| self.is_up(node) && self.is_busy(node))
     }
 
     /// As of its last pong.
@@ -100,8 +104,8 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         peer.condition = condition;
         peer.note_draining(net);
-        if condition.load == DiskLoad::Overloaded {
-            peer.probation.ends = peer.probation.ends.max(now + OVERLOADED_PROBATION);
+        if condition.declines_lead {
+            peer.probation.ends = peer.probation.ends.max(now + DECLINED_PROBATION);
         }
         // A disk that is about as slow as this node's is no reason for an election: they may share the cause.
         let is_disk_stalled = condition.stalled_for.is_some_and(|wait| wait / 2 > own_wait);
@@ -153,8 +157,11 @@ impl Peer {
         for (lane, conn) in self.lanes.iter().enumerate() {
             let unsent_bytes = conn.map_or(0, |conn| net.unsent_bytes(conn) as u64);
             let sent_bytes = self.queued_bytes[lane].saturating_sub(unsent_bytes);
-            self.is_draining |= unsent_bytes > 0 && sent_bytes > self.sent_bytes[lane];
-            self.sent_bytes[lane] = sent_bytes;
+            // A socket takes the first bytes whether or not any get through, so it must have been full before.
+            let now = conn.filter(|_| unsent_bytes > 0).map(|conn| (conn, sent_bytes));
+            let before = std::mem::replace(&mut self.backed_up[lane], now);
+            self.is_draining |=
+                before.zip(now).is_some_and(|(before, now)| before.0 == now.0 && before.1 < now.1);
         }
     }
 }

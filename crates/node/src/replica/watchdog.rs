@@ -51,6 +51,7 @@ impl Replica {
         if watchdog.periods_without_commit >= RESIGN_AFTER_PERIODS {
             tracing::warn!(chunk = %self.chunk, "giving up the lead, since nothing commits");
             self.group.resign();
+            turn.host.note_resignation();
         }
     }
 
@@ -77,6 +78,8 @@ impl Replica {
             match before.iter().find(|earlier| earlier.node == node) {
                 Some(earlier) if earlier.stored == stored => {
                     peers.check_path(node, turn.host.now);
+                    // A quiet link's pongs are too rare to say whether the peer is busy.
+                    peers.ping_now(node, turn.host.now);
                     idle_periods = if peers.is_busy(node) { 0 } else { earlier.idle_periods + 1 };
                 }
                 earlier => is_any_storing |= earlier.is_some(),

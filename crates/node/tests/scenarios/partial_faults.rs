@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use parvol_io::virt::Host;
-use parvol_types::limits::{KIB, MIB};
+use parvol_client::Request;
+use parvol_io::virt::{Failure, Host};
+use parvol_types::limits::{ECHO_BYTES, KIB, MIB, MIN_CHUNK_BYTES};
+use parvol_types::{ChunkId, VolumeId};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE, PORT};
@@ -131,6 +133,38 @@ fn dead_connections_are_replaced_although_new_ones_work() {
         let stall = load.run(&mut cluster, 20 * SECOND);
         assert!(stall < 10 * SECOND, "a client waited {stall:?}");
     }
+}
+
+/// The link stands for any cause that a path check does not find.
+#[test]
+fn a_leader_that_passes_every_check_and_commits_nothing_resigns() {
+    let mut cluster = Cluster::with_data(1);
+    cluster.world.set_small_packet_bytes(2 * ECHO_BYTES);
+    peers(&cluster).iter().for_each(|peer| cluster.machines[0].host.cut_large_packets_to(peer));
+    let mut load = Load::new([Client::writer(0, MIB).every(SECOND)]);
+    let stall = load.run(&mut cluster, 15 * SECOND);
+    assert!(stall < 10 * SECOND, "a client waited {stall:?}");
+    let stall = load.run(&mut cluster, 45 * SECOND);
+    assert!(stall < SECOND / 10, "a client waited again, for {stall:?}");
+}
+
+#[test]
+fn a_leader_that_cannot_read_its_intent_leaves_the_copy_to_another() {
+    let mut cluster = Cluster::start(2, |config| config.group.retain_entries = 2);
+    let ledger = |cluster: &Cluster, at: usize| {
+        let chunk = ChunkId { volume: VolumeId(1), index: 0 };
+        cluster.machines[at].running.as_ref().unwrap().0.group(chunk).unwrap().ledger().clone()
+    };
+    cluster.kill(2);
+    (0..8).for_each(|page| cluster.trim(page..page + 1));
+    cluster.submit(Request::Write { offset: MIN_CHUNK_BYTES - 512, data: vec![1; 1024].into() });
+    cluster.run_until(|cluster| ledger(cluster, 0).intent.is_some());
+    cluster.gateway().isolate(true);
+    cluster.run_within(2 * SECOND, |_| false);
+
+    cluster.machines[0].drive.fail(Failure::Reads);
+    cluster.boot(2);
+    assert!(cluster.run_within(10 * SECOND, |cluster| ledger(cluster, 2).intent.is_some()));
 }
 
 #[test]
