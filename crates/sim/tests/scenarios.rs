@@ -256,6 +256,26 @@ fn a_move_across_a_cut_link_holds_up_no_other() -> Outcome {
 }
 
 #[test]
+fn a_leader_that_is_drained_hands_over_although_slow_writes_never_stop() -> Outcome {
+    let mut cluster = Simulation::start(Plan { nodes: 4, volumes: vec![1], ..Plan::plain(1) })?;
+    cluster.demand_answers()?;
+    cluster.run_for(LONG)?;
+    let leads =
+        |cluster: &Simulation, node| cluster.group(node, CHUNK).is_some_and(|group| group.is_leader());
+    let leader = (1..=4).map(NodeId).find(|&node| leads(&cluster, node)).unwrap();
+    for node in (1..=4).map(NodeId) {
+        cluster.drive(node).set_latency(Latency::micros(400_000, 500_000));
+    }
+    cluster.inflict(Fault::Drain, leader);
+    for write in 0..600 {
+        cluster.write(VOLUME, Range::new(write % 64 * PAGE.len, PAGE.len))?;
+        cluster.run_for(Duration::from_millis(50))?;
+    }
+    assert!(!leads(&cluster, leader));
+    Ok(())
+}
+
+#[test]
 fn a_leader_that_can_read_nothing_gives_way() -> Outcome {
     let (mut cluster, [leader, ..]) = start(Plan::plain(1))?;
     // Long enough that its first part has left memory by the time that its last is mended.
