@@ -224,3 +224,8 @@ Its assertions are unchanged.
 |---|---|---|
 | `model`: `may_lose_data` | A disk that is rolled back to an image of an incomplete replica counts as a loss until its copy has finished, and no longer only until it is cleared. | The rollback itself took its blocks, and no rule could have kept them. `status` says degraded throughout, so a second loss is outside the guarantees. Walk 2,000,018,922 failed its trial that way. A replica that the protocol makes incomplete still counts as whole. |
 | `model`: `is_at_a_limit` | It also excuses a rolled-back host that has no room, while the lineage is overgrown. The run must still pass once there is room. | That wait is deliberate, and a stated limit of C11. Only the new walks reach it, by allowing a lineage 3 or 8 items in place of 8,192 (2,000,001,981). |
+
+## Changed with the order of NBD commands
+| Test | The change | Why |
+|---|---|---|
+| `faults`: every scenario that asks which node leads a chunk | It waits until the manager names a leader, instead of failing if it names none at that moment. | The answer only chooses the node to strike. `longest-writes` failed there in one of about 35 runs, two seconds after the old leader had restarted, when the lead is handed back. The checks of service are unchanged. |

@@ -90,8 +90,13 @@ fn lasting_leaders() -> Result<Vec<u32>> {
 
 /// The leader of a chunk, then its other replicas.
 fn replicas(chunk: usize) -> Result<Vec<u32>> {
-    let mut chunk = admin::chunks(VOLUME)?.swap_remove(chunk);
-    let leader = chunk.leader.context("the chunk has no leader")?;
-    chunk.replicas.sort_by_key(|&node| node != leader);
-    Ok(chunk.replicas)
+    let mut replicas = Vec::new();
+    // The manager may have heard of it in the middle of a hand-over.
+    wait_for("the chunk has a leader", || {
+        let chunk = admin::chunks(VOLUME)?.swap_remove(chunk);
+        replicas = chunk.replicas;
+        replicas.sort_by_key(|&node| Some(node) != chunk.leader);
+        Ok(chunk.leader.is_some())
+    })?;
+    Ok(replicas)
 }
