@@ -250,7 +250,7 @@ fn disk_can_take(turn: &Turn, payload: &Payload, is_repair: bool) -> bool {
     let queue = match bytes {
         0 => return true,
         _ if is_repair => WriteQueue::Background,
-        _ => WriteQueue::for_append(payload.class(), bytes),
+        _ => store.queue_for(payload.class(), bytes),
     };
     turn.host.backlog.admits(store, queue) && (store.has_room(bytes) || store.room_bytes() < bytes)
 }

@@ -62,7 +62,7 @@ pub enum WriteQueue {
 
 impl WriteQueue {
     /// The queue that an append usually joins.
-    pub fn for_append(class: TrafficClass, payload_bytes: u64) -> Self {
+    fn for_append(class: TrafficClass, payload_bytes: u64) -> Self {
         match class {
             _ if payload_bytes > BATCH_BYTES => Self::Large,
             TrafficClass::Urgent => Self::Urgent,
@@ -182,6 +182,14 @@ impl Lanes {
             sync_times: Histogram::default(),
             written_bytes: 0,
         }
+    }
+
+    /// The queue that an append would join now. While the intake is used up, only the journal can describe it.
+    pub fn queue_for(&self, class: TrafficClass, payload_bytes: u64) -> WriteQueue {
+        let usual = WriteQueue::for_append(class, payload_bytes);
+        let has_place = self.lanes[usual as usize].cursor.len >= 2 * PIECE_BLOCKS
+            || self.intake.has_run(write_size(usual as usize));
+        if has_place { usual } else { WriteQueue::Large }
     }
 
     /// Places the payload and fills in the entry's pieces, unless no batch can describe it.

@@ -263,6 +263,11 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.lanes.backlog_bytes() + self.metadata_backlog_bytes()
     }
 
+    /// The queue that an append would join now.
+    pub fn queue_for(&self, class: TrafficClass, payload_bytes: u64) -> WriteQueue {
+        self.lanes.queue_for(class, payload_bytes)
+    }
+
     /// The part of [`Store::backlog_bytes`] that is the payload in one queue.
     pub fn queued_bytes(&self, queue: WriteQueue) -> u64 {
         self.lanes.queued_bytes(queue)

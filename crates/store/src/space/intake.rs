@@ -58,6 +58,11 @@ impl Intake {
         self.shares[size as usize..].iter_mut().find_map(|share| share.named.take(SEGMENT_BLOCKS))
     }
 
+    /// Whether [`Self::next_run`] would give one.
+    pub fn has_run(&self, size: WriteSize) -> bool {
+        self.shares[size as usize..].iter().any(|share| share.named.blocks() > 0)
+    }
+
     /// Whether it should be refilled now, and not with the next commit that is due anyway. `spare` is
     /// the free space beyond the reserve.
     pub fn is_low(&self, spare: u64) -> bool {

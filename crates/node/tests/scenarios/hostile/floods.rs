@@ -1,8 +1,11 @@
 //! More requests than a leader can serve at once.
 
+use parvol_client::{Reply, Request};
 use parvol_io::virt::Latency;
 use parvol_types::Range;
-use parvol_types::limits::{KIB, MIN_CHUNK_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS, WINDOW_ENTRIES};
+use parvol_types::limits::{
+    KIB, MIB, MIN_CHUNK_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS, URGENT_WRITE_BYTES, WINDOW_ENTRIES,
+};
 use parvol_types::request::Op;
 use parvol_wire::{Answer, Ask};
 
@@ -57,5 +60,22 @@ fn answers_about_extents_that_wait_for_a_follower_take_bounded_memory() {
     let held_bytes = (waiting * size_of_val(&written[..])) as u64;
     assert!((1..=NODE_HELD_BYTES).contains(&held_bytes), "{waiting} answers hold {held_bytes} bytes");
     (1..3).for_each(|at| owner.cluster.machines[at].is_paused = false);
+    owner.check();
+}
+
+#[test]
+fn writes_that_are_marked_as_urgent_leave_another_volume_a_share_of_the_disk() {
+    let mut owner = HostileOwner::start([1024; 3], MIN_CHUNK_BYTES);
+    owner.cluster.machines.iter().for_each(|it| it.drive.set_bytes_per_second(Some(20 * MIB)));
+    let write = |seq| Op::Write(Range::new(seq % 256 * URGENT_WRITE_BYTES, URGENT_WRITE_BYTES));
+    owner.ask(&(1..1600).map(|seq| (0, owner.command(seq, write(seq)))).collect::<Vec<_>>(), SECOND / 100);
+    owner.await_first_volume();
+    // The flood lasts 20 s. What the nodes took before they had measured their disks drains first.
+    owner.cluster.run_within(8 * SECOND, |_| false);
+    for bytes in [MIB, 16 * KIB] {
+        owner.cluster.submit(Request::Write { offset: MIB, data: vec![1; bytes as usize].into() });
+        assert_eq!(owner.cluster.reply_within(3 * SECOND), Some(Reply::Done), "{bytes} bytes");
+    }
+    owner.cluster.machines.iter().for_each(|it| it.drive.set_bytes_per_second(None));
     owner.check();
 }

@@ -9,9 +9,9 @@ use parvol_io::virt::VirtNet;
 use parvol_io::{Conn, Net, NetEvent};
 use parvol_node::Node;
 use parvol_types::control::Layout;
-use parvol_types::limits::{KIB, MIB, MIN_CHUNK_BYTES};
+use parvol_types::limits::{KIB, MIB, MIN_CHUNK_BYTES, URGENT_WRITE_BYTES};
 use parvol_types::request::{Command, Op, Refusal};
-use parvol_types::{ChunkId, Epoch, Range, Seq, Time, VolumeId};
+use parvol_types::{ChunkId, Epoch, Range, Seq, Time, TrafficClass, VolumeId};
 use parvol_wire::{Answer, Ask, Caller, Hello, Payload, Response};
 
 use crate::SECOND;
@@ -20,6 +20,8 @@ use crate::cluster::{Cluster, PAGE};
 /// No request of the first volume may wait longer than this.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(20);
+
+static DATA: [u8; MIB as usize] = [2; MIB as usize];
 
 pub type Answers = Vec<Option<Result<Answer, Refusal>>>;
 
@@ -178,7 +180,10 @@ impl HostileOwner {
             conn
         });
         let bytes = if let Ask::Command(command) = &ask { command.op.payload_bytes() } else { 0 };
-        let payload = Payload::new(vec![2; bytes.min(MIB) as usize].into());
+        let payload = Payload::new(Bytes::from_static(&DATA[..bytes as usize]));
+        // Whatever may be marked as urgent is.
+        let is_urgent = (1..=URGENT_WRITE_BYTES).contains(&bytes);
+        let payload = if is_urgent { payload.with_class(TrafficClass::Urgent) } else { payload };
         let request = parvol_wire::Request { tag: self.next_tag, chunk, ask };
         parvol_wire::send_with(&mut self.net, conn, &request, &payload);
         self.next_tag += 1;
@@ -215,7 +220,7 @@ impl HostileOwner {
         {}
     }
 
-    fn await_first_volume(&mut self) {
+    pub fn await_first_volume(&mut self) {
         if self.issued_at.take().is_some() {
             assert!(self.cluster.reply_within(LONGEST_WAIT).is_some(), "the other volume is not served");
         }
