@@ -30,6 +30,7 @@ Timing each read and write from its submission. On disks of 5 MiB/s a flood of p
 Timing a call from when it was sent to its node. A real kernel breaks a connection that loses packets after about a second, so that time kept starting again.
 
 ## Found later
-The simulator's partial faults found one more form. A follower that needed a copy gave each pass up before its leader did, because its clock
-was faster. The path to it was then never checked, so it stayed with that leader. A pass that fails after two seconds of silence now has its path checked,
-whoever ended it. Without that, `a_leader_whose_large_packets_are_lost_is_replaced_while_a_follower_needs_a_copy` in `sim/tests/scenarios.rs` gets no answer.
+The simulator's partial faults found two more forms. The path to a follower that needed a copy was checked only when the leader timed a pass out.
+But a follower with a faster clock gives the pass up first, and a leader without descriptors fails it at once. That follower then stayed with
+its leader, and the other could not be elected. Every pass that fails now has its path checked. Without that, the two tests
+`a_leader_..._is_replaced_while_a_follower_needs_a_copy` in `sim/tests/scenarios.rs` get no answer.

@@ -374,6 +374,26 @@ fn a_leader_whose_large_packets_are_lost_is_replaced_while_a_follower_needs_a_co
     Ok(())
 }
 
+/// Each pass fails at once, since it needs a new connection.
+#[test]
+fn a_leader_without_descriptors_is_replaced_while_a_follower_needs_a_copy() -> Outcome {
+    let mut plan = Plan::plain(1);
+    (plan.node.group.retain_entries, plan.node.group.checkpoint_entries) = (2, 1);
+    let (mut cluster, [leader, _, laggard]) = start(plan)?;
+    let large = Range::new(0, MIB);
+    cluster.submit(VOLUME, Request::Read(large))?;
+    write_pages(&mut cluster, 100)?;
+    cluster.inflict(Fault::Pause, laggard);
+    write_pages(&mut cluster, 100)?;
+    cluster.run_for(Duration::from_secs(1))?;
+    write_pages(&mut cluster, 16)?;
+    cluster.inflict(Fault::ExhaustDescriptors, leader);
+    cluster.cure(Fault::Pause, laggard);
+    // The read has opened the gateway's connection for large requests. The followers have none.
+    cluster.write(VOLUME, large)?;
+    cluster.demand_answers()
+}
+
 /// Each would take one of its node's few places for seconds, from copies that a majority depends on.
 #[test]
 fn copies_that_wait_for_their_turn_are_not_begun_to_a_node_that_is_gone() -> Outcome {
