@@ -10,7 +10,7 @@ The journal's count of allocated blocks was believed, although the copy had hole
 ## Fix
 Before a node opens its store it unshares and allocates the whole file (`io/src/linux/allocation.rs`). If the holes do not fit, it refuses to
 start and says so. A write that finds no space all the same, as on a file system that never overwrites in place, stops the node without retiring the disk,
-and the message says that the data is intact. One case is left to that path: a reflink without holes, on a file system that has no room to unshare it.
+and the message says that the data is intact. That is [bug 56](56-no-space-on-copy-on-write.md), and [bug 55](55-reflink-without-room.md) is about a reflink that cannot be unshared.
 
 No message now advises replacing or erasing a disk before `parvol status` shows that every chunk serves without it. A store that is too short for
 its journal, or whose superblocks give read errors, was called damaged and to be erased. It now gets the size that it needs, or the disk's error.

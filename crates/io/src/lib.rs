@@ -14,6 +14,7 @@ pub mod virt;
 pub use buffer::{ALIGN_BYTES, Buffer};
 pub use disk::{Completion, Disk, DiskOp, WITNESS_WORDS, Witness, is_out_of_space};
 pub use linux::{
-    DirectDisk, MappedWitness, OpenError, Polling, Reactor, Sockets, Waker, block_stop_signals, now,
+    AllocationError, DirectDisk, MappedWitness, OpenError, Polling, Reactor, Sockets, Waker,
+    block_stop_signals, now,
 };
 pub use net::{Conn, Net, NetEvent, Remote};

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
 use super::OpenError;
+use super::allocation::{self, AllocationError};
 use super::lock::{is_in_memory, open_exclusive};
 use super::ring::Ring;
 use crate::{ALIGN_BYTES, Completion, Disk, DiskOp};
@@ -52,8 +53,18 @@ impl DirectDisk {
     }
 
     /// Blocks to allocate whatever a copy has left out of the file or shares with another.
-    pub fn restore_allocation(&self) -> std::io::Result<()> {
-        if self.is_device { Ok(()) } else { super::allocation::restore(self.ring.borrow().file()) }
+    pub fn restore_allocation(&self) -> Result<(), AllocationError> {
+        if self.is_device { Ok(()) } else { allocation::restore(self.ring.borrow().file()) }
+    }
+
+    /// False on a file system that is known to need free space for every write, such as btrfs.
+    pub fn overwrites_in_place(&self) -> bool {
+        self.is_device || allocation::overwrites_in_place(self.ring.borrow().file())
+    }
+
+    /// Empties a file. Nothing may be in flight.
+    pub fn truncate(&mut self) -> std::io::Result<()> {
+        self.ring.borrow_mut().truncate()
     }
 
     /// False on tmpfs, which is only for measuring the software.

@@ -17,6 +17,7 @@ mod sockets;
 mod tcp;
 mod witness;
 
+pub use allocation::AllocationError;
 pub use direct::DirectDisk;
 pub use error::OpenError;
 pub use polling::Polling;

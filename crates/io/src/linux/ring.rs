@@ -117,6 +117,12 @@ impl Ring {
         self.size_bytes
     }
 
+    pub fn truncate(&mut self) -> io::Result<()> {
+        self.file.set_len(0)?;
+        self.size_bytes = 0;
+        Ok(())
+    }
+
     pub fn file(&self) -> &File {
         &self.file
     }

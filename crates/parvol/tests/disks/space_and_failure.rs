@@ -6,21 +6,26 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use parvol_types::limits::{MIB, STORE_MARGIN_BYTES};
 use rustix::process::kill_process;
 
 use crate::devices::{Device, format, without_node_3};
 use crate::harness::{Attachment, Cluster, Process, Signal, as_root, qemu_io, succeed, wait_until};
 
-/// A small ext4 file system that this user may write. Dropping it unmounts it.
+/// A small file system that this user may write. Dropping it unmounts it.
 struct FileSystem {
     point: PathBuf,
 }
 
 impl FileSystem {
     fn mount(cluster: &Cluster) -> Self {
+        Self::make(cluster, "120M", "ext4 -m0 -b4096")
+    }
+
+    fn make(cluster: &Cluster, size: &str, kind: &str) -> Self {
         let made = Self { point: cluster.path("small") };
         made.run(&format!(
-            "mkdir $0; truncate --size 120M $0.img; mkfs.ext4 -q -m0 -b4096 $0.img; mount -o loop $0.img $0; chown {} $0",
+            "mkdir $0; truncate --size {size} $0.img; mkfs.{kind} -q $0.img; mount -o loop $0.img $0; chown {} $0",
             rustix::process::geteuid().as_raw()
         ));
         made
@@ -86,17 +91,68 @@ fn a_sparse_copy_is_refused_without_room_and_with_room_outlasts_a_full_file_syst
 }
 
 #[test]
-fn a_write_that_finds_no_space_does_not_retire_the_disk() {
+fn a_reflinked_store_is_refused_without_room_and_with_room_outlasts_a_full_file_system() {
     let cluster = without_node_3();
-    let small = FileSystem::mount(&cluster);
+    let small = FileSystem::make(&cluster, "300M", "xfs -m reflink=1");
     copy_sparsely(&cluster, &small);
+    small.run("mv $0/store $0/sparse; cp -p --sparse=never --reflink=never $0/sparse $0/store; rm $0/sparse");
+    small.run("cp --reflink=always $0/store $0/backup; fallocate --length 24M $0/spare");
+    small.fill();
+    small.run("rm $0/spare; sync -f $0");
+    let mut node = start_node_3(&cluster);
+    wait_until("it ends or serves", || !node.is_running() || node.log().matches("listens on").count() == 2);
+    assert!(node.log().contains("shares its blocks") && !node.wait().success(), "{}", node.log());
+
+    small.run("rm $0/ballast $0/rest");
     let (mut node, attachment) = serve_from_node_3(&cluster);
-    // The file loses its allocation under the node, as it does on a file system that never overwrites.
+    small.fill();
+    qemu_io(&attachment.uri, &["write -P 2 0 20M"]);
+    cluster.run("volume verify db");
+    // XFS refuses to unshare on a full file system even if nothing is shared, which must not stop a restart.
+    node.stop();
+    let _node = start_node_3(&cluster);
+    wait_until("it serves again", || cluster.log("node-3").matches("listens on").count() == 3);
+}
+
+#[test]
+fn a_file_system_that_never_overwrites_in_place_is_pointed_out() {
+    let cluster = without_node_3();
+    let small = FileSystem::make(&cluster, "300M", "btrfs");
+    copy_sparsely(&cluster, &small);
+    let node = start_node_3(&cluster);
+    wait_until("it serves", || node.log().matches("listens on").count() == 2);
+    assert_eq!(node.log().matches("does not overwrite in place").count(), 1, "{}", node.log());
+}
+
+/// Takes the file's allocation from under the node, as a file system that never overwrites does, and then
+/// fills the file system and writes.
+fn write_without_allocation(small: &FileSystem, node: &mut Process, attachment: &Attachment) {
     node.signal(Signal::STOP);
     small.run("fallocate --dig-holes $0/store");
     small.fill();
     node.signal(Signal::CONT);
     qemu_io(&attachment.uri, &["write -P 2 0 20M"]);
+}
+
+#[test]
+#[should_panic(expected = "a full file system stopped the node")]
+fn known_issue_a_node_stops_when_a_file_system_that_never_overwrites_in_place_is_full() {
+    let cluster = without_node_3();
+    let small = FileSystem::mount(&cluster);
+    copy_sparsely(&cluster, &small);
+    let (mut node, attachment) = serve_from_node_3(&cluster);
+    write_without_allocation(&small, &mut node, &attachment);
+    wait_until("it ends or is full", || !node.is_running() || cluster.json("node list")[2]["full"] == true);
+    assert!(node.is_running() || !node.log().contains("out of space"), "a full file system stopped the node");
+}
+
+#[test]
+fn a_write_that_finds_no_space_does_not_retire_the_disk() {
+    let cluster = without_node_3();
+    let small = FileSystem::mount(&cluster);
+    copy_sparsely(&cluster, &small);
+    let (mut node, attachment) = serve_from_node_3(&cluster);
+    write_without_allocation(&small, &mut node, &attachment);
     assert!(!node.wait().success());
     assert!(node.log().contains("data is intact") && !node.log().contains("replace"), "{}", node.log());
 
@@ -160,4 +216,12 @@ fn a_capacity_below_the_stores_size_is_pointed_out() {
     cluster.restart("node-3");
     wait_until("it serves", || cluster.log("node-3").matches("listens on").count() == 2);
     assert!(cluster.log("node-3").contains("never shrinks"));
+}
+
+#[test]
+fn a_forced_format_makes_a_file_as_small_as_a_new_one() {
+    let cluster = without_node_3();
+    cluster.reconfigure("node-3", "node-3", &[("capacity", "8M".into())]);
+    cluster.run(&format!("node format --force --config {}", cluster.path("node-3.toml").display()));
+    assert_eq!(cluster.path("node-3/store").metadata().unwrap().len(), 8 * MIB + STORE_MARGIN_BYTES);
 }

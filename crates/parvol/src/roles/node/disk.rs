@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parvol_io::virt::VirtWitness;
-use parvol_io::{DirectDisk, Disk, MappedWitness, OpenError, Reactor, is_out_of_space};
+use parvol_io::{AllocationError, DirectDisk, Disk, MappedWitness, OpenError, Reactor};
 use parvol_mount::signatures;
 use parvol_store::{Label, Options, Store, advice};
+use tracing::warn;
 
 use crate::config::NodeConfig;
 
@@ -72,16 +73,20 @@ impl NodeDisk {
 
     /// Gives a store that was copied its reserve back, without which it could not work on a full file system (C11).
     pub fn restore_allocation(&self) -> Result<()> {
-        self.disk.restore_allocation().map_err(|error| {
-            if is_out_of_space(&error) {
-                anyhow!(
-                    "it is a sparse copy, and its file system has no room for all {} bytes of it; its data is intact, \
-                     so free some space there and start the node again",
-                    self.disk.size_bytes()
-                )
-            } else {
-                anyhow!(advice(&error))
-            }
+        if !self.disk.overwrites_in_place() {
+            warn!(
+                "the file system of {} does not overwrite in place, so this node will stop if it fills up; use ext4, \
+                 XFS or a block device",
+                self.path.display()
+            );
+        }
+        self.disk.restore_allocation().map_err(|error| match error {
+            AllocationError::Io(error) => anyhow!(advice(&error)),
+            AllocationError::Shared | AllocationError::Sparse => anyhow!(
+                "{error}, and its file system has no room for all {} bytes of it; its data is intact, so free some \
+                 space there and start the node again",
+                self.disk.size_bytes()
+            ),
         })
     }
 

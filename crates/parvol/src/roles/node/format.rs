@@ -1,7 +1,7 @@
 //! `parvol node format`: the only way in which a block device, or anything that holds data, becomes a
 //! store (C17).
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -46,7 +46,7 @@ fn check_and_format(mut disk: NodeDisk, force: bool) -> Result<Label> {
     } else if is_device {
         signatures::erase(&path)?;
     } else {
-        File::options().write(true).open(&path)?.set_len(0)?;
+        disk.disk.truncate()?;
     }
     let label = disk.format(force || is_device)?;
     drop(disk);
