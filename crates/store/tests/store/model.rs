@@ -100,11 +100,14 @@ struct Run {
     /// The steps of the appends of each entry, and how many of them have not been reported.
     appends: BTreeMap<(ChunkId, EntryId), (Vec<usize>, usize)>,
     saves: VecDeque<(Ticket, usize)>,
-    reads: BTreeMap<ReadId, Vec<u64>>,
+    /// The tags that each read must give, and their first sector unless it reads an entry.
+    reads: BTreeMap<ReadId, (Vec<u64>, Option<u64>)>,
     failed: bool,
     /// Whether both copies of some index pages have been damaged in this round, and made to give errors.
     has_lost_pages: bool,
     has_bad_sectors: bool,
+    /// The highest tag that those pages can have cost.
+    lost_up_to_tag: u64,
     reached: Vec<&'static str>,
 }
 
@@ -159,6 +162,7 @@ impl Run {
             failed: false,
             has_lost_pages: false,
             has_bad_sectors: false,
+            lost_up_to_tag: 0,
             reached: Vec::new(),
         }
     }
@@ -231,13 +235,13 @@ impl Run {
             (812..815, _) => return store.scrub_metadata(),
             (815..850, _) => return self.save(chunk),
             (850..890, Some((id, tags))) => {
-                self.reads.insert(store.read_entry(chunk, id).unwrap(), tags.collect());
+                self.reads.insert(store.read_entry(chunk, id).unwrap(), (tags.collect(), None));
                 return;
             }
             (890..910, _) => return self.check_maps(chunk),
             _ => {
                 let expected = contents.tags[sectors(range(&span))].to_vec();
-                self.reads.insert(store.read(chunk, range(&span)), expected);
+                self.reads.insert(store.read(chunk, range(&span)), (expected, Some(span.start)));
                 return;
             }
         };
@@ -262,7 +266,7 @@ impl Run {
             _ => {
                 let read = self.rig.store().read_snapshot(chunk, snapshot, range(&span));
                 assert_eq!(read.is_some(), expected.is_some());
-                self.reads.extend(read.zip(expected));
+                self.reads.extend(read.zip(expected.map(|tags| (tags, Some(span.start)))));
             }
         }
     }
@@ -331,12 +335,16 @@ impl Run {
                     assert_eq!(ticket, expected);
                     self.twin.saved(step);
                 }
-                Event::Read { id, result: Err(_) } if self.has_lost_pages => {
-                    self.reads.remove(&id).expect("one event for each read");
+                Event::Read { id, result: Err(damage) } if self.has_lost_pages => {
+                    let (tags, first) = self.reads.remove(&id).expect("one event for each read");
+                    let first = first.expect("a lost page has damaged an entry") as usize;
+                    let mut damaged = damage.0.into_iter().flat_map(sectors);
+                    let is_old = |sector: usize| tags[sector - first] <= self.lost_up_to_tag;
+                    assert!(damaged.all(is_old), "a lost page has damaged a later write");
                     self.reached.push("a read met a lost page");
                 }
                 Event::Read { id, result } => {
-                    assert!(Some(tags_of(&result.unwrap())) == self.reads.remove(&id))
+                    assert!(Some(tags_of(&result.unwrap())) == self.reads.remove(&id).map(|read| read.0))
                 }
                 Event::Failed(error) => {
                     assert_eq!(error.raw_os_error(), Some(5), "{error}");
@@ -478,7 +486,11 @@ impl Run {
         }
         let (share, gives_errors) = (*[0.3, 1.0].choose(&mut self.rng).unwrap(), self.rng.random_bool(0.3));
         let pages = copies.into_values().filter(|copies| copies.len() > 1 && self.rng.random_bool(share));
-        for offset in pages.flatten() {
+        let offsets: Vec<_> = pages.flatten().collect();
+        if offsets.is_empty() {
+            return;
+        }
+        for offset in offsets {
             if gives_errors {
                 self.rig.drive.fail(Failure::BadSectors(offset..offset + SECTOR));
             } else {
@@ -487,6 +499,7 @@ impl Run {
         }
         self.has_lost_pages = true;
         self.has_bad_sectors |= gives_errors;
+        self.lost_up_to_tag = tags(self.serial + 1, 0).start - 1;
         self.reached.extend(gives_errors.then_some("pages gave errors"));
     }
 
@@ -538,6 +551,9 @@ impl Run {
         let twin = older.as_ref().filter(|_| !kept).unwrap_or(&self.twin);
         let (chunks, lost) =
             twin.explain(&found, damaged && !kept).expect("the store is in no state that it was in");
+        if !damaged && older.is_none() {
+            self.check_damage_is_old(&found, &chunks);
+        }
         let cases = [
             (lost > 0, "ordered operations lost"),
             (older.is_some() && !kept, "rollback noticed"),
@@ -560,7 +576,20 @@ impl Run {
         }
         if std::mem::take(&mut self.has_lost_pages) {
             self.heal();
+            self.lost_up_to_tag = 0;
         }
+    }
+
+    /// A lost page costs only what was written before it was lost.
+    fn check_damage_is_old(&self, found: &Chunks, expected: &Chunks) {
+        let layers = |chunk: &Chunk| {
+            chunk.snapshots.iter().flat_map(|(_, tags)| tags).chain(&chunk.tags).copied().collect::<Vec<_>>()
+        };
+        let mut sectors = found.values().flat_map(layers).zip(expected.values().flat_map(layers));
+        assert!(
+            sectors.all(|(found, tag)| found != DAMAGED || tag <= self.lost_up_to_tag),
+            "a lost page has damaged a later write"
+        );
     }
 
     /// Whatever has happened, no block may have leaked.

@@ -53,11 +53,11 @@ fn overwritten_space_is_free_when_a_store_opens_with_an_append_that_the_journal_
 
 /// Two leaves whose pages are on the disk and not in memory, and the places of the first one's copies.
 pub fn with_pages() -> (Rig, Bytes, Vec<u64>) {
-    with_pages_and_seed(1)
+    with_pages_on(1, DriveConfig::default())
 }
 
-fn with_pages_and_seed(seed: u64) -> (Rig, Bytes, Vec<u64>) {
-    let mut rig = open_with_seed(seed, 16 * MIB, 0, DriveConfig::default());
+fn with_pages_on(seed: u64, config: DriveConfig) -> (Rig, Bytes, Vec<u64>) {
+    let mut rig = open_with_seed(seed, 16 * MIB, 0, config);
     let written = rig.write(0, MIB);
     rig.write(LEAF, MIB);
     rig.settle();
@@ -219,16 +219,21 @@ fn time_writes(rig: &mut Rig, offsets: impl Iterator<Item = u64>) -> Duration {
 
 #[test]
 fn an_unreadable_page_does_not_slow_the_writes_to_other_leaves() {
-    let time = |seed, is_unreadable| {
-        let (mut rig, _, copies) = with_pages_and_seed(seed);
+    let time = |seed, latency, is_unreadable| {
+        let (mut rig, _, copies) = with_pages_on(seed, DriveConfig { latency, ..DriveConfig::default() });
         make_unreadable(&rig, if is_unreadable { &copies } else { &[] });
         // More changes than the budget allows, which only that page could settle.
         time_writes(&mut rig, (0..100).map(|block| block * BLOCK));
         time_writes(&mut rig, (0..1000).map(|step| (1 + step % 50) * LEAF))
     };
-    // The drive's random latencies change the time of one run by a third either way.
+    for latency in [30, 300, 3000].map(|micros| Latency::micros(micros, micros)) {
+        let [sound, unreadable] = [false, true].map(|is_unreadable| time(1, latency, is_unreadable));
+        assert!(unreadable < sound * 11 / 10, "{unreadable:?} against {sound:?}");
+    }
+    let random = DriveConfig::default().latency;
+    // Random latencies change the time of one run by a third either way.
     let [sound, unreadable]: [Duration; 2] =
-        [false, true].map(|is_unreadable| (1..=16).map(|seed| time(seed, is_unreadable)).sum());
+        [false, true].map(|is_unreadable| (1..=16).map(|seed| time(seed, random, is_unreadable)).sum());
     assert!(unreadable < sound * 5 / 4, "{unreadable:?} against {sound:?}");
 }
 
