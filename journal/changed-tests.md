@@ -179,6 +179,10 @@ accept damage anywhere, and not only under those pages. Wrong data still fails t
 | `store`: `the_store_matches_its_twin_through_every_fault` | Each run ends by removing every chunk, and no block may then be in use beyond the journal's. Its seeds draw the same random numbers as before. | It had no check for leaked space. |
 | The same harness, in three new tests | In a round that has lost pages, a read may report damage and no image is taken. While sectors give errors, the store has 2,000,000 turns to come to rest, not 100,000. | A page that gives errors is read 3,000 times before it is given up. The old test never loses a page, so none of this applies to it. |
 
+A later independent review narrowed the first allowance. Damage is accepted only if a page was really hit, never in an entry, and never in a sector that was
+written after the last page was lost. The model cannot tell which leaf a page belongs to, so `index.rs` checks the exact extent of the damage. The review
+found the 2,000,000 turns needed. A loop that ends when the page is given up can hide in them, and `background.rs` counts the reads to exclude that.
+
 ## Shared hosts must be asked for (bug 9)
 `replicas_share_a_host_only_where_there_are_fewer_than_three` now sets `allow_shared_hosts`, since its volume on one host is otherwise refused.
 Its assertions are unchanged.
@@ -189,6 +193,10 @@ Its assertions are unchanged.
 | `store`: `garbage.rs`, and the search for a leaf's page | They compute the keyed checksums. The shortened file lacks its last 2 MiB. | The format changed. |
 | `store`: `a_leftover_superblock_does_not_make_a_store_of_foreign_data` | The foreign data also covers all that follows the second superblock. | The journal now lies there. |
 | `store`: `an_unreadable_page_does_not_slow_the_writes_to_other_leaves` | It compares the sums over 16 seeds instead of one run, with the same limit. | One run is mostly noise: over those seeds the ratio was 0.3 to 1.3 before the change and 0.6 to 1.8 after it, and that of the sums 0.89 and 0.92. |
+
+An independent review found the first three as strict as before. It confirmed that single runs of the last are noise (0.7 to 1.4), but a sum could hide one slow
+run. The test now also compares single runs on drives of constant latency, where the ratio is 1.00 to 1.04, against a limit of 1.1. It fails if the unreadable
+leaf's changes count towards the budget, and if the first or every read error pauses the index.
 
 ## Changed with the follower's refusal to be cut short
 | Test | The change | Why |
@@ -229,3 +237,8 @@ Its assertions are unchanged.
 | Test | The change | Why |
 |---|---|---|
 | `faults`: every scenario that asks which node leads a chunk | It waits until the manager names a leader, instead of failing if it names none at that moment. | The answer only chooses the node to strike. `longest-writes` failed there in one of about 35 runs, two seconds after the old leader had restarted, when the lead is handed back. The checks of service are unchanged. |
+
+## The drain beside full followers
+`full_followers_do_not_block_a_drain` failed now and then on a busy machine. It assumed that the only spare node is given node 2's replica. But if node 3 fills one
+write earlier, the manager rightly moves that replica first, since it is behind, and the drain then has nowhere to go. With 2 MiB more on node 2 the old test stalled in
+4 runs of 4. In that case alone the test now adds a fifth node. One follower must still be replaced while both are full, and the other demands are the same.

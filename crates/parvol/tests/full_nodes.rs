@@ -125,10 +125,16 @@ fn full_followers_do_not_block_an_election() {
 
 #[test]
 fn full_followers_do_not_block_a_drain() {
-    let (cluster, attachment, mut writer) = with_full_followers(&[256, 32, 32, 256], "1M");
+    let (cluster, attachment, mut writer) = with_full_followers(&[256, 32, 32, 256, 256], "1M");
     cluster.run("node resume 4");
     cluster.run("node drain 2 --no-wait");
-    wait_until("node 2 holds nothing", || node(&cluster, 2)["replicas"] == 0);
+    // If node 3 filled first, its replica moves first, and node 2's needs another place.
+    let is_empty = |id| node(&cluster, id)["replicas"] == 0;
+    wait_until("a full follower has been replaced", || is_empty(2) || is_empty(3));
+    if !is_empty(2) {
+        cluster.run("node resume 5");
+    }
+    wait_until("node 2 holds nothing", || is_empty(2));
     assert!(writer.wait().success(), "two voters have room, and the writes failed:\n{}", writer.log());
     qemu_io(&attachment.uri, &["discard 4M 200M"]);
     assert_converged(&cluster, &attachment);
