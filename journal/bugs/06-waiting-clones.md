@@ -17,8 +17,8 @@ The manager took its own silence for proof that the node had gone, and a refusal
 - A store whose address and trust id have both changed waits for a manager.
 
 A move after a crash now takes 5 s longer. A duplicate that starts for the first time while the node is down, or is cut off from
-the manager and from every peer that reports, cannot be told from a move, and is accepted. An old copy that starts at the address that it
-last had, while no manager answers, still makes its peers stop the later copy. That is [bug 46](46-old-copy-stops-the-running-node.md).
+the manager and from every peer that reports, cannot be told from a move, and is accepted. [Bug 46](46-old-copy-stops-the-running-node.md)
+is about an old copy that starts at the address that it last had.
 
 ## Test
 `a_duplicate_is_not_accepted_because_the_manager_has_missed_the_node` (`manager/tests/repair.rs`) was answered `Current`.

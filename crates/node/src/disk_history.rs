@@ -6,6 +6,7 @@
 //! the old copy, which then has no majority in that group.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use parvol_consensus::{Body, Group, Message};
 use parvol_io::Conn;
@@ -24,10 +25,17 @@ pub(crate) struct DiskHistory(BTreeMap<NodeId, Vec<(DiskId, TrustId)>>);
 
 impl DiskHistory {
     /// What a node says of its disk when it calls. The present trust id must have been added.
-    pub fn identity(&self, node: NodeId, disk: DiskId) -> DiskIdentity {
+    pub fn identity(&self, node: NodeId, disk: DiskId, address: Option<SocketAddr>) -> DiskIdentity {
         let mut newest_first = self.trust_ids(node, disk).rev();
         let trust = newest_first.next().expect("a node adds its own trust id first");
-        DiskIdentity { disk, trust, earlier: std::array::from_fn(|_| newest_first.next()) }
+        DiskIdentity { disk, trust, earlier: std::array::from_fn(|_| newest_first.next()), address }
+    }
+
+    /// Whether the caller runs under an unknown trust id, on a copy that has missed the disk's latest run.
+    pub fn is_restored(&self, node: NodeId, identity: &DiskIdentity) -> bool {
+        let known = || self.trust_ids(node, identity.disk);
+        known().all(|trust| trust != identity.trust)
+            && known().next_back().is_some_and(|latest| !identity.earlier.contains(&Some(latest)))
     }
 
     /// Makes this the disk's latest trust id. Its earlier ones are added too, since this node may have been

@@ -44,6 +44,8 @@ enum Offence {
     Deaf,
     #[error("a later connection has named another copy of its disk")]
     Overtaken,
+    #[error("it runs on an old copy of its disk, at an address that the managers have not given it")]
+    LeftBehind,
 }
 
 #[derive(Default)]
@@ -172,6 +174,12 @@ impl Calling {
                     *self = match hello.from {
                         Caller::Client { volume } => Self::Client(volume, None),
                         Caller::Node { node, disk } => {
+                            // Taking it for the latest copy would stop the one that the managers have accepted.
+                            if disk.address.is_some_and(|it| turn.host.peers.is_elsewhere(node, it))
+                                && turn.host.copy_guard.history.is_restored(node, &disk)
+                            {
+                                return Err(Offence::LeftBehind);
+                            }
                             if !turn.host.copy_guard.admit(conn, node, &disk) {
                                 return Err(Offence::Overtaken);
                             }

@@ -161,7 +161,8 @@ impl Node {
 
     pub(crate) fn configure_peers(&mut self) {
         if let Some(saved) = &self.saved {
-            let disk = self.host.copy_guard.history.identity(saved.id, self.host.disk);
+            let disk =
+                self.host.copy_guard.history.identity(saved.id, self.host.disk, self.host.config.address);
             let from = Caller::Node { node: saved.id, disk };
             self.host.peers.configure(Hello { cluster: saved.cluster, from }, &saved.peers, self.host.now);
         }

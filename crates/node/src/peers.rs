@@ -175,6 +175,11 @@ impl Peers {
         self.peers.contains_key(&node)
     }
 
+    /// Whether the managers have given the peer another address than this one.
+    pub fn is_elsewhere(&self, node: NodeId, address: SocketAddr) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.address != address)
+    }
+
     pub fn has_stored_trust_id(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.has_stored_trust_id)
     }

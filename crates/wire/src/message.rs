@@ -1,5 +1,7 @@
 //! What callers say first, and what gateways and nodes say after that. Ranges are relative to the chunk.
 
+use std::net::SocketAddr;
+
 use parvol_types::limits::HELLO_TRUST_IDS;
 use parvol_types::request::{Command, Outcome, Refusal};
 use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, TrustId, VolumeId};
@@ -40,6 +42,8 @@ pub struct DiskIdentity {
     pub trust: TrustId,
     /// Those under which this copy ran before, newest first.
     pub earlier: [Option<TrustId>; HELLO_TRUST_IDS - 1],
+    /// The address at which this copy is called, as it tells the managers.
+    pub address: Option<SocketAddr>,
 }
 
 /// From a client to a node. It may be repeated at any time, on any connection.

@@ -264,9 +264,8 @@ fn known_issue_an_old_image_votes_if_the_metadata_is_restored_to_the_same_moment
 }
 
 #[test]
-#[should_panic(expected = "the old copy stopped the running node")]
-fn known_issue_an_old_copy_that_starts_at_its_old_address_without_a_manager_stops_the_running_node() {
-    let ((mut cluster, _attachment), (_memory, machine)) = (with_data(), another_machine());
+fn an_old_copy_that_starts_at_its_old_address_without_a_manager_does_not_stop_the_node() {
+    let ((mut cluster, attachment), (_memory, machine)) = (with_data(), another_machine());
     cluster.signal("node-2", Signal::KILL);
     copy_node_2(&cluster, &[machine, another_address(&cluster)]);
     cluster.restart("node-2-copy");
@@ -275,7 +274,13 @@ fn known_issue_an_old_copy_that_starts_at_its_old_address_without_a_manager_stop
     cluster.signal("manager", Signal::KILL);
     cluster.forget_witness(2);
     let mut command = cluster.command("node run --config");
-    let mut old = Process::spawn(command.arg(cluster.path("node-2.toml")), cluster.path("node-2.log"));
-    wait_until("one of them stops", || !old.is_running() || cluster.pid("node-2-copy").is_none());
+    let mut old = Process::spawn(command.arg(cluster.path("node-2.toml")), cluster.path("old.log"));
+    wait_until("both peers have hung up on the old copy, or the node has stopped", || {
+        old.log().matches("Silent").count() >= 2 || cluster.pid("node-2-copy").is_none()
+    });
     assert!(cluster.pid("node-2-copy").is_some(), "the old copy stopped the running node");
+    cluster.signal("node-3", Signal::KILL);
+    qemu_io(&attachment.uri, &["read -P 1 0 64k", "write -P 2 0 64k"]);
+    cluster.restart("manager");
+    assert!(!old.wait().success() && old.log().contains("this node is already running at"));
 }
