@@ -138,6 +138,17 @@ fn dev_keeps_its_ports_and_its_data_and_stops_everything() {
 }
 
 #[test]
+fn dev_makes_its_volume_again_after_that_was_deleted() {
+    let mut cluster = Cluster::start("--attach db");
+    cluster.stop();
+    cluster.start_again("");
+    cluster.run("volume delete db --force --yes");
+    cluster.stop();
+    cluster.start_again("--attach db");
+    cluster.run("volume show db");
+}
+
+#[test]
 fn dev_comes_back_without_a_node_that_cannot_start() {
     let mut cluster = Cluster::start("");
     cluster.run("volume create db --size 1G");

@@ -150,8 +150,12 @@ impl Launcher {
     /// Gives the volume's URI.
     fn attach(&mut self, name: &str) -> Result<String> {
         if let Err(CallError::NotFound(_)) = self.managers.volume(name) {
-            let request =
-                Create { name: name.into(), size: VOLUME_BYTES, chunk_size: DEFAULT_CHUNK_BYTES, token: 0 };
+            let request = Create {
+                name: name.into(),
+                size: VOLUME_BYTES,
+                chunk_size: DEFAULT_CHUNK_BYTES,
+                token: rand::random(),
+            };
             self.managers.with_patience(PATIENCE).create(&request)?;
         }
         let socket = self.dir.join(format!("{name}.sock"));
