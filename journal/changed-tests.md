@@ -57,8 +57,12 @@ An independent review agreed that the history is legal, and saw three altered ve
 killed it. Writes now stall when no majority has room, which can happen while the leader still has some, and a leader that
 fills first hands over. The test now asserts that two nodes are full, and kills whichever node leads then. Its demands are the same.
 
+An independent review found the old assertion wrong, since C11 does not say which node fills first, and the new one as strict: with two nodes full, the
+majority that is left after any kill has a full member.
+
 ## Changed with the witness's name and the format command
-These were changed along with the design, before they were run. No one else has checked them yet.
+These were changed along with the design, before they were run. An independent review found all four as strict: the recipe still has to
+pass through `node trust`, the helper fails if it deletes nothing, and each store test names one error for each case.
 - **The recipe "Two disks are gone"** now deletes the node's witnesses before the old disk returns, as moving it to another machine
   would. The empty disk used to overwrite the old disk's witness. Each disk now has its own, so on the same machine it needs no `node trust`.
 - **`forget_witness`** in the process tests deletes every witness of the node, since it can now have several.
@@ -67,7 +71,8 @@ These were changed along with the design, before they were run. No one else has 
 
 ## Changed with C18
 
-These have yet to be checked by an independent review.
+An independent review found them at least as strict. The forecast is still exact and goes sooner, the alert is now bracketed more closely,
+and a fenced owner's refused read is what C6 promises, while its exit is not.
 
 | Test | The change | Why |
 |---|---|---|
@@ -77,7 +82,9 @@ These have yet to be checked by an independent review.
 | `faults`: `health-of-damaged-volume` | waits for the old owner's read to be refused, not for its process to exit | Its first form was wrong: a fenced gateway stays for as long as a client is connected ([health.md](health.md)). |
 
 ## Changed with balancing by bytes
-Both were new, and failed before they were first committed. No one else has checked them yet.
+Both were new, and failed before they were first committed. An independent review found the first right: it pins the exact count on the full node,
+and no promise asks for even numbers there. The second was looser than its reason. The model now lets a removed member be named again only if the
+manager changed that very chunk while its leader was dead and its last report still counted. Six of the 300 seeds need that.
 - **`replicas_leave_a_node_well_before_it_is_full_and_return_after_a_trim`** first demanded even numbers of replicas while one node
   was far fuller than the rest. The rule that gave that made a chunk move back and forth, and was removed. The test now demands that the
   node is given no empty replicas, and even numbers once the data is trimmed.
@@ -85,7 +92,9 @@ Both were new, and failed before they were first committed. No one else has chec
   The manager cannot promise that on a stale report, and real groups refuse such a member. In this test alone the model now refuses it too.
 
 ## Changed with random identities and the confirmation of volumes
-No one else has checked these yet. [old-metadata.md](old-metadata.md) has the design.
+An independent review found them as strict as the design allows. The first two add assertions and lose none. The simulator's forced attach can be refused only
+while the metadata or the volume is unconfirmed, so its wait excuses nothing else, and a gateway that is given fewer layouts has the harder task.
+[old-metadata.md](old-metadata.md) has the design.
 - **Two tests in `parvol/tests/security`** (`an_owner_cannot_invent_an_epoch_or_touch_another_volume` and
   `an_owner_that_asks_for_much_and_reads_nothing_is_sent_little`) failed because they assumed that the first epoch is 1. They now use
   the granted epoch, and the first also tries its number in another timeline.
@@ -185,7 +194,7 @@ found the 2,000,000 turns needed. A loop that ends when the page is given up can
 
 ## Shared hosts must be asked for (bug 9)
 `replicas_share_a_host_only_where_there_are_fewer_than_three` now sets `allow_shared_hosts`, since its volume on one host is otherwise refused.
-Its assertions are unchanged.
+Its assertions are unchanged. An independent review agreed: the refusal has a test of its own.
 ## Changed with keyed checksums and margins
 | Test | The change | Why |
 |---|---|---|
@@ -215,6 +224,10 @@ leaf's changes count towards the budget, and if the first or every read error pa
 | `disks`: `a_copy_on_another_machine_waits_for_the_original_which_stops_once_it_is_replaced` | It is now `a_refused_copy_replaces_the_original_only_if_told_to_and_the_original_then_stops`. The copy must exit and stay refused, and takes over only with `--replace`. The rest is the same. | It demanded the bug: that a waiting copy takes over when the original is paused. |
 | `manager`: `strangers_are_turned_away`, `a_copy_of_a_disk_is_refused_while_another_runs_or_once_another_has_run` | The newcomer asks until it is no longer told to wait, and a blank disk gets `Duplicate` in place of `NodeIdTaken`. The copy's answers are the same. | One heartbeat no longer decides. |
 | `manager`: `marks_left_and_taken_all_at_once_are_each_handed_out_once` and the other tests that take a mark | Each request names the disk and a run of its own. | A run that repeats its request is now given the same mark again ([bug 7](bugs/07-late-requests.md)). |
+
+An independent review agreed. The first demanded what bug 6 forbids, and keeps its other assertions. In the last, distinct runs still get each mark once.
+But `a_deposed_manager_gives_no_answer_that_stores_nothing` had become looser unnoticed: its attach and its delete ended at the new first read, and its request
+for a mark now stores something. It sends those three directly again.
 
 ## Changed with the simulator's stalls
 | Test | The change | Why |

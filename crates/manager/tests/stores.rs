@@ -11,7 +11,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parvol_manager::api::{Attach, Attachment, Create, Farewell, Heartbeat, MarkRequest, Owner, Tag};
+use parvol_manager::api::{
+    Attach, Attachment, Create, Farewell, Heartbeat, MarkRequest, Owner, Tag, VolumeIdentity,
+};
 use parvol_manager::cluster::Policy;
 use parvol_manager::metadata::{Embedded, Entry, Etcd, Op, Store, StoreError, Transaction};
 use parvol_manager::remote::{CallError, Managers};
@@ -296,11 +298,14 @@ fn a_deposed_manager_gives_no_answer_that_stores_nothing(store: Arc<dyn Store>) 
     active.leave_farewell(NodeId(1), &farewell).unwrap();
 
     let deposed = Managers::new(vec![first_address.clone()]);
+    let as_it_knows = VolumeIdentity { id: layout.volume, epoch: 1 };
     let answers = [
         ("no mark", deposed.take_farewell(NodeId(1), new_run(heartbeat(1).report.disk)).err()),
-        ("still the owner", deposed.attach("db", &takeover(1)).err()),
+        ("no mark for that disk", deposed.take_farewell(NodeId(1), new_run(DiskId(99))).err()),
+        ("still the owner", deposed.attach_exactly("db", as_it_knows, &takeover(1)).err()),
         ("released", deposed.release(layout.volume, epoch).err()),
-        ("no such volume", deposed.delete("new", false).err()),
+        ("no such name", deposed.delete("new", false).err()),
+        ("no such volume", deposed.delete_exactly("new", layout.volume, false).err()),
     ];
     for (wrong, answer) in answers {
         assert!(matches!(answer, Some(CallError::Unreachable(_))), "{wrong}: {answer:?}");

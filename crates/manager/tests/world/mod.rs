@@ -88,6 +88,10 @@ pub struct World {
     /// Whether a group refuses a member that it has removed, as a real one does, or the test fails. The
     /// manager can ask for one when it calls a move off on the last report of a leader that has died.
     pub may_refuse: bool,
+    /// When each node last reported, and the chunks that it led then.
+    led: BTreeMap<NodeId, (Time, Vec<ChunkId>)>,
+    /// The chunks that have changed on a dead leader's report, or by a recovery, since their groups last got a target.
+    changed_on_stale_report: BTreeSet<ChunkId>,
     /// How many targets have been issued.
     pub moves: usize,
     groups: BTreeMap<ChunkId, Group>,
@@ -135,6 +139,8 @@ impl World {
             nodes: BTreeMap::new(),
             copying: true,
             may_refuse: false,
+            led: BTreeMap::new(),
+            changed_on_stale_report: BTreeSet::new(),
             moves: 0,
             groups: BTreeMap::new(),
             removed: BTreeSet::new(),
@@ -209,6 +215,7 @@ impl World {
             Cluster::new(rebuilt.cluster, Policy { repair_wait: REPAIR_WAIT, ..Policy::default() }, self.now);
         self.cluster.apply(rebuilt.revision, rebuilt.changes);
         self.serial = rebuilt.revision;
+        self.changed_on_stale_report.extend(self.groups.keys());
         // A recovery forgets the trust under which each replica was assigned.
         self.nodes
             .values_mut()
@@ -225,6 +232,11 @@ impl World {
         let changes = decide(&self.cluster, self.now)?;
         assert!(changes.len() <= TRANSACTION_OPS);
         if !changes.is_empty() {
+            let dead = self.led.iter().filter(|&(id, &(at, _))| !self.nodes[id].up && at == self.now);
+            let is_changed = |&&chunk: &&ChunkId| {
+                changes.iter().any(|change| matches!(*change, Change::Chunk(it, _) if it == chunk))
+            };
+            self.changed_on_stale_report.extend(dead.flat_map(|(_, (_, led))| led).filter(is_changed));
             self.serial += 1;
             self.cluster.apply(self.serial, changes);
         }
@@ -351,7 +363,8 @@ impl World {
                 let joiners: Vec<_> =
                     target.voters.iter().filter(|voter| !group.reached.voters.contains(voter)).collect();
                 let is_refused = joiners.iter().any(|voter| group.left_out.contains(voter));
-                assert!(self.may_refuse || !is_refused, "a removed member came back");
+                let was_misled = self.changed_on_stale_report.remove(&chunk);
+                assert!(self.may_refuse && was_misled || !is_refused, "a removed member came back");
                 assert!(joiners.len() <= 1, "a group was asked to change by more than one replica");
                 // So a target without a joiner can only call a move off.
                 assert_eq!(target.voters.iter().collect::<BTreeSet<_>>().len(), REPLICAS);
@@ -464,6 +477,10 @@ impl World {
 
     fn report(&mut self, id: NodeId) {
         let report = self.heartbeat(id).report;
+        if self.may_refuse {
+            let led = report.replicas.iter().filter(|it| it.leading.is_some()).map(|it| it.chunk);
+            self.led.insert(id, (self.now, led.collect()));
+        }
         let beat = self.node(id.0).reporter.next(report);
         self.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
         if self.cluster.hear(self.now, beat.clone()) == Heard::Resend {
