@@ -241,8 +241,9 @@ impl Cluster {
         let voters = &serving.report.voters;
         let hosts =
             || voters.iter().filter_map(|voter| Some(&self.nodes.get(&voter.node)?.record.location.host));
-        let host =
-            hosts().find(|&host| 2 * hosts().filter(|&other| other == host).count() >= voters.len())?;
+        // Of four voters, the first two are a majority, so the last two may share a host.
+        let is_shared = |&host: &&String| hosts().filter(|&other| other == host).count() > 1;
+        let host = hosts().take(REPLICAS - 1).find(is_shared)?;
         (!self.policy.allow_shared_hosts).then(|| host.clone())
     }
 
