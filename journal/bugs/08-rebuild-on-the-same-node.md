@@ -14,9 +14,14 @@ were two disks of one node, which never run at once.
 (`consensus/src/group/succession.rs`). The manager records that only for chunks that are stalled in this state, and `status` asks for it. For other
 stalled chunks `status` names the disk that is needed, and the recipes keep both disks.
 
+The same command records the old disk as an old copy, so that it does not vote if it returns. **One way to lose writes remains:** the old disk is put back
+with its witness intact while no manager answers, or is vouched for before the manager has seen its replica removed, and it meets the lost
+voter before that has caught up.
+
 ## Test
 `no_majority_needs_two_disks_of_one_node` (`node/tests/scenarios`) loses the leader or the follower at that moment, and got no answer to
-its read. `status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_same_node` (`manager/tests/repair.rs`) covers the manager.
+its read. `status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_same_node` (`manager/tests/repair.rs`) covers the manager,
+which at first accepted the old disk again as a voter.
 
 ## What did not work
 Nothing automatic is safe. Call the staying voters A and B. A may serve with the new disk only once B can no longer serve with the old one,

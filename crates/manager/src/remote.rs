@@ -13,7 +13,7 @@ use parvol_types::text::printable;
 use parvol_types::{ClusterId, Epoch, NodeId, VolumeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use ureq::http::{Method, Request, Response, StatusCode, header};
+use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
 use crate::api::{
     Attach, Attachment, CUT_OFF, Create, Duty, Edition, Failure, Farewell, GatewayReport, Heard, Heartbeat,
@@ -361,8 +361,7 @@ impl Managers {
         if needs_check && self.attempt_if_compatible(turn, &Method::GET, "/v1/cluster", None)?.is_none() {
             return Ok(None);
         }
-        let is_ours =
-            |response: &Response<_>| response.headers().get(VERSION_HEADER).is_some_and(|it| it == VERSION);
+        let is_ours = |response: &Response<_>| is_this_version(response.headers());
         let response =
             self.attempt(method, &self.addresses[turn], path, body).map(|it| Some(it).filter(is_ours));
         is_compatible.store(matches!(response, Ok(Some(_))), Ordering::Relaxed);
@@ -400,8 +399,17 @@ impl Managers {
         if checksum::is_damaged(response.headers(), &checksum::of_answer(response.status(), &body)) {
             return Err(std::io::Error::other("its answer was damaged on the way").into());
         }
+        // A damaged path matches no route, so nothing has checked it. That must not pass for a missing volume.
+        let is_unchecked = path.starts_with("/v1/") && !response.headers().contains_key(checksum::HEADER);
+        if is_unchecked && response.status() == StatusCode::NOT_FOUND && is_this_version(response.headers()) {
+            return Err(std::io::Error::other("the request was damaged on its way").into());
+        }
         Ok(response.map(|_| body))
     }
+}
+
+fn is_this_version(headers: &HeaderMap) -> bool {
+    headers.get(VERSION_HEADER).is_some_and(|version| version == VERSION)
 }
 
 fn volume_path(name: &str) -> Result<String, CallError> {

@@ -486,8 +486,8 @@ fn status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_sa
     assert_eq!(trust(&mut world), None);
 
     let new = std::mem::replace(&mut world.node(2).disk, old);
-    let beat = world::heartbeat(rebuilt, world::location(2, None), world.node(2).disk.id);
-    ask(&mut world, &beat);
+    let on_old_disk = world::heartbeat(rebuilt, world::location(2, None), world.node(2).disk.id);
+    assert_eq!(ask(&mut world, &on_old_disk), Heard::Current);
     report_promotion(&mut world);
     assert_says(&world, &format!("waiting for node 3, or for disk {:016x} of node 2", new.id.0));
     assert_eq!(trust(&mut world), None);
@@ -497,6 +497,9 @@ fn status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_sa
     ask(&mut world, &beat);
     assert_says(&world, "run `parvol node trust 2` if the old disk has not served");
     assert_eq!(trust(&mut world), Some(successor));
+
+    // With the lost node, the old disk would be a majority that lacks every write from now on.
+    assert_eq!(ask(&mut world, &on_old_disk), Heard::Superseded);
 }
 
 fn target(world: &World, node: NodeId) -> Vec<ReplicaId> {

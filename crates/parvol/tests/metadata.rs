@@ -5,7 +5,7 @@ mod harness;
 use std::fs;
 use std::time::Duration;
 
-use harness::{Attachment, Cluster, Etcd, Signal, qemu_io, wait_until};
+use harness::{Attachment, Cluster, Etcd, Process, Signal, qemu_io, wait_until};
 use parvol_manager::api::{Health, MarkRequest, Tag};
 use parvol_manager::metadata::{self, Op, Store, Transaction};
 use parvol_manager::remote::{CallError, Managers};
@@ -569,6 +569,26 @@ fn a_clean_restart_under_old_metadata_keeps_the_nodes_vote() {
     cluster.restore_metadata(&backup);
     cluster.wait_for_problem("the metadata is older");
     cluster.signal("node-3", Signal::KILL);
+    cluster.signal("node-2", Signal::TERM);
+    cluster.restart("node-2");
+    qemu_io(&owner.uri, &["read -P 0x11 0 8k"]);
+}
+
+#[test]
+fn a_clean_restart_during_a_recovery_keeps_the_nodes_vote() {
+    let mut cluster = Cluster::start("");
+    cluster.run(&format!("volume create db {SMALL}"));
+    let owner = cluster.attach("db", "");
+    qemu_io(&owner.uri, &["write -P 0x11 0 8k"]);
+    cluster.wait_healthy();
+    ["node-3", "manager"].into_iter().for_each(|name| cluster.signal(name, Signal::KILL));
+    // It goes on waiting for node 3.
+    let mut command = cluster.command("manager recover --wait 1h --config");
+    let _recovery = Process::spawn(command.arg(cluster.path("manager.toml")), cluster.path("recovery.log"));
+    let managers = cluster.managers().with_patience(Duration::ZERO);
+    wait_until("it has begun", || {
+        managers.cluster().is_err_and(|it| it.to_string().contains("being recovered"))
+    });
     cluster.signal("node-2", Signal::TERM);
     cluster.restart("node-2");
     qemu_io(&owner.uri, &["read -P 0x11 0 8k"]);

@@ -122,6 +122,11 @@ impl Cluster {
         record.revision = if is_same { old.revision } else { self.revision + 1 };
         if old.disk == report.disk {
             (record.mark_takers, record.mark_given) = (old.mark_takers.clone(), old.mark_given.clone());
+            // A run that reports has not ended, although a clone may have asked for the mark after it did.
+            if let Some(at @ 1..) = record.mark_takers.iter().position(|&run| run == beat.incarnation) {
+                record.mark_takers[..=at].rotate_right(1);
+                record.mark_given = None;
+            }
             record.trusted = old.trusted.filter(|&trusted| trusted == report.trust);
             record.farewell = old.farewell.clone().filter(|left| left.incarnation == beat.incarnation);
         } else if old.duty == Duty::Leave {
@@ -237,8 +242,10 @@ impl Cluster {
     pub fn trust(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
         let node = self.node(id)?;
         let trusted = Some(node.live(now).ok_or(Rejection::NodeDown(id))?.report.trust);
-        let change = Change::Node(id, NodeRecord { trusted, ..node.record.clone() });
-        Ok(self.vouch_for_successors(now, id).chain([change]).collect())
+        let mut record = NodeRecord { trusted, ..node.record.clone() };
+        let mut changes = self.vouch_for_successors(now, id, &mut record);
+        changes.push(Change::Node(id, record));
+        Ok(changes)
     }
 
     /// Whether this manager is so new that some healthy node may not have found it yet.

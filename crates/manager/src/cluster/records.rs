@@ -5,6 +5,7 @@ use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_
 use parvol_types::{ChunkId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, TrustId, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use super::recovery::NO_TRUST;
 use super::timelines::Timeline;
 use crate::api::{Duty, Farewell, Location, Owner, Reserve};
 
@@ -59,6 +60,14 @@ impl NodeRecord {
         let history = self.earlier.iter().copied().chain([(self.disk, self.trust)]);
         self.earlier.contains(&(disk, trust))
             && history.rev().find(|seen| seen.0 == disk) != Some((disk, trust))
+    }
+
+    /// Makes every trust id under which an earlier disk was reported count as superseded.
+    pub(super) fn supersede(&mut self, disk: DiskId) {
+        if disk != self.disk {
+            self.earlier.retain(|&seen| seen != (disk, NO_TRUST));
+            self.earlier.push((disk, NO_TRUST));
+        }
     }
 
     /// What [`Self::earlier`] becomes when the node reports this disk and trust id.

@@ -9,7 +9,7 @@ use parvol_types::limits::TRANSACTION_OPS;
 use parvol_types::{ChunkId, NodeId, Time};
 
 use super::records::Member;
-use super::{Change, ChunkRecord, Cluster};
+use super::{Change, ChunkRecord, Cluster, NodeRecord};
 
 impl Cluster {
     /// The member on the same node whose place the newest has taken, if a replica reports that promotion.
@@ -33,16 +33,21 @@ impl Cluster {
             && self.serving(now, chunk, record).is_none()
     }
 
-    /// What `parvol node trust` does for those chunks. It leaves room for the node's own record.
-    pub(super) fn vouch_for_successors(&self, now: Time, node: NodeId) -> impl Iterator<Item = Change> {
-        let vouch = move |&chunk: &ChunkId| {
+    /// What `parvol node trust` does for those chunks. It leaves room in the transaction for the node's record.
+    ///
+    /// The old disk and the lost voter would be a majority that lacks every write from now on. So that
+    /// record marks the old disk as an old copy, which does not vote if it returns.
+    pub(super) fn vouch_for_successors(&self, now: Time, id: NodeId, node: &mut NodeRecord) -> Vec<Change> {
+        let vouch = |&chunk: &ChunkId| {
             let record = self.chunk(chunk);
             let successor = record.newest().replica;
-            (successor.node == node && self.awaits_word(now, chunk, record)).then(|| {
-                Change::Chunk(chunk, ChunkRecord { vouched_successor: Some(successor), ..record.clone() })
-            })
+            if successor.node != id || !self.awaits_word(now, chunk, record) {
+                return None;
+            }
+            node.supersede(self.predecessor(now, chunk, record)?.disk);
+            Some(Change::Chunk(chunk, ChunkRecord { vouched_successor: Some(successor), ..record.clone() }))
         };
-        self.moving.iter().filter_map(vouch).take(TRANSACTION_OPS - 1)
+        self.moving.iter().filter_map(vouch).take(TRANSACTION_OPS - 1).collect()
     }
 
     fn promotion_reports(

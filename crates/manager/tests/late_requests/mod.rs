@@ -173,3 +173,30 @@ fn a_bit_that_flips_on_the_way_changes_no_request_and_no_answer() {
     assert_eq!(rig.relayed.volumes().unwrap()[0].size, GIB);
     assert!(rig.relay.damage.lock().unwrap().is_none());
 }
+
+/// A gateway takes "not found" to mean that its volume was deleted.
+#[test]
+fn a_bit_that_flips_in_the_path_does_not_make_a_volume_seem_deleted() {
+    let rig = Rig::new();
+    create(&rig.direct, "db", 1).unwrap();
+    let volume = rig.direct.attach("db", &takeover(1)).unwrap().layout.volume;
+    *rig.relay.damage.lock().unwrap() = Some(("layouts", "layoutr"));
+    assert!(rig.relayed.layout(volume, Tag::default()).unwrap().is_some());
+    assert!(rig.relay.damage.lock().unwrap().is_none());
+}
+
+#[test]
+fn a_clone_that_has_asked_for_the_mark_does_not_keep_the_node_from_leaving_one() {
+    let (rig, beat) = (Rig::new(), heartbeat(NODE.0));
+    let (disk, incarnation) = (beat.report.disk, beat.incarnation);
+    let (node, clone) = (MarkRequest { disk, incarnation, is_stopping: false }, new_run(disk));
+    for run in [node, clone] {
+        assert_eq!(rig.direct.take_farewell(NODE, run), Ok(None));
+    }
+    rig.direct.heartbeat(&beat).unwrap();
+    let farewell = Farewell { disk, incarnation, mark: vec![7] };
+    rig.direct.take_farewell(NODE, MarkRequest { is_stopping: true, ..node }).unwrap();
+    rig.direct.leave_farewell(NODE, &farewell).unwrap();
+    assert_eq!(rig.direct.take_farewell(NODE, clone), Ok(None));
+    assert_eq!(rig.direct.take_farewell(NODE, new_run(disk)), Ok(Some(farewell)));
+}

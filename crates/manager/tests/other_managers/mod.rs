@@ -8,7 +8,7 @@ use parvol_manager::api::Heard;
 use parvol_manager::remote::CallError;
 
 use crate::late_requests::Rig;
-use crate::late_requests::relay::{read_message, send};
+use crate::late_requests::relay::{Relay, read_message, send};
 use crate::{create, heartbeat, listen, reach, takeover};
 
 #[test]
@@ -55,4 +55,16 @@ fn a_node_passes_over_a_manager_of_another_cluster() {
     let refusal = other.direct.heartbeat(&beat).unwrap_err();
     assert!(matches!(refusal, CallError::Rejected(why) if why.contains("another cluster")));
     assert_eq!(reach(&[&other.address, &own.address]).heartbeat(&beat), Ok(Heard::Current));
+}
+
+#[test]
+fn a_caller_waits_for_its_own_manager_beside_one_of_another_cluster() {
+    let (other, own) = (Rig::new(), Rig::new());
+    let mut beat = heartbeat(1);
+    beat.report.cluster = Some(own.direct.cluster().unwrap());
+    let relay = Relay::to(&own.address);
+    // The first request to the cluster's own manager fails, and must be sent again.
+    *relay.damage.lock().unwrap() = Some(("heartbeats", "heartbeatr"));
+    assert_eq!(reach(&[&other.address, &relay.address]).heartbeat(&beat), Ok(Heard::Current));
+    assert!(relay.damage.lock().unwrap().is_none());
 }
