@@ -538,3 +538,14 @@ fn a_voter_whose_disk_a_recovery_did_not_know_is_not_taken_for_lost() {
     world.pass(A_WHILE);
     assert_whole(&world);
 }
+
+#[test]
+fn a_drain_that_has_no_other_place_tries_an_avoided_node_at_once() {
+    let mut world = with_volume(4, 12);
+    world.node(2).hung = true;
+    world.pass_slowly(REPAIR_WAIT + 2 * A_WHILE);
+    world.node(2).hung = false;
+    world.decide(|cluster, _| cluster.set_duty(NodeId(1), Duty::Drain)).unwrap();
+    world.pass_slowly(A_WHILE);
+    assert_eq!((state_of(&world, 1), state_of(&world, 2)), (NodeState::Drained, NodeState::Up));
+}

@@ -151,18 +151,19 @@ impl Cluster {
         Some(placer.replace(record, need.member, need.serving.leader, to, need.bytes))
     }
 
-    /// A chunk that lacks a copy has nothing to lose on a node that was failing, which may work again by now.
+    /// A replica with no other place has nothing to lose on a node that was failing, which may work again by now.
     fn try_avoided_node(&self, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
         let record = self.chunk(need.chunk);
         let may_try = |site: &Site| {
             site.avoided
                 && site.is_open()
+                && !site.is_at_replica_limit()
                 && site.space.has_room_for_repair(need.bytes)
                 && site.receiving < self.policy.copies_per_node
                 && Placer::is_free_of(site, record)
         };
         let sites = placer.fittest(&placer.company(record, need.member), may_try);
-        let to = sites.first().filter(|_| need.serving.in_sync < REPLICAS)?.id;
+        let to = sites.first()?.id;
         Some(placer.replace(record, need.member, need.serving.leader, to, need.bytes))
     }
 
