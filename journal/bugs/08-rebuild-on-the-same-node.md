@@ -14,9 +14,8 @@ were two disks of one node, which never run at once.
 (`consensus/src/group/succession.rs`). The manager records that only for chunks that are stalled in this state, and `status` asks for it. For other
 stalled chunks `status` names the disk that is needed, and the recipes keep both disks.
 
-The same command records the old disk as an old copy, so that it does not vote if it returns. **One way to lose writes remains:** the old disk is put back
-with its witness intact while no manager answers, or is vouched for before the manager has seen its replica removed, and it meets the lost
-voter before that has caught up.
+The same command records the old disk as an old copy, so that it does not vote if it returns. What remains is
+[bug 65](65-old-disk-after-its-successor-was-trusted.md).
 
 ## Test
 `no_majority_needs_two_disks_of_one_node` (`node/tests/scenarios`) loses the leader or the follower at that moment, and got no answer to
