@@ -50,6 +50,8 @@ class Record:
         owners = {request.owner for request in requests}
         self.replaced = {owner: self.first_after("ready", owner) for owner in owners}
         self.challenged = {owner: self.first_after("attaching", owner) for owner in owners}
+        for note in self.notes["told_to_stop"]:
+            self.challenged[note["owner"]] = note["at"]
         self.slow = [r for r in requests if r.error or r.answered - r.sent > 0.5]
 
     def first_after(self, kind, owner):

@@ -81,6 +81,26 @@ No run showed wrong data. The other findings were against the tests:
   whether one that timed out has landed, and it overlooked that a later read on the same connection settles the matter. With
   that mended, the three recorded histories replay correctly. A wrong guess can fail a history, never pass one.
 
+## Nodes that fail in part
+
+The random faults last at most five seconds unless service is demanded, and none of them left a node that answers pings and does no work.
+`make faults` now also has four rounds of such faults (`crates/faults/src/partial.rs`). They are rounds of their own, so the seeds of the
+others mean what they did, and `--short` has none. Each fault strikes a leader. For at least 12 s every chunk must answer each read and write within 40 s,
+and a node that is of no use for good must be replaced within 90 s. Slow and hung disks need control groups that can limit I/O.
+
+```sh
+parvol-faults run --only none --faults 0 --partial-rounds 1 --partial hung-reads,blocked-port
+```
+
+| Fault | At 161ab0e |
+|---|---|
+| `hung-reads` | Two chunks answered no read |
+| `dead-disk`, `blocked-port` | Nothing was rebuilt |
+| `saturated-disks` | The lost node's replicas were not rebuilt, and 79 copies failed |
+| `sends-only-small-packets`, `gets-only-small-packets` | Two chunks answered no read, or no write |
+| `one-way-cut-during-move` | One chunk answered no write |
+| `slow-disk` | Passed |
+
 ## Counts
 
 The last run, after the mend: all 21 scenarios, and seeds 120 to 131 on loop devices over tmpfs. Earlier versions passed

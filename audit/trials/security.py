@@ -81,6 +81,7 @@ async def tls(t):
     shutil.copy("ca/ca-cert.pem", "stolen-tls")
     await is_refused(t, "P44 P46", "stolen-tls")
     await may_not(t, "P44 P46", "stolen", "volume", "list")
+    t.record.note("told_to_stop", owner=t.gateway.owner)
     await t.gateway.stop(signal.SIGTERM)
     volume = await c.ask("volume", "show", VOLUME) or {}
     t.judge("P46", "a renewed gateway releases its volume", volume.get("owner", 1) is None, t.gateway.log.read_text()[-400:])
