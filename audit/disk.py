@@ -47,9 +47,21 @@ class Disk:
         self.data, self.image = self.mount / "node", Path(f"image-{node}")
         self.cgroup.mkdir()
         self.drive = Drive(Path.cwd(), node) if loses_cache else None
+        self.file, self.mebibytes = f"disk-{node}", mebibytes
         if not loses_cache:
-            shell(f"mkfs.ext4 -qF -b 4096 -m 0 -E lazy_journal_init=1 disk-{node} {mebibytes}M > /dev/null")
-            shell(f"mkdir {self.mount}; mount -o loop,noinit_itable disk-{node} {self.mount}")
+            self.make()
+
+    def make(self):
+        shell(f"mkfs.ext4 -qF -b 4096 -m 0 -E lazy_journal_init=1 {self.file} {self.mebibytes}M > /dev/null")
+        shell(f"mkdir -p '{self.mount}'; mount -o loop,noinit_itable {self.file} '{self.mount}'")
+
+    def fail(self):
+        """Every operation gets EIO from now on."""
+        shell(f"xfs_io -x -c shutdown '{self.mount}'")
+
+    def replace(self):
+        shell(f"umount --lazy '{self.mount}'; rm {self.file}")
+        self.make()
 
     def limit(self, reads=0, writes=0):
         """In bytes a second. Zero is no limit."""

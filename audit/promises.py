@@ -60,6 +60,7 @@ PROMISES = {
     52: "A client that behaves keeps its connection, also through a network outage",
     53: "A node that fails in part stalls nothing for more than seconds, also under load",
     54: "A node that reports but is of no use is named by `status`, and replaced",
+    55: "A cluster that is merely busy rebuilds nothing, and elections end however slow the disks are",
 }
 LEFT_TO_OTHERS = {49: "see `make bench`"}
 

@@ -157,10 +157,11 @@ class Trial:
             self.load.ask_again()
         self.gateway = gateway
         # Each trim that times out doubles the states that the checker must keep.
-        self.start_load(trims=not timeout)
+        self.start_load(load.streams(self.load_dice, self.chunks, not timeout, self.plan.longest))
 
-    def start_load(self, trims=True):
-        self.load = load.Load(self, load.streams(self.load_dice, self.chunks, trims, self.plan.longest)).with_probes()
+    def start_load(self, streams=None, probes_write=True):
+        streams = load.streams(self.load_dice, self.chunks) if streams is None else streams
+        self.load = load.Load(self, streams).with_probes(probes_write)
         self.loads.append(self.load)
 
     async def serving(self, promises, what, seconds=2):

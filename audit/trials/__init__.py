@@ -12,6 +12,8 @@ TRIALS = {
     "losses": (Plan(nodes=4, repair_wait="8s"), crashes.losses),
     "hung-disks": (Plan(), partial.hung_disks),
     "bad-links": (Plan(), partial.bad_links),
+    "slow-disks": (Plan(nodes=4, repair_wait="5s"), partial.slow_disks),
+    "long-cuts": (Plan(tls=True), partial.long_cuts),
     "useless-disk": (Plan(nodes=4, repair_wait="5s"), partial.useless_disk),
     "useless-link": (Plan(nodes=4, repair_wait="5s", tls=True), partial.useless_link),
     "cut-moves": (Plan(nodes=4, chunks=24), partial.cut_during_moves),

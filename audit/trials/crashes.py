@@ -7,6 +7,10 @@ import load
 from cluster import VOLUME
 
 
+def restart(t, node):
+    t.cluster.start_node(node, index_memory=t.dice.choice(("0", "1M", "2G")))
+
+
 async def storm(t, nodes, seconds):
     """Kills and pauses these nodes at random, any number at once."""
 
@@ -18,7 +22,7 @@ async def storm(t, nodes, seconds):
             process, killing = t.cluster.nodes[node], t.dice.random() < 0.6
             await process.stop() if killing else process.send(signal.SIGSTOP)
             await asyncio.sleep(t.dice.uniform(0, 1.2))
-            t.cluster.start_node(node) if killing else process.send(signal.SIGCONT)
+            restart(t, node) if killing else process.send(signal.SIGCONT)
 
     t.say(f"nodes {nodes} crash and pause at random")
     end = asyncio.get_running_loop().time() + seconds
@@ -161,10 +165,15 @@ async def losses(t):
         c.start_node(node)
     await t.settle("P27")
 
-    await c.nodes[node].stop()
-    await t.serving("P16", f"while node {node} is lost for good")
+    async def has_stopped():
+        return not c.nodes[node].running(), c.nodes[node].log.read_text()[-400:]
+
+    c.nodes[node].may_end = True
+    c.disks[node].fail()
+    await t.serving("P16", f"while node {node}'s disk has failed for good")
+    await t.require("P29", f"node {node} stops by itself", has_stopped)
     await t.rebuilt_without("P36", node)
-    c.disks[node].wipe()
+    await asyncio.to_thread(c.disks[node].replace)
     c.start_node(node)
     await t.settle("P38")
 
@@ -198,7 +207,7 @@ async def power_cuts(t):
         await cut_power(t, c.ids)
         await c.lose({})
         for node in c.ids:
-            c.start_node(node)
+            restart(t, node)
         if gateway_too:
             await t.attach()
         await t.settle("P2 P25")

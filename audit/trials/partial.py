@@ -1,6 +1,7 @@
 """Nodes that fail in part. Each fault strikes one node, mostly the one that leads most, and the others are sound."""
 
 import asyncio
+import resource
 import signal
 
 import load
@@ -13,11 +14,11 @@ DATA_PORT = f"tcp dport {NODE_PORT}"
 MB = 1 << 20
 
 
-def bulk_load(t, chunks):
+def bulk_load(t, chunks, depth=32):
     """More than a slow disk can take."""
     lanes = [lane for lane in load.bulk_lanes(t.chunks) if lane.start // load.CHUNK in chunks][:32]
     writes = load.scattered(t.load_dice, lanes, (load.MIB,), {nbd.WRITE: 1})
-    t.loads.append(load.Load(t, [load.Stream(writes, 32, 20)]))
+    t.loads.append(load.Load(t, [load.Stream(writes, depth, 20)]))
     return t.loads[-1]
 
 
@@ -30,8 +31,7 @@ async def hung_under_few_reads(t):
         ("disk hangs, with nothing but reads", [], dict(reads=HUNG, writes=HUNG)),
     ):
         await t.load.stop()
-        t.load = load.Load(t, streams).with_probes(writing=bool(streams))
-        t.loads.append(t.load)
+        t.start_load(streams, probes_write=bool(streams))
         await asyncio.sleep(3 if streams else 8)
         node = await t.busiest_leader()
         t.cluster.disks[node].limit(**limits)
@@ -87,6 +87,55 @@ async def bad_links(t):
         await t.serving("P16 P53", "while " + what.format(node), 12)
         await c.lose({})
         await t.settle("P53")
+
+
+async def slow_disks(t):
+    c = t.cluster
+    before = [sorted(chunk["replicas"]) for chunk in await t.placement()]
+    for disk in c.disks.values():
+        disk.limit(reads=6 * MB, writes=6 * MB)
+    bulk = bulk_load(t, range(t.chunks), depth=4)
+    await t.serving("P55", "while every disk does 6 MiB a second", 40)
+    after, nodes = [sorted(chunk["replicas"]) for chunk in await t.placement()], await c.ask("node", "list")
+    states = [node["state"] for node in nodes or []]
+    t.judge("P55", "nothing is moved, and no node is blamed", (after, set(states)) == (before, {"up"}), (after, states))
+    for disk in c.disks.values():
+        disk.limit()
+    await asyncio.gather(bulk.stop(), t.load.stop())
+    t.start_load(streams=[])
+    await t.settle("P55")
+    for disk in c.disks.values():
+        disk.limit(writes=MB // 8)
+    await asyncio.sleep(3)
+    node = await t.busiest_leader()
+    c.disks[node].limit()
+    await c.nodes[node].stop()
+    await t.serving("P55", f"while node {node} is down and the other disks do 128 KiB a second", 4)
+    for disk in c.disks.values():
+        disk.limit()
+    c.start_node(node)
+
+
+async def long_cuts(t):
+    c = t.cluster
+    node = await t.busiest_leader()
+    pid = c.nodes[node].child.pid
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    await t.attach(promises="P14 P53")
+    await t.serving("P53", f"while node {node} has no descriptors for a new owner's connections", 10)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+    await t.settle("P53")
+    for what, rules in (
+        ("the gateway hears no node", c.sent_to(t.gateway.host)),
+        ("no large packet passes anywhere", {host: c.sent_to(host, LARGE)[host] for host in c.hosts}),
+        ("no node hears anything", {node: c.sent_to(node)[node] for node in c.ids}),
+    ):
+        t.say(f"for 25 s, {what}")
+        await c.lose(rules)
+        await asyncio.sleep(25)
+        await c.lose({})
+        await t.settle("P18")
 
 
 async def is_replaced(t, node, what):
