@@ -30,7 +30,6 @@ from trials import TRIALS
 SUITES = {"recipes": Recipes, "desk": Desk, "planted": Planted}
 PARTS = ["script", *TRIALS, *SUITES]
 LONGEST_PART = 1200  # Seconds.
-WANTED_WRITES_PER_S = 2000
 
 
 def judge(path):
@@ -129,8 +128,6 @@ class Part:
         line = f"{'FAILED' if result['violations'] else 'ok':7}{self.name:15}{time.monotonic() - self.began:4.0f} s"
         if requests := result["counts"].get("requests"):
             line += f"{requests:10,} requests, {result['writes_per_s']:5,} writes a second"
-            if self.name in TRIALS and result["writes_per_s"] < WANTED_WRITES_PER_S:
-                line += " (fewer than intended)"
         if result.get("longest_wait") and result["longest_wait"][0]:
             line += "; longest wait {} s, {}".format(*result["longest_wait"])
         print(line, *(f"{'':7}{' '.join(violation.split())[:400]}" for violation in result["violations"][:5]), sep="\n", flush=True)

@@ -27,5 +27,6 @@ TRIALS = {
     "metadata-file": (Plan(nodes=4), metadata.mishaps),
     "metadata-etcd": (Plan(nodes=4, tls=True, etcd=True), metadata.mishaps),
     "mass-failover": (Plan(chunks=400, capacity_mib=512), crashes.mass_failover),
+    "slow-elections": (Plan(), partial.slow_elections),
     "bad-input": (Plan(), security.bad_input),
 }

@@ -101,19 +101,25 @@ async def slow_disks(t):
     t.judge("P55", "nothing is moved, and no node is blamed", (after, set(states)) == (before, {"up"}), (after, states))
     for disk in c.disks.values():
         disk.limit()
-    await asyncio.gather(bulk.stop(), t.load.stop())
+    await bulk.stop()
+
+
+async def slow_elections(t):
+    """Only the probes run, and no repair, which would take minutes on such disks."""
+    c = t.cluster
+    await t.load.stop()
     t.start_load(streams=[])
-    await t.settle("P55")
-    for disk in c.disks.values():
-        disk.limit(writes=MB // 8)
-    await asyncio.sleep(3)
-    node = await t.busiest_leader()
-    c.disks[node].limit()
-    await c.nodes[node].stop()
-    await t.serving("P55", f"while node {node} is down and the other disks do 128 KiB a second", 4)
-    for disk in c.disks.values():
-        disk.limit()
-    c.start_node(node)
+    for _ in range(2):
+        node = await t.busiest_leader()
+        for other in set(c.ids) - {node}:
+            c.disks[other].limit(writes=MB // 8)
+        await asyncio.sleep(3)
+        await c.nodes[node].stop()
+        await t.serving("P55", f"while node {node} is down and the other disks do 128 KiB a second", 8)
+        for disk in c.disks.values():
+            disk.limit()
+        c.start_node(node)
+        await t.settle("P55")
 
 
 async def long_cuts(t):
