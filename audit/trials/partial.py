@@ -196,14 +196,6 @@ async def cut_during_moves(t):
         await t.settle("P38")
 
 
-async def restart_failing_nodes(t):
-    """As `parvol status` advises, once the cause is gone. Until then they take no part in a drain."""
-    for node in await t.cluster.ask("node", "list") or []:
-        if node["state"] == "failing":
-            await t.cluster.nodes[node["id"]].stop()
-            t.cluster.start_node(node["id"])
-
-
 async def amid_operations(t):
     """Each of these faults meets one of an operator's commands, or a second fault that strikes no node."""
     c = t.cluster
@@ -244,7 +236,6 @@ async def amid_operations(t):
         await c.lose({})
         if operation == "no manager":
             c.start_control()
-        await restart_failing_nodes(t)
         if "drain" in operation:
             await t.rebuilt_without("P38", drained)
             await t.does("P38", "node", "resume", drained)

@@ -5,7 +5,7 @@ Round 3049878610 failed at 161ab0e with "C13: redundancy did not come back", at 
 replicas in sync. But for 90 s, 6 to 19% of the requests missed the round's `--io-timeout` of 300 ms, so health said "slow", and the check waits for ok.
 
 ## Cause
-The machine's load, and not [bug 26](26-starved-work.md). The first run's history was not kept, so the round was run twice more at 161ab0e: at a load average of
+The machine's load, and not [bug 26](26-writes-starve-other-work.md). The first run's history was not kept, so the round was run twice more at 161ab0e: at a load average of
 about 100, and with its disks in memory on one core that it shared with four busy loops. Both failed in the same way, after different faults, with 6% and 9% of the
 requests timing out. These are the timeouts in the last 80 s of the first of them:
 
@@ -21,6 +21,8 @@ A write took about 25 ms on that machine, and at that pace the chain cannot keep
 
 Bug 26 starves copies, and starves bulk writes and reads behind urgent writes on a leader whose disk is 32 MiB behind. No copy was running. It would strike a whole
 chunk, whatever the offset, and spare short writes. Here the same chunks and leaders answered promptly 128 KiB away, and short writes fared like long ones.
+With bugs 26 and 31 fixed (127b018), the round failed in the same way at a load average of about 80, with 6% of the requests timing out, again at that border.
+No quiet machine was to be had for the opposite control.
 
 ## Fix
 None, and the check is unchanged. Every fifth round has the short timeout, and needs a machine that can answer a write in a few milliseconds.

@@ -96,11 +96,6 @@ impl PartialFault {
         rig.note(format_args!("curing {self:?}"));
         rig.load.set_rate(CRUISE);
         end(rig)?;
-        // As `parvol status` advises, once the cause is gone. Until then the node takes no part in a drain.
-        for failing in admin::nodes()?.iter().filter(|it| it.state == "failing") {
-            rig.cluster.kill(&[failing.id])?;
-            rig.cluster.start_node(failing.id)?;
-        }
         rig.settle()
     }
 

@@ -25,7 +25,7 @@ mod sightings;
 mod steps;
 
 use crate::Tally;
-use crate::history::{Answer, Exchange, History, Moment, Verb};
+use crate::history::{Answer, Exchange, History, Moment, Verb, overlap};
 
 /// Which promise a history breaks. One wrong read may break several; this is the likeliest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,17 +69,21 @@ pub struct Violation {
     pub evidence: String,
     /// The trims among those requests that were not acknowledged.
     open_trims: Vec<Moment>,
+    /// When the first of those requests was sent.
+    subject: Option<Moment>,
 }
 
 impl Breach {
     fn shown_by<'a>(self, what: &str, exchanges: impl IntoIterator<Item = &'a Exchange>) -> Violation {
         let exchanges: Vec<_> = exchanges.into_iter().collect();
         let evidence = exchanges.iter().fold(what.to_owned(), |text, each| format!("{text}\n  {each}"));
-        let open = exchanges
-            .iter()
-            .filter(|each| matches!(each.request.0, Verb::Trim | Verb::Zero) && !each.answer.is_success());
-        Violation { breach: self, evidence, open_trims: open.map(|trim| trim.sent).collect() }
+        let open_trims = exchanges.iter().filter(|each| is_open_trim(each)).map(|trim| trim.sent).collect();
+        Violation { breach: self, evidence, open_trims, subject: exchanges.first().map(|each| each.sent) }
     }
+}
+
+fn is_open_trim(exchange: &Exchange) -> bool {
+    matches!(exchange.request.0, Verb::Trim | Verb::Zero) && !exchange.answer.is_success()
 }
 
 /// Judges the data that a history shows, and counts the cases that it reached.
@@ -93,9 +97,27 @@ pub fn judge(history: &History) -> Result<Tally, Violation> {
             Err(violation) if !violation.open_trims.iter().all(|trim| vanished.contains(trim)) => {
                 vanished.extend(violation.open_trims);
             }
+            Err(violation) => match trim_in_the_way(history, &vanished, &violation) {
+                Some(trim) => vanished.push(trim),
+                None => return Err(violation),
+            },
             verdict => return verdict,
         }
     }
+}
+
+/// A wrong guess can push a read past other changes, which are then blamed instead. So this tries each open
+/// trim that overlaps the read and was in flight with it, and gives one without which the read is explained.
+fn trim_in_the_way(history: &History, vanished: &[Moment], violation: &Violation) -> Option<Moment> {
+    let read = history.exchanges.iter().find(|each| Some(each.sent) == violation.subject)?;
+    let meets = |trim: &&Exchange| {
+        trim.sent < read.ended && read.sent < trim.ended && overlap(&trim.span(), &read.span())
+    };
+    let trims = history.exchanges.iter().filter(|each| is_open_trim(each)).filter(meets);
+    trims.map(|trim| trim.sent).filter(|trim| !vanished.contains(trim)).find(|&trim| {
+        let verdict = judge_without(history, &[vanished, &[trim]].concat());
+        verdict.err().is_none_or(|other| other.subject != violation.subject)
+    })
 }
 
 fn judge_without(history: &History, vanished: &[Moment]) -> Result<Tally, Violation> {

@@ -150,6 +150,16 @@ fn a_trim_that_timed_out_may_have_vanished_under_a_read_that_waited_for_it() {
 }
 
 #[test]
+fn a_trim_that_timed_out_may_have_vanished_before_a_write_that_the_read_saw() {
+    let story = |answer| {
+        let first = Story::new().write(10..11, 0..3).add(15..40, Verb::Trim, 0..2, answer);
+        first.write(20..45, 1..3).trim(25..46, 1..2).read(30..50, 0, &[A, Zeroes, B]).breach()
+    };
+    assert_eq!(story(Answer::Error(5)), None);
+    assert!(story(Answer::Done).is_some());
+}
+
+#[test]
 fn a_trim_that_timed_out_may_have_vanished_under_a_later_one() {
     let story = |answer| {
         let first = Story::new().write(10..11, 0..3).add(20..40, Verb::Trim, 0..3, answer);
