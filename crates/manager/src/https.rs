@@ -57,7 +57,10 @@ impl<Tcp: Transport> Connector<Tcp> for Mutual {
         let mut tls =
             ClientConnection::new(self.credential.client_config(), name).map_err(std::io::Error::other)?;
         let mut socket = TransportAdapter::new(tcp, details.current_time.clone());
-        socket.set_timeout(details.timeout);
+        // The short limit on connecting is for a machine that is down. This one is up, and a crowd may be ahead
+        // of us in its queue, where a new attempt would start from the back.
+        let after = details.config.timeouts().recv_response.map_or(details.timeout.after, Into::into);
+        socket.set_timeout(NextTimeout { after, ..details.timeout });
         tls.complete_io(&mut socket)?;
         let buffers = LazyBuffers::new(BUFFER_BYTES, BUFFER_BYTES);
         Ok(Some(Encrypted { buffers, stream: StreamOwned::new(tls, socket) }))

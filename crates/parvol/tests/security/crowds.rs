@@ -2,12 +2,14 @@
 
 use std::collections::VecDeque;
 use std::fs;
-use std::io::{ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use parvol_manager::api::{Attachment, Release};
+use parvol_manager::remote::Managers;
 use parvol_tls::manager_name;
 use parvol_types::limits::{
     CALLER_CONNECTIONS, CLIENT_UNSENT_BYTES, CREDENTIAL_CONNECTIONS, MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES,
@@ -104,6 +106,26 @@ fn strangers_at_every_door_keep_nobody_out() {
     }
     load.stop();
     load.check(&disk);
+}
+
+/// Behind a crowd, the kernel has accepted a connection long before the manager begins its handshake.
+#[test]
+fn a_manager_that_is_slow_to_begin_each_handshake_is_reached() {
+    let cluster = Cluster::start("--tls");
+    let (relay, manager) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.address("manager"));
+    let managers = Managers::new(vec![relay.local_addr().unwrap().to_string()])
+        .with_credential(Some(load(&cluster.path("tls/admin"))))
+        .with_timeout(Duration::from_secs(60));
+    thread::spawn(move || {
+        let (caller, _) = relay.accept().unwrap();
+        thread::sleep(Duration::from_millis(1500));
+        let manager = TcpStream::connect(manager).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| io::copy(&mut &caller, &mut &manager));
+            io::copy(&mut &manager, &mut &caller).ok();
+        });
+    });
+    managers.cluster().unwrap();
 }
 
 #[test]
