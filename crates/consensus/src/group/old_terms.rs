@@ -16,6 +16,11 @@ use super::{Group, Role};
 use crate::Stage;
 
 impl Group {
+    /// How many terms this replica's lineage recalls.
+    pub fn recalled_terms(&self) -> usize {
+        self.log.accepted.lineage.terms()
+    }
+
     fn is_overgrown(&self) -> bool {
         self.log.accepted.lineage.items() > self.settings.lineage_items
     }

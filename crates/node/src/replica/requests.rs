@@ -29,6 +29,9 @@ const PARK_RETRY: Duration = Duration::from_millis(5);
 const FENCE_PRIORITY: Duration = Duration::from_secs(1);
 /// A replica asks for the leadership at most this often, so that the group has a leader to fence in between.
 const VOLUNTEER_EVERY: Duration = Duration::from_millis(250);
+/// That interval doubles with every so many terms that the saved state recalls, as it does while a member is away.
+/// So the elections that an owner asks for cannot make the state outgrow its share of the journal's reserve.
+const TERMS_PER_DOUBLING: usize = 64;
 
 /// Where an answer goes.
 #[derive(Clone, Copy)]
@@ -148,7 +151,8 @@ impl Replica {
             return Refusal::Fenced { by: owner, certain: true };
         }
         if turn.host.now >= self.requests.may_volunteer_at {
-            self.requests.may_volunteer_at = turn.host.now + VOLUNTEER_EVERY;
+            let doublings = (self.group.recalled_terms() / TERMS_PER_DOUBLING).min(20);
+            self.requests.may_volunteer_at = turn.host.now + VOLUNTEER_EVERY * (1 << doublings);
             self.volunteer(turn.host);
         }
         Refusal::Busy

@@ -40,6 +40,24 @@ fn an_owner_cannot_keep_its_chunk_changing_leaders() {
     owner.check();
 }
 
+/// While a member is away, the saved state recalls every term that has an entry.
+#[test]
+fn an_owner_cannot_force_elections_until_the_saved_state_outgrows_its_reserve() {
+    let mut owner = HostileOwner::start([64; 3], MIN_CHUNK_BYTES);
+    owner.cluster.kill(2);
+    let elections = |owner: &HostileOwner| (0..2).map(|at| owner.cluster.counters(at).elections).sum::<u64>();
+    let before = elections(&owner);
+    for seq in 1..=1200 {
+        (0..2).for_each(|at| owner.send(at, 0, Ask::Lead));
+        owner.cluster.run_within(SECOND / 4, |_| false);
+        owner.insist(&[(0, owner.command(seq, Op::Cancel(Range::new(0, 512))))], 5 * SECOND);
+        owner.await_first_volume();
+    }
+    let forced = elections(&owner) - before;
+    assert!((64..=512).contains(&forced), "{forced} elections in five minutes");
+    owner.check();
+}
+
 #[test]
 fn answers_about_extents_that_wait_for_a_follower_take_bounded_memory() {
     let (extents, chunks) = (2048, 4);
