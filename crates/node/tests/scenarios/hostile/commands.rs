@@ -122,3 +122,13 @@ fn extreme_command(owner: &HostileOwner, seq: u64, rng: &mut ChaCha8Rng) -> (u32
     ];
     (rng.random_range(owner.chunks()), owner.command(seq, *ops.choose(rng).unwrap()))
 }
+
+#[test]
+#[should_panic(expected = "the added space takes no write")]
+fn known_issue_a_majority_that_has_missed_a_resize_needs_a_manager_to_write_the_added_space() {
+    let mut owner = HostileOwner::start([64; 3], MIN_CHUNK_BYTES + MIB);
+    owner.resize(2 * MIN_CHUNK_BYTES, [2]);
+    owner.cluster.kill(2);
+    let answers = owner.insist(&[(1, owner.command(1, Op::Write(LAST_SECTOR)))], 5 * SECOND);
+    assert!(matches!(answers[..], [Some(Ok(_))]), "the added space takes no write: {answers:?}");
+}

@@ -95,3 +95,13 @@ fn a_replica_that_has_missed_a_move_hears_the_new_member_on_the_word_of_another(
     let heard = Outsider::start(&[1]).say(ask_for_blocks());
     assert!(matches!(heard[..], [Talk::Mend(_, MendMessage::Data(_)), ..]), "{heard:?}");
 }
+
+/// The only member that knows of the move dies, so the newcomer and the follower would be the chunk's majority.
+#[test]
+#[should_panic(expected = "the new member is not heard")]
+fn known_issue_a_replica_that_has_missed_a_move_needs_a_manager_or_a_third_member_to_hear_the_new_one() {
+    let mut outsider = Outsider::start(&[1]);
+    outsider.cluster.kill(1);
+    outsider.cluster.run_within(SECOND, |_| false);
+    assert!(!outsider.say(ask_for_blocks()).is_empty(), "the new member is not heard");
+}

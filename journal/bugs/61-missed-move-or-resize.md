@@ -1,0 +1,23 @@
+# 61. With no manager, a majority that has missed a move or a resize can stall
+
+**This bug is open.**
+
+## How it showed
+Both forms break C12, lose nothing, and end when a manager or the absent member returns.
+1. A replica is down while another member is replaced. It returns while no manager answers, and the only other old member is down.
+   It and the new member are a majority, but it does not hear the new member. A replica does not save its target, so the same happens if it
+   had been told of the move and restarted before its log had it.
+2. The managers go down just after a resize, and no running replica of the volume's former last chunk has heard of it. Writes to the space that
+   was added to that chunk wait.
+
+## Cause
+Since bugs [19a](19a-what-nodes-and-fenced-owners-may-do.md) and [16](16-writes-past-the-end.md), a replica hears only nodes that it knows to
+hold its chunk, and takes only writes that it knows to lie within the volume. Only a manager or another member can tell it more.
+
+## Fix
+Not fixed. The new member and the gateway would have to carry a proof from the manager, such as a signed assignment and a signed size.
+Believing them whenever nobody else can be asked would let any node read, during an outage, chunks that it does not hold.
+
+## Test
+In `node/tests/scenarios/hostile`: `known_issue_a_replica_that_has_missed_a_move_needs_a_manager_or_a_third_member_to_hear_the_new_one` and
+`known_issue_a_majority_that_has_missed_a_resize_needs_a_manager_to_write_the_added_space`.
