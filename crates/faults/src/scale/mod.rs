@@ -19,8 +19,9 @@ pub use self::readings::{Readings, table};
 pub use self::trial::measure;
 use crate::lab::process::kibibytes;
 
-/// What a node needs, with its share of the gateways and their sockets.
-const NODE_DISK_MIB: u64 = 28;
+/// What a node needs, with its share of the gateways and their sockets. Its 400 replicas reserve 50 MiB of its
+/// store, and the file grows to three times what is used.
+const NODE_DISK_MIB: u64 = 320;
 const NODE_MEMORY_MIB: u64 = 48;
 const NODES_PER_CORE: u64 = 20;
 /// What etcd and the managers need.
