@@ -240,6 +240,10 @@ for a mark now stores something. It sends those three directly again.
 | `parvol`: `scattered_trims_do_not_kill_full_nodes` | The volume has 32 chunks instead of 205. The nodes and the 150,000 trims are the same. | Nodes of 16 MiB may hold no more, and the trims never reached the other chunks. |
 | `sim`: the seeds that are short of space | The allowance for each replica's metadata, and the capacity that the manager asks for it, are a 16th of those that ship. The capacities and the checks are unchanged. | A store of 4 MiB could otherwise hold only eight replicas, and these seeds give it more. `node/tests/scenarios/hostile` fills nodes with the values that ship. |
 
+An independent review found all three as strict. The standby must still hand out three assignments for every chunk. The 150,000 trims, 2 MiB apart,
+end at 303 GiB, inside the smaller volume. The simulator's allowance is still more than the none that it had, and a smaller one makes an overrun of
+the journal likelier, so it can hide none. No seed that is short of space runs the allowance that ships; only the tests on full nodes do.
+
 ## Changed with the trial loss of each disk
 | Test | The change | Why |
 |---|---|---|

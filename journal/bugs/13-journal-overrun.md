@@ -16,7 +16,8 @@ which is 50 MiB on a node of the target's 4 TB. A node without spare room takes 
 
 ## Test
 `node/tests/scenarios/hostile/journal.rs`. Without the fix, each ended with that error from a node.
-`manager/tests/placement.rs` has the limit.
+`manager/tests/placement.rs` has the limit. The refusal of trims is tested only in the store, by
+`trims_that_free_nothing_are_refused_only_while_they_crowd_a_full_journal_and_whole_leaves_never_are`, which also shows that it ends by itself.
 
 ## What did not work
 Asking for headroom for these entries was considered and dropped: short trims can use it all up, and long ones must then still free space.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parvol_manager::api::{Duty, Farewell, Health, Heard, Heartbeat, NodeState};
 use parvol_manager::cluster::{Policy, Rejection};
-use parvol_types::limits::GIB;
+use parvol_types::limits::{GIB, MIB};
 use parvol_types::{ClusterId, DiskId, Incarnation, NodeId, ReplicaId, TrustId};
 use rand::{Rng, SeedableRng};
 use world::{Disk, REPAIR_WAIT, World};
@@ -401,6 +401,21 @@ fn an_avoided_node_is_tried_at_once_for_a_copy_that_has_no_other_place() {
     world.node(2).hung = false;
     world.pass_slowly(A_WHILE);
     assert_whole(&world);
+}
+
+#[test]
+fn an_avoided_node_is_not_tried_beyond_its_replica_limit() {
+    let mut world = World::new(3);
+    world.add(4, world::location(4, None), 16 * MIB);
+    world.create("db", 80).unwrap();
+    world.settle();
+    world.node(1).up = false;
+    world.pass_slowly(REPAIR_WAIT + 2 * A_WHILE);
+    let replicas = |world: &World| world.cluster.node_views(world.now)[3].replicas;
+    assert_eq!(replicas(&world), 32);
+    world.node(4).hung = true;
+    world.pass_slowly(3 * A_WHILE);
+    assert_eq!((state_of(&world, 4), replicas(&world)), (NodeState::Failing, 32));
 }
 
 #[test]

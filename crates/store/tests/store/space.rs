@@ -64,6 +64,28 @@ fn a_chunks_size_follows_writes_overwrites_and_trims_and_survives_a_restart() {
 }
 
 #[test]
+fn trims_that_free_nothing_are_refused_only_while_they_crowd_a_full_journal_and_whole_leaves_never_are() {
+    let (mut rig, _) = Rig::new(16 * MIB);
+    let (leaves, leaf_bytes) = (256, 4 * MIB);
+    (1..=leaves).for_each(|leaf| _ = rig.write((leaves + leaf) * leaf_bytes, SECTOR));
+    fill(&mut rig, PAGE);
+    rig.options.index_memory_bytes = 0;
+    rig.reopen();
+    let gaps =
+        |leaf| (1..128).map(move |gap| Range::new((leaves + leaf) * leaf_bytes + gap * 2 * PAGE, PAGE));
+    // The disk gets no turn, so nothing is condensed meanwhile.
+    let refused = (1..=leaves).flat_map(gaps).zip(1 << 20..).find(|&(range, stamp)| {
+        let has_room = rig.store().has_room_for_trim(CHUNK, range);
+        has_room.then(|| rig.store().zero(CHUNK, range, Index(stamp))).is_none()
+    });
+    let (refused, _) = refused.expect("every trim was taken");
+    assert!(rig.store().has_room_for_trim(CHUNK, Range::new(0, leaf_bytes)));
+    rig.settle();
+    assert!(rig.store().has_room_for_trim(CHUNK, refused), "the room did not come back by itself");
+    rig.reopen();
+}
+
+#[test]
 fn compaction_rests_when_it_has_nothing_to_gain() {
     let (mut rig, _) = Rig::new(4 * MIB);
     // Each is cut by the border of a leaf, and so stays ragged wherever it is put.
