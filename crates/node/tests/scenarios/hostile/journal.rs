@@ -95,7 +95,7 @@ fn a_flood_of_commands_stops_no_slow_and_full_follower_of_a_leader_with_room() {
 fn nodes_without_any_spare_room_survive_the_longest_states_and_crashes_amid_a_flood() {
     let mut owner = HostileOwner::start([CAPACITY_MIB; 3], 48 * MIN_CHUNK_BYTES);
     owner.fill_nodes();
-    owner.use_up_spare_room();
+    owner.use_up_spare_room(0..3);
     make_states_longest(&mut owner);
     slow_down(&owner, 2);
     let flood = for_every_chunk(&owner, (1..WINDOW_ENTRIES).step_by(2).map(|seq| (seq, CANCEL)));
@@ -104,6 +104,25 @@ fn nodes_without_any_spare_room_survive_the_longest_states_and_crashes_amid_a_fl
         owner.restart(at);
         owner.wait(SECOND / 2);
     }
+    owner.check();
+}
+
+/// The leader takes more entries than its followers may hold, so both drop some and must be sent them again.
+#[test]
+fn followers_without_any_spare_room_keep_up_with_a_leader_that_has_room() {
+    let mut owner = HostileOwner::start([512, CAPACITY_MIB, CAPACITY_MIB], 48 * MIN_CHUNK_BYTES);
+    let leaves = MIN_CHUNK_BYTES / (4 * MIB);
+    perform(&mut owner, (0..leaves).map(|leaf| (1 + leaf, Op::Write(Range::new(leaf * 4 * MIB, 512)))));
+    owner.fill_nodes();
+    owner.use_up_spare_room(1..3);
+    for at in 1..3 {
+        owner.cluster.machines[at].index_memory_bytes = 0;
+        owner.restart(at);
+        slow_down(&owner, at);
+    }
+    owner.fence();
+    let offsets = (16 * KIB..MIN_CHUNK_BYTES).step_by(128 * KIB as usize);
+    perform(&mut owner, (1..).zip(offsets.map(|offset| Op::Zero(Range::new(offset, 16 * KIB)))));
     owner.check();
 }
 

@@ -115,9 +115,9 @@ impl HostileOwner {
         panic!("the nodes are larger than the first volume");
     }
 
-    /// Grows the volume on full nodes, until its new replicas have left them no spare room either.
-    pub fn use_up_spare_room(&mut self) {
-        while (0..3).any(|at| self.node(at).unwrap().spare_bytes() > 0) {
+    /// Grows the volume on full nodes, until its new replicas have left these machines no spare room either.
+    pub fn use_up_spare_room(&mut self, machines: std::ops::Range<usize>) {
+        while machines.clone().any(|at| self.node(at).unwrap().spare_bytes() > 0) {
             self.resize(self.layout.size_bytes + MIN_CHUNK_BYTES, 0..3);
             self.wait(SECOND / 2);
         }
