@@ -187,7 +187,10 @@ impl Group {
         }
         if own == Room::Yes && is_majority {
             let is_write = matches!(demand, Demand::Write(_));
-            let must_wait = is_write && leader.voters().any(|peer| self.must_wait_for(peer, demand, links));
+            let must_wait = is_write
+                && leader.voters().filter(|peer| !able.contains(&peer.id)).any(|peer| {
+                    self.must_wait_for(peer, demand, links) || self.would_strand(leader, peer, demand, links)
+                });
             return if must_wait { Err(Refusal::Busy) } else { Ok(()) };
         }
         // A successor may reach a voter that this leader cannot.
@@ -213,6 +216,19 @@ impl Group {
         // If another voter fails, this one must store the writes in flight before anything can follow.
         let bytes = self.unapplied_bytes();
         bytes > 0 && !links.has_standby_room(peer.id.node, bytes + write.bytes())
+    }
+
+    /// Whether a write that this voter has no room reserved for would leave it unable to stand in for another.
+    /// It must be able either to store all that it lacks, or to have its copy cut short. That is possible only
+    /// once the others have synced all that it holds, which takes them a moment.
+    fn would_strand(&self, leader: &Leader, peer: &Progress, write: Demand, links: &mut impl Links) -> bool {
+        let lacking_bytes =
+            || peer.unreserved(&self.log, leader.last, self.settings.window).1 + write.bytes();
+        peer.counts()
+            && peer.incomplete_after.is_none()
+            && peer.is_within_log(self.log.base, links)
+            && self.held_twice_through(peer.id) < peer.stored.last().max(peer.reserved)
+            && !links.has_spare_room(peer.id.node, lacking_bytes())
     }
 
     /// The room that a full voter would need for this leader's entries in flight if another voter failed.
