@@ -394,6 +394,27 @@ fn a_leader_without_descriptors_is_replaced_while_a_follower_needs_a_copy() -> O
     cluster.demand_answers()
 }
 
+/// The full follower's paused copy has its connections already, so nothing fails on the way to it.
+#[test]
+fn a_leader_without_descriptors_is_replaced_beside_a_full_follower() -> Outcome {
+    let capacities = vec![Capacity::AMPLE, Capacity::AMPLE, Capacity::of(4 * MIN_STORE_BYTES)];
+    let (mut cluster, _) = start(Plan { capacities, ..Plan::plain(1) })?;
+    (0..24).try_for_each(|at| write(&mut cluster, Range::new(at * MIB, MIB)))?;
+    cluster.run_for(Duration::from_secs(5))?;
+    let leader = NODES.into_iter().find(|&node| cluster.group(node, CHUNK).unwrap().is_serving()).unwrap();
+    // The other follower gives up on the leader, and the full one stands in for it.
+    let other = NODES[usize::from(leader == NODES[0])];
+    cluster.host(leader).cut_large_packets_to(&cluster.host(other));
+    write(&mut cluster, PAGE)?;
+    cluster.inflict(Fault::ExhaustDescriptors, leader);
+    cluster.cure(Fault::DropLargePackets, leader);
+    cluster.run_for(LONG)?;
+    cluster.detach(VOLUME);
+    cluster.attach(VOLUME, None);
+    cluster.submit(VOLUME, Request::Read(PAGE))?;
+    cluster.demand("a takeover and a read", |cluster| cluster.is_idle())
+}
+
 /// Each would take one of its node's few places for seconds, from copies that a majority depends on.
 #[test]
 fn copies_that_wait_for_their_turn_are_not_begun_to_a_node_that_is_gone() -> Outcome {

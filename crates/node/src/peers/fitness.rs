@@ -56,6 +56,11 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| peer.path.has_failed())
     }
 
+    /// Whether the last check of the path has failed, on either side.
+    pub fn is_path_down(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.is_path_down)
+    }
+
     /// Starts to check the path to a peer, unless that has just been done.
     pub fn check_path(&mut self, node: NodeId, now: Time) {
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.health != Health::Silent) {

@@ -40,6 +40,7 @@ impl Replica {
         }
         self.watchdog.next_look = turn.host.now + PERIOD;
         self.hand_over_if_overloaded(turn);
+        self.check_paths_of_copies(turn);
         let is_any_storing = self.watch_followers(turn);
 
         let (watchdog, applied) = (&mut self.watchdog, self.group.applied().prefix());
@@ -66,6 +67,15 @@ impl Replica {
             if successors.len() >= 2 && successors.iter().all(is_light) {
                 self.group.transfer(successors[self.chunk.index as usize % successors.len()]);
             }
+        }
+    }
+
+    /// A path that is down may be this node's fault. A follower that is being copied cannot be handed the lead,
+    /// and helps to elect another only once its own path is down too.
+    fn check_paths_of_copies(&self, turn: &mut Turn) {
+        let peers = &mut turn.host.peers;
+        if !self.copies.is_empty() && self.group.peers().any(|peer| peers.is_path_down(peer.node)) {
+            self.copies.iter().for_each(|copy| peers.check_path(copy.to.node, turn.host.now));
         }
     }
 
