@@ -12,10 +12,14 @@ more. Every one was a stall beside a full node. Each cause was read from the stu
 | 3 | 484423007177 | The same belief, because followers were told nothing of each other. The old leader's disk had stalled, and it came back behind and full. |
 | 4 | 383810002706 | A learner had no room for the cross-chunk write in its copy's checkpoint. That write was then aborted, and the copy went on asking for its room. |
 | 5 | a new one | A lost voter's replacement was lost as it was promoted, beside a full follower. The manager took two of four voters for no majority, and the group removed a voter only if a complete follower stayed. The data stayed on one disk. |
-| 6 | 484423005181 | The full follower really holds the only second copy of a write, and has no room for what it has missed. The third voter is down. |
-| 7 | 383810002387 | Both followers have no room at all, and each holds entries that the other lacks. |
+| 6 | a new one | Writes went on without a full follower while the other one was still writing an entry that the full one had. The other then died. |
+| 7 | a new one | A short trim that only waited for its predecessor was cancelled for a later trim, which waited for a stalled write. This came with the fix of bug 33. |
+| 8 | 484423005181 | The full follower really holds the only second copy of a write, and has no room for what it has missed. The third voter is down. |
+| 9 | 383810002387 | Both followers have no room at all, and each holds entries that the other lacks. |
 
 383810008916 is the forgotten term of bug 2, and the recovery that keeps a removed voter is bug 35.
+In 484423002985 both followers were incomplete, and one kept its log for the other until it had no room for more trims. The rule of bug 3
+no longer lets the second become incomplete. It waits for room instead, which is a stated limit, so this has no test of its own.
 
 ## Fix
 1. A full leader also hands over if the voter that it lacks is out of its reach.
@@ -23,8 +27,11 @@ more. Every one was a stall beside a full node. Each cause was read from the stu
 3. A leader names a voter that is ahead of its own disk.
 4. A paused copy starts again if only its cross-chunk write is left, and that has been resolved.
 5. The manager counts four voters as the group does. The group goes back to the old three once the next learner has caught up.
+6. No write outruns a follower's spare room until the others have synced all that it holds.
+7. A short trim is cancelled only for a trim that covers all that it waits for.
 
-**6 and 7 are not fixed.** Going on would leave an acknowledged write on one disk. The chunk waits for room, or in 6 for the absent node.
+**8 and 9 are not fixed.** Going on would leave an acknowledged write on one disk. The chunk waits for room, or in 8 for the absent node.
+2, 3 and 6 were ways into 8. The others need a follower that is away, or loses room that it had promised.
 
 After a stall that it excuses, the simulator no longer deletes the volume. It gives every node room, and demands every answer and every byte.
 
@@ -38,7 +45,9 @@ Each of these failed without its fix, because a request got no answer or no lead
 | 3 | `a_follower_learns_what_the_other_one_holds_while_their_leader_lags` | the same |
 | 4 | `a_copy_does_not_wait_for_room_for_a_border_write_that_has_since_been_aborted` | `node/tests/scenarios/stalls.rs` |
 | 5 | `a_replacement_that_is_lost_as_it_is_promoted_is_replaced_beside_a_full_follower` | `sim/tests/scenarios.rs` |
-| 6, 7 | expected to fail | `model/tests/scenarios/known_issues.rs` |
+| 6 | `writes_do_not_outrun_a_full_follower_that_holds_the_only_second_copy_of_one` | `model/tests/scenarios/two_copies.rs` |
+| 7 | `a_short_trim_is_not_cancelled_for_a_trim_that_waits_for_a_stalled_write` | `client/tests/volume/full.rs` |
+| 8, 9 | expected to fail | `model/tests/scenarios/known_issues.rs` |
 
 The partial failures are the tests `chunks_serve_and_are_repaired_...` in `sim/tests/seeds.rs`. On 161ab0e they failed as follows.
 

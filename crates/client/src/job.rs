@@ -267,7 +267,10 @@ impl Job {
         can_cover: impl Fn(RequestId, usize) -> bool,
     ) -> Option<Vec<Cover>> {
         let cover = |chunk| {
-            let trim = sessions.covering_trim(chunk, self.id, |later| can_cover(later, chunk))?;
+            // A short trim may well go through by itself, so it must not come to wait for some other write.
+            let is_safe = |later| !self.is_trim() || sessions.covers_all_before(chunk, later);
+            let trim =
+                sessions.covering_trim(chunk, self.id, |later| can_cover(later, chunk) && is_safe(later))?;
             Some(Cover { trim, chunk, write: self.id })
         };
         let chunks = self.first_chunk..self.first_chunk + self.pieces.len();

@@ -121,6 +121,13 @@ impl Overlaps {
             .map(|trim| trim.id)
     }
 
+    /// Whether a claim covers every earlier one that it overlaps.
+    pub fn covers_all_before(&self, id: RequestId) -> bool {
+        let at = self.find(id).expect("an unfinished claim is held");
+        let range = self.claims[at].range;
+        self.claims.range(..at).all(|earlier| range.covers(earlier.range) || !range.overlaps(earlier.range))
+    }
+
     /// The border write at the head of the line in which a claim waits, if that is one.
     pub fn border_write_before(&self, id: RequestId) -> Option<RequestId> {
         let mut claim = &self.claims[self.find(id).expect("an unfinished claim is held")];

@@ -96,6 +96,11 @@ impl Sessions {
         })
     }
 
+    /// Whether a trim covers all that it waits for in this chunk.
+    pub fn covers_all_before(&self, chunk: usize, trim: RequestId) -> bool {
+        self.sessions[chunk].overlaps.covers_all_before(trim)
+    }
+
     /// Whether `next_clear` has anything to look at.
     pub fn is_stirred(&self) -> bool {
         !self.stirred.is_empty()

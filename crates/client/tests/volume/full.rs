@@ -377,3 +377,19 @@ fn a_short_trim_that_was_cancelled_covers_no_write() {
     rig.script.hold(|_| false);
     assert_eq!((rig.ending(kept), rig.ask(read(0, 512))), (DONE, data(512, 1)));
 }
+
+#[test]
+fn a_short_trim_is_not_cancelled_for_a_trim_that_waits_for_a_stalled_write() {
+    let mut rig = Rig::new(1, 1, None);
+    rig.script.set_rule(|_, request| matches!(op_of(request)?, Op::Write(_) | Op::Zero(_)).then_some(BUSY?));
+    let short = rig.submit(trim(0, 1024));
+    let (stalled, long) = (rig.submit(write(MIB - 512, 1024, 1)), rig.submit(trim(0, MIB)));
+    assert!(is_waiting(&mut rig, &[short, stalled, long]));
+    // There is room for short trims again, and still none for writes.
+    rig.script.set_rule(|_, request| match op_of(request)? {
+        Op::Write(_) => BUSY,
+        Op::Zero(range) if range.len == MIB => BUSY,
+        _ => None,
+    });
+    assert_eq!(rig.ending(short), DONE);
+}
