@@ -36,3 +36,5 @@ its leader, and the other could not be elected. Every pass that fails now has it
 `a_leader_..._is_replaced_while_a_follower_needs_a_copy` in `sim/tests/scenarios.rs` get no answer.
 A copy that is paused for lack of room does not fail at all, so its path is also checked while the other follower's is down
 (`a_leader_without_descriptors_is_replaced_beside_a_full_follower`).
+A follower that had missed a move kept a stalled leader, because by the members that it knew there was no other majority. A pre-vote from a newer
+member now shows it that there is (`a_leader_whose_reads_hang_is_replaced_although_a_follower_missed_a_move`).

@@ -415,6 +415,35 @@ fn a_leader_without_descriptors_is_replaced_beside_a_full_follower() -> Outcome 
     cluster.demand("a takeover and a read", |cluster| cluster.is_idle())
 }
 
+/// By the members that it knows, the laggard has no majority without that leader.
+#[test]
+fn a_leader_whose_reads_hang_is_replaced_although_a_follower_missed_a_move() -> Outcome {
+    let mut plan = Plan { nodes: 4, volumes: vec![1], ..Plan::plain(1) };
+    (plan.node.group.retain_entries, plan.policy.repair_wait) = (2, 100 * LONG);
+    let mut cluster = Simulation::start(plan)?;
+    write_pages(&mut cluster, 16)?;
+    cluster.run_for(LONG)?;
+    let mut nodes = [1, 2, 3, 4].map(NodeId);
+    nodes.sort_by_key(|&node| cluster.group(node, CHUNK).map_or(2, |it| u8::from(!it.is_serving())));
+    let [leader, laggard, old, new] = nodes;
+
+    cluster.inflict(Fault::Drain, old);
+    while cluster.group(leader, CHUNK).unwrap().latest_members().learners.is_empty() {
+        cluster.run_for(Duration::from_micros(100))?;
+    }
+    cluster.inflict(Fault::Kill, laggard);
+    cluster.demand("the move", |cluster| cluster.group(old, CHUNK).is_none())?;
+    cluster.inflict(Fault::Kill, old);
+    write_pages(&mut cluster, 16)?;
+    cluster.run_for(LONG)?;
+
+    let leader = if cluster.group(new, CHUNK).unwrap().is_serving() { new } else { leader };
+    cluster.inflict(Fault::HangReads, leader);
+    cluster.cure(Fault::Kill, laggard);
+    cluster.submit(VOLUME, Request::Read(PAGE))?;
+    cluster.demand_answers()
+}
+
 /// Each would take one of its node's few places for seconds, from copies that a majority depends on.
 #[test]
 fn copies_that_wait_for_their_turn_are_not_begun_to_a_node_that_is_gone() -> Outcome {
