@@ -255,6 +255,10 @@ the journal likelier, so it can hide none. No seed that is short of space runs t
 |---|---|---|
 | `faults`: every scenario that asks which node leads a chunk | It waits until the manager names a leader, instead of failing if it names none at that moment. | The answer only chooses the node to strike. `longest-writes` failed there in one of about 35 runs, two seconds after the old leader had restarted, when the lead is handed back. The checks of service are unchanged. |
 
+An independent review agrees, and found no regression. It restarted a node five times with 161ab0e and five times with the new code, and polled
+`volume show`. With both, the manager sometimes named no leader for under 0.1 s, about 2.6 s after the restart, as the lead was handed back. A chunk that
+stays without a leader still fails the scenario.
+
 ## The drain beside full followers
 `full_followers_do_not_block_a_drain` failed now and then on a busy machine. It assumed that the only spare node is given node 2's replica. But if node 3 fills one
 write earlier, the manager rightly moves that replica first, since it is behind, and the drain then has nowhere to go. With 2 MiB more on node 2 the old test stalled in

@@ -10,7 +10,7 @@ Only a command with a payload counted as stalled, or could be cancelled. But a s
 ## Fix
 A short trim is cancelled by the same two rules as a write, in each chunk separately. It may itself cover a cancelled write, so:
 - once cancelled, it covers no further write;
-- while a write waits for it, it is not cancelled for want of a caller;
+- while a write that has a caller waits for it, it is not cancelled for want of a caller;
 - if it is cancelled for a longer trim, the write ends as that one does.
 
 ## Test

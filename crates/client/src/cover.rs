@@ -27,9 +27,17 @@ impl Covers {
         assert!(cover.write < cover.trim && self.0.insert(cover), "a write is cancelled once");
     }
 
-    /// Whether some write has been cancelled for this trim.
-    pub fn relies_on(&self, trim: RequestId) -> bool {
-        self.of(trim).next().is_some()
+    /// Whether the request has a caller, or one that has was cancelled for it, perhaps through other trims.
+    pub fn is_needed(&self, id: RequestId, has_caller: impl Fn(RequestId) -> bool) -> bool {
+        let mut unvisited = BTreeSet::from([id]);
+        // The latest comes first, so each is visited once.
+        while let Some(id) = unvisited.pop_last() {
+            if has_caller(id) {
+                return true;
+            }
+            unvisited.extend(self.of(id).map(|cover| cover.write));
+        }
+        false
     }
 
     /// Removes a trim's covers in the chunks for which `outcome` is known, and pairs each write with it.

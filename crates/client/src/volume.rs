@@ -11,6 +11,7 @@ use parvol_types::meters::VolumeMeters;
 use parvol_types::request::Refusal;
 use parvol_types::{Epoch, Time, TrafficClass};
 use parvol_wire::{Answer, Ask};
+use smallvec::{SmallVec, smallvec};
 use tracing::debug;
 
 use crate::classifier::Classifier;
@@ -328,7 +329,7 @@ impl Volume {
     fn cancel_if_unneeded(&mut self, id: RequestId, chunk: usize) {
         let job = &self.jobs[&id];
         let can_cover = |later, chunk| self.jobs[&later].can_cover(chunk);
-        if !job.has_caller() && !self.covers.relies_on(id) {
+        if !self.is_needed(id) {
             debug!("cancelling a stalled write that nobody waits for");
         } else if let Some(covers) = job.covers(chunk, &self.sessions, can_cover) {
             debug!("cancelling a stalled write that a trim covers");
@@ -348,13 +349,16 @@ impl Volume {
         if !std::mem::take(&mut self.has_abandoned) {
             return;
         }
-        let abandoned = self.jobs.iter().filter(|(_, job)| !job.has_caller() && job.needs_space());
-        let unneeded = abandoned.map(|(&id, _)| id).filter(|&id| !self.covers.relies_on(id));
-        for id in unneeded.collect::<Vec<_>>() {
+        let unneeded = self.jobs.iter().filter(|&(&id, job)| job.needs_space() && !self.is_needed(id));
+        for id in unneeded.map(|(&id, _)| id).collect::<Vec<_>>() {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
             job.fail_unissued(Failure::TimedOut { certain: true }, &mut self.sessions);
             self.retire_if_ended(id);
         }
+    }
+
+    fn is_needed(&self, id: RequestId) -> bool {
+        self.covers.is_needed(id, |id| self.jobs[&id].has_caller())
     }
 
     fn stop(&mut self, state: State) {
@@ -396,10 +400,18 @@ impl Volume {
 
     /// Follows every change to a job. If it is a trim, the writes that it covers may end with it.
     fn retire_if_ended(&mut self, id: RequestId) {
-        for (write, outcome) in self.covers.take_decided(id, |chunk| self.jobs[&id].outcome_in(chunk)) {
-            self.jobs.get_mut(&write).expect("a write outlives its covers").cover_ended(outcome);
-            self.retire_if_ended(write);
+        // Trims that cover one another can form a chain of thousands, which is too deep for recursion.
+        let mut changed: SmallVec<[RequestId; 1]> = smallvec![id];
+        while let Some(id) = changed.pop() {
+            for (write, outcome) in self.covers.take_decided(id, |chunk| self.jobs[&id].outcome_in(chunk)) {
+                self.jobs.get_mut(&write).expect("a write outlives its covers").cover_ended(outcome);
+                changed.push(write);
+            }
+            self.complete_if_ended(id);
         }
+    }
+
+    fn complete_if_ended(&mut self, id: RequestId) {
         let Entry::Occupied(entry) = self.jobs.entry(id) else { return };
         if !entry.get().has_ended() {
             return;

@@ -251,7 +251,7 @@ impl Connection {
         };
         let requests = self.requests;
         self.obey(now, net, command, data, service);
-        service.order.finish(self.conn, (self.requests > requests).then(|| command.range()));
+        service.order.finish(net, self.conn, (self.requests > requests).then(|| command.range()));
         Ok(None)
     }
 

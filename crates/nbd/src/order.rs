@@ -226,11 +226,15 @@ impl Order {
     }
 
     /// The admitted command has left the inbox. `request` is its range, if the volume has accepted it.
-    pub fn finish(&mut self, conn: Conn, request: Option<Range>) {
+    pub fn finish(&mut self, net: &mut impl Net, conn: Conn, request: Option<Range>) {
         let input = self.inputs.get_mut(&conn).expect("it has joined");
         let (ticket, connected) =
             (input.admitted.take().expect("it has had its turn").ticket, input.connected);
         input.is_blocked = false;
+        // Data that came after its header is counted now, or the connection's next input would seem as old as that.
+        if input.arrived < net.position(conn, 0) && self.inputs.len() > 1 {
+            self.note_arrivals(net);
+        }
         let Some(range) = request else { return };
         self.has_had_requests = true;
         if self.oldest(Input::first_ticket).is_some_and(|(oldest, _)| oldest < ticket) {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use parvol_client::{Failure, Request, RequestId};
 use parvol_types::limits::{
-    GATEWAY_DATA_BYTES, MAX_PREDECESSORS, MIB, SESSION_COMMANDS, SESSION_WRITES, space_for_trim,
+    GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, MAX_PREDECESSORS, MIB, SESSION_COMMANDS, SESSION_WRITES,
+    space_for_trim,
 };
 use parvol_types::request::{Op, Refusal};
 use parvol_types::{Epoch, Range, Seq};
@@ -392,4 +393,28 @@ fn a_short_trim_is_not_cancelled_for_a_trim_that_waits_for_a_stalled_write() {
         _ => None,
     });
     assert_eq!(rig.ending(short), DONE);
+}
+
+#[test]
+fn a_short_trim_is_not_kept_for_the_sake_of_a_write_whose_caller_has_gone_too() {
+    let mut rig = Rig::new(1, 1, None);
+    use_up_headroom(&mut rig, |_| false);
+    let chain = [write(0, 512, 1), trim(0, 512), trim(0, 1024)].map(|request| rig.submit(request));
+    assert!(is_waiting(&mut rig, &chain));
+    // While the write has a caller, it is not told that a trim took effect which did not.
+    chain[1..].iter().for_each(|&id| rig.owner.volume.abandon(id));
+    assert!(is_waiting(&mut rig, &chain[..1]));
+    rig.owner.volume.abandon(chain[0]);
+    assert_eq!(rig.ask(read(0, 4096)), data(4096, 0));
+    rig.until(|rig| rig.owner.volume.is_idle());
+}
+
+#[test]
+fn the_longest_chain_of_cancelled_trims_ends_with_its_last() {
+    let mut rig = Rig::new(1, 1, None);
+    use_up_headroom(&mut rig, |_| false);
+    let chain: Vec<_> = (1..GATEWAY_REQUESTS).map(|_| rig.submit(trim(0, 512))).collect();
+    assert!(is_waiting(&mut rig, &chain));
+    assert_eq!(rig.ask(trim(0, CHUNK)), DONE);
+    chain.into_iter().for_each(|id| assert_eq!(rig.ending(id), DONE));
 }

@@ -140,3 +140,20 @@ fn all_the_writes_that_can_time_out_in_one_chunk_leave_room_for_another() {
         assert_eq!(rig.ask(write(CHUNK, 512, 2)), DONE);
     }
 }
+
+#[test]
+#[should_panic(expected = "the healthy chunk takes no write")]
+fn known_issue_the_writes_that_time_out_in_two_chunks_can_leave_no_room_for_a_third() {
+    let mut rig = Rig::new(1, 3, Some(millis(100)));
+    for chunk in 0..2 {
+        rig.script.leaders[chunk] = None;
+        let large = write(chunk as u64 * CHUNK, 32 * MIB, 1);
+        while rig.owner.volume.has_room(32 * MIB) {
+            rig.submit(large.clone());
+        }
+        rig.pass(millis(200));
+    }
+    let now = rig.script.world.now();
+    let submitted = rig.owner.volume.submit(now, write(2 * CHUNK, 512, 2));
+    assert_eq!(rig.ending(submitted.expect("the healthy chunk takes no write")), DONE);
+}

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use parvol_io::{Conn, Net};
-use parvol_types::limits::{GATEWAY_WRITES, INBOX_BYTES, MIB, NBD_REPLY_BYTES, NBD_REQUESTS};
+use parvol_types::limits::{
+    GATEWAY_WRITES, INBOX_BYTES, MIB, NBD_REPLY_BYTES, NBD_REQUESTS, NBD_USAGE_ENTRIES,
+};
 
 use crate::rig::*;
 use crate::script::{CHUNK, NODES};
@@ -115,6 +117,23 @@ fn a_paused_gateway_takes_what_is_in_its_sockets_in_order() {
 }
 
 #[test]
+fn the_data_of_a_write_that_has_been_served_gives_its_connection_no_place_in_the_order() {
+    let mut rig = Rig::new(1);
+    let (dead, successor) = (rig.connect(), rig.connect());
+    for part in write(1, 8192, 512, NEW).chunks(300) {
+        rig.send(successor, part);
+        rig.pass(SECOND / 10);
+    }
+    assert_eq!(rig.reply(successor), (1, 0));
+    for (conn, fill) in [(dead, OLD), (successor, NEW)] {
+        rig.send(conn, &write(2, 0, 512, fill));
+        rig.pause_gateway(SECOND);
+    }
+    assert_eq!((rig.reply(dead), rig.reply(successor)), ((2, 0), (2, 0)));
+    rig.assert_holds(successor, 0, NEW);
+}
+
+#[test]
 fn a_write_that_has_partly_arrived_is_waited_for_and_then_overtaken() {
     for (delay, error) in [(SECOND / 2, 0), (5 * SECOND, ESHUTDOWN)] {
         let mut rig = Rig::new(1);
@@ -212,4 +231,41 @@ fn a_write_that_was_sent_before_the_handshake_ended_does_not_undo_a_later_one() 
     assert_eq!(rig.reply(hasty), (1, ESHUTDOWN));
     rig.prove_alive(hasty, 512);
     rig.assert_holds(successor, 0, NEW);
+}
+
+#[test]
+#[should_panic(expected = "the earlier write won")]
+fn known_issue_a_paused_gateway_cannot_order_two_connections_that_took_turns() {
+    let mut rig = Rig::new(1);
+    let (dead, successor) = (rig.connect(), rig.connect());
+    for (conn, bytes) in [
+        (successor, command(0, FLUSH, 1, 0, 0)),
+        (dead, write(2, 0, 512, OLD)),
+        (successor, write(3, 0, 512, NEW)),
+    ] {
+        rig.send(conn, &bytes);
+        rig.pause_gateway(SECOND);
+    }
+    assert_eq!(error_of(&mut rig, successor, 3), 0);
+    rig.pass(SECOND);
+    rig.send(successor, &command(0, READ, 4, 0, 512));
+    assert_eq!(rig.reply(successor), (4, 0));
+    assert_eq!(rig.take(successor, 512)[0], NEW, "the earlier write won");
+}
+
+#[test]
+#[should_panic(expected = "the client that waits was closed")]
+fn known_issue_a_client_that_waits_at_its_limit_is_closed_once_others_have_used_too_many_ranges() {
+    const BATCH: u64 = 64;
+    let mut rig = Rig::with_chunks(1, 3 + NBD_USAGE_ENTRIES * 512 / CHUNK as usize);
+    let (waiting, reader) = (rig.connect(), rig.connect());
+    stall(&mut rig, waiting);
+    rig.send(waiting, &write(1, 0, 512, OLD));
+    // Every other sector, none of which the first client uses.
+    for first in (0..NBD_USAGE_ENTRIES as u64 / 2 + 2 * BATCH).step_by(BATCH as usize) {
+        let reads = (first..first + BATCH).flat_map(|at| command(0, READ, at, 2 * CHUNK + at * 1024, 512));
+        rig.send(reader, &reads.collect::<Vec<_>>());
+        rig.take(reader, BATCH as usize * (16 + 512));
+        assert_eq!(rig.gateway.clients(), 2, "the client that waits was closed");
+    }
 }

@@ -42,8 +42,12 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(seed: u64) -> Self {
-        let script = Script::new(seed, 3);
-        let volume = Volume::attach(script.layout(3), Epoch::new(1), Options::default()).unwrap();
+        Self::with_chunks(seed, 3)
+    }
+
+    pub fn with_chunks(seed: u64, chunks: usize) -> Self {
+        let script = Script::new(seed, chunks);
+        let volume = Volume::attach(script.layout(chunks), Epoch::new(1), Options::default()).unwrap();
         let gateway_net = script.world.host([10, 0, 1, 1]).listen(10809);
         let clients = script.world.host([10, 0, 2, 1]).start();
         Self { script, gateway: Gateway::new("disk", volume), gateway_net, clients }

@@ -11,7 +11,7 @@ use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parvol_client::{Options, State, Volume};
 use parvol_io::{Reactor, now};
 use parvol_manager::api::{self, Attachment, GatewayReport, Owner};
@@ -38,6 +38,8 @@ const COMPLAIN_AFTER: Duration = Duration::from_secs(1);
 /// How long requests in progress have to end after a signal. The next owner decides any that are left.
 const DRAIN: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(250);
+/// How long a takeover waits for a manager. One that was forgotten must not fence an owner that came long after it.
+const TAKEOVER_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What becomes of an attachment.
 pub enum Event {
@@ -110,7 +112,7 @@ pub fn serve(
     let name = format!("process {} on {}", std::process::id(), process::host_name());
     let request = api::Attach { owner: Owner { name, token: rand::random() }, force: options.force };
     let Some(Attachment { epoch, layout, grant, reserve_bytes, .. }) =
-        take_epoch(&managers, options, &request, &news)?
+        take_epoch(&managers, options, &request, &news, TAKEOVER_PATIENCE)?
     else {
         return Ok(());
     };
@@ -174,13 +176,23 @@ fn take_epoch(
     options: &Attach,
     request: &api::Attach,
     news: &Receiver<News>,
+    takeover_patience: Duration,
 ) -> Result<Option<Attachment>> {
-    let mut warned_of = None;
+    let (mut warned_of, mut last_heard) = (None, now());
+    let may_fence_anyone = options.force && options.replaces.is_none();
     while !news.try_iter().any(|news| matches!(news, News::Stop)) {
+        ensure!(
+            !may_fence_anyone || now() - last_heard < takeover_patience,
+            "no manager has answered for {takeover_patience:?}, and the volume may have a new owner by now; when one \
+             answers, check who owns it and repeat the takeover"
+        );
         let answer = match options.replaces {
             Some(seen) => managers.attach_exactly(&options.name, seen, request),
             None => managers.attach(&options.name, request),
         };
+        if let Err(CallError::TooEarly(_)) = answer {
+            last_heard = now();
+        }
         match answer {
             Err(reason @ (CallError::TooEarly(_) | CallError::Unreachable(_))) => {
                 if warned_of.replace(discriminant(&reason)) != warned_of {
@@ -360,4 +372,25 @@ fn check_port(address: SocketAddr) -> io::Result<()> {
 
 fn cannot_listen(error: io::Error) -> anyhow::Error {
     anyhow!("cannot listen there ({error}); choose another socket or address")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn a_takeover_gives_up_when_no_manager_answers() {
+        let options = Attach { name: "db".into(), force: true, ..Attach::default() };
+        let request = api::Attach { owner: Owner { name: "test".into(), token: 1 }, force: true };
+        let (stop, news) = mpsc::channel();
+        thread::spawn(move || {
+            thread::sleep(Duration::from_secs(30));
+            stop.send(News::Stop).ok();
+        });
+        let managers = Managers::new(vec!["127.0.0.1:1".into()]);
+        let error = take_epoch(&managers, &options, &request, &news, RETRY).expect_err("it went on waiting");
+        assert!(error.to_string().contains("repeat the takeover"), "{error}");
+    }
 }
