@@ -181,15 +181,11 @@ The count of copies had asked only whether an entry was on two disks. The model 
 forgotten term shows. That check found one hole in the new rule: saved evidence about a silent voter may predate that voter's own rollback.
 
 ## What still stalls
-**`make soak` does not pass.** Its last full run had 4 failures in 10,000 seeds, against about 1 in 500 before these changes. All four were stalls, and none gave a wrong answer.
-Two causes were then fixed: the cross-chunk write above, and a recovered record whose target kept a voter that the group had removed. These remain:
-- **Both followers have no room at all, and each holds entries that the other lacks** (383,810,002,387). The leader has every entry, but a seal needs a follower with the whole log.
+`make soak` once failed about 5 seeds in 10,000. [36b](bugs/36b-stalls-in-the-simulator.md) has the cause of each. Two kinds remain, which the simulator
+does not excuse, so **a long soak can still fail**. Neither gives a wrong answer, room ends both, and each is an expected failure in `model/tests/scenarios/known_issues.rs`.
+- **A full follower holds the only second copy of a write, has no room for what it has missed, and the third voter is down.** Cutting its copy short would leave that write on one disk.
+- **Both followers have no room at all, and each holds entries that the other lacks.** The leader has every entry, but a seal needs a follower with the whole log.
   Letting a candidate drop the entries that a majority is known to lack would help only if one follower held all the rest.
-- **A learner's copy was still under way after a minute of repeated moves** (383,810,002,706, once its first stall was fixed). The cause is not known.
-- **A recovery that hears only a removed voter can make up a target that keeps it.** A review found this by reading, and it has not been reproduced. The move would never end,
-  and the chunk would not be repaired after a later loss, since repair replaces only a target's newest member. It should replace any member that the group has refused.
-
-A seed plays the same history only on the same code. These seeds were found on cbb7b6e, and the learner's needs the next change to the protocol too.
 
 Two walks that are short of space still fail, both beyond the range that `make prove` runs: 1,000,033,791 and 1,000,041,054. The most current voter has a
 damaged entry, and the next has no room for its merge ([36a](bugs/36a-failing-walks.md)).

@@ -22,3 +22,8 @@ and `a_restarted_cluster_of_very_slow_disks_serves`. Without the fix a client wa
 
 ## What did not work
 Lowering the limit at once when the disk turns out to be slow. Log appends then stopped for 1.8 s while the excess drained.
+
+## Found later
+In the simulator an election on saturated disks still took over 17 s. A voter's node was catching a follower up, and each step of its save waited behind
+16 MiB of reads of the log. A node whose disk is slow now reads 1 MiB ahead for each peer. In `an_election_ends_while_a_voter_reads_its_log_for_a_follower`,
+on disks of 5 MiB/s, that shortens the election from 18.4 s to 7.8 s. Tying the limit to the backlog of writes gave 10.7 s, since those writes were waiting for that follower.

@@ -22,7 +22,7 @@ use crate::{Condition, Config, DiskLoad, Piece};
 
 /// A disk that takes this long over an operation counts as behind, and so does one that has kept a frame
 /// waiting this recently.
-const SLOW_DISK: Duration = Duration::from_millis(100);
+pub(crate) const SLOW_DISK: Duration = Duration::from_millis(100);
 const BEHIND_LINGERS: Duration = Duration::from_secs(1);
 const FIRST_DECLINE: Duration = Duration::from_secs(60);
 const LONGEST_DECLINE: Duration = Duration::from_secs(3600);

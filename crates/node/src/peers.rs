@@ -293,6 +293,11 @@ impl Peers {
         }
     }
 
+    /// The payload of the entries of this size that have room [reserved](Self::reserve) and are not yet queued.
+    pub fn reserved_bytes(&self, node: NodeId, payload_bytes: u64) -> u64 {
+        self.peers.get(&node).map_or(0, |peer| peer.reserved[Lane::by_size(payload_bytes) as usize])
+    }
+
     /// An entry for which room was [reserved](Self::reserve) is queued, or never will be.
     pub fn unreserve(&mut self, node: NodeId, payload_bytes: u64) {
         if let Some(peer) = self.peers.get_mut(&node) {

@@ -81,6 +81,25 @@ fn an_election_ends_while_writes_saturate_slow_disks() {
 }
 
 #[test]
+fn an_election_ends_while_a_voter_reads_its_log_for_a_follower() {
+    let mut cluster = Cluster::with_data(2);
+    cluster.prefer_leader(1, 1);
+    cluster.run_until(|cluster| cluster.report(1).replicas[1].leading.is_some());
+    cluster.limit_disks([5, 5, 5]);
+    let mut load = Load::new([Client::reader(0, 4 * KIB), Client::writer(1, MIB).flat_out(32)]);
+    cluster.kill(2);
+    load.run(&mut cluster, 10 * SECOND);
+    cluster.boot(2);
+    load.run(&mut cluster, SECOND);
+    cluster.kill(0);
+    let start = cluster.world.now();
+    let is_led = |cluster: &Cluster| (1..3).any(|at| cluster.report(at).replicas[0].leading.is_some());
+    assert!(load.run_until(&mut cluster, 60 * SECOND, is_led));
+    let took = cluster.world.now() - start;
+    assert!(took < 10 * SECOND, "the election took {took:?}");
+}
+
+#[test]
 fn an_election_ends_however_long_a_write_takes() {
     for millis in [[1300, 1300], [2000, 2000], [10_000, 10_000], [1, 5000], [5000, 1]] {
         let mut cluster = Cluster::start(1, |_| {});
