@@ -1,10 +1,107 @@
 # An independent audit
 
+[The audit](../audit/README.md) records what clients send and get back while nodes fail, and checks the record against each promise of the brief and
+the documents. Its author wrote none of the system. `make audit` repeats it, and prints the table below.
+[The first audit](#the-first-audit), under a light load, is now its part `script`.
+
+## The verdicts at e37fb76
+
+**No promise that was checked was broken.** All 27 parts passed at their first run, with seed 1 and the `dev` profile, in 6 min 37 s on 32 cores at a load average of 80 to 100.
+They judged 6,000,780 requests. The trials reached 1,600 to 3,500 writes a second, except the two on slow disks. The longest wait beside a sound majority was 6.5 s.
+One step was added to `hung-disks` afterwards, because that part had once passed at 161ab0e. With it the part passed at this commit, and failed at 161ab0e.
+An earlier whole run, at 7df3415, also passed.
+
+A *check* is an expectation that was met, or a period in which no request waited too long. The counts of requests are those that the checker put in order.
+
+| | Promise | Verdict | Evidence |
+|---|---|---|---|
+| 1 | A read returns the last acknowledged write or a newer one, through any failure of one replica | held | 1,984,419 reads |
+| 2 | An acknowledged write survives power loss on all three replicas | held | 23 checks |
+| 3 | Overlapping requests take effect in the order sent on a connection | held | 2 checks, 3,867,361 writes |
+| 4 | All connections see one disk, also when their writes conflict | held | 205,682 racing writes |
+| 5 | No read is stale, on a deposed leader or a replaced owner | held | 1 check, 24,751 sent to replaced owners |
+| 6 | No write is torn, up to 32 MiB and across chunks | held | 1 check, 114,646 border writes |
+| 7 | Trim and write-zeroes read as zeroes, and are ordered like writes | held | 61,794 trims |
+| 8 | An unacknowledged write lands or vanishes as a whole, and finally | held | 3 checks, 3,043 undecided writes |
+| 9 | Replicas converge, and `volume verify` says so | held | 113 checks |
+| 10 | A new volume, and what a resize adds, read as zeroes | held | 6 checks |
+| 11 | Errors are the documented ones, and a refusal changes nothing | held | 1 check, 33,291 refused |
+| 12 | A closed connection undoes no later write; a half-closed one is served in full | held | 20 checks |
+| 13 | One owner at a time; the old one's writes are wholly in or wholly refused | held | 10 checks, 450 refused border writes in flight |
+| 14 | A takeover works from a live, hung, cut-off or dead owner | held | 57 checks |
+| 15 | `attach` on an owned volume is refused; `volume detach` fences a dead owner | held | 3 checks |
+| 16 | With a fault on one node, every chunk serves within seconds | held | 36 checks |
+| 17 | Without a majority a chunk stalls, and other chunks go on | held | 13 checks |
+| 18 | I/O resumes by itself when a majority returns | held | 143 checks |
+| 19 | Kills, pauses, cuts, lost packets and wrong clocks never cost a right answer | held | 87 checks |
+| 20 | About 130 elections at once end within seconds, and lose nothing | held | 12 checks |
+| 21 | Attached volumes serve and fail over with every manager down | held | 29 checks |
+| 22 | A rolling restart fails no request, and a node that returns catches up | held | 9 checks |
+| 23 | An empty or old disk catches up before it votes or answers | held | 47 checks |
+| 24 | A node that crashed or was shut down cleanly votes again at once | held | 37 checks |
+| 25 | After a power cut three replicas settle; two wait for `node trust`, and `status` says so | held | 48 checks |
+| 26 | An old copy of a disk is recognised at another path | held | 4 checks |
+| 27 | A damaged block is never returned, and is repaired | held | 9 checks |
+| 28 | Damage on the wire is caught | held | 1 check |
+| 29 | A node whose disk fails stops by itself | held | 5 checks |
+| 30 | A full disk loses nothing, and writes resume when space is freed | held | 19 checks |
+| 31 | Reads, trims, elections, takeovers and restarts work while disks are full | held | 23 checks |
+| 32 | One full node needs no operator while the others have room | held | 5 checks |
+| 33 | Stalled writes do not block the trim that would make room | held | 6 checks |
+| 34 | Any `index_memory` works, even 0 | held | 9 checks |
+| 35 | A store's file stays within `capacity` and its margins, and the space of trims returns | held | 457 checks |
+| 36 | A lost node's replicas are rebuilt by themselves | held | 10 checks |
+| 37 | Replicas are on distinct hosts and racks; a majority on one host is not called ok | held | 2 checks |
+| 38 | A drain ends, and a node that joins is used | held | 38 checks |
+| 39 | Health is ok only when I/O is served, and unavailable only when it is not | held | 1,792 health samples |
+| 40 | Lost, old or damaged metadata causes no wrong answer or deletion, and can be rebuilt | held | 59 checks |
+| 41 | Nothing is formatted or overwritten unasked | held | 2 checks |
+| 42 | `parvol mount` keeps synced files through a crash, and all files through a stop | held | 1 check |
+| 43 | The commands of operate.md work as written | held | 1 check |
+| 44 | Nothing listens beyond loopback without TLS, and a credential opens only what it names | held | 26 checks |
+| 45 | The other promises hold with TLS, also with every manager down | held | 7 checks |
+| 46 | Renewing credentials or replacing the authority fails no I/O, and shuts the old keys out | held | 21 checks |
+| 47 | Bad input gets an error, crashes nothing and disturbs no other client | held | 14 checks |
+| 48 | No process ends by itself | held | 386 checks |
+| 49 | Writes are nearly as fast as a local disk | not checked | see `make bench` |
+| 50 | A command that reached the gateway first never takes effect over a later, acknowledged one | held | 596 checks, 567 abandoned writes that had arrived |
+| 51 | Block status calls only zeroes zero, and shows what a trim has freed | held | 1 check, 12,770 extents called zero |
+| 52 | A client that behaves keeps its connection, also through a network outage | held | 171 checks |
+| 53 | A node that fails in part stalls nothing for more than seconds, also under load | held | 110 checks |
+| 54 | A node that reports but is of no use is named by `status`, and replaced | held | 20 checks |
+| 55 | A cluster that is merely busy rebuilds nothing, and elections end however slow the disks are | held | 10 checks |
+
+## What it found
+
+| Where | Finding |
+|---|---|
+| 161ab0e, bugs that reviews had found | 1 (`clients-unix`, `clients-tcp`), 9 and 10 (`recipes`), 24 (`hung-disks`, `bad-links`), 25 (`cut-moves`), 28 (`useless-disk`, `useless-link`), 38 (`tls`) |
+| The first fix of bug 1 | [Bug 49](bugs/49-slow-writers-stall-a-gateway.md): slow writers to one block stalled every other client, while health said ok |
+| The first fix of bug 24 | It missed large packets that are lost only from the gateway to a leader |
+| The first fix of bug 28 | [Bug 50](bugs/50-avoided-node-is-no-last-resort.md): a node that had recovered was refused repairs for ten minutes |
+
+The checker rejects 21 planted violations, and accepts a twin of each. It also agrees with a search of every order on 3,000 random histories.
+[changed-tests.md](changed-tests.md#changed-with-the-audit) lists where the audit itself was wrong.
+
+## What a pass does not show
+
+- The load is a tenth of the brief's 40,000 writes a second, on volumes that hold up to 260 MiB. A cluster has three to six nodes on one machine, with disks in memory.
+- The bounds are generous: 25 s for a request beside a sound majority, and 90 s for what happens by itself.
+- Order across connections is demanded where the clock implies it, and where a command was known to be in the gateway's socket. A dead client's bytes that really
+  arrive later may take effect, as [nbd.md](../docs/nbd.md#order-across-connections) says. A hung client's write may be refused.
+- A store's file may exceed `capacity` by its margins of 7 MiB. The promise was changed to say so.
+- The mount is tried with files, through the `fuse` driver. Databases are left to `make faults-databases`.
+- Bad input is noise, crowds and bad NBD requests. A client with a valid credential that speaks the nodes' protocol wrongly is left to the crates' tests.
+- Not audited: speed, scale, `make run`, deploy.md, the dashboard, metrics and alerts, strict ordering, expired credentials, clones of a running node,
+  requests that reach a manager late, and old copies of a disk on another machine. The README's known issues are not provoked here.
+
+## The first audit
+
 The fault tests were written with the system, and may share its blind spots. So the promises were listed again from the
 documents, and checked with [a recorder and a checker](../audit/README.md) that were written without reading the
 implementation or its tests. Code was read only to diagnose the finding and to plant a fault, after the checker was done.
 
-## The promises, and how each was tried
+### The promises, and how each was tried
 
 | Promise | Tried by |
 |---|---|
@@ -32,7 +129,7 @@ renewal, grants, crowds. `parvol mount` and the databases. Monitoring. Draining,
 file system under a store, and packets garbled on the wire. The order of arrival across connections cannot be seen from
 outside, so only what the clock implies is demanded. That damage is mended is taken from a counter and from `volume verify`.
 
-## Why a pass means something
+### Why a pass means something
 
 Each sector names its write and its place, and every byte read is compared. For each lane the checker keeps all states that
 some order of whole requests allows, given the clock, the order on each wire and the order of owners. It fails when none is left.
@@ -45,7 +142,7 @@ some order of whole requests allows, given the clock, the order on each wire and
 Shutting a file system down, and the power cut of the separate machines, both keep direct writes, so neither can show a
 missing sync. On one machine each node therefore runs on nbdkit's write-back cache, which is killed.
 
-## Findings
+### Findings
 
 **A shutdown mark could vouch for an old disk (C9, and so C1 and C2).** At 0a8265e: shut a node down cleanly, take an image,
 run it with no manager while the third node is down, then restore the image, restart the machine and stop the other holder.
@@ -62,7 +159,7 @@ Nothing else was found in the system. The audit itself was wrong three times:
 - Its recorder lost track of the owner when three takeovers passed while it waited on a paused gateway.
 - Its first power cut left a dead file system mounted in another namespace, so no node could start.
 
-## Counts
+### Counts
 
 **The final code is 0608039.** Each run is 89 steps and takes six minutes. The separate machines were six virtual ones
 with two cores each; the one machine was busy with other work. The seven checks of `audit desk` ran on one machine, and passed.

@@ -99,7 +99,7 @@ parvol-faults run --only none --faults 0 --partial-rounds 1 --partial hung-reads
 | `saturated-disks` | The lost node's replicas were not rebuilt, and 79 copies failed |
 | `sends-only-small-packets`, `gets-only-small-packets` | Two chunks answered no read, or no write |
 | `one-way-cut-during-move` | One chunk answered no write |
-| `slow-disk` | Passed |
+| `slow-disk` | Passed, so it only guards against a relapse |
 
 ## Counts
 

@@ -28,6 +28,7 @@ async def hung_under_few_reads(t):
     writes = load.Stream(load.scattered(t.load_dice, pages, (load.PAGE,), {nbd.WRITE: 1}, align=8), 64, 50)
     for what, streams, limits in (
         ("reads hang, amid many writes and few reads", [writes], dict(reads=HUNG)),
+        ("reads hang, with nothing but reads", [], dict(reads=HUNG)),
         ("disk hangs, with nothing but reads", [], dict(reads=HUNG, writes=HUNG)),
     ):
         await t.load.stop()
