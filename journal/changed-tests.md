@@ -107,6 +107,9 @@ while the metadata or the volume is unconfirmed, so its wait excuses nothing els
 The model's scenario of an incomplete leader that gives way made a follower fall behind that leader's log by having the leader release an
 entry. It cannot any more, so the follower is now rolled back instead. The scenario's demands are the same.
 
+An independent review found it as strict. The old set-up had become impossible, and the scenario still fails if an incomplete leader
+does not give way for a suspect that needs a copy.
+
 ## Two more cases of the stated limits of C11
 The simulator excuses a stall only at a limit that the guarantees state. Two seeds stalled at such a limit in a form that it did not
 recognise: the absent voter had been wiped while its node held the replacement, and a long trim waited for an incomplete replica that had no
@@ -249,6 +252,15 @@ the journal likelier, so it can hide none. No seed that is short of space runs t
 |---|---|---|
 | `model`: `may_lose_data` | A disk that is rolled back to an image of an incomplete replica counts as a loss until its copy has finished, and no longer only until it is cleared. | The rollback itself took its blocks, and no rule could have kept them. `status` says degraded throughout, so a second loss is outside the guarantees. Walk 2,000,018,922 failed its trial that way. A replica that the protocol makes incomplete still counts as whole. |
 | `model`: `is_at_a_limit` | It also excuses a rolled-back host that has no room, while the lineage is overgrown. The run must still pass once there is room. | That wait is deliberate, and a stated limit of C11. Only the new walks reach it, by allowing a lineage 3 or 8 items in place of 8,192 (2,000,001,981). |
+
+An independent review checked these two and the model's other changes above, and narrowed three.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `is_at_a_limit`: two full voters, one rolled back | An excuse for a stall that C11 forbids. It also counted learners and removed replicas. | Removed. No walk of `make prove` needs it, and the stall is [open bug 76](bugs/76-two-full-followers.md). |
+| `is_at_a_limit`: an overgrown lineage | The same, but one walk of `make prove` reaches it, and the wait is what keeps the second copy. | It needs a serving leader and one of its voters, and the stall is [open bug 78](bugs/78-overgrown-lineage.md). |
+| `may_lose_data` | Right if the rollback took blocks. It also spared a replica that had never had them. | The image must lack blocks that the disk once had. |
+| Healing, copies, the scenario of the suspect that has caught up, the removed test of `consensus` | As strict or stricter. | Unchanged. |
 
 ## Changed with the order of NBD commands
 | Test | The change | Why |

@@ -18,7 +18,7 @@ replicas had been cut short in turn.
 The first three pass. Healing delivers packets before each timeout, and the model's copies use the headroom as the node's do.
 A run that reaches a limit is now given room, and must then pass every check. A suspect is no longer cut short unless both other voters hold all that it skips.
 
-**The last two are not fixed**, and the model does not excuse them. The chunk waits until the full node has room, and loses nothing. To end
+**The last two are not fixed** ([bug 77](77-damaged-entry-beside-a-full-candidate.md)), and the model does not excuse them. The chunk waits until the full node has room, and loses nothing. To end
 the stall, a candidate would have to drop an entry that an earlier merge has kept, which the argument for safety does not allow.
 
 ## Test

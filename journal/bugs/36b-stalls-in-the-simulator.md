@@ -30,7 +30,8 @@ no longer lets the second become incomplete. It waits for room instead, which is
 6. No write outruns a follower's spare room until the others have synced all that it holds.
 7. A short trim is cancelled only for a trim that covers all that it waits for.
 
-**8 and 9 are not fixed.** Going on would leave an acknowledged write on one disk. The chunk waits for room, or in 8 for the absent node.
+**8 and 9 are not fixed** (bugs [75](75-full-follower-with-the-second-copy.md) and [76](76-two-full-followers.md)).
+Going on would leave an acknowledged write on one disk. The chunk waits for room, or in 8 for the absent node.
 2, 3 and 6 were ways into 8. The others need a follower that is away, or loses room that it had promised.
 
 After a stall that it excuses, the simulator no longer deletes the volume. It gives every node room, and demands every answer and every byte.

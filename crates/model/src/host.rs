@@ -143,8 +143,8 @@ pub struct Host {
     pub backup: Option<Shared<Image>>,
     /// Whether it was rolled back and is not yet cleared.
     pub forgetful: bool,
-    /// Whether it was rolled back to an image of an incomplete replica, and no copy has finished since.
-    /// Clearing it does not bring back its blocks.
+    /// Whether a rollback took blocks that its image, of an incomplete replica, lacks, and no copy has finished
+    /// since. Clearing it does not bring them back.
     pub lost_its_blocks: bool,
     /// The synced entries that it has lost to a rollback or to damage, and the slot through which it had blocks.
     pub forgotten: Vec<EntryId>,
@@ -202,7 +202,8 @@ impl Host {
         self.forgotten_through = self.forgotten_through.max(lost.complete_through());
         out.sights.note(Sight::Forgot, self.forgotten.len() > before);
         backup.state.suspect = true;
-        self.lost_its_blocks = backup.state.incomplete_after.is_some();
+        self.lost_its_blocks =
+            backup.state.incomplete_after.is_some_and(|after| after < self.forgotten_through);
         (self.disk, self.forgetful) = (Disk::holding(backup, self.disk.capacity), true);
     }
 

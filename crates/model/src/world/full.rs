@@ -65,20 +65,19 @@ impl World {
             || full().count() > 1 && (has_four_voters || full().any(is_damaged))
     }
 
-    /// Whether a group is at one of the limits of C11 that `docs/guarantees.md` states:
-    /// it lacks headroom, or a host that was rolled back has no room to catch up. The group needs that host
-    /// if another is full and behind too, or if its lineage is overgrown.
+    /// Whether a group is at one of the limits of C11 that `docs/guarantees.md` states.
     pub(super) fn is_at_a_limit(&self) -> bool {
-        (0..self.setup.chunks).any(|chunk| {
-            let hosts = self.hosts_of(chunk);
-            let applied = |at: HostId| self.group(at).map(|group| group.applied().prefix());
-            let latest = hosts.iter().filter_map(|&at| applied(at)).max();
-            let is_stuck = |&at: &HostId| self.hosts[at].disk.room() <= HEADROOM && applied(at) < latest;
-            let stuck = || hosts.iter().copied().filter(is_stuck);
-            let is_overgrown =
-                hosts.iter().filter_map(|&at| self.group(at)).any(Group::must_not_lengthen_lineage);
-            self.lacks_headroom(chunk)
-                || stuck().any(|at| self.hosts[at].forgetful) && (stuck().count() > 1 || is_overgrown)
+        (0..self.setup.chunks).any(|chunk| self.lacks_headroom(chunk) || self.awaits_rolled_back_voter(chunk))
+    }
+
+    /// Whether a leader keeps an overgrown lineage for a voter that was rolled back and has no room to catch up.
+    /// This is an open bug, which `scenarios/known_issues.rs` shows.
+    fn awaits_rolled_back_voter(&self, chunk: usize) -> bool {
+        let mut leaders = self.leaders(chunk).filter_map(|at| self.group(at));
+        leaders.any(|leader| {
+            let mut voters = leader.latest_members().voters.iter().map(|id| &self.hosts[id.node.0 as usize]);
+            leader.must_not_lengthen_lineage()
+                && voters.any(|host| host.forgetful && host.disk.room() <= HEADROOM)
         })
     }
 

@@ -5,6 +5,7 @@ use parvol_model::{HostId, Link, Setup, Step, Violation, World};
 use parvol_types::Term;
 
 use super::full::comes_to_serve;
+use super::old_terms::{take_over_in_a_new_term, world_without_b};
 use super::{A, B, C, carries, sectors};
 
 /// A leads, and has committed a write to each sector with the one follower that is named for it. No
@@ -14,6 +15,7 @@ fn commit_each_write_with(followers: &[HostId]) -> Result<World, Violation> {
     let capacities = [None, Some(9), Some(9), None, None];
     let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
     world.elect(A, 1, &[A, B, C])?;
+    world.step(Step::Backup(B))?;
     let writes = (0..followers.len() as u64).map(|at| world.write(A, sectors(at, 1)));
     let writes = writes.collect::<Result<Vec<_>, _>>()?;
     world.run_if(|it| (1..).zip(followers).all(|(slot, &to)| it.to == to || !carries(it, slot)))?;
@@ -50,4 +52,29 @@ fn known_issue_two_full_followers_that_each_hold_what_the_other_lacks_seal_no_te
     let mut world = commit_each_write_with(&[B, C, B, C, B, C]).unwrap();
     let serves = serves_after_a_restart(&mut world, &[A, B, C]).unwrap();
     assert!(serves, "no leader serves with all three voters up");
+}
+
+/// As in the first case, but B is up. It has been rolled back, and may not be cleared without the blocks that C lacks.
+#[test]
+#[should_panic(expected = "no leader serves beside the voter that was rolled back")]
+fn known_issue_two_full_followers_of_which_one_was_rolled_back_seal_no_term() {
+    let mut world = commit_each_write_with(&[C, B, B, B]).unwrap();
+    for step in [Step::Restore(B), Step::Shrink(B), Step::StartSuspect(B)] {
+        world.step(step).unwrap();
+    }
+    let serves = serves_after_a_restart(&mut world, &[A, B, C]).unwrap();
+    world.give_room_and_trust().unwrap();
+    world.heal().unwrap();
+    assert!(serves, "no leader serves beside the voter that was rolled back");
+}
+
+/// B is down and C stands in for it, through more terms than a lineage may recall.
+#[test]
+#[should_panic(expected = "the takeover waits for the absent voter")]
+fn known_issue_a_takeover_beside_an_incomplete_replica_waits_once_the_lineage_is_overgrown() {
+    let mut world = world_without_b(4).unwrap();
+    let fences: Vec<_> = (2..=5).map(|term| take_over_in_a_new_term(&mut world, term).unwrap()).collect();
+    let is_answered = fences.into_iter().all(|fence| world.is_answered(fence));
+    world.heal().unwrap();
+    assert!(is_answered, "the takeover waits for the absent voter");
 }

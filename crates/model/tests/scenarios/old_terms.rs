@@ -9,7 +9,7 @@ use super::full::{comes_to_serve, is_no_block};
 use super::{A, B, C, P, Q, world};
 
 /// B holds slots 1 and 2, and crashes before it has saved that it applied them. C has no room for slot 2.
-fn world_without_b(lineage_items: usize) -> Result<World, Violation> {
+pub fn world_without_b(lineage_items: usize) -> Result<World, Violation> {
     let settings = Settings { lineage_items, ..Settings::new(Q.end(), Ordering::Parallel) };
     let capacities = [None, None, Some(1), None, None];
     let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
@@ -24,7 +24,7 @@ fn world_without_b(lineage_items: usize) -> Result<World, Violation> {
 }
 
 /// A is elected again by C, which is incomplete from then on. Returns the fence of a new owner.
-fn take_over_in_a_new_term(world: &mut World, term: u64) -> Result<RequestId, Violation> {
+pub fn take_over_in_a_new_term(world: &mut World, term: u64) -> Result<RequestId, Violation> {
     world.step(Step::Withdraw(A))?;
     world.run_if(|_| false)?;
     world.elect(A, term, &[A, C])?;

@@ -1,0 +1,16 @@
+# 75. A full follower that holds the only second copy of a write does not stand in
+
+**This bug is open.**
+
+## How it showed
+Seed 484423005181 of the simulator ([36b](36b-stalls-in-the-simulator.md)). One voter is down. Another is full, has missed more than its headroom
+holds, and has a write that the absent voter lacks. Takeovers, trims and new leaders wait, although a majority is up. This breaks C7 and C11.
+
+## Cause
+The chunk needs the full follower's log. To catch up without room it would have to give up its blocks, and that write would then be on one disk.
+
+## Fix
+Not fixed. Nothing is lost, and the chunk goes on when the absent voter returns or the full node is given room.
+
+## Test
+`known_issue_a_full_follower_with_the_only_second_copy_of_a_write_does_not_stand_in` in `model/tests/scenarios/known_issues.rs`.

@@ -1,0 +1,19 @@
+# 76. Two full followers that are both behind let no new leader serve
+
+**This bug is open.**
+
+## How it showed
+Seed 383810002387 of the simulator ([36b](36b-stalls-in-the-simulator.md)). All three voters are up, and each follower lacks more than its headroom
+holds. After the next election the chunk answers nothing. This breaks C7 and C11.
+
+## Cause
+A seal needs one follower with the whole log, and neither may have its copy cut short. Each holds a write that the other lacks, or one of them
+has been rolled back and so may have held any. The second form came with the fix of [bug 3](03-write-on-one-disk.md): such a follower used to be cut
+short and cleared, while what it had forgotten was on one disk.
+
+## Fix
+Not fixed. Nothing is lost, and the chunk goes on when a follower's node is given room.
+
+## Test
+In `model/tests/scenarios/known_issues.rs`: `known_issue_two_full_followers_that_each_hold_what_the_other_lacks_seal_no_term` and
+`known_issue_two_full_followers_of_which_one_was_rolled_back_seal_no_term`.

@@ -1,0 +1,18 @@
+# 78. Takeovers and trims wait beside an incomplete replica after about 8,000 elections
+
+**This bug is open.**
+
+## How it showed
+Only in the model, with a lineage that may recall a few terms in place of 8,192. One follower is incomplete. The other is down, or has been
+rolled back and has no room for its copy. Once the lineage is overgrown, the chunk takes only reads and changes of members. This breaks C11.
+
+## Cause
+It came with the fix of [bug 2](02-forgotten-term.md). The lineage must stay small enough to save, and its oldest terms may name the only second
+copy of some entries. So the leader adds no more terms that have entries.
+
+## Fix
+Not fixed. Nothing is lost, and the chunk goes on when either follower has caught up or is replaced.
+
+## Test
+`known_issue_a_takeover_beside_an_incomplete_replica_waits_once_the_lineage_is_overgrown` in `model/tests/scenarios/known_issues.rs`.
+Walk 2,000,001,981 reaches the form with a rollback. The model's `awaits_rolled_back_voter` lets that pass, if the run is sound once there is room.
