@@ -262,6 +262,9 @@ An independent review checked these two and the model's other changes above, and
 | `may_lose_data` | Right if the rollback took blocks. It also spared a replica that had never had them. | The image must lack blocks that the disk once had. |
 | Healing, copies, the scenario of the suspect that has caught up, the removed test of `consensus` | As strict or stricter. | Unchanged. |
 
+That review also made the trial loss of a disk go on recording elections. It used to check the blocks of the last leader from before the trial, even once that
+was deposed (walk 2,000,003,364), and those of no later one. It now checks the latest leader's, as every other run does.
+
 ## Changed with the order of NBD commands
 | Test | The change | Why |
 |---|---|---|

@@ -14,7 +14,7 @@ Acks carry the applied prefix of the last urgent save. A leader forgets only ter
 its followers, which forget nothing else (`group/old_terms.rs`). An incomplete replica no longer needs to splice its old terms into a new lineage.
 
 A lineage must stay small enough to save. Beyond 8,192 terms and no-ops, the leader also forgets what a majority of complete voters has durably
-applied. Without such a majority it admits only changes of members, so the lineage stops growing and no needed term is ever forgotten.
+applied, once that is every sealed term ([bug 84](84-shortened-lineage.md)). Without such a majority it admits only changes of members, so the lineage stops growing and no needed term is ever forgotten.
 
 ## Test
 `model/tests/scenarios/old_terms.rs`. Without the fix, `two_replicas_that_hold_every_entry_between_them_outlast_the_third` ends with "neither

@@ -6,8 +6,9 @@
 //! it, and a follower forgets only what its leader has.
 //!
 //! A lineage therefore grows while a member is away, and it must stay small enough to save. Once it is
-//! *overgrown*, the leader also forgets what a majority of complete voters has durably applied. The absent
-//! member then needs a copy, which either of those can send. Without such a majority, clients' requests wait.
+//! *overgrown*, the leader also forgets the sealed terms when a majority of complete voters has durably applied
+//! all of them. The absent member then needs a copy, which either of those can send. Without a majority of
+//! complete voters, clients' requests wait.
 
 use parvol_types::Index;
 
@@ -41,7 +42,10 @@ impl Group {
             Role::Leader(leader) if self.unsaved == 0 => {
                 let by_all = leader.followers.iter().map(|peer| peer.synced).fold(self.synced, Index::min);
                 if self.is_overgrown() {
-                    let through = by_all.max(self.synced_by_complete_majority(leader));
+                    // A voter that is behind may yet be cut short because the absent one holds the old entries.
+                    let by_majority = self.synced_by_complete_majority(leader);
+                    let is_current = by_majority >= self.log.accepted.lineage.sealed();
+                    let through = if is_current { by_all.max(by_majority) } else { by_all };
                     self.log.accepted.lineage.forget_through(through.min(base));
                 }
                 self.log.accepted.lineage.trim(by_all.min(base), self.settings.retain_entries);

@@ -56,13 +56,15 @@ impl World {
                 Event::Missing(id) => {
                     Promise::Invariant.require(false, || format!("host {at} lacks {id:?}"))?
                 }
-                _ if self.setup.black_box => {}
-                Event::Elected(term) => {
+                // A run that turns into a black box must not take a deposed leader for the latest.
+                Event::Elected(term) if !self.setup.black_box || !self.histories[chunk].terms.is_empty() => {
                     let terms = &mut self.histories[chunk].terms;
                     Promise::Invariant
                         .require(!terms.contains(&term), || format!("{term:?} has two leaders"))?;
                     terms.insert(terms.partition_point(|&other| other < term), term);
                 }
+                Event::Elected(_) => {}
+                _ if self.setup.black_box => {}
                 Event::Applied(index, entry) => self.watch_slot(at, index, entry)?,
                 Event::Reordered(earlier, later) => {
                     Promise::Ordered

@@ -105,3 +105,35 @@ fn old_terms_are_forgotten_although_the_lead_changes_hands_in_each() -> Result<(
     assert!(lineage.base() >= Index(30), "{lineage:?}");
     Ok(())
 }
+
+#[test]
+fn an_overgrown_lineage_is_not_shortened_on_the_strength_of_a_voter_that_is_behind() -> Result<(), Violation>
+{
+    let settings = Settings { lineage_items: 2, ..Settings::new(Q.end(), Ordering::Parallel) };
+    let capacities = [None, None, Some(9), None, None];
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
+    // All three store slots 1 and 2, each in its own term. C misses slot 3.
+    for term in 1..=2 {
+        world.elect(A, term, &[A, B, C])?;
+        world.write(A, P)?;
+        world.drain()?;
+        if term == 1 {
+            world.step(Step::Withdraw(A))?;
+            world.run_if(|_| false)?;
+        }
+    }
+    world.write(A, Q)?;
+    world.run_among(&[A, B])?;
+
+    // B crashes before it has saved that it applied slot 1. C saves that in term 3, and is then cut short.
+    for step in [Step::Crash(B), Step::Link(A, B, Link::Down), Step::Compact(A), Step::Withdraw(A)] {
+        world.step(step)?;
+    }
+    world.run_if(|_| false)?;
+    world.step(Step::Stand(A, Term(3)))?;
+    world.run_if(|it| it.to != B && is_no_block(it))?;
+    world.step(Step::PauseCopies(A))?;
+    world.run_if(|it| it.to != B && is_no_block(it))?;
+    assert!(world.group(C).unwrap().is_incomplete());
+    world.try_losing_each_disk()
+}
