@@ -28,7 +28,7 @@ no longer lets the second become incomplete. It waits for room instead, which is
 4. A paused copy starts again if only its cross-chunk write is left, and that has been resolved.
 5. The manager counts four voters as the group does. The group goes back to the old three once the next learner has caught up.
 6. No write outruns a follower's spare room until the others have synced all that it holds.
-7. A short trim is cancelled only for a trim that covers all that it waits for.
+7. A short trim is cancelled only for a trim that waits for no read, and covers all that it does wait for.
 
 **8 and 9 are not fixed** (bugs [75](75-full-follower-with-the-second-copy.md) and [76](76-two-full-followers.md)).
 Going on would leave an acknowledged write on one disk. The chunk waits for room, or in 8 for the absent node.

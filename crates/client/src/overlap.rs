@@ -121,11 +121,12 @@ impl Overlaps {
             .map(|trim| trim.id)
     }
 
-    /// Whether a claim covers every earlier one that it overlaps.
+    /// Whether a claim covers every earlier one that it overlaps, and none of those is a read.
     pub fn covers_all_before(&self, id: RequestId) -> bool {
         let at = self.find(id).expect("an unfinished claim is held");
         let range = self.claims[at].range;
-        self.claims.range(..at).all(|earlier| range.covers(earlier.range) || !range.overlaps(earlier.range))
+        let mut overlapped = self.claims.range(..at).filter(|earlier| range.overlaps(earlier.range));
+        overlapped.all(|earlier| earlier.access != Access::Read && range.covers(earlier.range))
     }
 
     /// The border write at the head of the line in which a claim waits, if that is one.

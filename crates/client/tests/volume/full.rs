@@ -381,18 +381,22 @@ fn a_short_trim_that_was_cancelled_covers_no_write() {
 
 #[test]
 fn a_short_trim_is_not_cancelled_for_a_trim_that_waits_for_a_stalled_write() {
-    let mut rig = Rig::new(1, 1, None);
-    rig.script.set_rule(|_, request| matches!(op_of(request)?, Op::Write(_) | Op::Zero(_)).then_some(BUSY?));
-    let short = rig.submit(trim(0, 1024));
-    let (stalled, long) = (rig.submit(write(MIB - 512, 1024, 1)), rig.submit(trim(0, MIB)));
-    assert!(is_waiting(&mut rig, &[short, stalled, long]));
-    // There is room for short trims again, and still none for writes.
-    rig.script.set_rule(|_, request| match op_of(request)? {
-        Op::Write(_) => BUSY,
-        Op::Zero(range) if range.len == MIB => BUSY,
-        _ => None,
-    });
-    assert_eq!(rig.ending(short), DONE);
+    // The long trim covers only a part of the write, or a read lies between the two.
+    for obstacles in [vec![write(MIB - 512, 1024, 1)], vec![write(4096, 512, 1), read(4096, 512)]] {
+        let mut rig = Rig::new(1, 1, None);
+        rig.script
+            .set_rule(|_, request| matches!(op_of(request)?, Op::Write(_) | Op::Zero(_)).then_some(BUSY?));
+        let requests = [trim(0, 1024)].into_iter().chain(obstacles).chain([trim(0, MIB)]);
+        let ids: Vec<_> = requests.map(|request| rig.submit(request)).collect();
+        assert!(is_waiting(&mut rig, &ids));
+        // There is room for short trims again, and still none for writes.
+        rig.script.set_rule(|_, request| match op_of(request)? {
+            Op::Write(_) => BUSY,
+            Op::Zero(range) if range.len == MIB => BUSY,
+            _ => None,
+        });
+        assert_eq!(rig.ending(ids[0]), DONE);
+    }
 }
 
 #[test]
