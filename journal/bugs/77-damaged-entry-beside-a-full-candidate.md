@@ -10,6 +10,9 @@ This breaks C7 and C11.
 One voter holds the only copy of an entry that its own lineage keeps, and that copy is damaged, so it cannot win. The next in line has no room
 for the entries that the third would supply.
 
+Walk 2,000,305,818 ends in a similar state, which has no test of its own. The voter with the longest prefix has no room at all for an entry that
+a voter with a damaged entry supplies.
+
 ## Fix
 Not fixed. A candidate would have to drop an entry that an earlier merge has kept, which the argument for safety does not allow. Nothing is lost,
 and the election ends when the full node is given room.
