@@ -94,6 +94,7 @@ impl Router {
                 None => self.routes.push(Route::new(replicas)),
             }
         }
+        self.replaced.retain(|&chunk, node| layout.chunks.get(chunk).is_some_and(|it| it.contains(node)));
         self.sweep_by(Time::default());
     }
 

@@ -56,6 +56,26 @@ fn a_leader_that_only_the_gateway_cannot_reach_is_asked_to_be_replaced() {
     assert_eq!(rig.count(|it| it.ask == Ask::Lead), CHUNKS);
 }
 
+/// Each request keeps the leader from handing the chunk to the one that the manager prefers.
+#[test]
+fn a_leader_is_asked_to_stay_only_while_the_one_that_it_replaced_holds_the_chunk() {
+    let mut rig = Rig::new(1, 1, None);
+    rig.owner.host.cut_to(&rig.script.host(NODES[0]));
+    assert_eq!(rig.ask(write(0, 512, 1)), DONE);
+    let asks_again = |rig: &mut Rig| {
+        rig.pass(millis(20_000));
+        rig.script.log.clear();
+        assert_eq!(rig.ask(write(0, 512, 1)), DONE);
+        rig.pass(millis(100));
+        rig.count(|it| it.ask == Ask::Lead) > 0
+    };
+    assert!(asks_again(&mut rig));
+    let mut layout = rig.script.layout(1);
+    layout.chunks[0].remove(0);
+    rig.owner.volume.set_layout(layout).unwrap();
+    assert!(!asks_again(&mut rig), "it still asks, although that node has been replaced");
+}
+
 #[test]
 fn a_slow_leader_is_sent_a_large_write_once_and_keeps_its_place() {
     let mut rig = Rig::new(1, 1, None);
