@@ -24,6 +24,9 @@ Health was judged by small pings on a connection that was already open, and by t
 `node/tests/scenarios/partial_faults.rs`. Without the fix a client waited the whole 15 s for each of the faults above, and
 `saturated_disks_change_no_leader` saw eight needless elections.
 
+An independent review took out eleven parts of the fix, one at a time. No test of these scenarios misses two of them: that a stalled peer's request for votes is
+ignored, and that connections are replaced when a path recovers.
+
 ## What did not work
 Timing each read and write from its submission. On disks of 5 MiB/s a flood of pages then marked every node as stalled in turn.
 

@@ -16,7 +16,8 @@ number took all room on a connection to a slow follower.
 - A leader whose disk is saturated and very slow hands over to a follower whose disk is mostly idle, and is not handed back to
   while that lasts.
 
-A copy's share is one batch in flight, beside four of large writes or up to fourteen of pages. It is no larger when a chunk waits for it.
+A copy's share is one batch in flight, beside four of large writes or up to fourteen of pages. It is no larger when a chunk waits for it,
+which takes a second fault: one replica is down while another is behind.
 
 ## Test
 In `node/tests/scenarios/slow_disks.rs`. Without the fix, `a_copy_ends_while_writes_saturate_the_disks` did not end in 15 s,

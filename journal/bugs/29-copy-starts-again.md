@@ -12,6 +12,7 @@ only those, if the follower confirms that it still has the rest. Between passes 
 can put older data over a block that it was sent. So it lists those ranges, and they are sent again.
 
 A copy still starts again after a change of leader, a restart of the follower, or more than 4,096 such ranges.
+One node that keeps pausing causes only one change, since a leader does not hand back during a copy (`a_copy_ends_although_the_preferred_leader_keeps_pausing`).
 
 ## Test
 In `node/tests/scenarios/interrupted_copies.rs`. Without the fix, `a_copy_keeps_its_progress_through_pauses_and_cuts` fails with "the copy has not ended".

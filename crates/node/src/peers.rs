@@ -114,7 +114,9 @@ struct Peer {
     queued_bytes: [u64; LANES],
     /// The connections that had a queue at the last pong, and how much of that payload had left.
     backed_up: [Option<(Conn, u64)>; LANES],
-    /// Whether such a queue had moved since the pong before.
+    /// A little after such a queue was last seen to move.
+    draining_until: Time,
+    /// Whether the last pong came before that.
     is_draining: bool,
 }
 
@@ -478,6 +480,7 @@ impl Peer {
             may_reconnect_at: now,
             queued_bytes: [0; LANES],
             backed_up: [None; LANES],
+            draining_until: now,
             is_draining: false,
         }
     }

@@ -127,6 +127,11 @@ impl World {
         self.network.borrow_mut().small_packet_bytes = bytes;
     }
 
+    /// Limits each direction of every connection. Its socket then takes bytes in bursts, as a real one does.
+    pub fn set_connection_bytes_per_second(&self, bytes_per_second: Option<u64>) {
+        self.network.borrow_mut().bytes_per_second = bytes_per_second;
+    }
+
     /// Ends every fault of the network.
     pub fn heal_net(&self) {
         self.network.borrow_mut().heal();

@@ -156,6 +156,8 @@ pub(super) struct Network {
     pub large_cuts: BTreeSet<(IpAddr, IpAddr)>,
     /// The largest fragment that passes where large ones are lost.
     pub small_packet_bytes: usize,
+    /// The most that one direction of a connection carries.
+    pub bytes_per_second: Option<u64>,
     pub blocked_ports: BTreeSet<SocketAddr>,
     pub blocked_callers: BTreeSet<IpAddr>,
     pub out_of_descriptors: BTreeSet<IpAddr>,
@@ -178,6 +180,7 @@ impl Network {
             cuts: BTreeSet::new(),
             large_cuts: BTreeSet::new(),
             small_packet_bytes: 1500,
+            bytes_per_second: None,
             blocked_ports: BTreeSet::new(),
             blocked_callers: BTreeSet::new(),
             out_of_descriptors: BTreeSet::new(),
@@ -334,8 +337,12 @@ impl Network {
     }
 
     fn launch(&mut self, conn: Conn, packet: Packet) {
-        let due = self.clock.get() + self.config.latency.draw(&mut self.rng);
+        let mut due = self.clock.get() + self.config.latency.draw(&mut self.rng);
         let wire = &mut self.ends.get_mut(&conn).expect("sent from an end").wire;
+        if let (Some(bytes_per_second), Packet::Data(bytes)) = (self.bytes_per_second, &packet) {
+            let begins = wire.back().map_or(due, |&(earlier, _)| due.max(earlier));
+            due = begins + Duration::from_nanos(bytes.len() as u64 * 1_000_000_000 / bytes_per_second);
+        }
         if wire.is_empty() {
             self.agenda.insert((due, conn));
         }

@@ -16,6 +16,8 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(120);
 /// The same wait for a peer that has declined to lead.
 const DECLINED_PROBATION: Duration = Duration::from_secs(10);
 const RECONNECT_EVERY: Duration = Duration::from_secs(3);
+/// A socket on a slow link takes bytes in bursts, which may be much further apart than two pongs.
+const DRAINING_LINGERS: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Probation {
@@ -108,7 +110,7 @@ impl Peers {
     ) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         peer.condition = condition;
-        peer.note_draining(net);
+        peer.note_draining(net, now);
         if condition.declines_lead {
             peer.probation.ends = peer.probation.ends.max(now + DECLINED_PROBATION);
         }
@@ -157,16 +159,17 @@ impl Peers {
 }
 
 impl Peer {
-    fn note_draining(&mut self, net: &dyn Net) {
-        self.is_draining = false;
+    fn note_draining(&mut self, net: &dyn Net, now: Time) {
         for (lane, conn) in self.lanes.iter().enumerate() {
             let unsent_bytes = conn.map_or(0, |conn| net.unsent_bytes(conn) as u64);
             let sent_bytes = self.queued_bytes[lane].saturating_sub(unsent_bytes);
             // A socket takes the first bytes whether or not any get through, so it must have been full before.
-            let now = conn.filter(|_| unsent_bytes > 0).map(|conn| (conn, sent_bytes));
-            let before = std::mem::replace(&mut self.backed_up[lane], now);
-            self.is_draining |=
-                before.zip(now).is_some_and(|(before, now)| before.0 == now.0 && before.1 < now.1);
+            let after = conn.filter(|_| unsent_bytes > 0).map(|conn| (conn, sent_bytes));
+            let before = std::mem::replace(&mut self.backed_up[lane], after);
+            if before.zip(after).is_some_and(|(before, after)| before.0 == after.0 && before.1 < after.1) {
+                self.draining_until = now + DRAINING_LINGERS;
+            }
         }
+        self.is_draining = now < self.draining_until;
     }
 }

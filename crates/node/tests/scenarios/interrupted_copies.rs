@@ -6,6 +6,7 @@ use parvol_types::{ChunkId, VolumeId};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::group;
 use crate::load::{Client, Load};
 
 const CHUNK: ChunkId = ChunkId { volume: VolumeId(1), index: 0 };
@@ -93,6 +94,26 @@ fn a_resumed_copy_repairs_what_the_follower_overwrote_with_an_old_entry() {
     let mut load = light_load();
     copy_some(&mut cluster, &mut load);
     cut_off(&mut cluster, &mut load);
+    load.finish(&mut cluster);
+    cluster.check();
+}
+
+/// A copy starts again with each leader, so the lead must not return to one that keeps pausing.
+#[test]
+fn a_copy_ends_although_the_preferred_leader_keeps_pausing() {
+    let mut cluster = cluster_with_slow_copies();
+    cluster.kill(2);
+    cluster.write(0..2 * PAGES);
+    cluster.boot(2);
+    let mut load = light_load();
+    for _ in 0..4 {
+        load.run(&mut cluster, 4 * SECOND);
+        cluster.machines[0].is_paused = true;
+        load.run(&mut cluster, SECOND);
+        cluster.machines[0].is_paused = false;
+    }
+    let applied = |at| group(&cluster, at, 0).applied().prefix().0;
+    assert!(applied(2) > 2 * PAGES, "the copy has not ended");
     load.finish(&mut cluster);
     cluster.check();
 }

@@ -43,6 +43,28 @@ fn hundreds_of_idle_groups_wait_for_nothing_and_write_nothing() {
 }
 
 #[test]
+fn idle_nodes_wake_no_more_often_with_hundreds_of_groups_even_after_a_partial_fault() {
+    let wake_ups = |chunks: u32| {
+        let mut cluster = Cluster::start(chunks, |_| {});
+        cluster.machines[1..]
+            .iter()
+            .for_each(|peer| cluster.machines[0].host.cut_large_packets_to(&peer.host));
+        cluster.write(first_page_of_each(chunks.into()));
+        cluster.world.heal_net();
+        cluster.settle();
+        cluster.run_within(10 * SECOND, |_| false);
+        let mut wake_ups = 0;
+        cluster.run_within(60 * SECOND, |_| {
+            wake_ups += 1;
+            false
+        });
+        wake_ups
+    };
+    let (few, many) = (wake_ups(1), wake_ups(400));
+    assert!(few < 600 && many < few * 5 / 4, "{few} wake-ups with one group, and {many} with 400");
+}
+
+#[test]
 fn every_chunk_of_a_failed_leader_writes_again_within_a_second() {
     let faults: [fn(&mut Cluster); 4] = [
         |cluster| cluster.kill(0),

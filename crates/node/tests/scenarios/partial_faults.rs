@@ -122,6 +122,62 @@ fn a_leader_behind_a_firewall_is_replaced() {
     is_replaced_until_healed(readers_and_writers(), |_, leader| leader.block_calls(true));
 }
 
+/// A flood to the last chunk, which machine 1 leads, keeps every disk saturated.
+fn with_saturated_disks() -> (Cluster, Load) {
+    let mut cluster = Cluster::with_data(3);
+    cluster.prefer_leader(2, 1);
+    cluster.run_until(|cluster| cluster.report(1).replicas[2].leading.is_some());
+    cluster.limit_disks([30; 3]);
+    let more = [Client::writer(2, MIB).flat_out(32), Client::writer(0, 512)];
+    let mut load = Load::new(readers_and_writers().into_iter().chain(more));
+    load.run(&mut cluster, 3 * SECOND);
+    (cluster, load)
+}
+
+#[test]
+fn a_leader_that_fails_in_part_is_replaced_while_the_disks_are_saturated() {
+    let faults: [fn(&Cluster, &Host); 4] = [
+        |cluster, _| cluster.machines[0].drive.hang_reads(true),
+        |cluster, leader| peers(cluster).iter().for_each(|peer| leader.cut_large_packets_to(peer)),
+        |cluster, leader| cluster.gateway().cut_large_packets_to(leader),
+        |cluster, leader| leader.cut_large_packets_to(&cluster.gateway()),
+    ];
+    for (which, fault) in faults.into_iter().enumerate() {
+        let (mut cluster, mut load) = with_saturated_disks();
+        fault(&cluster, &cluster.machines[0].host);
+        let stall = load.run(&mut cluster, 12 * SECOND);
+        assert!(stall < 10 * SECOND, "with fault {which} a client waited {stall:?}");
+    }
+}
+
+#[test]
+fn a_hand_over_takes_one_election_although_the_disks_are_saturated() {
+    let (mut cluster, mut load) = with_saturated_disks();
+    let elections = cluster.elections();
+    cluster.prefer_leader(0, 2);
+    cluster.prefer_leader(1, 1);
+    load.run(&mut cluster, 12 * SECOND);
+    assert_eq!(cluster.elections(), elections + 2);
+    assert!(
+        cluster.report(2).replicas[0].leading.is_some() && cluster.report(1).replicas[1].leading.is_some()
+    );
+}
+
+#[test]
+fn a_leader_whose_disk_keeps_hanging_is_not_handed_its_chunks_each_time() {
+    let mut cluster = Cluster::with_data(1);
+    let mut load = Load::new([Client::reader(0, PAGE), Client::writer(0, PAGE)]);
+    let mut times_led = 0;
+    for _ in 0..8 {
+        times_led += usize::from(cluster.report(0).replicas[0].leading.is_some());
+        cluster.machines[0].drive.stall(true);
+        load.run(&mut cluster, 3 * SECOND);
+        cluster.machines[0].drive.heal();
+        load.run(&mut cluster, 7 * SECOND);
+    }
+    assert!(times_led <= 3, "it led at {times_led} of its hangs");
+}
+
 #[test]
 fn dead_connections_are_replaced_although_new_ones_work() {
     for is_gateway in [false, true] {
@@ -207,6 +263,31 @@ fn saturated_disks_change_no_leader() {
         Load::new(others.into_iter().chain([flood.clone()])).run(&mut cluster, 20 * SECOND);
         assert_eq!(cluster.elections(), elections, "{flood:?}");
     }
+}
+
+/// A write that is sent again from its start, whenever it has taken a few seconds, never arrives.
+#[test]
+fn saturated_links_change_no_leader_and_let_long_writes_end() {
+    let mut cluster = Cluster::with_data(2);
+    cluster.world.set_connection_bytes_per_second(Some(256 * KIB));
+    let elections = cluster.elections();
+    // The small writes make the nodes ping each other often.
+    let small = Client::writer(1, 512).every(SECOND / 250);
+    let long = Client::writer(0, 4 * MIB).every(100 * SECOND);
+    let stall = Load::new([small, long]).run(&mut cluster, 45 * SECOND);
+    assert_eq!(cluster.elections(), elections);
+    // It takes 16 s to the leader, and as long again to the followers.
+    assert!(stall < 35 * SECOND, "a client waited {stall:?}");
+}
+
+#[test]
+#[should_panic(expected = "the leader was never replaced")]
+fn known_issue_a_leader_that_only_the_gateways_longest_messages_miss_is_not_replaced() {
+    let mut cluster = Cluster::with_data(1);
+    cluster.world.set_small_packet_bytes(2 * ECHO_BYTES);
+    cluster.gateway().cut_large_packets_to(&cluster.machines[0].host);
+    let stall = Load::new([Client::writer(0, MIB).every(SECOND)]).run(&mut cluster, 30 * SECOND);
+    assert!(stall < 20 * SECOND, "the leader was never replaced");
 }
 
 #[test]

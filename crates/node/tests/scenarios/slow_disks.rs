@@ -58,6 +58,16 @@ fn a_leader_whose_disk_alone_is_very_slow_hands_over_for_as_long_as_it_is_behind
 }
 
 #[test]
+#[should_panic(expected = "a read waited for the slow leader")]
+fn known_issue_a_leader_whose_disk_alone_is_very_slow_keeps_its_chunks_under_reads() {
+    let mut cluster = Cluster::with_data(2);
+    cluster.machines[0].drive.set_bytes_per_second(Some(MIB));
+    let mut load = Load::new([Client::reader(0, 256 * KIB).flat_out(64), Client::reader(1, PAGE)]);
+    let stall = load.run(&mut cluster, 40 * SECOND);
+    assert!(stall < 10 * SECOND, "a read waited for the slow leader: {stall:?}");
+}
+
+#[test]
 fn a_flood_to_one_chunk_does_not_keep_another_from_slow_followers() {
     let mut cluster = Cluster::with_capacities(2, [8192; 3]);
     cluster.limit_disks([1000, 20, 20]);
