@@ -166,7 +166,7 @@ fn a_hand_over_takes_one_election_although_the_disks_are_saturated() {
 #[test]
 fn a_leader_whose_disk_keeps_hanging_is_not_handed_its_chunks_each_time() {
     let mut cluster = Cluster::with_data(1);
-    let mut load = Load::new([Client::reader(0, PAGE), Client::writer(0, PAGE)]);
+    let mut load = Load::new([Client::reader(0, PAGE), Client::writer(0, 512)]);
     let mut times_led = 0;
     for _ in 0..8 {
         times_led += usize::from(cluster.report(0).replicas[0].leading.is_some());
