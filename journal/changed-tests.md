@@ -285,3 +285,8 @@ write earlier, the manager rightly moves that replica first, since it is behind,
 | The audit's new part `slow-disks` | Its election on disks of 128 KiB a second became the part `slow-elections`, with the same bound and no repair. | With `repair_wait` at 5 s, copies began, one piece of which takes such a disk 8 s. A write then waited over 25 s, and two chunks had no leader. Watched for 90 s outside the audit, the longest wait was 40 s, and 8 s on disks of 1 MiB a second. No test checks that combination. |
 | The audit's new check of health | "Unavailable" while no request waits half a second is a violation only in three samples in a row. | One sample caught an election of 0.1 s, during which the chunk really had no leader. |
 | The audit's new check of errors | `ESHUTDOWN` is allowed once the gateway has been sent SIGTERM. | nbd.md says so. |
+
+## Changed after a long soak
+| Test | The change | Why |
+|---|---|---|
+| `sim`: freeing space by replacing a volume | The new volume must be made within 60 s, not at the first attempt. | One seed asked a manager that had started 0.2 s earlier, and was refused. |

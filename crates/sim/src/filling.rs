@@ -74,7 +74,7 @@ impl Simulation {
                 None => self.replace_owners()?,
                 Some(&(volume, _)) if self.rng.random_ratio(1, 8) => {
                     self.count_if_full("deletions", 1);
-                    self.replace_volume(volume).expect("the manager is up and a node has room");
+                    self.demand("a new volume", |simulation| simulation.replace_volume(volume).is_some())?;
                 }
                 Some(_) => {
                     self.count_if_full("trims that free space", 1);

@@ -467,3 +467,53 @@ fn copies_that_wait_for_their_turn_are_not_begun_to_a_node_that_is_gone() -> Out
     assert!(cluster.run_until(Duration::from_secs(7), |cluster| cluster.busy_groups() == 0)?);
     Ok(())
 }
+
+/// The leader cannot call the other follower at all, so no check of a path is ever made.
+#[test]
+#[should_panic(expected = "the leader without descriptors kept its chunk")]
+fn known_issue_a_leader_without_descriptors_keeps_its_chunk_beside_an_incomplete_follower() {
+    let capacities = vec![Capacity::AMPLE, Capacity::AMPLE, Capacity::of(4 * MIN_STORE_BYTES)];
+    let (mut cluster, _) = start(Plan { capacities, ..Plan::plain(1) }).unwrap();
+    (0..24).for_each(|at| write(&mut cluster, Range::new(at * MIB, MIB)).unwrap());
+    cluster.run_for(Duration::from_secs(5)).unwrap();
+    let leader = NODES.into_iter().find(|&node| cluster.group(node, CHUNK).unwrap().is_serving()).unwrap();
+    let other = NODES[usize::from(leader == NODES[0])];
+    cluster.inflict(Fault::Kill, other);
+    cluster.submit(VOLUME, Request::Zero(PAGE)).unwrap();
+    cluster.demand("a trim", |cluster| cluster.is_idle()).unwrap();
+    cluster.run_for(Duration::from_secs(1)).unwrap();
+
+    cluster.inflict(Fault::ExhaustDescriptors, leader);
+    cluster.cure(Fault::Kill, other);
+    cluster.detach(VOLUME);
+    cluster.attach(VOLUME, None);
+    let is_attached = cluster.run_until(2 * LONG, |cluster| cluster.is_idle()).unwrap();
+    assert!(is_attached, "the leader without descriptors kept its chunk");
+}
+
+/// The manager does not remember which link made it replace a member.
+#[test]
+#[should_panic(expected = "replicas are still being moved")]
+fn known_issue_balancing_moves_replicas_back_behind_a_cut_link() {
+    for (from, to) in [1, 3, 4, 5, 6]
+        .into_iter()
+        .flat_map(|from| [1, 3, 4].map(|to| (from, to)))
+        .filter(|(from, to)| from != to)
+    {
+        let mut plan = Plan { nodes: 6, volumes: vec![5, 9, 1], ..Plan::plain(1) };
+        plan.policy.rebalance = true;
+        let mut cluster = Simulation::start(plan).unwrap();
+        cluster.demand("every leader", |cluster| cluster.is_whole()).unwrap();
+        cluster.host(NodeId(from)).cut_to(&cluster.host(NodeId(to)));
+        cluster.inflict(Fault::Drain, NodeId(2));
+        let generations = |cluster: &mut Simulation| {
+            for _ in 0..12 {
+                cluster.burst(20);
+                cluster.run_for(Duration::from_secs(5)).unwrap();
+            }
+            let replicas = (1..=6).flat_map(|node| cluster.report(NodeId(node)).unwrap().replicas);
+            replicas.map(|replica| replica.newest.generation).max()
+        };
+        assert_eq!(generations(&mut cluster), generations(&mut cluster), "replicas are still being moved");
+    }
+}
