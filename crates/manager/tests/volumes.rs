@@ -237,3 +237,14 @@ fn only_a_member_of_a_chunk_is_believed_about_its_owner() {
         assert_eq!(world.cluster.latest_epoch(id), Some(epoch));
     }
 }
+
+/// Bug 89: nobody else can check what a node says that it has seen.
+#[test]
+#[should_panic(expected = "one node's word stopped the manager")]
+fn known_issue_a_node_that_lies_about_the_metadata_stops_the_manager() {
+    let mut world = World::new(3);
+    let mut lie = world.heartbeat(NodeId(1));
+    (lie.report.cluster, lie.report.version.revision) = (Some(world.cluster.id()), u64::MAX);
+    world.decide(|cluster, now| cluster.admit(now, &lie)).unwrap();
+    assert!(world.cluster.check_metadata(world.now).is_ok(), "one node's word stopped the manager");
+}

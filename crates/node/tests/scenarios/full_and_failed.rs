@@ -80,6 +80,16 @@ fn an_undecided_write_that_the_full_follower_cannot_store_stalls_the_chunk_until
     assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Data(vec![1; 2 * MIB as usize].into())));
 }
 
+/// Bug 88: C11 promises reads whichever replicas are full. This one overlaps no write in flight.
+#[test]
+#[should_panic(expected = "a read of other blocks got no answer")]
+fn known_issue_reads_stall_while_a_full_follower_lacks_the_headroom_for_an_undecided_write() {
+    let mut cluster = with_a_full_follower(1);
+    answers(&mut cluster, write(44, 2 * MIB), "the write");
+    cluster.kill(0);
+    answers(&mut cluster, Request::Read(Range::new(0, PAGE)), "a read of other blocks");
+}
+
 #[test]
 fn a_follower_dies_during_a_border_write_beside_a_full_one() {
     let mut cluster = with_a_full_follower(2);

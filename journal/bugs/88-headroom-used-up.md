@@ -1,0 +1,17 @@
+# 88. Reads, trims and moves can wait once a full replica's headroom is too small
+
+**This bug is open.** It was stated as a limit of C11, which has no such exception.
+
+## How it showed
+One replica is full and another is down. If the writes that were in flight, or the trims that follow, do not fit the full replica's
+[headroom](../../docs/protocol.md#space), the chunk answers nothing, reads included. Short trims, a new chunk and a change of members likewise wait
+once two replicas have used theirs up. A single write can be too large only for a store under 1 GiB, or one whose reserve is used up.
+
+## Cause
+A new leader may not answer for an undecided write alone (C1), so a second replica must store it. The space that is kept for that is bounded.
+
+## Fix
+Not fixed. A larger headroom would only move the bound. Nothing is lost, and the chunk goes on when the absent node returns or room is made.
+
+## Test
+`known_issue_reads_stall_while_a_full_follower_lacks_the_headroom_for_an_undecided_write` in `node/tests/scenarios/full_and_failed.rs`.
