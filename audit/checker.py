@@ -50,8 +50,7 @@ class Record:
         owners = {request.owner for request in requests}
         self.replaced = {owner: self.first_after("ready", owner) for owner in owners}
         self.challenged = {owner: self.first_after("attaching", owner) for owner in owners}
-        for note in self.notes["told_to_stop"]:
-            self.challenged[note["owner"]] = note["at"]
+        self.stopped = defaultdict(lambda: math.inf, {note["owner"]: note["at"] for note in self.notes["told_to_stop"]})
         self.slow = [r for r in requests if r.error or r.answered - r.sent > 0.5]
 
     def first_after(self, kind, owner):
@@ -77,7 +76,8 @@ class Record:
             if r.error in REFUSED and r.id in self.seen:
                 yield f"C6 P11: refused, yet it was read: {r}"
             if r.error > 0 and r.answered < self.challenged[r.owner]:
-                if not (r.error == nbd.EIO and r.owner in impatient or r.error == nbd.ESHUTDOWN and r.unruly):
+                may_refuse = r.unruly or r.answered >= self.stopped[r.owner]
+                if not (r.error == nbd.EIO and r.owner in impatient or r.error == nbd.ESHUTDOWN and may_refuse):
                     yield f"C7 P11: an error instead of waiting: {r}"
 
     def orders(self):

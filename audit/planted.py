@@ -118,6 +118,12 @@ CASES = {
         write(1, (0, 4), (0, 1), error=ESHUTDOWN),
         replace(write(1, (0, 4), (0, 1), error=ESHUTDOWN), unruly=True),
     ),
+    "a gateway that stops reports an I/O error": (
+        [dict(note="told_to_stop", at=0.5, owner=1)],
+        [],
+        write(1, (0, 4), (0, 1), error=EIO),
+        write(1, (0, 4), (0, 1), error=ESHUTDOWN),
+    ),
     "block status calls data zero": (
         [],
         [FIRST],

@@ -115,6 +115,9 @@ The simulator excuses a stall only at a limit that the guarantees state. Two see
 recognise: the absent voter had been wiped while its node held the replacement, and a long trim waited for an incomplete replica that had no
 room to keep it. It now recognises both, under the same conditions on spare room as before.
 
+An independent review found that both are limits which C11 states. The replacement of a wiped voter cannot vote, so that voter is absent, and a full replica that
+stands in must store trims of any length. Each excuse follows a full wait, and applies only to a chunk that a request waits for. They are stalls all the same.
+
 ## The volume of the test of unequal nodes
 `unequal_nodes_fill_to_three_quarters_through_the_chunks_of_the_smallest` asserted that nine chunks of its new volume lay on both of the
 smallest nodes. That is its setup, not its subject, and it became a matter of chance when volume identities became random. The test now
@@ -125,6 +128,9 @@ An independent review judged these as strict as before or justified, but for the
 covered more than the guarantees stated. The simulator's condition for trims now requires that no majority can store them, and the
 guarantees state the other cases. The simulator did not then tie an excuse to the request that stalled. The review also noted that
 the audit frees space and waits again, as often as it takes, while the manager moves replicas to nodes that have no room for them.
+
+A later independent review found that loop unchanged, and within C13, which needs a node with room. It repeats only after a full wait, and only if some node would be
+over its capacity after the repair. Convergence is then demanded again. It does not check that this node is the reason, so it could hide a stall that freeing space happens to end.
 
 | Test | The change | Why |
 |---|---|---|
@@ -142,6 +148,7 @@ and that each excuse applies only after a full wait and is followed by the same 
 they were narrowed: two now ask for voters, and the one for a suspect in term 0 is given only just after a recovery. A second review noted that this last one
 now comes after 15 s and for any chunk, and that the excuse for short trims still counts learners among a chunk's holders. No document stated that stall, and
 [C16](../docs/guarantees.md#c16-bad-metadata-causes-no-wrong-answer-and-no-deletion) now does.
+A third review made the excuse for short trims count only voters. It could apply although two of three voters had room, if a learner had none.
 
 The model's new count of copies has an exception of its own, for two replicas that a loss has left incomplete. [proof.md](../docs/proof.md) states it.
 
@@ -220,6 +227,9 @@ leaf's changes count towards the budget, and if the first or every read error pa
 | `model`: copies | A block may use the headroom when `copy_may_use_headroom` says so, and a receiver with no more than its headroom counts as lacking room. | The node does both. The seeds are the same, but those that are short of space run different histories. |
 | `model`: `a_suspect_that_has_caught_up_lets_the_copy_to_a_full_voter_be_cut_short` | The copy's blocks are held back and the copy is paused by hand. The assertion is the same. | The copy would now finish in the headroom. |
 | `consensus`: `a_term_whose_start_the_leader_has_forgotten_is_restored_whole` | Removed with the function that it tested. | A leader no longer forgets a term that an incomplete replica needs. `scenarios/old_terms.rs` tests that. |
+
+The review of the model's changes is [below](#changed-with-the-trial-loss-of-each-disk). Another found that `forged_prefix` differs only in its version.
+
 ## Changed with the refusal of duplicates ([bug 6](bugs/06-waiting-clones.md))
 
 | Test | The change | Why |
@@ -231,11 +241,16 @@ leaf's changes count towards the budget, and if the first or every read error pa
 An independent review agreed. The first demanded what bug 6 forbids, and keeps its other assertions. In the last, distinct runs still get each mark once.
 But `a_deposed_manager_gives_no_answer_that_stores_nothing` had become looser unnoticed: its attach and its delete ended at the new first read, and its request
 for a mark now stores something. It sends those three directly again.
+A second independent review agreed with that stricter form, and with that of `any_run_of_faults_on_full_nodes…`.
 
 ## Changed with the simulator's stalls
 | Test | The change | Why |
 |---|---|---|
 | `sim`: every seed that is short of space | At the last stated limit of C11 the operator gives every node ample space, and every request must then be answered and every byte read back. The volume used to be deleted. The conditions of the limits are unchanged. | Deleting it proved less. |
+
+An independent review found it stricter: the check for lost writes stays, and the answers and the reading are new. A node whose store is enlarged is restarted,
+so the test does not show that room alone ends the stall.
+
 ## Changed with the limit on a node's replicas
 | Test | The change | Why |
 |---|---|---|
@@ -265,6 +280,10 @@ An independent review checked these two and the model's other changes above, and
 That review also made the trial loss of a disk go on recording elections. It used to check the blocks of the last leader from before the trial, even once that
 was deposed (walk 2,000,003,364), and those of no later one. It now checks the latest leader's, as every other run does.
 
+A second independent review agreed with all four changes. The trial now also fails if a term has two leaders, and a run that is a black box from its start is unchanged.
+`may_lose_data` spares fewer replicas than before. The excuse that is left in `is_at_a_limit` no longer asks that the rolled-back voter be behind, but it needs a serving leader
+that refuses requests for its lineage's sake, and the run must pass once there is room.
+
 ## Changed with the order of NBD commands
 | Test | The change | Why |
 |---|---|---|
@@ -278,15 +297,31 @@ stays without a leader still fails the scenario.
 `full_followers_do_not_block_a_drain` failed now and then on a busy machine. It assumed that the only spare node is given node 2's replica. But if node 3 fills one
 write earlier, the manager rightly moves that replica first, since it is behind, and the drain then has nowhere to go. With 2 MiB more on node 2 the old test stalled in
 4 runs of 4. In that case alone the test now adds a fifth node. One follower must still be replaced while both are full, and the other demands are the same.
+
+An independent review agreed.
+
 ## Changed with the audit
 | Test | The change | Why |
 |---|---|---|
 | `faults`: the checker | After a violation it also tries, as having vanished, each trim that timed out and was in flight with the read. Every order is still replayed. | It rejected a right history ([bug 73](bugs/73-checker-guesses-a-trim.md)). |
-| The audit's new part `slow-disks` | Its election on disks of 128 KiB a second became the part `slow-elections`, with the same bound and no repair. | With `repair_wait` at 5 s, copies began, one piece of which takes such a disk 8 s. A write then waited over 25 s, and two chunks had no leader. Watched for 90 s outside the audit, the longest wait was 40 s, and 8 s on disks of 1 MiB a second. No test checks that combination. |
+| The audit's new part `slow-disks` | Its election on disks of 128 KiB a second became the part `slow-elections`, with the same bound and no repair. | With `repair_wait` at 5 s, copies began, one piece of which takes such a disk 8 s. A write then waited over 25 s, and two chunks had no leader. Watched for 90 s outside the audit, the longest wait was 40 s, and 8 s on disks of 1 MiB a second. |
 | The audit's new check of health | "Unavailable" while no request waits half a second is a violation only in three samples in a row. | One sample caught an election of 0.1 s, during which the chunk really had no leader. |
 | The audit's new check of errors | `ESHUTDOWN` is allowed once the gateway has been sent SIGTERM. | nbd.md says so. |
+
+An independent review checked all four.
+
+| Test | Verdict | Now |
+|---|---|---|
+| The checker | As strict. Only a trim that was not acknowledged may vanish, and a history passes only if the whole of it is then explained. | Unchanged. |
+| `slow-disks` | The split hid a fault of the system. A sound majority goes on serving, but a chunk that needs the slow disk waits without bound. | It is [open bug 90](bugs/90-copy-on-a-very-slow-disk.md), with two tests that are expected to fail. |
+| Health | Right, since a report stands for a second. A false "unavailable" that lasts under three samples goes unseen. The check of "ok" is unchanged. | Unchanged. |
+| Errors | Looser than its reason. After the signal it allowed every error, and health went unchecked. | Only `ESHUTDOWN` is allowed, and a planted `EIO` is caught. |
 
 ## Changed after a long soak
 | Test | The change | Why |
 |---|---|---|
 | `sim`: freeing space by replacing a volume | The new volume must be made within 60 s, not at the first attempt. | One seed asked a manager that had started 0.2 s earlier, and was refused. |
+
+An independent review restarted the simulator's manager and asked at once. It refused with `TooFewNodes` until two nodes had reported, in five runs of five. A real manager
+holds requests back while it warms up, but the simulator calls its decisions directly. So the old test was wrong. The new one accepted any refusal for a minute, and
+now accepts one only while the manager is warming up.

@@ -10,6 +10,10 @@ Both forms break C12, lose nothing, and end when a manager or the absent member 
 2. The managers go down just after a resize, and no running replica of the volume's former last chunk has heard of it. Writes to the space that
    was added to that chunk wait.
 
+By the code, the first form can also occur while a manager answers, but this has not been reproduced. A replica's log lacks a whole move, and the member that this move brought in is
+already leaving again, so its target does not name that member either. The third voter is down, and the next newcomer has not yet heard from the group.
+The manager moves a healthy member only while all three are in sync, so both moves would have to come before it learns that the replica is behind. That stall would last until the third voter returns.
+
 ## Cause
 Since bugs [19a](19a-what-nodes-and-fenced-owners-may-do.md) and [16](16-writes-past-the-end.md), a replica hears only nodes that it knows to
 hold its chunk, and takes only writes that it knows to lie within the volume. Only a manager or another member can tell it more.

@@ -3,7 +3,7 @@
 //! At each, a chunk needs a full replica that cannot stand in. A stall is put down to one only after it
 //! has lasted as long as any other may, and only if the limit's exact condition holds.
 
-use parvol_consensus::Group;
+use parvol_consensus::{Group, Members};
 use parvol_types::control::ReplicaReport;
 use parvol_types::limits::{EXTENT_BYTES, KIB, REPLICAS};
 use parvol_types::{ChunkId, Index, NodeId, ReplicaId, VolumeId};
@@ -145,9 +145,17 @@ impl Simulation {
                         && self.group(node, chunk).is_some_and(|it| !it.is_suspect())
                         && self.spare_bytes(node).is_some_and(|it| it >= LEAST_SPARE_BYTES)
                 };
+                // A trim needs a majority of the first three voters, and of those that remain if there is a fourth.
+                let lacks_majority = |members: &Members| {
+                    members.voters[REPLICAS - 1..].iter().any(|third| {
+                        let voters = members.voters[..REPLICAS - 1].iter().chain([third]);
+                        voters.filter(|voter| can_store(voter.node)).count() <= REPLICAS / 2
+                    })
+                };
+                let latest = groups().map(Group::latest_members).max_by_key(|members| members.index);
+                let applied = groups().map(|it| &it.ledger().members).max_by_key(|members| members.index);
                 self.is_awaited(chunk, &occupancy)
-                    && holders().filter(|&&node| can_store(node)).count()
-                        <= holders().count().max(REPLICAS) / 2
+                    && latest.into_iter().chain(applied).any(lacks_majority)
                     && holders().any(|&node| {
                         !occupancy.has_room(node)
                             && (len < EXTENT_BYTES

@@ -74,7 +74,7 @@ impl Simulation {
                 None => self.replace_owners()?,
                 Some(&(volume, _)) if self.rng.random_ratio(1, 8) => {
                     self.count_if_full("deletions", 1);
-                    self.demand("a new volume", |simulation| simulation.replace_volume(volume).is_some())?;
+                    self.demand_replacement(volume)?;
                 }
                 Some(_) => {
                     self.count_if_full("trims that free space", 1);
@@ -97,6 +97,16 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    /// A manager that has just started refuses a new volume until enough nodes have reported. No other may.
+    fn demand_replacement(&mut self, volume: VolumeId) -> Result<(), Violation> {
+        self.demand("a new volume", |simulation| {
+            let is_replaced = simulation.replace_volume(volume).is_some();
+            let cluster = simulation.control.cluster.as_ref().expect("the manager is up");
+            assert!(is_replaced || cluster.is_warming_up(simulation.now()), "a new volume was refused");
+            is_replaced
+        })
     }
 
     /// Ends every gateway, and with them their stalled writes. Each volume gets a new owner.

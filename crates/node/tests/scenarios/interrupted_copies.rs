@@ -98,6 +98,35 @@ fn a_resumed_copy_repairs_what_the_follower_overwrote_with_an_old_entry() {
     cluster.check();
 }
 
+#[test]
+fn a_resumed_copy_sends_again_what_the_follower_has_mended() {
+    let copied_bytes = |is_damaged: bool| {
+        let mut cluster = cluster_with_slow_copies();
+        cluster.kill(2);
+        cluster.write(0..PAGES);
+        cluster.config.scrub_pause = SECOND;
+        cluster.boot(2);
+        let mut load = light_load();
+        copy_some(&mut cluster, &mut load);
+        // The other follower is then the only source, and its blocks might be older than the leader's.
+        let [leader, follower] = [0, 2].map(|at| cluster.machines[at].host.clone());
+        leader.cut_to(&follower);
+        follower.cut_to(&leader);
+        load.run(&mut cluster, 6 * SECOND);
+        if is_damaged {
+            cluster.damage(2, 3);
+        }
+        load.run(&mut cluster, 3 * SECOND);
+        assert_eq!(cluster.counters(2).damage_mended, u64::from(is_damaged));
+        load.finish(&mut cluster);
+        cluster.world.heal_net();
+        cluster.check();
+        cluster.counters(0).copy_bytes
+    };
+    let (sound, mended) = (copied_bytes(false), copied_bytes(true));
+    assert!(sound < mended && mended < sound + MIB, "{mended} bytes were copied, and {sound} without damage");
+}
+
 /// A copy starts again with each leader, so the lead must not return to one that keeps pausing.
 #[test]
 fn a_copy_ends_although_the_preferred_leader_keeps_pausing() {

@@ -7,6 +7,7 @@ use parvol_types::limits::{KIB, MIB, MIN_CHUNK_BYTES};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::group;
 use crate::load::{Client, Load};
 
 fn is_in_sync(cluster: &Cluster, chunk: usize) -> bool {
@@ -133,4 +134,50 @@ fn a_restarted_cluster_of_very_slow_disks_serves() {
     (0..3).for_each(|at| cluster.boot(at));
     let stall = Load::new((0..3).map(|chunk| Client::writer(chunk, PAGE))).run(&mut cluster, 90 * SECOND);
     assert!(stall < 45 * SECOND, "a client waited {stall:?}");
+}
+
+/// Machine 2 returns in need of a copy of the second chunk, and one machine's disk then does 128 KiB a second.
+fn start_copy_beside_a_very_slow_disk(slow: usize) -> Cluster {
+    let mut cluster = Cluster::start(2, |config| config.group.retain_entries = 64);
+    cluster.write(0..256);
+    cluster.settle();
+    cluster.kill(2);
+    cluster.write((0..1024).map(|page| MIN_CHUNK_BYTES / PAGE + page));
+    cluster.run_within(5 * SECOND, |_| false);
+    cluster.boot(2);
+    cluster.machines[slow].drive.set_bytes_per_second(Some(128 * KIB));
+    cluster
+}
+
+fn occasional_writes() -> Load {
+    Load::new([Client::writer(0, 4 * KIB).every(SECOND / 2)])
+}
+
+#[test]
+fn a_copy_to_or_from_a_very_slow_disk_stalls_no_chunk_that_has_a_sound_majority() {
+    for slow in [0, 2] {
+        let stall = occasional_writes().run(&mut start_copy_beside_a_very_slow_disk(slow), 90 * SECOND);
+        assert!(stall < 2 * SECOND, "with disk {slow} slow, a write waited {stall:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a write waited for another chunk's copy")]
+fn known_issue_a_copy_from_a_very_slow_disk_stalls_a_chunk_that_needs_that_disk() {
+    let mut cluster = start_copy_beside_a_very_slow_disk(0);
+    cluster.kill(1);
+    let stall = occasional_writes().run(&mut cluster, 90 * SECOND);
+    assert!(stall < 25 * SECOND, "a write waited for another chunk's copy: {stall:?}");
+}
+
+/// The disk could store the 16 MiB in 128 s.
+#[test]
+#[should_panic(expected = "the copy has not ended")]
+fn known_issue_a_copy_to_a_very_slow_disk_never_ends() {
+    let mut cluster = start_copy_beside_a_very_slow_disk(2);
+    let has_caught_up = |cluster: &Cluster| group(cluster, 2, 1).applied().prefix().0 > 1024;
+    assert!(
+        occasional_writes().run_until(&mut cluster, 400 * SECOND, has_caught_up),
+        "the copy has not ended"
+    );
 }
