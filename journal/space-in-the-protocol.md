@@ -187,7 +187,7 @@ does not excuse, so **a long soak can still fail**. Neither gives a wrong answer
 - **Both followers have no room at all, and each holds entries that the other lacks.** The leader has every entry, but a seal needs a follower with the whole log.
   Letting a candidate drop the entries that a majority is known to lack would help only if one follower held all the rest.
 
-The partial failures have found two more, which are open too: [86](bugs/86-leader-without-descriptors-beside-an-incomplete-follower.md) and [87](bugs/87-moves-back-behind-a-cut-link.md).
+The partial failures have found two more, which are fixed: [86](bugs/86-leader-without-descriptors-beside-an-incomplete-follower.md) and [87](bugs/87-moves-back-behind-a-cut-link.md).
 
 Two walks that are short of space still fail, both beyond the range that `make prove` runs: 1,000,033,791 and 1,000,041,054. The most current voter has a
 damaged entry, and the next has no room for its merge ([36a](bugs/36a-failing-walks.md)).

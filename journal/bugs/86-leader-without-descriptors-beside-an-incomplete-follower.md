@@ -8,7 +8,8 @@ The leader served with a full, incomplete follower, on connections that were alr
 and the incomplete one, which cannot be handed the lead, stayed with it. New gateways could not connect.
 
 ## Fix
-Not fixed. Restarting the leader's node should end it.
+A follower that a gateway asks to lead also checks its own path to the leader (`node/src/replica/steering.rs`). If that fails, it helps to elect the
+third voter. A leader that is only busy or full passes the check.
 
 ## Test
-`known_issue_a_leader_without_descriptors_keeps_its_chunk_beside_an_incomplete_follower` in `sim/tests/scenarios.rs` is expected to fail.
+`a_leader_without_descriptors_loses_its_chunk_beside_an_incomplete_follower` in `sim/tests/scenarios.rs`. Without the fix, a takeover had not ended after a minute.

@@ -468,10 +468,9 @@ fn copies_that_wait_for_their_turn_are_not_begun_to_a_node_that_is_gone() -> Out
     Ok(())
 }
 
-/// The leader cannot call the other follower at all, so no check of a path is ever made.
+/// The leader cannot call the other follower at all, so it checks no path itself.
 #[test]
-#[should_panic(expected = "the leader without descriptors kept its chunk")]
-fn known_issue_a_leader_without_descriptors_keeps_its_chunk_beside_an_incomplete_follower() {
+fn a_leader_without_descriptors_loses_its_chunk_beside_an_incomplete_follower() {
     let capacities = vec![Capacity::AMPLE, Capacity::AMPLE, Capacity::of(4 * MIN_STORE_BYTES)];
     let (mut cluster, _) = start(Plan { capacities, ..Plan::plain(1) }).unwrap();
     (0..24).for_each(|at| write(&mut cluster, Range::new(at * MIB, MIB)).unwrap());
@@ -491,10 +490,9 @@ fn known_issue_a_leader_without_descriptors_keeps_its_chunk_beside_an_incomplete
     assert!(is_attached, "the leader without descriptors kept its chunk");
 }
 
-/// The manager does not remember which link made it replace a member.
+/// A node with members that are stuck under one leader is not failing, and has room once they are replaced.
 #[test]
-#[should_panic(expected = "replicas are still being moved")]
-fn known_issue_balancing_moves_replicas_back_behind_a_cut_link() {
+fn balancing_moves_no_replicas_back_behind_a_cut_link() {
     for (from, to) in [1, 3, 4, 5, 6]
         .into_iter()
         .flat_map(|from| [1, 3, 4].map(|to| (from, to)))
@@ -516,4 +514,29 @@ fn known_issue_balancing_moves_replicas_back_behind_a_cut_link() {
         };
         assert_eq!(generations(&mut cluster), generations(&mut cluster), "replicas are still being moved");
     }
+}
+
+/// A voter needs no disk to back a candidate. The returning node has the longest log, and cannot vote for it.
+#[test]
+fn a_candidate_that_only_a_hung_voter_backs_gives_way_to_a_node_that_returns() -> Outcome {
+    for (seed, absence) in [3, 5, 8, 50, 70, 100].into_iter().enumerate() {
+        let (mut cluster, [leader, laggard, hung]) = start(Plan::plain(seed as u64))?;
+        write(&mut cluster, PAGE)?;
+        cluster.run_for(Duration::from_secs(1))?;
+        [laggard, hung].into_iter().for_each(|follower| cut(&cluster, leader, follower));
+        cluster.inflict(Fault::StallDisk, hung);
+        cluster.write(VOLUME, PAGE)?;
+        cluster.run_for(Duration::from_millis(50))?;
+        cluster.inflict(Fault::Kill, leader);
+        cluster.run_for(Duration::from_secs(absence))?;
+
+        for follower in [laggard, hung] {
+            cluster.host(leader).mend_to(&cluster.host(follower));
+            cluster.host(follower).mend_to(&cluster.host(leader));
+        }
+        cluster.cure(Fault::Kill, leader);
+        let is_served = cluster.run_until(Duration::from_secs(10), |cluster| cluster.is_idle())?;
+        assert!(is_served, "no leader was elected after an absence of {absence} s");
+    }
+    Ok(())
 }

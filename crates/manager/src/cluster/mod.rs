@@ -252,7 +252,9 @@ impl Cluster {
         self.moved += usize::from(!old.leaving.is_empty() && record.leaving.is_empty());
         self.unlink(id, &old);
         self.link(id, &record);
-        self.forget_stuck(id, old.target.iter().filter(|member| !record.target.contains(member)));
+        for member in old.target.iter().filter(|member| !record.target.contains(member)) {
+            self.note_replaced(id, member.replica);
+        }
         // Either may show that a replica of which the record knows nothing is finished with.
         if old.unverified || !old.leaving.is_empty() && record.leaving.is_empty() {
             self.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|node| self.review(node, id));

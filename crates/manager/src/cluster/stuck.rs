@@ -7,6 +7,9 @@
 //! The fault may be the leader's, or lie in one link. So a node is *failing* only if it has members that
 //! are stuck under two leaders, or if all its members are stuck. A failing node is chosen for no replica
 //! that has another place. It is sound again once a member catches up, or when it is restarted.
+//!
+//! A member that is replaced while it is stuck under one leader puts the link between their nodes in doubt.
+//! Balancing keeps those two nodes apart for a time, or it would fill the vacancy over the same link.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,11 +29,19 @@ const TRIAL_AFTER: Duration = Duration::from_secs(600);
 /// What the leaders' reports have shown of one node's members.
 #[derive(Debug, Default)]
 pub(super) struct StuckMembers {
-    /// When each was first reported stuck. A change of leader does not reset that.
-    since: BTreeMap<(ChunkId, ReplicaId), Time>,
+    members: BTreeMap<(ChunkId, ReplicaId), Stuck>,
+    /// The nodes under whose lead a member was replaced for being stuck, and since when it had been so.
+    doubted_links: BTreeMap<NodeId, Time>,
     failure: Option<Failure>,
     /// When the node began to report after its last absence.
     reporting_since: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Stuck {
+    /// When it was first reported stuck. A change of leader does not reset that.
+    since: Time,
+    leader: NodeId,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +55,7 @@ impl StuckMembers {
     /// The node has started or come back, so it has yet to show whether it works.
     pub fn start_afresh(&mut self, now: Time) {
         (self.failure, self.reporting_since) = (None, now);
+        self.doubted_links.clear();
     }
 }
 
@@ -59,11 +71,17 @@ impl Node {
 }
 
 impl Cluster {
+    /// Whether a member on one of these nodes has lately been replaced for being stuck under the other.
+    pub(super) fn is_link_in_doubt(&self, one: NodeId, other: NodeId) -> bool {
+        let doubts = |node, leader| self.nodes[&node].stuck.doubted_links.contains_key(&leader);
+        doubts(one, other) || doubts(other, one)
+    }
+
     /// Takes in what the chunk's leader has just reported of the members.
     pub(super) fn note_stuck_members(&mut self, now: Time, chunk: ChunkId) {
         let volume = self.volumes.get(&chunk.volume);
         let Some(record) = volume.and_then(|volume| volume.chunks.get(chunk.index as usize)) else { return };
-        let Some(Serving { report, .. }) = self.serving(now, chunk, record) else { return };
+        let Some(Serving { report, leader, .. }) = self.serving(now, chunk, record) else { return };
         let judge = |member: &Member| {
             let has_joined = !record.leaving.is_empty()
                 && member == record.newest()
@@ -74,20 +92,29 @@ impl Cluster {
         for (replica, is_stuck, has_joined) in record.target.iter().map(judge).collect::<Vec<_>>() {
             let stuck = &mut self.nodes.get_mut(&replica.node).expect("nodes are never forgotten").stuck;
             if is_stuck {
-                stuck.since.entry((chunk, replica)).or_insert(now);
-            } else if (stuck.since.remove(&(chunk, replica)).is_some() || has_joined)
-                && stuck.since.is_empty()
-            {
-                stuck.failure = None;
+                stuck.members.entry((chunk, replica)).or_insert(Stuck { since: now, leader }).leader = leader;
+            } else if stuck.members.remove(&(chunk, replica)).is_some() || has_joined {
+                stuck.failure.take_if(|_| stuck.members.is_empty());
+                if has_joined {
+                    stuck.doubted_links.remove(&leader);
+                }
             }
         }
     }
 
-    /// Drops members that have left the chunk's target.
+    /// Drops a member that has left the chunk's target.
+    pub(super) fn note_replaced(&mut self, chunk: ChunkId, replica: ReplicaId) {
+        let stuck = &mut self.nodes.get_mut(&replica.node).expect("nodes are never forgotten").stuck;
+        if let Some(Stuck { since, leader }) = stuck.members.remove(&(chunk, replica)) {
+            stuck.doubted_links.insert(leader, since);
+        }
+    }
+
+    /// Drops the members of a chunk that is deleted.
     pub(super) fn forget_stuck<'a>(&mut self, chunk: ChunkId, members: impl Iterator<Item = &'a Member>) {
         for &Member { replica, .. } in members {
             let node = self.nodes.get_mut(&replica.node).expect("nodes are never forgotten");
-            node.stuck.since.remove(&(chunk, replica));
+            node.stuck.members.remove(&(chunk, replica));
         }
     }
 
@@ -98,14 +125,16 @@ impl Cluster {
         let is_failing = now - node.stuck.reporting_since >= STUCK_AFTER
             && !leaders.is_empty()
             && (leaders.len() >= node.load() || BTreeSet::from_iter(leaders).len() > 1);
+        let doubt_lasts = self.write_off_after() + TRIAL_AFTER;
         let node = self.nodes.get_mut(&id).expect("it was just read");
-        let was_avoided = node.is_avoided();
+        let (was_avoided, doubted_links) = (node.is_avoided(), node.stuck.doubted_links.len());
+        node.stuck.doubted_links.retain(|_, since| now - *since < doubt_lasts);
         if is_failing {
             node.stuck.failure = Some(Failure { seen_at: now, is_on_trial: false });
         } else if let Some(failure) = &mut node.stuck.failure {
             failure.is_on_trial = now - failure.seen_at >= TRIAL_AFTER;
         }
-        node.is_avoided() != was_avoided
+        node.is_avoided() != was_avoided || node.stuck.doubted_links.len() != doubted_links
     }
 
     /// Whether the member is stuck for more than a moment.
@@ -140,13 +169,13 @@ impl Cluster {
     }
 
     fn stuck_for(&self, now: Time, chunk: ChunkId, serving: Serving, replica: ReplicaId) -> Duration {
-        let since = self.nodes[&replica.node].stuck.since.get(&(chunk, replica));
-        since.filter(|_| serving.report.stuck.contains(&replica)).map_or(Duration::ZERO, |&since| now - since)
+        let stuck = self.nodes[&replica.node].stuck.members.get(&(chunk, replica));
+        stuck.filter(|_| serving.report.stuck.contains(&replica)).map_or(Duration::ZERO, |it| now - it.since)
     }
 
     /// The groups in which the node has a member that has been stuck for at least this long.
     fn stuck_on(&self, now: Time, node: &Node, least: Duration) -> impl Iterator<Item = Serving<'_>> {
-        let long = node.stuck.since.iter().filter(move |&(_, &since)| now - since >= least);
+        let long = node.stuck.members.iter().filter(move |(_, stuck)| now - stuck.since >= least);
         long.filter_map(move |(&(chunk, replica), _)| {
             self.serving(now, chunk, self.chunk(chunk))
                 .filter(|serving| serving.report.stuck.contains(&replica))

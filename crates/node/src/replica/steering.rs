@@ -96,8 +96,13 @@ impl Replica {
         ReplicaInventory { record, generation: members.generation, members: members.all().collect() }
     }
 
-    pub(super) fn volunteer(&mut self, host: &Host) {
+    /// A gateway cannot use the leader. This replica may be unfit to take over, so it also checks the path to
+    /// the leader: if that fails, it helps to elect another.
+    pub(super) fn volunteer(&mut self, host: &mut Host) {
         self.steering.hand_over_at = host.now + VOLUNTEER_STAYS;
+        if let Some(leader) = self.group.leader().filter(|&leader| leader != self.id()) {
+            host.peers.check_path(leader.node, host.now);
+        }
         self.group.volunteer();
     }
 

@@ -25,6 +25,10 @@ pub(super) struct GroupTimer {
     failures: u32,
     /// Those of them in which it stood and the votes did not come. Each doubles the next wait for votes.
     unanswered_candidacies: u32,
+    /// Whether the last timeout ended such a candidacy.
+    has_just_stood_in_vain: bool,
+    /// How many peers answer pings, while it waits for votes.
+    reachable_peers: Option<usize>,
     saving_since: Option<Time>,
     /// How long its last save in this election took. A voter's is likely to take as long.
     save_time: Duration,
@@ -37,8 +41,23 @@ impl GroupTimer {
         ran_out
     }
 
-    pub fn note_unanswered_candidacy(&mut self) {
-        self.unanswered_candidacies += 1;
+    pub fn note_timeout(&mut self, awaited_votes: bool) {
+        self.unanswered_candidacies += u32::from(awaited_votes);
+        self.has_just_stood_in_vain = awaited_votes;
+    }
+
+    pub fn has_just_stood_in_vain(&self) -> bool {
+        self.has_just_stood_in_vain
+    }
+
+    /// A peer that returns has not been asked for its vote, so a long wait for another's is cut short.
+    pub fn note_reachable_peers(&mut self, now: Time, count: Option<usize>) {
+        let before = std::mem::replace(&mut self.reachable_peers, count);
+        if before.is_some_and(|before| Some(before) < count)
+            && let Some((Timer::Merge, _, due)) = &mut self.running
+        {
+            *due = (*due).min(now + LONGEST);
+        }
     }
 
     /// Says whether an urgent save of the replica is in flight.

@@ -91,7 +91,9 @@ impl Balancer<'_> {
             }
             let Some(from) = self.source(chunk, record) else { continue };
             let has_room = |site: &Site| site.accepts_moves() && site.space.has_room(bytes, MOST_FILL);
-            let fittest = self.placer.fittest(&company, has_room).into_iter();
+            let giver = &self.placer[old.replica.node];
+            let fits = |site: &Site| has_room(site) && self.is_within_reach(giver, site, &company);
+            let fittest = self.placer.fittest(&company, fits).into_iter();
             let takers = fittest.filter(|site| crowding(site, &company) < worst && self.can_take(site));
             match self.placer.emptiest(chunk, bytes, takers) {
                 Some(to) => self.start(&Move { chunk, old, from, to: to.id, bytes }),
@@ -233,6 +235,12 @@ impl Balancer<'_> {
         taker.space.has_room(bytes, MOST_FILL)
             && self.placer.may_join(taker, company)
             && crowding(taker, company) <= crowding(giver, company)
+            && self.is_within_reach(giver, taker, company)
+    }
+
+    /// Whether the taker has no link in doubt to any node that may lead the chunk.
+    fn is_within_reach(&self, giver: &Site, taker: &Site, company: &[&Site]) -> bool {
+        !company.iter().chain([&giver]).any(|site| self.cluster.is_link_in_doubt(site.id, taker.id))
     }
 
     fn can_take(&self, site: &Site) -> bool {
