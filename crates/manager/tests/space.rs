@@ -94,6 +94,23 @@ fn replicas_that_fell_behind_on_a_full_node_get_their_third_copy_back() {
 }
 
 #[test]
+#[should_panic(expected = "the full node kept its replicas")]
+fn known_issue_the_replicas_of_a_full_node_wait_for_the_trial_of_a_node_that_has_recovered() {
+    let mut world = with_nodes(&[100, 400, 400, 400], 10);
+    world.node(2).hung = true;
+    world.pass_slowly(2 * REPAIR_WAIT);
+    world.node(2).hung = false;
+    let all = chunks_on(&world, 1);
+    write_each(&mut world, &all, 11 * GIB);
+    world.pass_slowly(2 * REPAIR_WAIT);
+    let degraded = world.status().chunks.degraded;
+
+    world.pass_slowly(10 * REPAIR_WAIT);
+    assert_at_rest(&world);
+    assert_eq!(degraded, 0, "the full node kept its replicas");
+}
+
+#[test]
 fn a_full_node_is_nobodys_preferred_leader() {
     let mut world = with_nodes(&[100; 3], 30);
     world.node(1).full = true;

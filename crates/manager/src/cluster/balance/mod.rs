@@ -238,9 +238,11 @@ impl Balancer<'_> {
             && self.is_within_reach(giver, taker, company)
     }
 
-    /// Whether the taker has no link in doubt to any node that may lead the chunk.
+    /// Whether the taker has no link in doubt to any node that may lead the chunk. A full giver cannot
+    /// wait for the doubt to end.
     fn is_within_reach(&self, giver: &Site, taker: &Site, company: &[&Site]) -> bool {
-        !company.iter().chain([&giver]).any(|site| self.cluster.is_link_in_doubt(site.id, taker.id))
+        giver.full
+            || !company.iter().chain([&giver]).any(|site| self.cluster.is_link_in_doubt(site.id, taker.id))
     }
 
     fn can_take(&self, site: &Site) -> bool {
