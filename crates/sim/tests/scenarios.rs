@@ -540,3 +540,20 @@ fn a_candidate_that_only_a_hung_voter_backs_gives_way_to_a_node_that_returns() -
     }
     Ok(())
 }
+
+/// A store that has room inside its file has no other reason to ask, and would be given no large replica again.
+#[test]
+fn a_node_regains_its_capacity_when_its_file_system_has_room_again() -> Outcome {
+    let (mut cluster, [_, node, _]) = start(Plan::plain(1))?;
+    let capacity = |cluster: &mut Simulation| cluster.report(node).unwrap().capacity_bytes;
+    let whole = capacity(&mut cluster);
+    cluster.inflict(Fault::FillFileSystem, node);
+    (0..24).try_for_each(|at| write(&mut cluster, Range::new(at * MIB, MIB)))?;
+    cluster.submit(VOLUME, Request::Zero(Range::new(0, 24 * MIB)))?;
+    cluster.run_for(LONG)?;
+    assert!(capacity(&mut cluster) < whole);
+
+    cluster.cure(Fault::FillFileSystem, node);
+    assert!(cluster.run_until(LONG, |cluster| capacity(cluster) == whole)?, "its capacity stayed low");
+    Ok(())
+}

@@ -140,7 +140,8 @@ impl Growth {
         if room < wanted + margin / 2 {
             return wanted + margin - room;
         }
-        if !self.can_allocate || self.starved || total >= SPREAD * used - used / 2 || now < self.spread_at {
+        let wants_spread = self.can_allocate && total < SPREAD * used - used / 2;
+        if !(wants_spread || self.starved) || now < self.spread_at {
             return 0;
         }
         // Space that only buys speed is not taken from a file system that others may be short of.
@@ -148,7 +149,8 @@ impl Growth {
             self.spread_at = now + REST;
             return 0;
         }
-        SPREAD * used - total
+        // Only a step that succeeds shows that a file system is no longer full, and restores the capacity.
+        if self.starved { SEGMENT_BLOCKS.into() } else { SPREAD * used - total }
     }
 
     fn start(&mut self, step: Step, device: &mut Device<impl Disk>, now: Time) {
