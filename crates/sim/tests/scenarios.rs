@@ -557,3 +557,34 @@ fn a_node_regains_its_capacity_when_its_file_system_has_room_again() -> Outcome 
     assert!(cluster.run_until(LONG, |cluster| capacity(cluster) == whole)?, "its capacity stayed low");
     Ok(())
 }
+
+/// Its vote comes first, and names an entry behind a hole that the other two can do without.
+#[test]
+fn a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries() -> Outcome {
+    for seed in 0..8 {
+        let (mut cluster, [leader, other, hung]) = start(Plan::plain(seed))?;
+        write(&mut cluster, PAGE)?;
+        cluster.run_for(Duration::from_secs(1))?;
+        cluster.inflict(Fault::Kill, other);
+        cluster.inflict(Fault::StallDisk, leader);
+        cluster.host(leader).cut_large_packets_to(&cluster.host(hung));
+        cluster.write(VOLUME, Range::new(MIB, MIB))?;
+        cluster.run_for(Duration::from_millis(20))?;
+        cluster.write(VOLUME, Range::new(4 * MIB, 512))?;
+        cluster.run_for(Duration::from_millis(20))?;
+        cluster.inflict(Fault::Kill, leader);
+        cluster.cure(Fault::StallDisk, leader);
+        cluster.host(leader).mend_to(&cluster.host(hung));
+        cluster.inflict(Fault::HangReads, hung);
+        cluster.inflict(Fault::Inspect, hung);
+        cluster.run_for(Duration::from_secs(3))?;
+
+        for node in [leader, other] {
+            cluster.inflict(Fault::SlowDisk, node);
+            cluster.cure(Fault::Kill, node);
+        }
+        let is_served = cluster.run_until(Duration::from_secs(10), |cluster| cluster.is_idle())?;
+        assert!(is_served, "no leader was elected in seed {seed}");
+    }
+    Ok(())
+}

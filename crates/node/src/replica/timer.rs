@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use parvol_consensus::Timer;
+use parvol_consensus::{Body, Group, Timer};
 use parvol_types::{Term, Time};
 
 use crate::host::Host;
@@ -27,6 +27,8 @@ pub(super) struct GroupTimer {
     unanswered_candidacies: u32,
     /// Whether the last timeout ended such a candidacy.
     has_just_stood_in_vain: bool,
+    /// Whether the last candidacy that timed out had its votes, and waited for entries.
+    has_lacked_entries: bool,
     /// How many peers answer pings, while it waits for votes.
     reachable_peers: Option<usize>,
     saving_since: Option<Time>,
@@ -41,13 +43,24 @@ impl GroupTimer {
         ran_out
     }
 
-    pub fn note_timeout(&mut self, awaited_votes: bool) {
+    pub fn note_timeout(&mut self, group: &Group) {
+        let awaited_votes = group.awaits_votes();
+        if group.leader() == Some(group.id()) {
+            self.has_lacked_entries = !group.is_leader() && !awaited_votes;
+        }
         self.unanswered_candidacies += u32::from(awaited_votes);
         self.has_just_stood_in_vain = awaited_votes;
     }
 
-    pub fn has_just_stood_in_vain(&self) -> bool {
-        self.has_just_stood_in_vain
+    /// Whether to do without this message if its sender is stalled. Such a peer can back a candidate and then
+    /// not vote, or vote and then not supply its entries. Only the next attempt does without it, since an
+    /// election beside a suspect voter needs all three.
+    pub fn distrusts(&self, body: &Body) -> bool {
+        match body {
+            Body::Backing { .. } => self.has_just_stood_in_vain,
+            Body::Vote(_) => self.has_lacked_entries,
+            _ => false,
+        }
     }
 
     /// A peer that returns has not been asked for its vote, so a long wait for another's is cut short.
