@@ -58,3 +58,104 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [separate-machines.md](separate-machines.md): the cluster on thirty machines.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
+
+## Bugs
+One page for each: how it showed, its cause, its fix and its test. Numbers 1 to 43 come from the independent reviews of 161ab0e, and the rest were found while those were
+fixed. Numbers 64 and 85 were duplicates.
+
+- [01](bugs/01-dead-clients-write.md): A dead client's old write was applied over its successor's.
+- [02](bugs/02-forgotten-term.md): A forgotten term stopped a chunk for good.
+- [03](bugs/03-write-on-one-disk.md): Cutting a copy short left an acknowledged write on one disk.
+- [04](bugs/04-taken-for-full.md): A node with room was taken for full.
+- [05](bugs/05-keyed-checksums.md): Blocks that end with their own CRC all had one checksum.
+- [06](bugs/06-waiting-clones.md): A waiting clone replaced the running node.
+- [07](bugs/07-late-requests.md): A late copy of a request changed something else than its sender meant.
+- [08](bugs/08-rebuild-on-the-same-node.md): A rebuild onto the same node could stop a chunk for good.
+- [09](bugs/09-majority-on-one-host.md): One host held a chunk's majority, and `status` said ok.
+- [10](bugs/10-stopping-a-mount-as-a-service.md): Stopping a mount as a service lost closed files, and exited with 0.
+- [11](bugs/11-verify-skips-a-voter.md): `volume verify` said equal while a replica differed.
+- [12](bugs/12-abandoned-takeover.md): An abandoned takeover recorded no owner while the old one still wrote.
+- [13](bugs/13-journal-overrun.md): Changes without a payload overran the journal.
+- [14](bugs/14-border-commands.md): One command made a volume impossible to attach.
+- [15](bugs/15-signatures.md): A client's bytes passed for a RAID or LUKS header.
+- [16](bugs/16-writes-past-the-end.md): A client could write past the end of its volume.
+- [17](bugs/17-one-client-floods-the-manager.md): One client locked everybody out of the manager.
+- [18](bugs/18-unanswered-decisions.md): Overtaken decisions leaked a leader's memory.
+- [19a](bugs/19a-what-nodes-and-fenced-owners-may-do.md): Fenced owners, nodes and local users could do more than the threat model said.
+- [19b](bugs/19b-stolen-key-outlasts-a-new-authority.md): A stolen key outlasted a new authority.
+- [20](bugs/20-restart-fills-a-store.md): A clean restart filled a half-empty store.
+- [21](bugs/21-index-livelock.md): The index livelocked under a trim and reads, and compaction looped on an unreadable page.
+- [22](bugs/22-no-space.md): A store that was copied died on a full file system, and could not restart.
+- [23](bugs/23-manager-after-a-full-file-system.md): One ENOSPC disabled the manager until someone restarted it.
+- [24](bugs/24-leader-that-cannot-serve.md): A leader that answers pings but cannot serve keeps its chunks.
+- [25a](bugs/25a-hand-over-to-a-mute-follower.md): A leader hands over again and again to a follower that cannot answer.
+- [25b](bugs/25b-incomplete-leader-of-four.md): An incomplete leader of four voters never gave way.
+- [26](bugs/26-writes-starve-other-work.md): Writes starve copies, and one volume's log appends starve the others.
+- [27](bugs/27-elections-on-slow-disks.md): Elections never end on slow disks.
+- [28](bugs/28-node-that-reports-and-does-no-work.md): A node that reported but was of no use was never named or replaced.
+- [29](bugs/29-copy-starts-again.md): A copy starts again from nothing after each pause.
+- [30](bugs/30-election-storm.md): A node with 16,000 replicas started an election storm that never ended.
+- [31](bugs/31-timed-out-cross-chunk-write.md): One timed-out write across a border failed every write to the healthy chunk.
+- [32](bugs/32-outage-ends-an-nbd-connection.md): A network outage of 20 s ended an NBD client's connection.
+- [33](bugs/33-stalled-short-trims.md): A dead client's short trims blocked the trim that would free the cluster.
+- [34](bugs/34-fenced-gateway-never-answers.md): A fenced gateway never answered once the replicas had moved.
+- [35](bugs/35-recovery-and-wrong-managers.md): A recovered record never healed, a restart under old metadata cost a vote, and nodes stayed with the wrong manager.
+- [36a](bugs/36a-failing-walks.md): Five of the model's walks failed.
+- [36b](bugs/36b-stalls-in-the-simulator.md): Stalls in the simulator.
+- [36c](bugs/36c-slow-round-of-make-faults.md): One round of `make faults` failed on an overloaded machine.
+- [37](bugs/37-misleading-health.md): Health misled in four ways.
+- [38a](bugs/38a-renewed-gateway-cannot-release.md): A renewed gateway could not release its volume.
+- [38b](bugs/38b-credentials-that-expire-unannounced.md): The credentials of etcd and of a standby expired with no warning.
+- [39](bugs/39-shutdown-after-the-managers.md): A node that shuts down after the managers cannot vote after a reboot. **Open.**
+- [40](bugs/40-mixed-versions.md): Mixed versions did harm before they refused.
+- [41a](bugs/41a-documented-steps-of-the-mount.md): Documented steps of attaching and mounting failed.
+- [41c](bugs/41c-sector-trims.md): Trims of single sectors freed nothing.
+- [42](bugs/42-documents-that-promised-too-much.md): The README promised more than the guarantees, and several pages quoted older code.
+- [43a](bugs/43a-smaller-points-of-the-store.md): Smaller points of the store.
+- [43b](bugs/43b-floods.md): Two floods from one client.
+- [43c](bugs/43c-small-faults-of-the-gateway.md): Smaller faults of the gateway and the mount.
+- [43d](bugs/43d-smaller-in-the-control-plane.md): Three smaller faults of the control plane.
+- [44](bugs/44-old-copy-with-no-witness-of-the-later-one.md): An old copy of a disk votes if nobody in reach knows of the later one. **Open.**
+- [45](bugs/45-restored-mark.md): An old image of a node votes if the metadata is restored to the same moment. **Open.**
+- [46](bugs/46-old-copy-stops-the-running-node.md): An old copy that started while no manager answered stopped the running node.
+- [47](bugs/47-machine-restored-with-its-memory.md): A virtual machine that is restored with its memory votes from an old disk. **Open.**
+- [48](bugs/48-no-checksum-on-the-managers-api.md): Without TLS, the managers' API had only TCP's checksum.
+- [49](bugs/49-slow-writers-stall-a-gateway.md): Slow writers to one block stalled every other client of the gateway.
+- [50](bugs/50-avoided-node-is-no-last-resort.md): A node that has recovered is refused repairs for ten minutes, even when no other node can take them.
+- [51](bugs/51-unreadable-leader-elects-itself.md): A leader whose reads fail elects itself again and again.
+- [52](bugs/52-damaged-path.md): One flipped bit in a request's path made a gateway take its volume for deleted.
+- [53](bugs/53-clone-blocks-the-mark.md): A refused clone kept the real node from leaving its clean-shutdown mark.
+- [54](bugs/54-format-keeps-the-size.md): A forced format left a file at its old size.
+- [55](bugs/55-reflink-without-room.md): A reflinked store that could not be unshared started without its reserve.
+- [56](bugs/56-no-space-on-copy-on-write.md): A node stops when a file system that never overwrites in place is full. **Open.**
+- [57](bugs/57-dev-after-a-deletion.md): `parvol dev --attach` failed for good once its volume had been deleted.
+- [58](bugs/58-overflow-into-large-writes.md): Appends that overflowed into the queue of large writes were admitted without bound.
+- [59](bugs/59-drain-beside-a-recovered-node.md): A drain waited ten minutes for a node that had recovered.
+- [60](bugs/60-elections-outgrow-the-reserve.md): An owner could force elections until the saved state outgrew its reserve.
+- [61](bugs/61-missed-move-or-resize.md): With no manager, a majority that has missed a move or a resize can stall. **Open.**
+- [62](bugs/62-handshake-behind-a-crowd.md): Under TLS, a manager that was a second behind with new connections was never reached.
+- [63](bugs/63-disk-space-of-make-scale.md): `make scale` needed ten times the disk space that it checked for.
+- [65](bugs/65-old-disk-after-its-successor-was-trusted.md): An old disk can serve with the lost node after its successor was trusted. **Open.**
+- [66](bugs/66-chain-of-cancelled-trims.md): A long chain of cancelled trims overflowed the gateway's stack.
+- [67](bugs/67-short-trim-kept-for-a-dead-write.md): A dead client's short trim was kept for its own dead write.
+- [68](bugs/68-stale-place-in-the-order.md): The data of a served write gave its connection an early place in the order.
+- [69](bugs/69-forgotten-takeover.md): A forgotten takeover could fence a later owner.
+- [70](bugs/70-order-during-a-pause.md): A paused gateway cannot order connections that took turns. **Open.**
+- [71](bugs/71-waiting-client-is-closed.md): A waiting NBD client is closed when others use too many ranges. **Open.**
+- [72](bugs/72-timed-out-writes-to-two-chunks.md): Writes that time out in two chunks can fail the writes to all. **Open.**
+- [73](bugs/73-checker-guesses-a-trim.md): The checker of `make faults` called a right history stale.
+- [74](bugs/74-avoided-node-past-its-limit.md): Repair onto an avoided node ignored the replica limit.
+- [75](bugs/75-full-follower-with-the-second-copy.md): A full follower that holds the only second copy of a write does not stand in. **Open.**
+- [76](bugs/76-two-full-followers.md): Two full followers that are both behind let no new leader serve. **Open.**
+- [77](bugs/77-damaged-entry-beside-a-full-candidate.md): A damaged entry beside a full candidate stalls the election. **Open.**
+- [78](bugs/78-overgrown-lineage.md): Takeovers and trims wait beside an incomplete replica after about 8,000 elections. **Open.**
+- [79](bugs/79-saturated-link-taken-for-dead.md): A saturated link is taken for a dead one.
+- [80](bugs/80-slow-leader-under-reads.md): A very slow leader keeps its chunks under reads. **Open.**
+- [81](bugs/81-fault-that-passes-the-path-check.md): A fault between a gateway and a leader that passes the path check never moves the lead. **Open.**
+- [82](bugs/82-hand-over-on-busy-disks.md): A hand-over to a successor with a busy disk is lost to the old leader.
+- [83](bugs/83-leader-kept-for-a-node-that-is-gone.md): A gateway keeps a leader in place for a node that is gone.
+- [84](bugs/84-shortened-lineage.md): Shortening an overgrown lineage made the second copy of some entries unusable.
+- [86](bugs/86-leader-without-descriptors-beside-an-incomplete-follower.md): A leader without descriptors keeps a chunk beside an incomplete follower.
+- [87](bugs/87-moves-back-behind-a-cut-link.md): Replicas are moved again and again onto a node behind a cut link.
+- [88](bugs/88-headroom-used-up.md): Reads, trims and moves can wait once a full replica's headroom is too small. **Open.**
+- [89](bugs/89-hostile-node.md): Whoever holds a node's credential can stop the cluster. **Open.**

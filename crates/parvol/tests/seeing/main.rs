@@ -9,6 +9,7 @@ mod browser;
 mod dashboard;
 mod fleet;
 mod health;
+mod known_issues;
 mod prometheus;
 mod recipes;
 mod terminal;
