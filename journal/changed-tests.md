@@ -325,3 +325,7 @@ An independent review checked all four.
 An independent review restarted the simulator's manager and asked at once. It refused with `TooFewNodes` until two nodes had reported, in five runs of five. A real manager
 holds requests back while it warms up, but the simulator calls its decisions directly. So the old test was wrong. The new one accepted any refusal for a minute, and
 now accepts one only while the manager is warming up.
+
+## The simulator's wait before it stops the manager
+That wait now has the time that a repair has ([bug 93](bugs/93-long-repair-taken-for-a-stall.md)). An independent review agreed that the old limit was wrong:
+nothing promises a moment without orders during a repair, which partial failures can now start before this step. It is part of the set-up, and every demand that follows it is unchanged.

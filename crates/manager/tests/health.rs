@@ -237,3 +237,19 @@ fn a_chunk_that_waits_for_trust_says_so_also_after_a_second_new_disk() {
     world.pass(SECOND);
     assert_health(&world, Health::Unavailable, "parvol node trust 3");
 }
+
+#[test]
+fn a_chunk_that_waits_for_trust_says_so_also_while_a_new_disk_is_being_promoted() {
+    let mut world = with_volume(3, 1);
+    world.copying = false;
+    world.wipe(1);
+    world.pass(SECOND);
+    world.node(3).suspect = true;
+    let mut beat = world.heartbeat(NodeId(2));
+    let newest = &mut beat.report.replicas[0].newest;
+    (newest.voter_serial, newest.is_replacing) = (4, true);
+    for beat in [world.heartbeat(NodeId(1)), world.heartbeat(NodeId(3)), beat] {
+        world.cluster.hear(world.now, beat);
+    }
+    assert_health(&world, Health::Unavailable, "parvol node trust 3");
+}

@@ -54,7 +54,7 @@ impl Simulation {
     }
 
     /// The same for what may have to wait until every chunk has moved.
-    fn demand_after_moves(
+    pub(crate) fn demand_after_moves(
         &mut self,
         awaited: &'static str,
         holds: impl FnMut(&mut Self) -> bool,

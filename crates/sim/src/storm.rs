@@ -168,7 +168,9 @@ impl Simulation {
         if self.rng.random() {
             let nodes = self.machines.iter_mut().filter_map(|machine| machine.running.as_mut());
             nodes.for_each(|running| running.wants_orders = true);
-            self.demand("the manager's last word to arrive", |simulation| simulation.has_obeyed(victim))?;
+            self.demand_after_moves("the manager's last word to arrive", |simulation| {
+                simulation.has_obeyed(victim)
+            })?;
             self.inflict(Fault::StopManager, victim);
         }
         self.burst(100);

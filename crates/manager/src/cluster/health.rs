@@ -219,13 +219,16 @@ impl<'a> Assessment<'a> {
         let full = nodes_of(voters().filter(|member| node(member).is_full(now)));
         let is_led = voters().filter_map(word).any(|word| word.leading.is_some());
         let (absent, spare) = (lost.len() + down.len(), voters().count().saturating_sub(MAJORITY));
+        // A suspect must hear from every other voter, which includes one on a replaced disk until it is removed.
+        let needs_trust = (absent > 0 && absent + suspects.len() > spare)
+            || (!suspects.is_empty() && cluster.has_two_voters_on_a_node(now, chunk, record));
         if lost.len() > spare {
             Fault::Lost(lost)
         } else if absent > spare && down.len() <= spare {
             Fault::LostAndDown { lost, down }
         } else if absent > spare {
             Fault::Down(down)
-        } else if absent > 0 && absent + suspects.len() > spare {
+        } else if needs_trust {
             Fault::Suspect { suspects, down }
         } else if is_led && absent + full.len() > spare {
             Fault::NoRoom(full)

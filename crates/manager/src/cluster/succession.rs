@@ -23,12 +23,17 @@ impl Cluster {
         record.leaving.iter().find(|member| member.replica.node == record.newest().replica.node)
     }
 
+    /// Whether the newest member has been promoted, and its predecessor on the same node is still a voter.
+    pub(super) fn has_two_voters_on_a_node(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> bool {
+        self.predecessor(now, chunk, record).is_some()
+            && self.promotion_reports(now, chunk, record).all(|newest| newest.is_replacing)
+    }
+
     /// Whether a chunk that does not serve has a voter on each of one node's disks, and the new disk runs.
     pub(super) fn awaits_word(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> bool {
-        self.predecessor(now, chunk, record).is_some()
+        self.has_two_voters_on_a_node(now, chunk, record)
             && record.vouched_successor.is_none()
             && self.word_of(now, chunk, record.newest()).is_some()
-            && self.promotion_reports(now, chunk, record).all(|newest| newest.is_replacing)
             && record.target.iter().any(|member| self.word_of(now, chunk, member).is_none())
             && self.serving(now, chunk, record).is_none()
     }
