@@ -149,6 +149,8 @@ they were narrowed: two now ask for voters, and the one for a suspect in term 0 
 now comes after 15 s and for any chunk, and that the excuse for short trims still counts learners among a chunk's holders. No document stated that stall, and
 [C16](../docs/guarantees.md#c16-bad-metadata-causes-no-wrong-answer-and-no-deletion) now does.
 A third review made the excuse for short trims count only voters. It could apply although two of three voters had room, if a learner had none.
+A fourth agreed: the majorities are now those of the protocol. While a fourth voter replaces the third, the excuse also applies if only one of the two sets
+of three lacks a majority, which is a little wider than before and is right, since a trim needs both. The excuse still needs a replica without headroom.
 
 The model's new count of copies has an exception of its own, for two replicas that a loss has left incomplete. [proof.md](../docs/proof.md) states it.
 
@@ -317,6 +319,8 @@ An independent review checked all four.
 | Health | Right, since a report stands for a second. A false "unavailable" that lasts under three samples goes unseen. The check of "ok" is unchanged. | Unchanged. |
 | Errors | Looser than its reason. After the signal it allowed every error, and health went unchecked. | Only `ESHUTDOWN` is allowed, and a planted `EIO` is caught. |
 
+A second independent review agreed that the last is stricter. The signal no longer ends the checks of errors and of health, and excuses only an `ESHUTDOWN` that comes after it.
+
 ## Changed after a long soak
 | Test | The change | Why |
 |---|---|---|
@@ -329,3 +333,4 @@ now accepts one only while the manager is warming up.
 ## The simulator's wait before it stops the manager
 That wait now has the time that a repair has ([bug 93](bugs/93-long-repair-taken-for-a-stall.md)). An independent review agreed that the old limit was wrong:
 nothing promises a moment without orders during a repair, which partial failures can now start before this step. It is part of the set-up, and every demand that follows it is unchanged.
+A second independent review agreed. A refusal at any other time fails the seed at once, as it did at first, and the volume must still be made.

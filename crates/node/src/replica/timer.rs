@@ -29,8 +29,12 @@ pub(super) struct GroupTimer {
     has_just_stood_in_vain: bool,
     /// Whether the last candidacy that timed out had its votes, and waited for entries.
     has_lacked_entries: bool,
+    /// Whether it or a peer has shown itself to be suspect in this election.
+    has_met_suspect: bool,
     /// How many peers answer pings, while it waits for votes.
     reachable_peers: Option<usize>,
+    /// How many waits for votes a returning peer has cut short in this election.
+    shortened_waits: u32,
     saving_since: Option<Time>,
     /// How long its last save in this election took. A voter's is likely to take as long.
     save_time: Duration,
@@ -50,13 +54,19 @@ impl GroupTimer {
         }
         self.unanswered_candidacies += u32::from(awaited_votes);
         self.has_just_stood_in_vain = awaited_votes;
+        self.has_met_suspect |= group.is_suspect();
+    }
+
+    pub fn note_message(&mut self, body: &Body) {
+        self.has_met_suspect |= matches!(body, Body::Vote(vote) if vote.suspect);
     }
 
     /// Whether to do without this message if its sender is stalled. Such a peer can back a candidate and then
-    /// not vote, or vote and then not supply its entries. Only the next attempt does without it, since an
-    /// election beside a suspect voter needs all three.
+    /// not vote, or vote and then not supply its entries. Only the next attempt does without it, and none
+    /// beside a suspect voter, since that election needs all three.
     pub fn distrusts(&self, body: &Body) -> bool {
         match body {
+            _ if self.has_met_suspect => false,
             Body::Backing { .. } => self.has_just_stood_in_vain,
             Body::Vote(_) => self.has_lacked_entries,
             _ => false,
@@ -64,12 +74,15 @@ impl GroupTimer {
     }
 
     /// A peer that returns has not been asked for its vote, so a long wait for another's is cut short.
+    /// Each time it is left twice as long, or a peer that keeps returning would let no slow voter finish.
     pub fn note_reachable_peers(&mut self, now: Time, count: Option<usize>) {
         let before = std::mem::replace(&mut self.reachable_peers, count);
         if before.is_some_and(|before| Some(before) < count)
             && let Some((Timer::Merge, _, due)) = &mut self.running
+            && *due > now + LONGEST * (1 << self.shortened_waits)
         {
-            *due = (*due).min(now + LONGEST);
+            *due = now + LONGEST * (1 << self.shortened_waits);
+            self.shortened_waits = (self.shortened_waits + 1).min(MOST_DOUBLINGS);
         }
     }
 
@@ -86,6 +99,7 @@ impl GroupTimer {
     pub fn set(&mut self, host: &mut Host, wanted: Option<Timer>, term: Term) -> Option<Time> {
         if matches!(wanted, None | Some(Timer::Lead | Timer::Rest)) {
             (self.failures, self.unanswered_candidacies, self.save_time) = (0, 0, Duration::ZERO);
+            (self.shortened_waits, self.has_met_suspect) = (0, false);
         } else if self.saving_since.is_some() {
             self.running = None;
             return None;

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use parvol_client::Request;
 use parvol_io::virt::{Latency, NetConfig};
+use parvol_types::Range;
 use parvol_types::limits::{KIB, MIB, MIN_CHUNK_BYTES};
 
 use crate::SECOND;
@@ -134,6 +136,45 @@ fn a_restarted_cluster_of_very_slow_disks_serves() {
     (0..3).for_each(|at| cluster.boot(at));
     let stall = Load::new((0..3).map(|chunk| Client::writer(chunk, PAGE))).run(&mut cluster, 90 * SECOND);
     assert!(stall < 45 * SECOND, "a client waited {stall:?}");
+}
+
+/// Restarts every machine, with disks that take about this long for each operation, and submits a read.
+fn restart_and_read(millis: [u64; 3], suspect: Option<usize>) -> Cluster {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write([0]);
+    cluster.settle();
+    (0..3).for_each(|at| cluster.kill(at));
+    suspect.into_iter().for_each(|at| cluster.machines[at].witness.clear());
+    (0..3).for_each(|at| cluster.boot(at));
+    for (machine, millis) in cluster.machines.iter().zip(millis) {
+        machine.drive.set_latency(Latency::micros(900 * millis, 1000 * millis));
+    }
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    cluster
+}
+
+#[test]
+fn a_peer_that_keeps_returning_does_not_keep_a_slow_voter_from_voting() {
+    let mut cluster = restart_and_read([1, 1, 5000], None);
+    cluster.machines[0].drive.stall(true);
+    let is_served = (0..75).any(|second| {
+        cluster.machines[0].is_paused = second % 4 < 2;
+        cluster.reply_within(SECOND).is_some()
+    });
+    assert!(is_served, "no leader was elected");
+}
+
+#[test]
+fn a_slow_voter_can_back_a_candidate_beside_a_suspect() {
+    let mut cluster = restart_and_read([5000, 1, 1], Some(1));
+    assert!(cluster.reply_within(75 * SECOND).is_some(), "no leader was elected");
+}
+
+#[test]
+#[should_panic(expected = "the slow candidate was ignored")]
+fn known_issue_a_slow_candidate_is_ignored_beside_a_suspect() {
+    let mut cluster = restart_and_read([1, 1, 5000], Some(1));
+    assert!(cluster.reply_within(300 * SECOND).is_some(), "the slow candidate was ignored");
 }
 
 /// Machine 2 returns in need of a copy of the second chunk, and one machine's disk then does 128 KiB a second.
