@@ -165,3 +165,8 @@ fixed. Numbers 64 and 85 were duplicates.
 - [93](bugs/93-long-repair-taken-for-a-stall.md): The simulator took a long repair for a stall.
 - [94](bugs/94-capacity-after-a-full-file-system.md): A store never learns that its file system has room again.
 - [95](bugs/95-voter-that-cannot-supply.md): A voter whose reads hang keeps a candidate waiting for its entries.
+- [96](bugs/96-peer-that-keeps-returning.md): A peer that keeps returning lets no election on slow disks end.
+- [97](bugs/97-slow-backer-beside-a-suspect.md): A slow voter's backing is ignored beside a suspect.
+- [98](bugs/98-slow-candidate-beside-a-suspect.md): A candidate with a very slow disk is ignored beside a suspect. **Open.**
+- [99](bugs/99-suspect-leader-that-cannot-copy.md): A suspect leader that cannot copy to a voter keeps the lead. **Open.**
+- [100](bugs/100-copy-that-never-catches-up.md): A copy does not end while its chunk is written faster than it is copied. **Open.**

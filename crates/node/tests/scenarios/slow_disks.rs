@@ -222,3 +222,19 @@ fn known_issue_a_copy_to_a_very_slow_disk_never_ends() {
         "the copy has not ended"
     );
 }
+
+#[test]
+#[should_panic(expected = "the copy did not end under the flood")]
+fn known_issue_a_copy_does_not_end_while_its_chunk_is_written_faster_than_it_is_copied() {
+    let mut cluster = Cluster::with_capacities(1, [256; 3]);
+    cluster.kill(2);
+    cluster.limit_disks([40, 40, 20]);
+    let mut load = Load::new([Client::writer(0, MIB).flat_out(32).scattered()]);
+    load.run(&mut cluster, 20 * SECOND);
+    cluster.boot(2);
+    load.run(&mut cluster, SECOND);
+    let has_ended = load.run_until(&mut cluster, 90 * SECOND, |cluster| is_in_sync(cluster, 0));
+
+    assert!(cluster.run_within(20 * SECOND, |cluster| is_in_sync(cluster, 0)), "nor did it end afterwards");
+    assert!(has_ended, "the copy did not end under the flood");
+}
