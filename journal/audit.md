@@ -4,6 +4,15 @@
 the documents. Its author wrote none of the system. `make audit` repeats it, and prints the table below.
 [The first audit](#the-first-audit), under a light load, is now its part `script`.
 
+## The last runs
+
+| Commit | Result |
+|---|---|
+| 862d78d | All 27 parts passed, with 6,394,735 requests. Every promise that was checked held. |
+| 1f5ef15, whose program is the final one | 25 parts passed, with 7,107,205 requests. **Promise 54 was broken** in `useless-disk` and `useless-link`: the node was replaced, but `status` never named it ([bug 101](bugs/101-useless-node-is-not-named.md)). The other 53 that were checked held. |
+
+Both were first runs of `make audit`, on a machine that was also running other suites. The table below is from the first whole run.
+
 ## The verdicts at e37fb76
 
 **No promise that was checked was broken.** All 27 parts passed at their first run, with seed 1 and the `dev` profile, in 6 min 37 s on 32 cores at a load average of 80 to 100.

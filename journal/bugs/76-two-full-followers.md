@@ -20,3 +20,5 @@ Not fixed. Nothing is lost, and the chunk goes on when a follower's node is give
 ## Test
 In `model/tests/scenarios/known_issues.rs`: `known_issue_two_full_followers_that_each_hold_what_the_other_lacks_seal_no_term` and
 `known_issue_two_full_followers_of_which_one_was_rolled_back_seal_no_term`.
+
+Seed 281312004096, at 1f5ef15, ends in a state like this: a drain waits beside two full followers that are behind, of which one is a suspect. Its trace was not read.

@@ -564,3 +564,23 @@ fn a_drain_that_has_no_other_place_tries_an_avoided_node_at_once() {
     world.pass_slowly(A_WHILE);
     assert_eq!((state_of(&world, 1), state_of(&world, 2)), (NodeState::Drained, NodeState::Up));
 }
+
+#[test]
+#[should_panic(expected = "the useless node was not named")]
+fn known_issue_with_a_short_repair_wait_a_useless_node_can_be_emptied_and_never_named() {
+    let mut world = World::new(0);
+    let policy = Policy { repair_wait: A_WHILE / 2, copies_per_node: 16, ..Policy::default() };
+    world.cluster = parvol_manager::cluster::Cluster::new(world.cluster.id(), policy, world.now);
+    (1..=4).for_each(|id| world.add(id, world::location(id, None), 4000 * GIB));
+    world.create("db", 8).unwrap();
+    world.settle();
+    world.node(2).hung = true;
+    world.pass_slowly(A_WHILE);
+    // Its next report comes just after its members have been written off.
+    world.node(2).cut_off = true;
+    world.pass(Duration::from_secs(1));
+    world.node(2).cut_off = false;
+    world.pass_slowly(3 * A_WHILE);
+    assert_eq!(world.cluster.node_view(world.now, NodeId(2)).unwrap().replicas, 0);
+    assert_eq!(state_of(&world, 2), NodeState::Failing, "the useless node was not named");
+}
