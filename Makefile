@@ -37,7 +37,7 @@ planted: ## Known mistakes in the store and the protocol, which their tests must
 crates: ## Every crate's tests, with real clients, a guest kernel, a browser and PostgreSQL
 	scripts/need curl etcd-server fio libnbd-bin python3-libnbd qemu-utils
 	scripts/need binutils bsdutils busybox-static e2fsprogs mount qemu-system-x86
-	scripts/need btrfs-progs fdisk util-linux xfsprogs
+	scripts/need btrfs-progs fdisk iproute2 util-linux xfsprogs
 	scripts/need chromium chromium-driver python3-jsonschema
 	scripts/unpack prometheus prometheus
 	scripts/unpack guest linux-image-cloud-amd64 nbd-client
