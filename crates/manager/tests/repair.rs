@@ -565,9 +565,8 @@ fn a_drain_that_has_no_other_place_tries_an_avoided_node_at_once() {
     assert_eq!((state_of(&world, 1), state_of(&world, 2)), (NodeState::Drained, NodeState::Up));
 }
 
-#[test]
-#[should_panic(expected = "the useless node was not named")]
-fn known_issue_with_a_short_repair_wait_a_useless_node_can_be_emptied_and_never_named() {
+/// Four nodes, of which node 2 has just stopped working, with a `repair_wait` of 5 s.
+fn with_a_useless_node_and_a_short_repair_wait() -> World {
     let mut world = World::new(0);
     let policy = Policy { repair_wait: A_WHILE / 2, copies_per_node: 16, ..Policy::default() };
     world.cluster = parvol_manager::cluster::Cluster::new(world.cluster.id(), policy, world.now);
@@ -575,12 +574,43 @@ fn known_issue_with_a_short_repair_wait_a_useless_node_can_be_emptied_and_never_
     world.create("db", 8).unwrap();
     world.settle();
     world.node(2).hung = true;
+    world
+}
+
+#[track_caller]
+fn assert_emptied_and_named(world: &World) {
+    assert_eq!(world.cluster.node_view(world.now, NodeId(2)).unwrap().replicas, 0);
+    assert_eq!(state_of(world, 2), NodeState::Failing, "the useless node was not named");
+}
+
+#[test]
+fn with_a_short_repair_wait_a_useless_node_is_named_before_it_is_emptied() {
+    let mut world = with_a_useless_node_and_a_short_repair_wait();
     world.pass_slowly(A_WHILE);
-    // Its next report comes just after its members have been written off.
+    // Its next report comes just after its members have been stuck for long enough.
     world.node(2).cut_off = true;
     world.pass(Duration::from_secs(1));
     world.node(2).cut_off = false;
     world.pass_slowly(3 * A_WHILE);
-    assert_eq!(world.cluster.node_view(world.now, NodeId(2)).unwrap().replicas, 0);
-    assert_eq!(state_of(&world, 2), NodeState::Failing, "the useless node was not named");
+    assert_emptied_and_named(&world);
+}
+
+#[test]
+fn a_useless_node_that_was_restarted_is_named_before_it_is_emptied() {
+    let mut world = with_a_useless_node_and_a_short_repair_wait();
+    world.pass_slowly(A_WHILE / 2);
+    world.restart(2);
+    world.pass_slowly(2 * A_WHILE);
+    assert_emptied_and_named(&world);
+}
+
+#[test]
+fn a_useless_node_that_restarts_too_often_to_be_judged_is_emptied() {
+    let mut world = with_a_useless_node_and_a_short_repair_wait();
+    let is_emptied = |_| {
+        world.restart(2);
+        world.pass_slowly(A_WHILE / 2);
+        world.node(2).disk.replicas.is_empty()
+    };
+    assert!((0..7).any(is_emptied));
 }

@@ -7,6 +7,8 @@
 //! The fault may be the leader's, or lie in one link. So a node is *failing* only if it has members that
 //! are stuck under two leaders, or if all its members are stuck. A failing node is chosen for no replica
 //! that has another place. It is sound again once a member catches up, or when it is restarted.
+//! A member is replaced only once it has counted in such a judgement, since a node that has been emptied
+//! can no longer be judged.
 //!
 //! A member that is replaced while it is stuck under one leader puts the link between their nodes in doubt.
 //! Balancing keeps those two nodes apart for a time, or it would fill the vacancy over the same link.
@@ -23,13 +25,20 @@ use super::records::Member;
 
 /// An election, a restart or the start of a copy leaves a member stuck for less time than this.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// A node that keeps restarting is never judged, so a member waits for that no longer than this.
+const JUDGED_WITHIN: Duration = Duration::from_secs(30);
 /// How long a failing node has no stuck member before it is given replicas again, as a trial.
 const TRIAL_AFTER: Duration = Duration::from_secs(600);
+
+/// A member of a chunk.
+type Key = (ChunkId, ReplicaId);
 
 /// What the leaders' reports have shown of one node's members.
 #[derive(Debug, Default)]
 pub(super) struct StuckMembers {
-    members: BTreeMap<(ChunkId, ReplicaId), Stuck>,
+    members: BTreeMap<Key, Stuck>,
+    /// Those that counted against the node when it was last judged.
+    counted: BTreeSet<Key>,
     /// The nodes under whose lead a member was replaced for being stuck, and since when it had been so.
     doubted_links: BTreeMap<NodeId, Time>,
     failure: Option<Failure>,
@@ -121,13 +130,13 @@ impl Cluster {
     /// Decides whether a node that has just reported is failing. Returns whether placement should look again.
     pub(super) fn judge_work_of(&mut self, now: Time, id: NodeId) -> bool {
         let node = &self.nodes[&id];
-        let leaders: Vec<_> = self.stuck_on(now, node, STUCK_AFTER).map(|serving| serving.leader).collect();
-        let is_failing = now - node.stuck.reporting_since >= STUCK_AFTER
-            && !leaders.is_empty()
-            && (leaders.len() >= node.load() || BTreeSet::from_iter(leaders).len() > 1);
+        let (counted, leaders): (BTreeSet<_>, BTreeSet<_>) =
+            self.counting_against(now, node).map(|(key, serving)| (key, serving.leader)).unzip();
+        let is_failing = !counted.is_empty() && (counted.len() >= node.load() || leaders.len() > 1);
         let doubt_lasts = self.write_off_after() + TRIAL_AFTER;
         let node = self.nodes.get_mut(&id).expect("it was just read");
         let (was_avoided, doubted_links) = (node.is_avoided(), node.stuck.doubted_links.len());
+        node.stuck.counted = counted;
         node.stuck.doubted_links.retain(|_, since| now - *since < doubt_lasts);
         if is_failing {
             node.stuck.failure = Some(Failure { seen_at: now, is_on_trial: false });
@@ -150,18 +159,30 @@ impl Cluster {
         serving: Serving,
         member: &Member,
     ) -> bool {
-        self.stuck_for(now, chunk, serving, member.replica) >= self.write_off_after()
+        let wait = self.wait_of(&self.nodes[&member.replica.node], (chunk, member.replica));
+        self.stuck_for(now, chunk, serving, member.replica) >= wait
     }
 
     /// How many of a reporting node's members are stuck for more than a moment.
     pub(super) fn stuck_members(&self, now: Time, node: &Node) -> usize {
-        let has_had_time = node.live(now).is_some() && now - node.stuck.reporting_since >= STUCK_AFTER;
-        if has_had_time { self.stuck_on(now, node, STUCK_AFTER).count() } else { 0 }
+        self.counting_against(now, node).count()
     }
 
     /// How many of a node's members are due to be replaced for being stuck.
     pub(super) fn written_off_members(&self, now: Time, node: &Node) -> usize {
-        self.stuck_on(now, node, self.write_off_after()).count()
+        self.stuck_on(now, node, |key| self.wait_of(node, key)).count()
+    }
+
+    /// The members that are stuck for more than a moment, if their node has been reporting for as long.
+    fn counting_against(&self, now: Time, node: &Node) -> impl Iterator<Item = (Key, Serving<'_>)> {
+        let has_had_time = node.live(now).is_some() && now - node.stuck.reporting_since >= STUCK_AFTER;
+        has_had_time.then(|| self.stuck_on(now, node, |_| STUCK_AFTER)).into_iter().flatten()
+    }
+
+    /// How long this member of the node is stuck before it is replaced.
+    fn wait_of(&self, node: &Node, key: Key) -> Duration {
+        let wait = self.write_off_after();
+        if node.stuck.counted.contains(&key) { wait } else { wait.max(JUDGED_WITHIN) }
     }
 
     fn write_off_after(&self) -> Duration {
@@ -173,12 +194,17 @@ impl Cluster {
         stuck.filter(|_| serving.report.stuck.contains(&replica)).map_or(Duration::ZERO, |it| now - it.since)
     }
 
-    /// The groups in which the node has a member that has been stuck for at least this long.
-    fn stuck_on(&self, now: Time, node: &Node, least: Duration) -> impl Iterator<Item = Serving<'_>> {
-        let long = node.stuck.members.iter().filter(move |(_, stuck)| now - stuck.since >= least);
+    /// The node's members that have been stuck for at least as long as `least` says, with their groups.
+    fn stuck_on(
+        &self,
+        now: Time,
+        node: &Node,
+        least: impl Fn(Key) -> Duration,
+    ) -> impl Iterator<Item = (Key, Serving<'_>)> {
+        let long = node.stuck.members.iter().filter(move |&(&key, stuck)| now - stuck.since >= least(key));
         long.filter_map(move |(&(chunk, replica), _)| {
-            self.serving(now, chunk, self.chunk(chunk))
-                .filter(|serving| serving.report.stuck.contains(&replica))
+            let serving = self.serving(now, chunk, self.chunk(chunk))?;
+            serving.report.stuck.contains(&replica).then_some(((chunk, replica), serving))
         })
     }
 }

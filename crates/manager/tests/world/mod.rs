@@ -189,6 +189,12 @@ impl World {
         (node.reporter, node.location) = (Reporter::new(location.clone(), Incarnation(2)), location);
     }
 
+    pub fn restart(&mut self, id: u32) {
+        self.serial += 1;
+        let (run, node) = (Incarnation(self.serial), self.node(id));
+        node.reporter = Reporter::new(node.location.clone(), run);
+    }
+
     pub fn node(&mut self, id: u32) -> &mut Node {
         self.nodes.get_mut(&NodeId(id)).unwrap()
     }
