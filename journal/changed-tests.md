@@ -334,3 +334,7 @@ now accepts one only while the manager is warming up.
 That wait now has the time that a repair has ([bug 93](bugs/93-long-repair-taken-for-a-stall.md)). An independent review agreed that the old limit was wrong:
 nothing promises a moment without orders during a repair, which partial failures can now start before this step. It is part of the set-up, and every demand that follows it is unchanged.
 A second independent review agreed. A refusal at any other time fails the seed at once, as it did at first, and the volume must still be made.
+
+## The simulator's wait before it replaces a volume
+While the manager counts fewer than two nodes as up, the simulator waits for the first reports of the nodes that run before it asks for a new volume
+([bug 104](bugs/104-new-volume-before-the-first-reports.md)). Nothing promises a new volume while two of three nodes count as down. The assertion on a refusal is unchanged.

@@ -113,7 +113,12 @@ impl Control {
     }
 
     pub fn has_heard_all(&self, now: Time, nodes: usize) -> bool {
-        self.cluster.as_ref().is_some_and(|cluster| cluster.status(now, String::new()).nodes.up == nodes)
+        self.nodes_up(now) == nodes
+    }
+
+    /// How many nodes the manager counts as up. None, if it is down itself.
+    pub fn nodes_up(&self, now: Time) -> usize {
+        self.cluster.as_ref().map_or(0, |cluster| cluster.status(now, String::new()).nodes.up)
     }
 
     /// Makes a decision and stores it, unless it is rejected or the manager is down.

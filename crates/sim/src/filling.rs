@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parvol_client::Request;
-use parvol_types::limits::{KIB, MIB, SECTOR_BYTES};
+use parvol_types::limits::{KIB, MIB, REPLICAS, SECTOR_BYTES};
 use parvol_types::{ChunkId, Range, VolumeId};
 use rand::Rng as _;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -99,8 +99,14 @@ impl Simulation {
         Ok(())
     }
 
-    /// A manager that has just started refuses a new volume until enough nodes have reported. No other may.
-    fn demand_replacement(&mut self, volume: VolumeId) -> Result<(), Violation> {
+    /// Replaces a volume. A manager that has just started refuses until enough nodes have reported. No other may.
+    pub fn demand_replacement(&mut self, volume: VolumeId) -> Result<(), Violation> {
+        // A node that was shut down counts as down until its next process reports, and a new chunk needs two.
+        self.demand("the reports of nodes that have restarted", |simulation| {
+            let mut nodes = simulation.machines.iter().filter_map(|machine| machine.running.as_ref());
+            simulation.control.nodes_up(simulation.now()) > REPLICAS / 2
+                || nodes.all(|running| running.reported.is_some())
+        })?;
         self.demand("a new volume", |simulation| {
             let is_replaced = simulation.replace_volume(volume).is_some();
             let cluster = simulation.control.cluster.as_ref().expect("the manager is up");

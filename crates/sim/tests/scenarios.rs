@@ -588,3 +588,15 @@ fn a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries() 
     }
     Ok(())
 }
+
+#[test]
+fn a_volume_is_replaced_just_after_two_of_three_nodes_were_rebooted() -> Outcome {
+    let (mut cluster, [_, followers @ ..]) = start(Plan::plain(1))?;
+    for node in followers {
+        cluster.inflict(Fault::Shutdown, node);
+        cluster.cure(Fault::Shutdown, node);
+    }
+    cluster.run_for(Duration::ZERO)?;
+    cluster.demand_replacement(VOLUME)?;
+    cluster.audit()
+}
