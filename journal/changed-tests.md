@@ -338,3 +338,6 @@ A second independent review agreed. A refusal at any other time fails the seed a
 ## The simulator's wait before it replaces a volume
 While the manager counts fewer than two nodes as up, the simulator waits for the first reports of the nodes that run before it asks for a new volume
 ([bug 104](bugs/104-new-volume-before-the-first-reports.md)). Nothing promises a new volume while two of three nodes count as down. The assertion on a refusal is unchanged.
+## The test of bug 102
+`known_issue_two_voters_that_have_just_joined_elect_nobody_after_the_third_is_lost` replayed a seed, which any change could send on another course.
+`a_voter_that_missed_a_move_elects_a_newcomer_that_is_already_leaving` builds the same state by hand, and demands service within 10 s where the simulator waits for 60 s.

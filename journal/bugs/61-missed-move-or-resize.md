@@ -5,14 +5,13 @@
 ## How it showed
 Both forms break C12, lose nothing, and end when a manager or the absent member returns.
 1. A replica is down while another member is replaced. It returns while no manager answers, and the only other old member is down.
-   It and the new member are a majority, but it does not hear the new member. A replica does not save its target, so the same happens if it
-   had been told of the move and restarted before its log had it.
+   It and the new member are a majority, but it does not hear the new member.
 2. The managers go down just after a resize, and no running replica of the volume's former last chunk has heard of it. Writes to the space that
    was added to that chunk wait.
 
-By the code, the first form can also occur while a manager answers, but this has not been reproduced. A replica's log lacks a whole move, and the member that this move brought in is
-already leaving again, so its target does not name that member either. The third voter is down, and the next newcomer has not yet heard from the group.
-The manager moves a healthy member only while all three are in sync, so both moves would have to come before it learns that the replica is behind. That stall would last until the third voter returns.
+Bug [102](102-no-leader-after-quick-moves.md) was the same stall while a manager answered. Its fix also covers a replica that was told of the move and
+then restarted, so the first form now needs a replica that no manager has told. By the code, a manager that has rebuilt its metadata does not tell it either,
+since it gives no orders for a chunk until a leader agrees with the record.
 
 ## Cause
 Since bugs [19a](19a-what-nodes-and-fenced-owners-may-do.md) and [16](16-writes-past-the-end.md), a replica hears only nodes that it knows to

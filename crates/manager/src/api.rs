@@ -30,7 +30,7 @@ pub const CUT_OFF: &str = "parvol-cut-off";
 /// A header of requests and responses, which holds [`VERSION`].
 pub const VERSION_HEADER: &str = "parvol-version";
 /// The version of everything in this module, and of the orders and reports that it carries.
-pub const VERSION: &str = "2";
+pub const VERSION: &str = "3";
 
 /// What a caller is told of a manager of another version.
 pub(crate) fn other_version(manager: &str) -> String {

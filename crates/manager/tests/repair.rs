@@ -100,6 +100,20 @@ fn moving_to_a_fourth_node() -> World {
 }
 
 #[test]
+fn every_member_is_told_of_a_leaving_one_until_the_move_ends() {
+    let mut world = moving_to_a_fourth_node();
+    let told = |world: &World| {
+        let assignments = (1..=4).flat_map(|id| world.cluster.orders(NodeId(id), 0).unwrap().assignments);
+        assignments.flat_map(|it| it.leaving).map(|member| member.node).collect::<Vec<_>>()
+    };
+    let leaving = world.chunks("db").into_iter().flat_map(|chunk| chunk.leaving).next().unwrap();
+    assert_eq!(told(&world), [leaving; 4]);
+    world.copying = true;
+    world.settle();
+    assert_eq!(told(&world), []);
+}
+
+#[test]
 fn a_healthy_replica_is_not_given_up_for_a_new_member_that_is_merely_down() {
     let mut world = moving_to_a_fourth_node();
     (world.node(4).up, world.copying) = (false, true);

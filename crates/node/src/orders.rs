@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parvol_consensus::State;
 use parvol_types::ReplicaId;
 use parvol_types::control::{Assignment, Inventory, NodeReport, Orders};
-use parvol_types::limits::{MAX_CHUNK_BYTES, MAX_RECORD_BYTES};
+use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES};
 use parvol_types::meters::NodeMeters;
 
 use crate::Node;
@@ -112,8 +112,10 @@ impl Node {
         }
         let Assignment { chunk, chunk_bytes, replica: id, trust, founding, target, preferred_leader, .. } =
             assignment;
-        let metadata = MetadataCopy { volume_bytes: assignment.volume_bytes, record: assignment.record };
-        if metadata.record.len() > MAX_RECORD_BYTES {
+        let members = [&target.voters[..], &assignment.leaving].concat();
+        let metadata =
+            MetadataCopy { volume_bytes: assignment.volume_bytes, record: assignment.record, members };
+        if metadata.record.len() > MAX_RECORD_BYTES || metadata.members.len() > MAX_ASSIGNED_MEMBERS {
             return tracing::error!(%chunk, "ignoring a malformed assignment");
         }
         if self.replicas.get(chunk).is_none() {

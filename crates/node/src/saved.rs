@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk_history::DiskHistory;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// Goes before the node's state, or stands alone, on a disk that a manager has refused as a duplicate.
 pub(crate) const REFUSED: &[u8] = &[u8::MAX];
 
@@ -29,11 +29,14 @@ pub(crate) struct SavedNode {
     pub registered_as: (Option<SocketAddr>, TrustId),
 }
 
-/// What a replica keeps of its last assignment, so that the metadata can be checked and rebuilt.
+/// What a replica keeps of its last assignment, to serve without a manager and so that the metadata can be
+/// checked and rebuilt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MetadataCopy {
     pub volume_bytes: u64,
     pub record: Vec<u8>,
+    /// The target's voters and the leaving members. The replica hears them even if its log lacks them.
+    pub members: Vec<ReplicaId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -182,15 +182,3 @@ fn known_issue_a_suspect_leader_that_cannot_copy_to_a_voter_keeps_the_lead() {
     assert!(signs.iter().all(|sign| report.contains(sign)), "the seed fails in another way: {report}");
     panic!("a suspect leader did not make way: {report}");
 }
-
-/// Bug 102. A change to the code can make this seed take another course without fixing the bug.
-#[test]
-#[should_panic(expected = "the two newest voters elected nobody")]
-fn known_issue_two_voters_that_have_just_joined_elect_nobody_after_the_third_is_lost() {
-    let Err(violation) = run(Plan::draw(281_312_008_408), false).result else { return };
-    let report = violation.to_string();
-    let signs =
-        ["C7: waited in vain for answers", "chunk 1/2: 4.6, term 2", "chunk 1/2: 6.5, term 2, 0 bytes"];
-    assert!(signs.iter().all(|sign| report.contains(sign)), "the seed fails in another way: {report}");
-    panic!("the two newest voters elected nobody: {report}");
-}

@@ -84,6 +84,8 @@ pub struct Assignment {
     pub founding: Founding,
     /// The three voters that the group should have. Its leader gets there one step at a time.
     pub target: Target,
+    /// Members that the target leaves out and that are not yet retired. The group may need their votes.
+    pub leaving: Vec<ReplicaId>,
     /// The voter that should lead when it can.
     pub preferred_leader: Option<ReplicaId>,
     /// A new voter that, on the operator's word, counts without the one that it replaces on the same node.

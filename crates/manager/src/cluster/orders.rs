@@ -39,6 +39,7 @@ impl Cluster {
                 trust: member.trust,
                 founding: record.founding.clone(),
                 target: record.target(),
+                leaving: record.leaving.iter().map(|member| member.replica).collect(),
                 preferred_leader: Some(record.preferred_leader),
                 vouched_successor: record.vouched_successor,
                 volume_bytes: volume.size_bytes,

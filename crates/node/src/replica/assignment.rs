@@ -87,9 +87,12 @@ impl Replica {
         self.metadata().volume_bytes.max(self.from_peers.volume_bytes)
     }
 
-    /// The other replicas that its log or its target names, and its leader. Some come more than once.
+    /// The other replicas that its last assignment or its log names, and its leader. Some come more than once.
+    ///
+    /// A voter's log may be any number of moves behind, so only the assignment is sure to name every other voter.
     fn members(&self) -> impl Iterator<Item = ReplicaId> {
-        self.group.peers().chain(self.target_voters().filter(|&voter| voter != self.id()))
+        let assigned = self.metadata().members.iter().copied().filter(|&member| member != self.id());
+        assigned.chain(self.group.peers())
     }
 
     fn ask_members(&self, turn: &mut Turn, question: AssignmentMessage) {

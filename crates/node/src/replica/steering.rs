@@ -79,10 +79,6 @@ impl Replica {
         self.group.waive_predecessor(successor);
     }
 
-    pub(super) fn target_voters(&self) -> impl Iterator<Item = ReplicaId> {
-        self.steering.target.iter().flat_map(|target| &target.voters).copied()
-    }
-
     pub fn metadata(&self) -> &MetadataCopy {
         &self.steering.metadata
     }

@@ -32,12 +32,40 @@ pub struct Machine {
     /// The member that it is in every group, and its trust when it became that.
     member: ReplicaId,
     trust: Option<TrustId>,
+    duty: Duty,
+}
+
+/// What the orders say of a machine's replicas.
+#[derive(Clone, Copy, PartialEq)]
+enum Duty {
+    Wanted,
+    Leaving,
+    Retired,
+}
+
+impl Machine {
+    fn new(world: &World, at: usize, capacity_bytes: u64) -> Self {
+        Self {
+            drive: world.drive(DriveConfig::default()),
+            host: world.host([10, 0, 0, at as u8 + 1]),
+            witness: VirtWitness::default(),
+            running: None,
+            is_paused: false,
+            index_memory_bytes: INDEX_MEMORY_BYTES,
+            capacity_bytes,
+            member: founder(at),
+            trust: None,
+            duty: Duty::Wanted,
+        }
+    }
 }
 
 pub struct Cluster {
     pub world: World,
     pub machines: Vec<Machine>,
     pub config: Config,
+    /// Whether the nodes get orders.
+    pub has_manager: bool,
     vouched_successor: Option<ReplicaId>,
     chunks: u32,
     generation: u64,
@@ -80,17 +108,7 @@ impl Cluster {
 
     fn build(chunks: u32, capacities_mib: [u64; 3], tune: impl FnOnce(&mut Config)) -> Self {
         let world = World::new(1);
-        let machine = |at: usize| Machine {
-            drive: world.drive(DriveConfig::default()),
-            host: world.host([10, 0, 0, at as u8 + 1]),
-            witness: VirtWitness::default(),
-            running: None,
-            is_paused: false,
-            index_memory_bytes: INDEX_MEMORY_BYTES,
-            capacity_bytes: capacities_mib[at] * MIB,
-            member: founder(at),
-            trust: None,
-        };
+        let machine = |at: usize| Machine::new(&world, at, capacities_mib[at] * MIB);
         let machines: Vec<Machine> = (0..3).map(machine).collect();
         let mut config = Config::new(NodeId(0), Ordering::Parallel);
         tune(&mut config);
@@ -100,6 +118,7 @@ impl Cluster {
             world,
             machines,
             config,
+            has_manager: true,
             vouched_successor: None,
             chunks,
             generation: 0,
@@ -140,6 +159,33 @@ impl Cluster {
         (machine.member.serial, machine.trust) = (2 + self.generation as u32, None);
     }
 
+    /// Begins to move a machine's replicas to a new machine.
+    pub fn start_move(&mut self, from: usize) {
+        self.generation += 1;
+        let to = self.machines.len();
+        let mut machine = Machine::new(&self.world, to, self.machines[from].capacity_bytes);
+        machine.member.serial = 2 + self.generation as u32;
+        self.machines.push(machine);
+        self.machines[from].duty = Duty::Leaving;
+        self.boot(to);
+    }
+
+    /// Waits until machine 0 has removed a leaving machine from every group, and stops that one for good.
+    pub fn finish_move(&mut self, from: usize) {
+        let member = self.machines[from].member;
+        self.run_until(|cluster| {
+            let is_out = |voters: &[ReplicaId]| !voters.contains(&member);
+            cluster
+                .report(0)
+                .replicas
+                .iter()
+                .all(|it| it.leading.as_ref().is_some_and(|it| is_out(&it.voters)))
+        });
+        self.kill(from);
+        self.machines[from].duty = Duty::Retired;
+        self.give_orders();
+    }
+
     /// Does what `parvol node trust` does for a machine that was wiped.
     pub fn vouch_for_successor(&mut self, at: usize) {
         self.vouched_successor = Some(self.machines[at].member);
@@ -160,7 +206,7 @@ impl Cluster {
 
     fn give_orders(&mut self) {
         for at in 0..self.machines.len() {
-            if let Some(orders) = self.orders(at, &self.layout()) {
+            if let Some(orders) = self.orders(at, &self.layout()).filter(|_| self.has_manager) {
                 self.machines[at].running.as_mut().unwrap().0.obey(orders).unwrap();
             }
         }
@@ -174,10 +220,8 @@ impl Cluster {
     pub fn orders(&self, at: usize, volume: &Layout) -> Option<Orders> {
         let machine = &self.machines[at];
         let (node, _) = machine.running.as_ref()?;
-        let target = Target {
-            generation: self.generation,
-            voters: self.machines.iter().map(|machine| machine.member).collect(),
-        };
+        let members = |duty| self.machines.iter().filter(|it| it.duty == duty).map(|it| it.member).collect();
+        let target = Target { generation: self.generation, voters: members(Duty::Wanted) };
         let assignment = |index| Assignment {
             chunk: ChunkId { volume: volume.volume, index },
             chunk_bytes: MIN_CHUNK_BYTES,
@@ -185,6 +229,7 @@ impl Cluster {
             trust: machine.trust.unwrap(),
             founding: Founding { voters: (0..3).map(founder).collect(), epoch: Epoch::new(0) },
             target: target.clone(),
+            leaving: members(Duty::Leaving),
             preferred_leader: Some(target.voters[self.preferred.get(&index).copied().unwrap_or(0)]),
             vouched_successor: self.vouched_successor,
             volume_bytes: volume.size_bytes,

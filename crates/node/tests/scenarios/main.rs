@@ -6,6 +6,7 @@ mod full_follower;
 mod hostile;
 mod interrupted_copies;
 mod load;
+mod missed_moves;
 mod old_copies;
 mod partial_faults;
 mod replaced_disk;
