@@ -161,7 +161,7 @@ fixed. Numbers 64 and 85 were duplicates.
 - [89](bugs/89-hostile-node.md): Whoever holds a node's credential can stop the cluster. **Open.**
 - [90](bugs/90-copy-on-a-very-slow-disk.md): A copy on a very slow disk never ends, and stalls other chunks. **Open.**
 - [91](bugs/91-candidate-backed-by-a-hung-voter.md): A candidate that only a hung voter backs keeps the best voter from being elected.
-- [92](bugs/92-full-node-waits-for-a-trial.md): A full node's replicas, and a drain beside them, wait for a node that has recovered. **Open.**
+- [92](bugs/92-full-node-waits-for-a-trial.md): A full node's replicas, and a drain beside them, waited for a node that had recovered.
 - [93](bugs/93-long-repair-taken-for-a-stall.md): The simulator took a long repair for a stall.
 - [94](bugs/94-capacity-after-a-full-file-system.md): A store never learns that its file system has room again.
 - [95](bugs/95-voter-that-cannot-supply.md): A voter whose reads hang keeps a candidate waiting for its entries.

@@ -3,7 +3,7 @@
 mod world;
 
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parvol_manager::api::{Duty, Health, Reserve};
 use parvol_manager::reporter::Reporter;
@@ -94,8 +94,7 @@ fn replicas_that_fell_behind_on_a_full_node_get_their_third_copy_back() {
 }
 
 #[test]
-#[should_panic(expected = "the full node kept its replicas")]
-fn known_issue_the_replicas_of_a_full_node_wait_for_the_trial_of_a_node_that_has_recovered() {
+fn the_replicas_of_a_full_node_do_not_wait_for_the_trial_of_a_node_that_has_recovered() {
     let mut world = with_nodes(&[100, 400, 400, 400], 10);
     world.node(2).hung = true;
     world.pass_slowly(2 * REPAIR_WAIT);
@@ -108,6 +107,26 @@ fn known_issue_the_replicas_of_a_full_node_wait_for_the_trial_of_a_node_that_has
     world.pass_slowly(10 * REPAIR_WAIT);
     assert_at_rest(&world);
     assert_eq!(degraded, 0, "the full node kept its replicas");
+}
+
+#[test]
+fn a_full_node_tries_a_failing_node_with_one_replica_at_a_time() {
+    let mut world = with_nodes(&[100, 400, 400, 400], 10);
+    world.node(2).hung = true;
+    world.pass_slowly(2 * REPAIR_WAIT);
+    let all = chunks_on(&world, 1);
+    write_each(&mut world, &all, 11 * GIB);
+    let moves = world.moves;
+    for _ in 0..120 {
+        world.pass(Duration::from_secs(1));
+        assert!(world.status().chunks.moving <= 1);
+    }
+    // Each trial is one move, and one more to call it off.
+    assert!((2..=8).contains(&(world.moves - moves)), "{} moves", world.moves - moves);
+
+    world.node(2).hung = false;
+    world.pass_slowly(REPAIR_WAIT);
+    assert_eq!(world.status().chunks.degraded, 0);
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub(super) struct Site {
     failing: bool,
     /// Whether it is failing, and not yet due for a trial.
     pub avoided: bool,
+    /// Whether it is due for an urgent trial, and no replica is moving to it already.
+    awaits_urgent_trial: bool,
     pub space: Space,
     reserve: Reserve,
     /// Replicas count alike whatever they hold. Volumes are thin, so an empty one may yet fill, and a
@@ -64,7 +66,16 @@ impl Site {
 
     /// Whether it takes replicas that could as well stay where they are. A reserve is not released for those.
     pub fn accepts_moves(&self) -> bool {
-        self.is_welcoming() && self.reserve == Reserve::Held && !self.is_at_replica_limit()
+        !self.avoided && self.has_place_for_move()
+    }
+
+    /// Whether it is avoided, and takes one replica that must leave a full node all the same.
+    pub fn accepts_urgent_trial(&self) -> bool {
+        self.avoided && self.awaits_urgent_trial && self.receiving == 0 && self.has_place_for_move()
+    }
+
+    fn has_place_for_move(&self) -> bool {
+        self.is_open() && self.reserve == Reserve::Held && !self.is_at_replica_limit()
     }
 
     fn member(&self, serial: u32) -> Member {
@@ -132,6 +143,7 @@ impl Placer {
                 full: node.is_full(now),
                 failing: node.is_failing(),
                 avoided: node.is_avoided(),
+                awaits_urgent_trial: node.is_due_for_urgent_trial(),
                 space: space_of(cluster, now, id, node),
                 reserve: record.reserve,
                 load: node.load(),
@@ -145,6 +157,7 @@ impl Placer {
             let record = cluster.chunk(chunk);
             let joiner = record.newest();
             let site = placer.site_mut(joiner.replica.node);
+            site.awaits_urgent_trial = false;
             // A full node has counted this already.
             if !site.full && !cluster.is_lost(joiner) {
                 site.space.expect(cluster.missing_bytes(now, chunk, joiner));

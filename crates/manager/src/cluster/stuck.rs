@@ -29,6 +29,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(10);
 const JUDGED_WITHIN: Duration = Duration::from_secs(30);
 /// How long a failing node has no stuck member before it is given replicas again, as a trial.
 const TRIAL_AFTER: Duration = Duration::from_secs(600);
+/// The same for a replica that must leave a full node and has no other place.
+const URGENT_TRIAL_AFTER: Duration = Duration::from_secs(30);
 
 /// A member of a chunk.
 type Key = (ChunkId, ReplicaId);
@@ -58,6 +60,7 @@ struct Failure {
     /// When its stuck members last showed it.
     seen_at: Time,
     is_on_trial: bool,
+    is_due_for_urgent_trial: bool,
 }
 
 impl StuckMembers {
@@ -65,6 +68,15 @@ impl StuckMembers {
     pub fn start_afresh(&mut self, now: Time) {
         (self.failure, self.reporting_since) = (None, now);
         self.doubted_links.clear();
+    }
+
+    /// Decides which trials a node that was failing is due for.
+    fn schedule_trials(&mut self, now: Time) {
+        let Some(failure) = &mut self.failure else { return };
+        // A trial that fails leaves a link in doubt, even if it is too little to show the failure again.
+        let last_fault = self.doubted_links.values().copied().fold(failure.seen_at, Time::max);
+        failure.is_on_trial = now - failure.seen_at >= TRIAL_AFTER;
+        failure.is_due_for_urgent_trial = self.members.is_empty() && now - last_fault >= URGENT_TRIAL_AFTER;
     }
 }
 
@@ -76,6 +88,11 @@ impl Node {
     /// Whether it is failing, and it is too early to try it again.
     pub fn is_avoided(&self) -> bool {
         self.stuck.failure.is_some_and(|failure| !failure.is_on_trial)
+    }
+
+    /// Whether it is failing, and may be tried with a replica that must leave a full node.
+    pub fn is_due_for_urgent_trial(&self) -> bool {
+        self.stuck.failure.is_some_and(|failure| failure.is_due_for_urgent_trial)
     }
 }
 
@@ -135,15 +152,18 @@ impl Cluster {
         let is_failing = !counted.is_empty() && (counted.len() >= node.load() || leaders.len() > 1);
         let doubt_lasts = self.write_off_after() + TRIAL_AFTER;
         let node = self.nodes.get_mut(&id).expect("it was just read");
-        let (was_avoided, doubted_links) = (node.is_avoided(), node.stuck.doubted_links.len());
+        let for_placement =
+            |node: &Node| (node.is_avoided(), node.is_due_for_urgent_trial(), node.stuck.doubted_links.len());
+        let before = for_placement(node);
         node.stuck.counted = counted;
         node.stuck.doubted_links.retain(|_, since| now - *since < doubt_lasts);
         if is_failing {
-            node.stuck.failure = Some(Failure { seen_at: now, is_on_trial: false });
-        } else if let Some(failure) = &mut node.stuck.failure {
-            failure.is_on_trial = now - failure.seen_at >= TRIAL_AFTER;
+            node.stuck.failure =
+                Some(Failure { seen_at: now, is_on_trial: false, is_due_for_urgent_trial: false });
+        } else {
+            node.stuck.schedule_trials(now);
         }
-        node.is_avoided() != was_avoided || node.stuck.doubted_links.len() != doubted_links
+        for_placement(node) != before
     }
 
     /// Whether the member is stuck for more than a moment.

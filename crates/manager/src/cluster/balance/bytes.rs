@@ -34,7 +34,8 @@ impl Balancer<'_> {
         givers.sort_by_key(|site| Reverse(site.space.fill().to_bits()));
         for giver in givers.into_iter().map(|site| site.id).collect::<Vec<_>>() {
             if self.moves.len() < TRANSACTION_OPS
-                && let Some(step) = self.move_from(&self.placer[giver])
+                && let giver = &self.placer[giver]
+                && let Some(step) = self.move_from(giver).or_else(|| self.try_avoided_node(giver))
             {
                 self.start(&step);
             }
@@ -49,10 +50,20 @@ impl Balancer<'_> {
             return near;
         }
         // A move to another cell costs three copies, so a node of this cell that is only busy is waited for.
-        if self.best_move(giver, Chunks::InOneCell, cell().filter(|site| !idle(site))).is_some() {
+        let busy = |site: &&Site| site.accepts_moves() && !idle(site);
+        if self.best_move(giver, Chunks::InOneCell, cell().filter(busy)).is_some() {
             return None;
         }
         self.best_move(giver, Chunks::Any, self.placer.sites.iter().filter(idle))
+    }
+
+    /// A node that was failing may work again by now, and cannot show that until it is given a replica.
+    fn try_avoided_node(&self, giver: &Site) -> Option<Move> {
+        let best_to = |takes: fn(&Site) -> bool| {
+            self.best_move(giver, Chunks::Any, self.placer.sites.iter().filter(|site| takes(site)))
+        };
+        let trial = giver.full.then(|| best_to(Site::accepts_urgent_trial))??;
+        best_to(Site::accepts_moves).is_none().then_some(trial)
     }
 
     /// The move that leaves the fuller of its two nodes emptiest. The taker must end clearly emptier
@@ -64,8 +75,7 @@ impl Balancer<'_> {
         takers: impl Iterator<Item = &'s Site>,
     ) -> Option<Move> {
         let most_fill = giver.space.fill() - FILL_MARGIN;
-        let takers: Vec<_> =
-            takers.filter(|site| site.accepts_moves() && site.space.fill() < most_fill).collect();
+        let takers: Vec<_> = takers.filter(|site| site.space.fill() < most_fill).collect();
         if takers.is_empty() {
             return None;
         }
