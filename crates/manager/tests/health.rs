@@ -4,7 +4,7 @@ mod world;
 
 use std::time::Duration;
 
-use parvol_manager::api::{Attach, Farewell, GatewayReport, Health, NodeState, Obstacle, Owner};
+use parvol_manager::api::{Attach, Duty, Farewell, GatewayReport, Health, NodeState, Obstacle, Owner};
 use parvol_manager::cluster::Rejection;
 use parvol_manager::metrics::Page;
 use parvol_types::limits::GIB;
@@ -252,4 +252,77 @@ fn a_chunk_that_waits_for_trust_says_so_also_while_a_new_disk_is_being_promoted(
         world.cluster.hear(world.now, beat);
     }
     assert_health(&world, Health::Unavailable, "parvol node trust 3");
+}
+
+/// A chunk on nodes 1 to 3 whose replica on node 1 is being copied, to a new disk there or to node 4.
+fn replacing_node_1(is_new_disk: bool) -> World {
+    let mut world = with_volume(3, 1);
+    world.copying = false;
+    if is_new_disk {
+        world.wipe(1);
+    } else {
+        world.add(4, world::location(4, None), 4000 * GIB);
+        world.decide(|cluster, _| cluster.set_duty(NodeId(1), Duty::Drain)).unwrap();
+    }
+    world.pass(SECOND);
+    assert_eq!(world.status().chunks.moving, 1);
+    world
+}
+
+/// The nodes that are up report that nobody leads, and that the new member has been promoted.
+fn report_promotion(world: &mut World, is_replacing: bool) {
+    world.now = world.now + 5 * SECOND;
+    for id in Vec::from_iter(world.nodes.iter().filter(|(_, node)| node.up).map(|(&id, _)| id)) {
+        let mut beat = world.heartbeat(id);
+        let report = &mut beat.report.replicas[0];
+        (report.leading, report.term.0) = (None, 1);
+        (report.newest.voter_serial, report.newest.is_replacing) = (4, is_replacing);
+        world.cluster.hear(world.now, beat);
+    }
+}
+
+#[test]
+fn trust_is_not_advised_for_a_new_disk_whose_vote_is_not_needed() {
+    let mut world = replacing_node_1(true);
+    world.node(1).suspect = true;
+    report_promotion(&mut world, true);
+    assert_health(&world, Health::Unavailable, "waiting for a leader to be elected");
+}
+
+#[test]
+fn trust_is_not_advised_for_a_new_disk_while_both_other_nodes_are_down() {
+    let mut world = replacing_node_1(true);
+    (world.node(2).up, world.node(3).up) = (false, false);
+    report_promotion(&mut world, true);
+    assert_health(&world, Health::Unavailable, "without a majority, waiting for node 2 and node 3");
+}
+
+#[test]
+fn a_chunk_that_needs_a_promoted_member_on_another_node_says_what_it_waits_for() {
+    for is_replacing in [true, false] {
+        for (down, suspect, words) in [
+            (&[2, 4][..], None, "without a majority, waiting for node 2 and node 4"),
+            (&[2], Some(4), "start node 2, or run `parvol node trust 4`"),
+            (&[4], Some(2), "start node 4, or run `parvol node trust 2`"),
+            (&[4], None, "waiting for a leader to be elected"),
+        ] {
+            let mut world = replacing_node_1(false);
+            down.iter().for_each(|&id| world.node(id).up = false);
+            suspect.into_iter().for_each(|id| world.node(id).suspect = true);
+            report_promotion(&mut world, is_replacing);
+            assert_health(&world, Health::Unavailable, words);
+        }
+    }
+}
+
+#[test]
+fn a_chunk_needs_the_old_voter_only_until_it_is_removed() {
+    for (is_replacing, words) in
+        [(true, "start node 1, or run"), (false, "waiting for a leader to be elected")]
+    {
+        let mut world = replacing_node_1(false);
+        (world.node(1).up, world.node(2).suspect) = (false, true);
+        report_promotion(&mut world, is_replacing);
+        assert_health(&world, Health::Unavailable, words);
+    }
 }

@@ -14,6 +14,7 @@ use super::groups::Serving;
 use super::nodes::{DOWN_AFTER, Node};
 use super::records::Member;
 use super::space::Space;
+use super::succession::Voters;
 use super::views::nodes_of;
 use super::{ChunkRecord, Cluster};
 use crate::api::{ChunkCounts, Duty, GatewayState, Health, NodeState};
@@ -200,16 +201,29 @@ impl<'a> Assessment<'a> {
 
     fn stall(&self, chunk: ChunkId, record: &ChunkRecord) -> Fault {
         let Self { cluster, now, .. } = *self;
-        if cluster.awaits_word(now, chunk, record) {
+        let reporting = record.target.iter().filter(|member| cluster.word_of(now, chunk, member).is_some());
+        if cluster.awaits_word(now, chunk, record) && reporting.count() >= MAJORITY {
             return Fault::BothDisks(record.newest().replica.node);
         }
-        // While a replica is being replaced, its successors are most likely still learners.
-        let mut oldest: Vec<_> = record.members().collect();
+        let mut oldest: Vec<_> = record.members().copied().collect();
         oldest.sort_by_key(|member| member.replica.serial);
-        if cluster.predecessor(now, chunk, record).is_some() {
-            oldest.retain(|member| record.target.contains(member));
+        oldest.truncate(REPLICAS);
+        let (old, new) = (|| self.stall_among(chunk, &oldest), || self.stall_among(chunk, &record.target));
+        match cluster.voters(now, chunk, record) {
+            Voters::Old => old(),
+            Voters::New => new(),
+            // What the new three lack is named first, since the old voter may be gone for good.
+            Voters::Both => match new() {
+                mild @ (Fault::NoRoom(_) | Fault::Electing) => mild.min(old()),
+                fault => fault,
+            },
         }
-        let voters = || oldest.iter().copied().take(REPLICAS);
+    }
+
+    /// What keeps these three voters from being a majority that serves.
+    fn stall_among(&self, chunk: ChunkId, voters: &[Member]) -> Fault {
+        let Self { cluster, now, .. } = *self;
+        let voters = || voters.iter();
         let node = |member: &Member| &cluster.nodes[&member.replica.node];
         let word = |member: &Member| cluster.word_of(now, chunk, member);
         let lost = voters().filter(|member| cluster.is_lost(member));
@@ -219,16 +233,13 @@ impl<'a> Assessment<'a> {
         let full = nodes_of(voters().filter(|member| node(member).is_full(now)));
         let is_led = voters().filter_map(word).any(|word| word.leading.is_some());
         let (absent, spare) = (lost.len() + down.len(), voters().count().saturating_sub(MAJORITY));
-        // A suspect must hear from every other voter, which includes one on a replaced disk until it is removed.
-        let needs_trust = (absent > 0 && absent + suspects.len() > spare)
-            || (!suspects.is_empty() && cluster.has_two_voters_on_a_node(now, chunk, record));
         if lost.len() > spare {
             Fault::Lost(lost)
         } else if absent > spare && down.len() <= spare {
             Fault::LostAndDown { lost, down }
         } else if absent > spare {
             Fault::Down(down)
-        } else if needs_trust {
+        } else if absent > 0 && absent + suspects.len() > spare {
             Fault::Suspect { suspects, down }
         } else if is_led && absent + full.len() > spare {
             Fault::NoRoom(full)

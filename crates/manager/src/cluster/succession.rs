@@ -11,28 +11,39 @@ use parvol_types::{ChunkId, NodeId, Time};
 use super::records::Member;
 use super::{Change, ChunkRecord, Cluster, NodeRecord};
 
+/// Whose majority a chunk needs while one of its members is replaced.
+pub(super) enum Voters {
+    /// The three oldest members', until the newest is promoted.
+    Old,
+    /// Theirs and the target's, until the old voter is removed.
+    Both,
+    /// The target's.
+    New,
+}
+
 impl Cluster {
+    /// How far the chunk's replicas say that its move has come. This holds for moves to any node.
+    pub(super) fn voters(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> Voters {
+        let mut reports = self.promotion_reports(now, chunk, record).peekable();
+        if reports.peek().is_none() {
+            Voters::Old
+        } else if record.vouched_successor.is_none() && reports.all(|newest| newest.is_replacing) {
+            Voters::Both
+        } else {
+            Voters::New
+        }
+    }
+
     /// The member on the same node whose place the newest has taken, if a replica reports that promotion.
-    pub(super) fn predecessor<'a>(
-        &self,
-        now: Time,
-        chunk: ChunkId,
-        record: &'a ChunkRecord,
-    ) -> Option<&'a Member> {
+    fn predecessor<'a>(&self, now: Time, chunk: ChunkId, record: &'a ChunkRecord) -> Option<&'a Member> {
         self.promotion_reports(now, chunk, record).next()?;
         record.leaving.iter().find(|member| member.replica.node == record.newest().replica.node)
     }
 
-    /// Whether the newest member has been promoted, and its predecessor on the same node is still a voter.
-    pub(super) fn has_two_voters_on_a_node(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> bool {
-        self.predecessor(now, chunk, record).is_some()
-            && self.promotion_reports(now, chunk, record).all(|newest| newest.is_replacing)
-    }
-
     /// Whether a chunk that does not serve has a voter on each of one node's disks, and the new disk runs.
     pub(super) fn awaits_word(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> bool {
-        self.has_two_voters_on_a_node(now, chunk, record)
-            && record.vouched_successor.is_none()
+        self.predecessor(now, chunk, record).is_some()
+            && matches!(self.voters(now, chunk, record), Voters::Both)
             && self.word_of(now, chunk, record.newest()).is_some()
             && record.target.iter().any(|member| self.word_of(now, chunk, member).is_none())
             && self.serving(now, chunk, record).is_none()
