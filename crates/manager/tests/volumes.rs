@@ -5,10 +5,11 @@ mod world;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use parvol_manager::api::{Attach, Create, Duty, Health, Owner};
+use parvol_manager::api::{Attach, Create, Duty, Health, Heard, Heartbeat, Owner};
 use parvol_manager::cluster::Rejection;
+use parvol_types::control::ReplicaReport;
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, MIB};
-use parvol_types::{Epoch, NodeId, TimelineId, VolumeId};
+use parvol_types::{ChunkId, Epoch, NodeId, TimelineId, VolumeId};
 use world::World;
 
 fn attach(world: &mut World, owner: &str, force: bool) -> Result<Epoch, Rejection> {
@@ -236,6 +237,39 @@ fn only_a_member_of_a_chunk_is_believed_about_its_owner() {
         world.cluster.hear(world.now, beat);
         assert_eq!(world.cluster.latest_epoch(id), Some(epoch));
     }
+}
+
+#[test]
+fn a_node_cannot_make_the_manager_keep_ever_more_of_its_reports() {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    world.settle();
+    let honest = world.heartbeat(world.chunks("db")[0].leader.unwrap());
+    let real = honest.report.replicas[0].clone();
+
+    // Each heartbeat adds replicas to those of the one before.
+    let refusal = (0..100).find_map(|version| {
+        let mut lie = Heartbeat { version, since: version.checked_sub(1), ..honest.clone() };
+        let chunk = |index| ChunkId { volume: VolumeId(1000 + version), index };
+        lie.report.replicas =
+            (0..1024).map(|index| ReplicaReport { chunk: chunk(index), ..real.clone() }).collect();
+        let refusal = world.cluster.admit(world.now, &lie).err();
+        refusal.is_none().then(|| assert_eq!(world.cluster.hear(world.now, lie), Heard::Current));
+        refusal
+    });
+    assert!(refusal.is_some_and(|it| it.to_string().contains("more than a node can have")));
+
+    let mut long = honest.clone();
+    long.report.replicas[0].leading.as_mut().unwrap().stuck = vec![real.replica; 1000];
+    assert!(world.cluster.admit(world.now, &long).is_err());
+    let mut long = honest.clone();
+    long.report.reachable_peers = vec![NodeId(1); 1 << 20];
+    assert!(world.cluster.admit(world.now, &long).is_err());
+
+    // The real node is heard again.
+    world.restart(honest.report.node.0);
+    world.settle();
+    assert_eq!(world.status().health, Health::Ok);
 }
 
 /// Bug 89: nobody else can check what a node says that it has seen.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use parvol_types::control::{NodeReport, ReplicaReport};
-use parvol_types::limits::{MAX_NAME_BYTES, REPLICAS};
+use parvol_types::control::{LeaderReport, NodeReport, ReplicaReport};
+use parvol_types::limits::{MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS};
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, Time};
 
 use super::claims::Claims;
@@ -61,6 +61,11 @@ impl Hearing {
     pub fn run(&self) -> Incarnation {
         self.edition.0
     }
+
+    /// Whether the heartbeat lists only what has changed since this.
+    fn is_continued_by(&self, beat: &Heartbeat) -> bool {
+        Some(self.edition) == beat.since.map(|since| (beat.incarnation, since))
+    }
 }
 
 impl Node {
@@ -105,6 +110,8 @@ impl Cluster {
         let mut names = location.rack.iter().chain([&location.host]);
         if report.capacity_bytes == 0 || names.any(|name| name.is_empty() || name.len() > MAX_NAME_BYTES) {
             return Err(Rejection::BadNode);
+        } else if self.is_oversized(beat) {
+            return Err(Rejection::OversizedReport(id));
         }
         if self.check_metadata(now).is_err() {
             return Ok(Vec::new());
@@ -139,13 +146,28 @@ impl Cluster {
         Ok(if record == *old { Vec::new() } else { vec![Change::Node(id, record)] })
     }
 
+    /// Whether the manager would have to keep more of this node's reports than any real node sends (C15).
+    fn is_oversized(&self, beat: &Heartbeat) -> bool {
+        let report = &beat.report;
+        let heard = self.nodes.get(&report.node).and_then(|node| node.heard.as_ref());
+        let kept = heard.filter(|heard| heard.is_continued_by(beat)).map(|heard| &heard.replicas);
+        let is_new =
+            |it: &&ReplicaReport| kept.is_none_or(|kept| !kept.contains_key(&(it.chunk, it.replica)));
+        let is_long = |LeaderReport { voters, learners, in_sync, stuck, .. }: &LeaderReport| {
+            [voters, learners, in_sync, stuck].iter().any(|list| list.len() > REPORTED_MEMBERS)
+        };
+        kept.map_or(0, BTreeMap::len) + report.replicas.iter().filter(is_new).count() > REPORTED_REPLICAS
+            || report.replicas.iter().filter_map(|replica| replica.leading.as_ref()).any(is_long)
+            || report.reachable_peers.len() > NODE_CONNECTIONS
+    }
+
     /// Takes in a heartbeat whose changes have been applied.
     pub fn hear(&mut self, now: Time, beat: Heartbeat) -> Heard {
         if let Some(refusal) = self.refusal(now, &beat) {
             self.note_claim(now, &beat);
             return refusal;
         }
-        let Heartbeat { mut report, .. } = beat;
+        let report = &beat.report;
         let (id, edition) = (report.node, (beat.incarnation, beat.version));
         let present = self.version();
         let Some(node) = self.nodes.get_mut(&id).filter(|node| node.record.disk == report.disk) else {
@@ -164,18 +186,17 @@ impl Cluster {
             synced_at = now;
             self.news.insert(Topic::Orders(id));
         }
-        let known =
-            |heard: &Hearing| Some(heard.edition) == beat.since.map(|since| (beat.incarnation, since));
-        let space = Space::of(&report);
+        let space = Space::of(report);
         let noted_space =
             node.heard.as_ref().map(|heard| heard.noted_space).filter(|noted| !space.differs_from(noted));
         stirred |= noted_space.is_none();
         let noted_space = noted_space.unwrap_or(space);
-        let (replicas, doomed) = match node.heard.take_if(|heard| known(heard)) {
+        let (replicas, doomed) = match node.heard.take_if(|heard| heard.is_continued_by(&beat)) {
             Some(heard) => (heard.replicas, heard.doomed),
             None if beat.since.is_none() => Default::default(),
             None => return Heard::Resend,
         };
+        let Heartbeat { mut report, .. } = beat;
         let changed = mem::take(&mut report.replicas);
         let mut heard =
             Hearing { at: now, edition, synced_at, stopped, noted_space, report, replicas, doomed };

@@ -97,4 +97,6 @@ pub enum Rejection {
     ForeignDisk(NodeId),
     #[error("a node needs a capacity, and names of 1 to {MAX_NAME_BYTES} bytes for its host and rack")]
     BadNode,
+    #[error("node {0} reports more than a node can have: too many replicas, peers or members of a group")]
+    OversizedReport(NodeId),
 }
