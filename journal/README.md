@@ -140,7 +140,7 @@ fixed. Numbers 64 and 85 were duplicates.
 - [67](bugs/67-short-trim-kept-for-a-dead-write.md): A dead client's short trim was kept for its own dead write.
 - [68](bugs/68-stale-place-in-the-order.md): The data of a served write gave its connection an early place in the order.
 - [69](bugs/69-forgotten-takeover.md): A forgotten takeover could fence a later owner.
-- [70](bugs/70-order-during-a-pause.md): A paused gateway cannot order connections that took turns. **Open.**
+- [70](bugs/70-order-during-a-pause.md): A gateway that is briefly held up cannot order all commands of connections that took turns. **Open.**
 - [71](bugs/71-waiting-client-is-closed.md): A waiting NBD client is closed when others use too many ranges. **Open.**
 - [72](bugs/72-timed-out-writes-to-two-chunks.md): Writes that time out in two chunks can fail the writes to all. **Open.**
 - [73](bugs/73-checker-guesses-a-trim.md): The checker of `make faults` called a right history stale.

@@ -1,18 +1,35 @@
-# 70. A paused gateway cannot order connections that took turns
+# 70. A gateway that is briefly held up cannot order all commands of connections that took turns
 
-**This bug is open.**
+**This bug is open.** It is fixed for a client that has died or hung, and for every pause of a second or more.
 
 ## How it showed
 Two clients are connected, and the gateway's process is paused. The second sends any request, the first sends a write and dies without a
-close that arrives, and the second then writes the same block. When the gateway goes on, it acknowledges both, and the earlier write wins.
-This breaks C3. It does not happen to a successor that connects after the old client's last write, or that sends nothing before it.
+close that arrives, and the second then writes the same block. When the gateway went on, it acknowledged both, and the earlier write won. This breaks C3.
+
+What remains needs a first client that lives on. It sends a request and its write, the second client writes the block, and the first sends
+another request, all within a second in which the gateway does not look at its sockets. Both writes are acknowledged, and the earlier wins.
 
 ## Cause
-The kernel tells which socket became ready first, and not when each of its bytes came.
+Epoll tells which socket became ready first, and not when each of its bytes came.
 
 ## Fix
-Not fixed. The gateway sees the same as if the two writes had come in the other order. Refusing every such pair would turn a pause into I/O
-errors. Connect a successor only once the old client has gone, or fence that with `parvol attach --force`.
+While there are several connections, the kernel queues a real-time signal for every arrival (`O_ASYNC`), even for a stopped process. That also tells
+when each connection's input ended. Its first command counts from the beginning, and its others from the end, so a client that has fallen silent
+comes before its successor. After a gap, sockets are counted before they are read, because reading a full one lets in more.
+
+The signals carry no byte counts, so the place of the commands in the middle stays unknown. After a pause of a second, such a change is refused
+if it overlaps another connection's from the same time ([rule 5](../../docs/nbd.md#order-across-connections)). Refusing after shorter gaps
+would give errors to the clients of a gateway that is merely busy.
+
+One connection costs what it did. With several, each arrival costs a signal, each turn of the gateway counts the sockets, and an idle gateway
+wakes ten times a second. If `RLIMIT_SIGPENDING` is reached, all connections with input are taken to have taken turns, in epoll's order.
 
 ## Test
-`known_issue_a_paused_gateway_cannot_order_two_connections_that_took_turns` in `nbd/tests/gateway/order.rs` reads the earlier write.
+`a_paused_gateway_orders_two_connections_that_took_turns`, `no_earlier_write_wins_however_connections_take_turns_during_a_pause` and
+`a_client_that_has_fallen_silent_comes_first_however_short_the_pause` in `nbd/tests/gateway/order.rs`, and `turns_during_a_pause` in `successors.py`,
+which stops a real gateway. Without the fix, the earlier write wins.
+`known_issue_a_short_pause_misorders_a_write_whose_client_goes_on_sending` shows what remains.
+
+## What did not work
+These were ruled out without a trial. Receive timestamps do not exist on Unix stream sockets, and TCP keeps only the latest of the segments that it merges.
+A thread that only watches the sockets is paused with its process.

@@ -65,6 +65,44 @@ fn unread_bytes_are_counted_in_their_order_of_arrival() {
     assert_eq!(reactor.net().position(conns[1], 4), 7);
 }
 
+#[test]
+fn a_connection_whose_input_went_on_after_anothers_is_listed_twice() {
+    let mut reactor = reactor();
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("socket");
+    reactor.net().listen_unix(&path).unwrap();
+    let (mut unix, first) = (UnixStream::connect(&path).unwrap(), next(&mut reactor).conn());
+    let (mut tcp, second) = accepted(&mut reactor);
+    tcp.set_nodelay(true).unwrap();
+    let (peers, conns): ([&mut dyn Write; 2], _) = ([&mut unix, &mut tcp], [first, second]);
+    reactor.net().arrivals(&conns);
+    for (turns, expected) in
+        [([0, 1, 1, 0], &[0, 1, 0][..]), ([1, 0, 1, 0], &[1, 0, 1, 0]), ([1, 1, 0, 0], &[1, 0])]
+    {
+        turns.iter().for_each(|&at| peers[at].write_all(b"12345").unwrap());
+        let listed = reactor.net().arrivals(&conns).into_iter().map(|(conn, _)| conn);
+        assert_eq!(listed.collect::<Vec<_>>(), expected.iter().map(|&at| conns[at]).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn idling_is_told_apart_from_a_pause() {
+    let mut reactor = reactor();
+    let ((mut peer, first), (_peer, second)) = (accepted(&mut reactor), accepted(&mut reactor));
+    let long = Duration::from_secs(2);
+    reactor.net().arrivals(&[first, second]);
+    for is_paused in [false, true] {
+        if is_paused {
+            std::thread::sleep(long)
+        } else {
+            reactor.wait(Some(now() + long))
+        }
+        peer.write_all(b"12345").unwrap();
+        reactor.net().arrivals(&[first, second]);
+        assert_eq!(reactor.net().arrival_window() >= long, is_paused);
+    }
+}
+
 /// Streams share the receive blocks, and are consumed in pieces of every size that are kept to the
 /// end, so any block used again too early shows.
 #[test]

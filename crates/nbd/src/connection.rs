@@ -282,7 +282,7 @@ impl Connection {
                     failure.map_or(Ok(Reply::Done), |failure| Err(failure.into())),
                 );
             }
-            Some(Verb::Write | Verb::Trim | Verb::WriteZeroes) if service.order.is_overtaken(self.conn) => {
+            _ if command.is_change() && service.order.is_overtaken(net, self.conn) => {
                 return self.reply(net, &command, Err(Error::Overtaken));
             }
             Some(Verb::Read) => Request::Read(range),

@@ -10,6 +10,11 @@
 //! A connection that is behind may also have commands in its client's send buffer, which outlives the client.
 //! So the same two rules put the next [`NBD_SEND_BUFFER_BYTES`] of its input before every connection that is
 //! made meanwhile. They do not put it before older ones, which may belong to the same, live client.
+//!
+//! The kernel tells when a connection's input began and ended since the last count, and nothing of the bytes between.
+//! If connections took turns, each one's first command gets a ticket where its input began, and the others where it
+//! ended. So all that a client sent before it fell silent comes before what another sends afterwards. The commands
+//! in the middle may really be earlier, and after a pause of the gateway they are refused where that would matter.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -25,6 +30,8 @@ use crate::usage::Usage;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How often a connection that waits for its turn is served again.
 pub(crate) const RECHECK: Duration = Duration::from_millis(50);
+/// A gateway that has left input uncounted for this long was paused, and not merely busy.
+const PAUSE: Duration = Duration::from_secs(1);
 
 /// A place in the order. Arrivals and new connections draw from one sequence, which starts at 1.
 pub(crate) type Ticket = u64;
@@ -42,6 +49,30 @@ struct Arrival {
     ticket: Ticket,
     end: u64,
     seen: Duration,
+    /// The earlier ticket of a command that begins by this position, if other input came after the first byte.
+    start: Option<(Ticket, u64)>,
+    doubt: Option<Doubt>,
+}
+
+impl Arrival {
+    fn next_ticket(&self) -> Ticket {
+        self.start.map_or(self.ticket, |(ticket, _)| ticket)
+    }
+}
+
+/// Input that came during a pause, in an unknown order with that of the tickets between these two.
+#[derive(Clone, Copy, Debug)]
+struct Doubt {
+    after: Ticket,
+    before: Ticket,
+    /// The position of the last byte, if that is known to have come after them all.
+    end: Option<u64>,
+}
+
+impl Doubt {
+    fn covers(&self, ticket: Ticket) -> bool {
+        self.after < ticket && ticket < self.before
+    }
 }
 
 /// A command that has had its turn, and is still in the inbox because its data or that of an overlapping write is incomplete.
@@ -49,6 +80,7 @@ struct Arrival {
 struct Admitted {
     ticket: Ticket,
     command: Command,
+    doubt: Option<Doubt>,
     /// When another command first waited for it, and when it first waited for another.
     awaited_since: Option<Duration>,
     waiting_since: Option<Duration>,
@@ -78,7 +110,7 @@ struct Input {
 
 impl Input {
     fn first_ticket(&self) -> Option<Ticket> {
-        self.admitted.map(|it| it.ticket).or(self.arrivals.front().map(|it| it.ticket))
+        self.admitted.map(|it| it.ticket).or(self.arrivals.front().map(Arrival::next_ticket))
     }
 
     /// Forgets the input that holds no further header.
@@ -91,13 +123,16 @@ impl Input {
         while self.arrivals.front().is_some_and(|it| it.end < header_end) {
             self.arrivals.pop_front();
         }
+        if let Some(first) = self.arrivals.front_mut() {
+            first.start.take_if(|&mut (_, start)| start < net.position(conn, admitted_bytes));
+        }
         self.backlog.take_if(|it| self.admitted.is_none() && it.end < header_end);
     }
 
     /// Whether it has unread commands that one with this ticket must wait for.
     fn holds_up(&self, uptime: Duration, ticket: Ticket) -> bool {
         // Unless it is blocked, they only have to be read from the socket, which no client can delay.
-        let unread = self.arrivals.front().filter(|it| it.ticket < ticket);
+        let unread = self.arrivals.front().filter(|it| it.next_ticket() < ticket);
         unread.is_some_and(|it| !self.is_blocked || uptime < it.seen + PATIENCE)
     }
 }
@@ -114,6 +149,12 @@ pub(crate) struct Order {
     overtakers: Usage,
     /// The tickets of the connections whose requests have overtaken a [`Backlog`].
     newcomers: Usage,
+    /// The tickets of the changes that a [`Doubt`] may cover.
+    unordered: Usage,
+    /// The latest ticket of an arrival that has one.
+    doubts_end: Ticket,
+    /// Whether the last count was of several connections.
+    has_counted_several: bool,
     has_had_requests: bool,
 }
 
@@ -156,10 +197,11 @@ impl Order {
         self.inputs.remove(&conn);
     }
 
-    /// Keeps the order of what arrives while some connection is behind.
+    /// Keeps the order of what arrives while there are several connections, or one is behind.
     pub fn update(&mut self, net: &mut impl Net) {
         self.prune(net);
-        if self.inputs.values().any(|it| it.is_blocked || it.backlog.is_some() || !it.arrivals.is_empty()) {
+        let is_behind = |it: &Input| it.is_blocked || it.backlog.is_some() || !it.arrivals.is_empty();
+        if self.has_counted_several || self.inputs.values().any(is_behind) {
             self.note_arrivals(net);
         }
     }
@@ -198,7 +240,8 @@ impl Order {
         }
         let input = self.inputs.get_mut(&conn).expect("it has joined");
         let ticket = if net.position(conn, COMMAND_BYTES) <= input.undated_end { 0 } else { ticket };
-        input.admitted = Some(Admitted { ticket, command, awaited_since: None, waiting_since: None });
+        let doubt = input.arrivals.front().filter(|it| it.start.is_none()).and_then(|it| it.doubt);
+        input.admitted = Some(Admitted { ticket, command, doubt, awaited_since: None, waiting_since: None });
         true
     }
 
@@ -216,11 +259,14 @@ impl Order {
         must_wait && is_recent(&mut own.expect("it was just seen").waiting_since)
     }
 
-    /// Whether the admitted command overlaps a request that arrived later and was taken first.
-    pub fn is_overtaken(&self, conn: Conn) -> bool {
+    /// Whether the admitted command, which has left the inbox, overlaps a request that was taken first and
+    /// arrived later, or a change that was taken first and may have.
+    pub fn is_overtaken(&self, net: &mut impl Net, conn: Conn) -> bool {
         let input = &self.inputs[&conn];
-        let Admitted { ticket, command, .. } = input.admitted.expect("it has had its turn");
+        let Admitted { ticket, command, doubt, .. } = input.admitted.expect("it has had its turn");
+        let doubt = doubt.filter(|it| it.end.is_none_or(|end| net.position(conn, 1) <= end));
         ticket == 0
+            || doubt.is_some_and(|it| self.unordered.numbers(command.range()).any(|other| it.covers(other)))
             || self.overtakers.highest(command.range()) > ticket
             || input.backlog.is_some_and(|it| self.newcomers.highest(command.range()) >= it.before)
     }
@@ -228,8 +274,8 @@ impl Order {
     /// The admitted command has left the inbox. `request` is its range, if the volume has accepted it.
     pub fn finish(&mut self, net: &mut impl Net, conn: Conn, request: Option<Range>) {
         let input = self.inputs.get_mut(&conn).expect("it has joined");
-        let (ticket, connected) =
-            (input.admitted.take().expect("it has had its turn").ticket, input.connected);
+        let Admitted { ticket, command, .. } = input.admitted.take().expect("it has had its turn");
+        let connected = input.connected;
         input.is_blocked = false;
         // Data that came after its header is counted now, or the connection's next input would seem as old as that.
         if input.arrived < net.position(conn, 0) && self.inputs.len() > 1 {
@@ -239,6 +285,9 @@ impl Order {
         self.has_had_requests = true;
         if self.oldest(Input::first_ticket).is_some_and(|(oldest, _)| oldest < ticket) {
             self.overtakers.record(range, ticket);
+        }
+        if ticket <= self.doubts_end && command.is_change() {
+            self.unordered.record(range, ticket);
         }
         if self.has_backlog_before(connected) {
             self.newcomers.record(range, connected);
@@ -250,8 +299,14 @@ impl Order {
     pub fn reclaim(&mut self) -> Option<Conn> {
         let oldest_arrival = self.oldest(Input::first_ticket);
         let oldest_backlog = self.oldest(|input| input.backlog.map(|it| it.before));
-        for (usage, oldest) in [(&mut self.overtakers, oldest_arrival), (&mut self.newcomers, oldest_backlog)]
-        {
+        let oldest_doubt = self
+            .oldest(|input| input.first_ticket().filter(|&it| it <= self.doubts_end))
+            .map(|(_, conn)| (0, conn));
+        for (usage, oldest) in [
+            (&mut self.overtakers, oldest_arrival),
+            (&mut self.newcomers, oldest_backlog),
+            (&mut self.unordered, oldest_doubt),
+        ] {
             match oldest {
                 None => *usage = Usage::default(),
                 Some((ticket, conn)) if usage.entries() > NBD_USAGE_ENTRIES => {
@@ -280,23 +335,37 @@ impl Order {
 
     /// Gives a ticket to all that has arrived since the last call.
     fn note_arrivals(&mut self, net: &mut impl Net) {
-        let mut arrivals = net.arrivals(&self.inputs.keys().copied().collect::<Vec<_>>());
-        // The kernel tells only whose input began first. A client that has hung up may have been replaced since.
-        arrivals.sort_by_key(|&(conn, _)| net.remote(conn) == Remote::Open);
+        let arrivals = net.arrivals(&self.inputs.keys().copied().collect::<Vec<_>>());
+        self.has_counted_several = self.inputs.len() > 1;
+        let was_paused = net.arrival_window() >= PAUSE;
+        let first_new = self.last_ticket + 1;
+        // Where the input began that has had a ticket from this call.
+        let mut starts = BTreeMap::new();
         for (conn, end) in arrivals {
             let input = self.inputs.get_mut(&conn).expect("it was asked about");
             if end < net.position(conn, 1) {
                 input.backlog = None;
             }
-            if std::mem::replace(&mut input.arrived, end) == end {
-                continue;
-            }
-            let is_full = input.arrivals.len() >= NBD_ARRIVALS;
+            let start = std::mem::replace(&mut input.arrived, end);
+            let (is_full, is_open) = (input.arrivals.len() >= NBD_ARRIVALS, net.remote(conn) == Remote::Open);
             match input.arrivals.back_mut() {
+                // What came last on a connection that has hung up may be just the end of its stream.
+                Some(last) if last.ticket >= first_new && (is_open || was_paused) => {
+                    self.last_ticket += 1;
+                    let after = std::mem::replace(&mut last.ticket, self.last_ticket);
+                    last.start = Some((after, starts[&conn]));
+                    if was_paused {
+                        last.doubt = Some(Doubt { after, before: last.ticket, end: is_open.then_some(end) });
+                        self.doubts_end = last.ticket;
+                    }
+                }
+                _ if start == end => {}
                 Some(last) if is_full => last.end = end,
                 _ => {
                     self.last_ticket += 1;
-                    input.arrivals.push_back(Arrival { ticket: self.last_ticket, end, seen: self.uptime });
+                    let (ticket, seen) = (self.last_ticket, self.uptime);
+                    input.arrivals.push_back(Arrival { ticket, end, seen, start: None, doubt: None });
+                    starts.insert(conn, start);
                 }
             }
         }

@@ -102,6 +102,10 @@ pub struct Command {
 }
 
 impl Command {
+    pub(crate) fn is_change(&self) -> bool {
+        matches!(self.verb, Some(Verb::Write | Verb::Trim | Verb::WriteZeroes))
+    }
+
     pub(crate) fn range(&self) -> Range {
         Range::new(self.offset, self.len.into())
     }

@@ -33,7 +33,7 @@ pub(crate) enum Error {
     Unknown,
     #[error("the gateway is shutting down")]
     ShuttingDown,
-    #[error("this connection fell behind, and a later request on another has used these blocks")]
+    #[error("this connection fell behind, and a request on another that may be later has used these blocks")]
     Overtaken,
 }
 

@@ -1,7 +1,7 @@
 //! For each byte of a volume, the highest number among the commands that have used it.
 
 use std::collections::BTreeMap;
-use std::ops::Bound::Excluded;
+use std::ops::Bound::{Excluded, Unbounded};
 
 use parvol_types::Range;
 
@@ -30,12 +30,14 @@ impl Usage {
 
     /// The highest number in a range, which may be any that a client sends.
     pub fn highest(&self, range: Range) -> u64 {
+        self.numbers(range).max().unwrap_or(0)
+    }
+
+    /// The numbers that the bytes of such a range have.
+    pub fn numbers(&self, range: Range) -> impl Iterator<Item = u64> {
         let end = range.offset.saturating_add(range.len);
-        if end == range.offset {
-            return 0;
-        }
-        let inside = self.0.range((Excluded(range.offset), Excluded(end)));
-        inside.map(|(_, &step)| step).fold(self.at(range.offset), u64::max)
+        let inside = self.0.range((Excluded(range.offset), Unbounded)).take_while(move |(at, _)| **at < end);
+        (range.offset < end).then(|| self.at(range.offset)).into_iter().chain(inside.map(|(_, &step)| step))
     }
 
     /// Forgets the uses whose numbers are below `number`.

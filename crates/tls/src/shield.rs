@@ -274,6 +274,10 @@ impl<N: Net> Net for Shielded<'_, N> {
         arrivals
     }
 
+    fn arrival_window(&self) -> std::time::Duration {
+        self.net.arrival_window()
+    }
+
     fn position(&mut self, conn: Conn, bytes: usize) -> u64 {
         match self.shield.sessions.get_mut(&conn) {
             Some(session) => {

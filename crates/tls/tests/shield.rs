@@ -125,9 +125,12 @@ fn positions_tell_exactly_which_bytes_had_arrived() {
     assert!(callee.net().position(accepted, 6) <= marks[1], "more is known to have arrived");
     until(&mut ends, |[_, callee]| callee.net().inbox(accepted).unwrap().len() == 20);
     let mut net = ends[1].net();
-    for (mark, bytes) in marks.into_iter().zip([5, 10, 15, 20]) {
+    for (&mark, bytes) in marks.iter().zip([5, 10, 15, 20]) {
         assert!(net.position(accepted, bytes) <= mark && mark < net.position(accepted, bytes + 1));
     }
+    _ = net.inbox(accepted).unwrap().split_to(5);
+    net.arrivals(&[accepted]);
+    assert_eq!(net.position(accepted, 0), marks[0], "the end of what has been consumed is exact too");
 }
 
 #[test]

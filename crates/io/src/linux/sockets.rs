@@ -15,6 +15,7 @@ use rustix::io::Errno;
 use rustix::net::Shutdown;
 use slab::Slab;
 
+use super::arrivals::{ArrivalLog, LONGEST_SLEEP};
 use super::connection::{Connection, READABLE};
 use super::inbox::Blocks;
 use super::listener::Listener;
@@ -67,6 +68,7 @@ pub struct Sockets {
     serial: u64,
     /// How often epoll has reported input.
     reports: u64,
+    arrival_log: ArrivalLog,
     blocks: Blocks,
     /// Connections that are readable or whose inbox holds memory.
     active: Vec<Conn>,
@@ -87,6 +89,7 @@ impl Sockets {
             table: Table::default(),
             serial: 0,
             reports: 0,
+            arrival_log: ArrivalLog::default(),
             blocks: Blocks::default(),
             active: Vec::new(),
             unflushed: VecDeque::new(),
@@ -137,6 +140,21 @@ impl Sockets {
 
     /// Waits for the kernel's news, for ever if `timeout` is `None`, and notes it for [`Self::turn`].
     pub(super) fn wait(&mut self, timeout: Option<Duration>) {
+        if self.arrival_log.watched.is_empty() {
+            return self.take_reports(timeout);
+        }
+        let began = super::now();
+        self.take_reports(Some(timeout.map_or(LONGEST_SLEEP, |timeout| timeout.min(LONGEST_SLEEP))));
+        if !self.has_uncounted_input() {
+            self.arrival_log.counted_at = began;
+        }
+    }
+
+    fn has_uncounted_input(&self) -> bool {
+        self.arrival_log.watched.iter().any(|&conn| self.table.get(conn).is_some_and(|it| it.is_uncounted))
+    }
+
+    fn take_reports(&mut self, timeout: Option<Duration>) {
         let timeout = timeout.and_then(|timeout| timeout.try_into().ok());
         match epoll::wait(&self.epoll, rustix::buffer::spare_capacity(&mut self.ready), timeout.as_ref()) {
             Ok(_) | Err(Errno::INTR) => {}
@@ -169,6 +187,9 @@ impl Sockets {
             if let Ok(conn) = self.adopt(Some(socket)) {
                 self.events.push_back(NetEvent::Accepted(conn));
             }
+        }
+        if self.has_uncounted_input() && self.arrival_log.asks_for_count() {
+            return true;
         }
         // Before any is read into, so that the block that they pin can be used from its start.
         self.active.retain(|&conn| self.table.get_mut(conn).is_some_and(Connection::stays_active));
@@ -238,6 +259,18 @@ impl Sockets {
             it.mark_unflushed(&mut self.unflushed);
         }
         Some(&mut it.outbox)
+    }
+
+    /// Has the input of these connections signalled, and that of no others.
+    fn watch_arrivals(&mut self, conns: &[Conn]) {
+        if self.arrival_log.watched == conns {
+            return;
+        }
+        let before = std::mem::replace(&mut self.arrival_log.watched, conns.to_vec());
+        for (these, except, is_on) in [(&before[..], conns, false), (conns, &before[..], true)] {
+            let changed = these.iter().filter(|conn| !except.contains(conn));
+            changed.filter_map(|&conn| self.table.get(conn)).for_each(|it| self.arrival_log.watch(it, is_on));
+        }
     }
 
     /// Sends once. If there is more, and room for it, the connection goes to the back of the queue.
@@ -314,9 +347,12 @@ impl Net for Sockets {
     }
 
     fn arrivals(&mut self, conns: &[Conn]) -> Vec<(Conn, u64)> {
+        let began = super::now();
+        self.watch_arrivals(if conns.len() > 1 { conns } else { &[] });
+        self.arrival_log.read_signals();
         // The process may be paused between two sockets, which would put a late count beside an early one.
         for _ in 0..COUNTS {
-            self.wait(Some(Duration::ZERO));
+            self.take_reports(Some(Duration::ZERO));
             let mut has_changed = false;
             for &conn in conns {
                 has_changed |= self.table.get_mut(conn).is_some_and(Connection::count_arrived);
@@ -324,14 +360,16 @@ impl Net for Sockets {
             if !has_changed {
                 break;
             }
+            self.arrival_log.read_signals();
         }
-        let report = |&conn| {
-            let it = self.table.get_mut(conn)?;
-            Some((it.first_report.take(), conn, it.arrived_bytes))
-        };
-        let mut reports: Vec<_> = conns.iter().filter_map(report).collect();
-        reports.sort_by_key(|&(first, ..)| first.unwrap_or(u64::MAX));
-        reports.into_iter().map(|(_, conn, bytes)| (conn, bytes)).collect()
+        let take_report = |&conn| Some((self.table.get_mut(conn)?.first_report.take(), conn));
+        let reports: Vec<_> = conns.iter().filter_map(take_report).collect();
+        let reports = reports.into_iter().filter_map(|(report, conn)| Some((report, self.table.get(conn)?)));
+        self.arrival_log.list(began, reports.collect())
+    }
+
+    fn arrival_window(&self) -> Duration {
+        self.arrival_log.window
     }
 
     fn position(&mut self, conn: Conn, bytes: usize) -> u64 {

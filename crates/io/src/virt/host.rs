@@ -9,6 +9,7 @@ use bytes::{Bytes, BytesMut};
 use rand::seq::IndexedRandom;
 
 use super::network::{End, Network, Pid};
+use crate::net::{InputSpan, list_arrivals};
 use crate::{Conn, Net, NetEvent, Remote};
 
 /// One machine. A cut is silent: nothing is closed, and the bytes go on when it is mended.
@@ -40,7 +41,7 @@ impl Host {
 
     fn process(&self, port: Option<u16>) -> VirtNet {
         let pid = self.network.borrow_mut().start(self.ip, port);
-        VirtNet { pid, network: self.network.clone(), lent: None }
+        VirtNet { pid, network: self.network.clone(), lent: None, arrival_window: Duration::ZERO }
     }
 
     /// Its processes and sockets vanish without a word. A peer learns of it only by sending
@@ -151,6 +152,7 @@ pub struct VirtNet {
     pid: Pid,
     /// The inbox last asked for, since a reference cannot reach into the shared network.
     lent: Option<(Conn, BytesMut)>,
+    arrival_window: Duration,
     network: Rc<RefCell<Network>>,
 }
 
@@ -213,10 +215,21 @@ impl Net for VirtNet {
     }
 
     fn arrivals(&mut self, conns: &[Conn]) -> Vec<(Conn, u64)> {
-        let report = |&conn| self.with(conn, |end| (end.first_arrival.take(), conn, end.arrived_bytes));
-        let mut reports: Vec<_> = conns.iter().filter_map(report).collect();
-        reports.sort_unstable();
-        reports.into_iter().map(|(_, conn, bytes)| (conn, bytes)).collect()
+        let now = self.network.borrow().clock.get();
+        let mut oldest = now;
+        let span = |&conn| {
+            let (uncounted, bytes) = self.with(conn, |end| (end.uncounted.take(), end.arrived_bytes))?;
+            let (first, last) = uncounted.unwrap_or((now, now));
+            oldest = oldest.min(first);
+            Some(InputSpan { conn, bytes, first: first.nanos, last: last.nanos })
+        };
+        let arrivals = list_arrivals(conns.iter().filter_map(span));
+        self.arrival_window = now - oldest;
+        arrivals
+    }
+
+    fn arrival_window(&self) -> Duration {
+        self.arrival_window
     }
 
     fn position(&mut self, conn: Conn, bytes: usize) -> u64 {

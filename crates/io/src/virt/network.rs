@@ -79,8 +79,8 @@ pub(super) struct End {
     arrived: BytesMut,
     /// How many bytes have ever been added to `arrived`.
     pub arrived_bytes: u64,
-    /// When the first did that `Net::arrivals` has not counted.
-    pub first_arrival: Option<Time>,
+    /// When the first and the last did that `Net::arrivals` has not counted.
+    pub uncounted: Option<(Time, Time)>,
     pub inbox: BytesMut,
     /// How long the front of the inbox was when the owner borrowed it.
     pub lent_bytes: usize,
@@ -106,7 +106,7 @@ impl End {
             loses_large_packets: false,
             arrived: BytesMut::new(),
             arrived_bytes: 0,
-            first_arrival: None,
+            uncounted: None,
             inbox: BytesMut::new(),
             lent_bytes: 0,
             expected_bytes: 0,
@@ -400,7 +400,8 @@ impl Network {
                     Some(peer) if peer.phase == Phase::Open => {
                         peer.arrived.extend_from_slice(&bytes);
                         peer.arrived_bytes += bytes.len() as u64;
-                        peer.first_arrival.get_or_insert(self.clock.get());
+                        let now = self.clock.get();
+                        peer.uncounted.get_or_insert((now, now)).1 = now;
                     }
                     _ => self.end(conn),
                 },

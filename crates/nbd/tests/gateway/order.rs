@@ -234,8 +234,7 @@ fn a_write_that_was_sent_before_the_handshake_ended_does_not_undo_a_later_one() 
 }
 
 #[test]
-#[should_panic(expected = "the earlier write won")]
-fn known_issue_a_paused_gateway_cannot_order_two_connections_that_took_turns() {
+fn a_paused_gateway_orders_two_connections_that_took_turns() {
     let mut rig = Rig::new(1);
     let (dead, successor) = (rig.connect(), rig.connect());
     for (conn, bytes) in [
@@ -251,6 +250,54 @@ fn known_issue_a_paused_gateway_cannot_order_two_connections_that_took_turns() {
     rig.send(successor, &command(0, READ, 4, 0, 512));
     assert_eq!(rig.reply(successor), (4, 0));
     assert_eq!(rig.take(successor, 512)[0], NEW, "the earlier write won");
+}
+
+/// Two connections send these commands in turn, `gap` apart, while the gateway is paused. `0` and `1` are
+/// writes to one sector on the first and the second, and `a` and `b` are flushes. Gives the errors of the writes,
+/// once it has checked that the sector holds the last that succeeded.
+fn take_turns(turns: &str, gap: Duration) -> Vec<u32> {
+    let mut rig = Rig::new(1);
+    let conns = [rig.connect(), rig.connect()];
+    rig.pass(5 * SECOND);
+    let conn_of = |turn| conns[usize::from(matches!(turn, '1' | 'b'))];
+    for (at, turn) in (0..).zip(turns.chars()) {
+        let bytes = if turn.is_numeric() { write(at, 0, 512, at as u8) } else { command(0, FLUSH, at, 0, 0) };
+        rig.send(conn_of(turn), &bytes);
+        rig.pause_gateway(gap);
+    }
+    let mut replies: Vec<_> = turns.chars().map(|turn| rig.reply(conn_of(turn))).collect();
+    replies.sort_unstable();
+    replies.retain(|&(at, _)| turns.as_bytes()[at as usize].is_ascii_digit());
+    let (last, _) = replies.iter().rfind(|(_, error)| *error == 0).expect("the first to be taken succeeds");
+    rig.send(conns[0], &command(0, READ, 9, 0, 512));
+    assert_eq!(rig.reply(conns[0]), (9, 0));
+    assert_eq!(rig.take(conns[0], 512)[0], *last as u8, "an earlier write won in {turns}");
+    replies.into_iter().map(|(_, error)| error).collect()
+}
+
+#[test]
+fn no_earlier_write_wins_however_connections_take_turns_during_a_pause() {
+    for number in 0..4usize.pow(5) {
+        let turns: String = (0..5).map(|at| ['0', '1', 'a', 'b'][number >> (2 * at) & 3]).collect();
+        if turns.contains('0') && turns.contains('1') {
+            take_turns(&turns, SECOND);
+        }
+    }
+    assert_eq!(take_turns("b01b", SECOND), [0, ESHUTDOWN]);
+    assert_eq!(take_turns("b11ab", SECOND), [0, 0], "a connection's own writes are in order");
+}
+
+#[test]
+fn a_client_that_has_fallen_silent_comes_first_however_short_the_pause() {
+    for turns in ["b01", "b01b", "ab0a1b", "ba001b", "01a"] {
+        assert!(take_turns(turns, SECOND / 100).iter().all(|&error| error == 0), "{turns}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an earlier write won")]
+fn known_issue_a_short_pause_misorders_a_write_whose_client_goes_on_sending() {
+    take_turns("a01a", SECOND / 100);
 }
 
 #[test]

@@ -63,6 +63,11 @@ def check(successor, old_port, page):
     assert successor.run(READ, page, 16 * KIB) == bytes([NEW]) * 16 * KIB, "the old write undid its successor's"
 
 
+def pause():
+    os.kill(GATEWAY, signal.SIGSTOP)
+    wait_until(lambda: open(f"/proc/{GATEWAY}/stat").read().rsplit(")")[-1].split()[0] == "T")
+
+
 def hung_client(page):
     hung, successor = Client().greeted(), Client().greeted()
     reads = b"".join(command(READ, n * MIB, MIB) for n in range(100))
@@ -76,8 +81,7 @@ def hung_client(page):
 def paused_gateway(page):
     """The old write is still in the closed connection's send buffer when the gateway goes on."""
     old = Client().greeted()
-    os.kill(GATEWAY, signal.SIGSTOP)
-    wait_until(lambda: open(f"/proc/{GATEWAY}/stat").read().rsplit(")")[-1].split()[0] == "T")
+    pause()
     old.send_what_fits(command(WRITE, 0, MIB, OLD) + command(WRITE, page, 16 * KIB, OLD))
     port = old.port()
     old.socket.close()
@@ -87,6 +91,43 @@ def paused_gateway(page):
     check(successor, port, page)
 
 
+def turns_during_a_pause(page, seconds, excess):
+    """The successor sends something before the old client's write. With `excess`, the old client's socket is full."""
+    old, successor = Client().greeted(), Client().greeted()
+    for client in old, successor:
+        client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    pause()
+    successor.socket.sendall(command(WRITE, 0, 512, NEW))
+    old.send_what_fits(command(WRITE, MIB, 512, OLD) + command(WRITE, page, 16 * KIB, OLD) + excess)
+    time.sleep(seconds)
+    successor.socket.sendall(command(WRITE, page, 16 * KIB, NEW))
+    time.sleep(0.02)
+    os.kill(GATEWAY, signal.SIGCONT)
+    assert [struct.unpack(">IIQ", successor.take(16))[1] for _ in range(2)] == [0, 0]
+    old.take(32)
+    port = old.port()
+    old.socket.close()
+    check(successor, port, page)
+
+
+def doubt_during_a_pause(page):
+    """Nothing tells whether the old client's write came before or after its successor's."""
+    old, successor = Client().greeted(), Client().greeted()
+    pause()
+    for client, offset, fill in (old, 0, OLD), (old, page, OLD), (successor, page, NEW), (old, MIB, OLD):
+        client.socket.sendall(command(WRITE, offset, 16 * KIB, fill))
+        time.sleep(0.4)
+    os.kill(GATEWAY, signal.SIGCONT)
+    assert struct.unpack(">IIQ", successor.take(16))[1] == 0
+    old.take(48)
+    port = old.port()
+    old.socket.close()
+    check(successor, port, page)
+
+
+for at, (seconds, excess) in enumerate((s, e) for s in (0.02, 1.5) for e in (b"", command(WRITE, 0, MIB, OLD))):
+    turns_during_a_pause((140 + at) * MIB, seconds, excess)
+doubt_during_a_pause(150 * MIB)
 hung_client(128 * MIB)
 for attempt in range(10):
     paused_gateway((129 + attempt) * MIB)

@@ -22,7 +22,7 @@ pub struct Positions {
 impl Positions {
     pub fn mark(&mut self, position: u64, inbox_bytes: usize) {
         let consumed = self.decrypted - inbox_bytes as u64;
-        while self.passed.front().is_some_and(|&(decrypted, _)| decrypted <= consumed) {
+        while self.passed.front().is_some_and(|&(decrypted, _)| decrypted < consumed) {
             self.passed.pop_front();
         }
         if self.ahead.back().or(self.passed.back().map(|(_, mark)| mark)) == Some(&position) {
