@@ -151,7 +151,7 @@ fixed. Numbers 64 and 85 were duplicates.
 - [78](bugs/78-overgrown-lineage.md): Takeovers and trims wait beside an incomplete replica after about 8,000 elections. **Open.**
 - [79](bugs/79-saturated-link-taken-for-dead.md): A saturated link is taken for a dead one.
 - [80](bugs/80-slow-leader-under-reads.md): A very slow leader keeps its chunks under reads. **Open.**
-- [81](bugs/81-fault-that-passes-the-path-check.md): A fault between a gateway and a leader that passes the path check never moves the lead. **Open.**
+- [81](bugs/81-fault-that-passes-the-path-check.md): A fault between a gateway and a leader that passes the path check never moved the lead.
 - [82](bugs/82-hand-over-on-busy-disks.md): A hand-over to a successor with a busy disk is lost to the old leader.
 - [83](bugs/83-leader-kept-for-a-node-that-is-gone.md): A gateway keeps a leader in place for a node that is gone.
 - [84](bugs/84-shortened-lineage.md): Shortening an overgrown lineage made the second copy of some entries unusable.

@@ -1,18 +1,21 @@
-# 81. A fault between a gateway and a leader that passes the path check never moves the lead
-
-**This bug is open.** It breaks C7.
+# 81. A fault between a gateway and a leader that passes the path check never moved the lead
 
 ## How it showed
-The link from a gateway to a leader carries 64 KiB on a new connection, and loses longer messages. A write of 1 MiB waits for as long as that lasts.
-A wrong MTU on Ethernet does not do this, since it fails the check. A faulty firewall could.
+The link from a gateway to a leader carried 64 KiB on a new connection, and lost longer messages. A write of 1 MiB waited for as long as that lasted,
+against C7. A wrong MTU on Ethernet does not do this, since it fails the check. A faulty firewall could.
 
 ## Cause
-The gateway asks for another leader only if the path fails an echo of 32 KiB. Otherwise it only replaces its connections. The leader never sees the
-write, so it has no reason to resign.
+The gateway asked for another leader only if the path failed an echo of 32 KiB. Otherwise it only replaced its connections. The leader never saw the
+write, so it had no reason to resign.
 
 ## Fix
-There is none. The gateway cannot tell this from a fault on its own side, where asking for other leaders would only move them round, and it has no check
-that would show when the fault is over. Drain or stop the node.
+When a connection is replaced because nothing has moved on it for 7 s, the next checks of that node echo as much as the stuck write or read carries.
+If one fails, the followers get the same check, and one that passes it is asked to lead. A fault on the gateway's own side fails them all, and moves nothing.
+The old leader gets the lead back once it passes the check that it failed.
+
+A link that cannot echo the message in 2 s fails these checks too, so they return to 32 KiB after a minute. On such a link the lead still does not move for this fault.
 
 ## Test
-`known_issue_a_leader_that_only_the_gateways_longest_messages_miss_is_not_replaced` in `node/tests/scenarios/partial_faults.rs` is expected to fail.
+`a_leader_that_only_the_gateways_longest_messages_miss_is_replaced` and `a_leader_whose_longest_answers_are_lost_is_replaced_for_as_long_as_that_lasts` in
+`node/tests/scenarios/partial_faults.rs` stall without the fix. `a_gateway_whose_own_longest_messages_are_lost_changes_no_leader_and_goes_on_afterwards`
+guards against moving the lead in vain.

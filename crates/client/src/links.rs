@@ -139,6 +139,27 @@ impl Links {
         }
     }
 
+    /// The same with as long a message as the last check of `other` had, so that the two can be compared.
+    pub fn check_path_like(&mut self, now: Time, net: &mut impl Net, node: NodeId, other: NodeId) {
+        self.lengthen_path_check(now, node, self.checked_bytes(other));
+        self.check_path(now, net, node);
+    }
+
+    /// A message of this length may be what the path loses.
+    pub fn lengthen_path_check(&mut self, now: Time, node: NodeId, bytes: usize) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.path.lengthen(now, bytes);
+        }
+    }
+
+    pub fn has_passed_path_check_like(&self, now: Time, node: NodeId, other: NodeId) -> bool {
+        self.has_passed_path_check(now, node) && self.checked_bytes(node) >= self.checked_bytes(other)
+    }
+
+    fn checked_bytes(&self, node: NodeId) -> usize {
+        self.links.get(&node).map_or(0, |link| link.path.checked_bytes())
+    }
+
     pub fn has_passed_path_check(&self, now: Time, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.path.has_passed(now))
     }

@@ -274,11 +274,11 @@ impl Router {
         self.links.send(now, net, (node, Lane::Control), &lead, &Payload::EMPTY);
     }
 
-    /// Keeps each replaced leader from being handed its chunk back until its path has passed a check.
+    /// Keeps each replaced leader from being handed its chunk back until its path has passed the check that it failed.
     fn renew_leads(&mut self, now: Time, net: &mut impl Net) {
         self.renew_at = now + RENEW_LEAD_EVERY;
         for (chunk, replaced) in self.replaced.clone() {
-            self.links.check_path(now, net, replaced);
+            self.links.check_path_like(now, net, replaced, replaced);
             if let Some(leader) = self.routes[chunk].leader(now, &self.links).filter(|&it| it != replaced) {
                 self.ask_to_lead(now, net, leader, chunk);
             }

@@ -3,10 +3,10 @@
 //! Pings are small and use a connection that is already open, so they are answered by a node that is
 //! behind a wrong MTU or has no file descriptors left. A check opens a new connection and has a large
 //! payload echoed on it. The node's event loop does that at once, so a busy node passes.
+//! A fault may spare that payload and lose longer ones, so a check can be [lengthened](PathCheck::lengthen).
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use parvol_io::{Conn, Net};
 use parvol_types::Time;
 use parvol_types::limits::ECHO_BYTES;
@@ -18,8 +18,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// No check starts this soon after the last has ended.
 const VALID_FOR: Duration = Duration::from_secs(2);
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
-
-static ZEROES: [u8; ECHO_BYTES] = [0; ECHO_BYTES];
+/// A slow link fails every long check, and must come to be judged by a short one again.
+const LENGTHENED_FOR: Duration = Duration::from_secs(60);
 
 /// The checks of the path to one node.
 #[derive(Debug, Default)]
@@ -28,21 +28,38 @@ pub struct PathCheck {
     /// When the last check ended.
     ended: Option<Time>,
     has_failed: bool,
+    checked_bytes: usize,
+    /// The length of the next checks, until this time or until one of them passes.
+    long: Option<(usize, Time)>,
 }
 
 #[derive(Debug)]
 struct Attempt {
+    bytes: usize,
     conn: Option<Conn>,
     dial_at: Time,
     fails_at: Time,
 }
 
 impl PathCheck {
-    /// Starts a check, unless one is running or has just ended.
+    /// Starts a check, unless one is running or one that was as long has just ended.
     pub fn request(&mut self, now: Time) {
-        if self.attempt.is_none() && !self.is_recent(now) {
-            self.attempt = Some(Attempt { conn: None, dial_at: now, fails_at: now + TIMEOUT });
+        let bytes = self.next_bytes(now);
+        if self.attempt.is_none() && (!self.is_recent(now) || self.checked_bytes < bytes) {
+            self.attempt = Some(Attempt { bytes, conn: None, dial_at: now, fails_at: now + TIMEOUT });
         }
+    }
+
+    /// Makes the next checks echo at least this much, which must fit in a payload.
+    pub fn lengthen(&mut self, now: Time, bytes: usize) {
+        if bytes > ECHO_BYTES {
+            self.long = Some((bytes.max(self.next_bytes(now)), now + LENGTHENED_FOR));
+        }
+    }
+
+    /// The length of the last check that has ended.
+    pub fn checked_bytes(&self) -> usize {
+        self.checked_bytes
     }
 
     /// Whether a check has just passed.
@@ -76,18 +93,19 @@ impl PathCheck {
     ) {
         let Some(attempt) = &mut self.attempt else { return };
         if attempt.fails_at <= now {
+            (self.ended, self.has_failed, self.checked_bytes) = (Some(now), true, attempt.bytes);
             self.cancel(net);
-            (self.ended, self.has_failed) = (Some(now), true);
         } else if attempt.conn.is_none() && attempt.dial_at <= now {
-            attempt.conn = Some(dial(net, &Payload::new(Bytes::from_static(&ZEROES))));
+            attempt.conn = Some(dial(net, &Payload::new(vec![0; attempt.bytes].into())));
         }
     }
 
     /// Takes a frame that has arrived on the check's connection.
     pub fn on_echo(&mut self, now: Time, net: &mut (impl Net + ?Sized), echo: &Payload) {
-        if echo.len() == ECHO_BYTES {
+        if self.attempt.as_ref().is_some_and(|attempt| attempt.bytes == echo.len()) {
             self.cancel(net);
-            (self.ended, self.has_failed) = (Some(now), false);
+            (self.ended, self.has_failed, self.checked_bytes) = (Some(now), false, echo.len());
+            self.long.take_if(|&mut (bytes, _)| bytes <= echo.len());
         }
     }
 
@@ -103,6 +121,10 @@ impl PathCheck {
         if let Some(conn) = self.attempt.take().and_then(|attempt| attempt.conn) {
             net.close(conn);
         }
+    }
+
+    fn next_bytes(&self, now: Time) -> usize {
+        self.long.filter(|&(_, until)| now < until).map_or(ECHO_BYTES, |(bytes, _)| bytes)
     }
 
     fn is_recent(&self, now: Time) -> bool {

@@ -116,6 +116,14 @@ impl Call {
         (self.payload, self.lane) = (Payload::EMPTY, Lane::Urgent);
     }
 
+    /// The data that it or its answer carries.
+    fn transfer_bytes(&self) -> usize {
+        match self.message.ask {
+            Ask::Read { range, .. } => range.len as usize,
+            _ => self.payload.len(),
+        }
+    }
+
     fn is_small(&self) -> bool {
         self.lane == Lane::Urgent && self.payload.len() as u64 <= SMALL_CALL_BYTES
     }
@@ -162,6 +170,7 @@ impl Call {
         let leader = leader?;
         if self.is_overdue(now) {
             if links.is_dead(now, net, sent.conn, DEAD_AFTER) && now - sent.first >= DEAD_AFTER {
+                links.lengthen_path_check(now, leader, self.transfer_bytes());
                 links.hang_up(now, net, leader);
                 return None;
             }

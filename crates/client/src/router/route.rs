@@ -116,8 +116,11 @@ impl Route {
     pub fn hinted(&mut self, now: Time, node: NodeId, hint: Option<NodeId>, links: &Links) -> bool {
         self.hint = hint.or(self.hint);
         // If the fault is on our own side, every path fails and no other leader would help.
-        let is_better =
-            |leader| self.is_stuck && Some(leader) == self.leader && links.has_passed_path_check(now, node);
+        let is_better = |leader| {
+            self.is_stuck
+                && Some(leader) == self.leader
+                && links.has_passed_path_check_like(now, node, leader)
+        };
         match hint {
             Some(leader) if leader != node && (is_better(leader) || !links.is_reachable(now, leader)) => {
                 self.cut_off_since.get_or_insert(now);
@@ -175,7 +178,7 @@ impl Route {
             let stranger = self.hint.filter(|hint| !self.replicas.contains(hint));
             for node in self.replicas.iter().copied().chain(stranger).filter(|node| Some(*node) != leader) {
                 if self.is_stuck {
-                    links.check_path(now, net, node);
+                    links.check_path_like(now, net, node, self.leader.unwrap_or(node));
                 }
                 if links.is_reachable(now, node) || links.may_redial(now, node) {
                     links.send(now, net, (node, Lane::Control), probe, &Payload::EMPTY);

@@ -281,13 +281,37 @@ fn saturated_links_change_no_leader_and_let_long_writes_end() {
 }
 
 #[test]
-#[should_panic(expected = "the leader was never replaced")]
-fn known_issue_a_leader_that_only_the_gateways_longest_messages_miss_is_not_replaced() {
+fn a_leader_that_only_the_gateways_longest_messages_miss_is_replaced() {
     let mut cluster = Cluster::with_data(1);
     cluster.world.set_small_packet_bytes(2 * ECHO_BYTES);
     cluster.gateway().cut_large_packets_to(&cluster.machines[0].host);
     let stall = Load::new([Client::writer(0, MIB).every(SECOND)]).run(&mut cluster, 30 * SECOND);
     assert!(stall < 20 * SECOND, "the leader was never replaced");
+}
+
+#[test]
+fn a_leader_whose_longest_answers_are_lost_is_replaced_for_as_long_as_that_lasts() {
+    let mut cluster = Cluster::with_data(1);
+    cluster.world.set_small_packet_bytes(2 * ECHO_BYTES);
+    cluster.machines[0].host.cut_large_packets_to(&cluster.gateway());
+    let mut load = Load::new([Client::reader(0, MIB).every(SECOND)]);
+    let stall = load.run(&mut cluster, 30 * SECOND);
+    assert!(stall < 15 * SECOND, "a client waited {stall:?}");
+    let stall = load.run(&mut cluster, 200 * SECOND);
+    assert!(stall < SECOND / 10, "a client waited again, for {stall:?}");
+}
+
+#[test]
+fn a_gateway_whose_own_longest_messages_are_lost_changes_no_leader_and_goes_on_afterwards() {
+    let mut cluster = Cluster::with_data(1);
+    cluster.world.set_small_packet_bytes(2 * ECHO_BYTES);
+    cluster.machines.iter().for_each(|machine| cluster.gateway().cut_large_packets_to(&machine.host));
+    let (elections, mut load) = (cluster.elections(), Load::new([Client::writer(0, MIB).every(SECOND)]));
+    load.run(&mut cluster, 150 * SECOND);
+    assert_eq!(cluster.elections(), elections);
+    cluster.world.heal_net();
+    load.run(&mut cluster, 5 * SECOND);
+    assert!(load.run(&mut cluster, 5 * SECOND) < SECOND / 10);
 }
 
 #[test]
