@@ -142,7 +142,7 @@ fixed. Numbers 64 and 85 were duplicates.
 - [69](bugs/69-forgotten-takeover.md): A forgotten takeover could fence a later owner.
 - [70](bugs/70-order-during-a-pause.md): A gateway that is briefly held up cannot order all commands of connections that took turns. **Open.**
 - [71](bugs/71-waiting-client-is-closed.md): A waiting NBD client is closed when others use too many ranges. **Open.**
-- [72](bugs/72-timed-out-writes-to-two-chunks.md): Writes that time out in two chunks can fail the writes to all. **Open.**
+- [72](bugs/72-timed-out-writes-to-two-chunks.md): Writes that time out in two chunks could fail the writes to all.
 - [73](bugs/73-checker-guesses-a-trim.md): The checker of `make faults` called a right history stale.
 - [74](bugs/74-avoided-node-past-its-limit.md): Repair onto an avoided node ignored the replica limit.
 - [75](bugs/75-full-follower-with-the-second-copy.md): A full follower that holds the only second copy of a write does not stand in. **Open.**

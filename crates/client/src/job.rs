@@ -286,6 +286,21 @@ impl Job {
         sessions.router.cancel_write(call);
     }
 
+    /// Frees the data of a write that has timed out, by cancelling it. It still lands or vanishes as a whole (C5).
+    pub fn drop_data(&mut self, sessions: &mut Sessions) {
+        if take(&mut self.data_bytes) == 0 {
+            return;
+        }
+        for piece in &mut self.pieces {
+            piece.data = Payload::EMPTY;
+            if let Stage::Issued(call) = piece.stage
+                && sessions.router.has_payload(call)
+            {
+                sessions.router.cancel_write(call);
+            }
+        }
+    }
+
     /// Keeps a cancelled write from ending until [`cover_ended`](Self::cover_ended) is called.
     pub fn await_cover(&mut self) {
         self.awaited_covers += 1;

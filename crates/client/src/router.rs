@@ -112,6 +112,10 @@ impl Router {
         self.calls.remove(&id);
     }
 
+    pub fn has_payload(&self, id: CallId) -> bool {
+        self.calls.get(&id).is_some_and(|call| !call.payload.is_empty())
+    }
+
     /// Replaces a stalled write's command with the cancelled one, which leaves with the next `advance`.
     pub fn cancel_write(&mut self, id: CallId) {
         self.calls.get_mut(&id).expect("a stalled write is unanswered").cancel_write();

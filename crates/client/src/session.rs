@@ -14,6 +14,8 @@ use crate::router::{CallId, Router};
 /// Numbers kept back for the later steps of border writes, which must not wait once they have begun.
 /// A chunk has two borders, and each has at most one write in progress.
 const BORDER_STEPS: u64 = 4;
+/// The window of every chunk while too many commands are overdue, since any may be the next to stall.
+const SHORT_WINDOW: u64 = 16 + BORDER_STEPS;
 
 /// What a request would add to the commands that a stalled chunk makes the gateway remember.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +38,7 @@ struct Session {
     overdue: [usize; 2],
     /// Claims that are clear, but whose commands the chunk has no room for.
     held: BTreeSet<RequestId>,
+    has_short_window: bool,
 }
 
 /// One session for each chunk, and the router that carries what they say.
@@ -46,11 +49,12 @@ pub(crate) struct Sessions {
     sessions: Vec<Session>,
     /// The chunks in which some claim may have become clear.
     stirred: VecDeque<usize>,
+    has_short_windows: bool,
 }
 
 impl Sessions {
     pub fn new(router: Router, epoch: Epoch) -> Self {
-        Self { router, epoch, sessions: Vec::new(), stirred: VecDeque::new() }
+        Self { router, epoch, sessions: Vec::new(), stirred: VecDeque::new(), has_short_windows: false }
     }
 
     /// Starts the session with one more chunk by fencing it.
@@ -63,7 +67,19 @@ impl Sessions {
             answered: VecDeque::new(),
             overdue: [0; 2],
             held: BTreeSet::new(),
+            has_short_window: self.has_short_windows,
         });
+    }
+
+    pub fn set_short_windows(&mut self, are_short: bool) {
+        if std::mem::replace(&mut self.has_short_windows, are_short) == are_short {
+            return;
+        }
+        for chunk in 0..self.sessions.len() {
+            let session = self.stir(chunk);
+            session.has_short_window = are_short;
+            session.offer_held();
+        }
     }
 
     pub fn open(&mut self, chunk: usize) {
@@ -201,6 +217,7 @@ impl Sessions {
 impl Session {
     fn is_window_full(&self, burden: Burden) -> bool {
         let window = match burden {
+            _ if self.has_short_window => SHORT_WINDOW,
             Burden::Data => SESSION_WRITES,
             Burden::Zeroes => SESSION_COMMANDS,
         };

@@ -25,8 +25,8 @@ use crate::{Completion, Failure, LayoutError, Request, RequestId, layout};
 /// A request this old is copied out of the buffer that it arrived in, which it would keep alive.
 const DETACH_AFTER: Duration = Duration::from_millis(200);
 
-/// How many times the gateway's limits may be overdue. A chunk that stalls is sent up to one such load before
-/// its first request times out, and that must leave room for the others (C7).
+/// How many times the gateway's limits may be overdue before it economises. Further writes that time out are then
+/// cancelled, which frees their data, and each chunk is sent few commands at a time. Chunks that answer go on (C7).
 const OVERDUE_LOADS: usize = 2;
 
 /// The choices that an attachment has.
@@ -183,7 +183,7 @@ impl Volume {
     /// Whether there is room for a request with this much data to write. A front end that submits
     /// only then keeps the volume's memory bounded. A read takes none until it is answered.
     pub fn has_room(&self, data_bytes: u64) -> bool {
-        self.awaited.has_room(1, data_bytes)
+        self.awaited.has_room(data_bytes)
     }
 
     /// Whether no request is in progress, not even one that has timed out.
@@ -264,6 +264,7 @@ impl Volume {
     /// Does all that is due, and queues what there is to send. The caller flushes.
     pub fn advance(&mut self, now: Time, net: &mut impl Net) {
         self.age_jobs(now);
+        self.sessions.set_short_windows(self.overdue.requests >= OVERDUE_LOADS * GATEWAY_REQUESTS);
         while let Some((chunk, id, after)) = self.sessions.next_clear() {
             self.jobs.get_mut(&id).expect("a claim has a job").start(chunk, after, &mut self.sessions);
         }
@@ -286,19 +287,14 @@ impl Volume {
             return Err(failure);
         }
         let range = request.range();
-        let (longest, changes) = match request {
-            Request::Read(_) => (MAX_REQUEST_BYTES, None),
-            Request::Write { .. } => (MAX_REQUEST_BYTES, Some(range.len)),
-            Request::Zero(_) => (u64::MAX, Some(0)),
-            Request::Extents(_) => (u64::MAX, None),
+        let longest = match request {
+            Request::Read(_) | Request::Write { .. } => MAX_REQUEST_BYTES,
+            Request::Zero(_) | Request::Extents(_) => u64::MAX,
         };
         if range.len > longest || !range.is_sectors_within(u64::MAX) {
             Err(Failure::Malformed)
         } else if range.end() > self.layout.size_bytes {
             Err(Failure::BeyondEnd)
-        } else if changes.is_some_and(|data_bytes| !self.overdue.has_room(OVERDUE_LOADS, data_bytes)) {
-            // Its caller has chosen errors over stalls, and there is no room for one more to be overdue.
-            Err(Failure::TimedOut { certain: true })
         } else {
             Ok(())
         }
@@ -392,6 +388,9 @@ impl Volume {
                 self.meters.failures += 1;
             }
             self.awaited.remove(job);
+            if self.overdue.data_bytes + job.data_bytes > OVERDUE_LOADS as u64 * GATEWAY_DATA_BYTES {
+                job.drop_data(&mut self.sessions);
+            }
             self.overdue.add(job);
             self.next_to_time_out = RequestId(id.0 + 1);
             self.retire_if_ended(id);
@@ -429,10 +428,9 @@ impl Volume {
 
 impl Load {
     /// The last write may overshoot, so that small ones cannot starve a large one.
-    fn has_room(&self, full_loads: usize, data_bytes: u64) -> bool {
-        let takes_writes = self.writes < full_loads * GATEWAY_WRITES
-            && self.data_bytes < full_loads as u64 * GATEWAY_DATA_BYTES;
-        self.requests < full_loads * GATEWAY_REQUESTS && (data_bytes == 0 || takes_writes)
+    fn has_room(&self, data_bytes: u64) -> bool {
+        let takes_writes = self.writes < GATEWAY_WRITES && self.data_bytes < GATEWAY_DATA_BYTES;
+        self.requests < GATEWAY_REQUESTS && (data_bytes == 0 || takes_writes)
     }
 
     fn add(&mut self, job: &Job) {

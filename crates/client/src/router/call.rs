@@ -114,6 +114,7 @@ impl Call {
         let Ask::Command(command) = &mut self.message.ask else { unreachable!("a write is a command") };
         command.op = command.op.cancelled().expect("a write is cancelled once");
         (self.payload, self.lane) = (Payload::EMPTY, Lane::Urgent);
+        self.recall();
     }
 
     /// The data that it or its answer carries.

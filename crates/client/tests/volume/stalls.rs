@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use parvol_client::{Failure, Request};
-use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, HEALTH_CHECKS, MIB, SESSION_COMMANDS};
+use parvol_types::limits::{
+    GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES, HEALTH_CHECKS, MIB, SESSION_COMMANDS,
+};
 use parvol_types::request::Op;
 use parvol_types::{Range, Seq};
 use parvol_wire::Ask;
@@ -142,8 +145,7 @@ fn all_the_writes_that_can_time_out_in_one_chunk_leave_room_for_another() {
 }
 
 #[test]
-#[should_panic(expected = "the healthy chunk takes no write")]
-fn known_issue_the_writes_that_time_out_in_two_chunks_can_leave_no_room_for_a_third() {
+fn the_writes_that_time_out_in_two_chunks_leave_room_for_a_third() {
     let mut rig = Rig::new(1, 3, Some(millis(100)));
     for chunk in 0..2 {
         rig.script.leaders[chunk] = None;
@@ -156,4 +158,43 @@ fn known_issue_the_writes_that_time_out_in_two_chunks_can_leave_no_room_for_a_th
     let now = rig.script.world.now();
     let submitted = rig.owner.volume.submit(now, write(2 * CHUNK, 512, 2));
     assert_eq!(rig.ending(submitted.expect("the healthy chunk takes no write")), DONE);
+}
+
+#[test]
+fn the_data_of_timed_out_writes_is_bounded_however_many_chunks_stall() {
+    let mut rig = Rig::new(1, 6, Some(millis(100)));
+    let large = Bytes::from(vec![1; 32 * MIB as usize]);
+    for chunk in 0..5 {
+        rig.script.leaders[chunk as usize] = None;
+        // The last chunk's only write crosses its border with the healthy one.
+        let (offset, count) = if chunk < 4 { (chunk * CHUNK, 8) } else { (5 * CHUNK - 16 * MIB, 1) };
+        (0..count).for_each(|_| _ = rig.submit(Request::Write { offset, data: large.clone() }));
+        rig.pass(millis(200));
+        assert_eq!(rig.ask(write(6 * CHUNK - 512, 512, 2)), DONE);
+    }
+    rig.script.leaders.fill(Some(NODES[1]));
+    rig.until(|rig| rig.owner.volume.is_idle());
+    for (offset, fill) in
+        [(0, 1), (CHUNK, 1), (2 * CHUNK, 0), (3 * CHUNK, 0), (5 * CHUNK - 512, 0), (5 * CHUNK, 0)]
+    {
+        assert_eq!(rig.ask(read(offset, 512)), data(512, fill), "only the first 512 MiB are kept");
+    }
+}
+
+#[test]
+fn the_number_of_timed_out_writes_is_bounded_however_many_chunks_stall() {
+    let mut rig = Rig::new(1, 7, Some(millis(1000)));
+    let flood = |rig: &mut Rig, chunk: u64, count: u64| -> Vec<_> {
+        (0..count).map(|at| rig.submit(write(chunk * CHUNK + at * 512, 512, 1))).collect()
+    };
+    for chunk in 0..6 {
+        rig.script.leaders[chunk as usize] = None;
+        flood(&mut rig, chunk, GATEWAY_WRITES as u64);
+        rig.pass(millis(1100));
+        flood(&mut rig, 6, 100).into_iter().for_each(|id| assert_eq!(rig.ending(id), DONE));
+    }
+    let kept = rig.owner.volume.meters(rig.now()).in_flight;
+    assert!(kept <= 3 * GATEWAY_WRITES as u64 + 3 * 16, "{kept}");
+    rig.script.leaders.fill(Some(NODES[1]));
+    rig.until(|rig| rig.owner.volume.is_idle());
 }
