@@ -15,3 +15,7 @@ under 1,024 requests on a connection, and under 3,072 writes and 256 MiB on the 
 
 ## Test
 `known_issue_a_client_that_waits_at_its_limit_is_closed_once_others_have_used_too_many_ranges` in `nbd/tests/gateway/order.rs` sees the close.
+
+## What did not work
+Both ideas were ruled out on paper. Merging remembered ranges would refuse changes whose blocks nobody has used, also on healthy connections, and for as long as a dead
+client stays connected. Forgetting the ranges that the waiting commands do not use needs their headers. Those are in the socket, and reading them lets in more, without bound.
