@@ -169,7 +169,7 @@ fixed. Numbers 64 and 85 were duplicates.
 - [97](bugs/97-slow-backer-beside-a-suspect.md): A slow voter's backing is ignored beside a suspect.
 - [98](bugs/98-slow-candidate-beside-a-suspect.md): A candidate with a very slow disk is ignored beside a suspect. **Open.**
 - [99](bugs/99-suspect-leader-that-cannot-copy.md): A suspect leader that cannot copy to a voter keeps the lead. **Open.**
-- [100](bugs/100-copy-that-never-catches-up.md): A copy does not end while its chunk is written faster than it is copied. **Open.**
+- [100](bugs/100-copy-that-never-catches-up.md): A copy does not end while its chunk is written faster than it is copied.
 - [101](bugs/101-useless-node-is-not-named.md): With a short `repair_wait`, a useless node could be emptied and never named.
 - [102](bugs/102-no-leader-after-quick-moves.md): Two voters that have just joined elect nobody after the third is lost.
 - [104](bugs/104-new-volume-before-the-first-reports.md): The simulator asked for a volume before rebooted nodes had reported.

@@ -1,20 +1,32 @@
 # 100. A copy does not end while its chunk is written faster than it is copied
 
-**This bug is open.** It breaks C13 under load. It loses nothing, and the chunk serves from two copies meanwhile.
-
 ## How it showed
 Partial round 987542307 of `make faults` failed at 862d78d. With every disk limited to 40 MiB/s, 32 MiB of one chunk were rewritten as fast as possible,
 and that chunk's lost replica was not rebuilt in 90 s. Its leader finished over 50 passes and sent 2 GB. The chunk was whole within seconds of the load's end.
-The round was not changed or run again, and a round of this kind can fail in the same way.
+The round floods a chunk that has lost no replica if there is one, and placement is not fixed by the seed. So it does not always meet the bug.
 
 ## Cause
 Each pass sends what was written during the one before, and the copy ends once the leader's log still holds all that was written during a pass. That log is
 256 MiB, or an eighth of a small store. [Bug 26](26-writes-starve-other-work.md) gave copies a share of the disk, but nothing slows the chunk's own
-writers, so the passes need not shrink. In that round 19 passes also failed, for a reason that was not found.
+writers, so the passes need not shrink.
+
+In that round 19 passes also failed. Such failures were traced in a similar run, and are harmless. A pass had ended within the log, and the leader had sent
+those entries. It then released them before they were acknowledged, and began another pass. The follower stored them, reached that pass's checkpoint by
+its log, and refused the rest, as it should. The leader now logs when a follower ends a pass.
 
 ## Fix
-Not fixed. The leader must hold back the chunk's writes while passes do not shrink. Until then, reduce the load on that volume until `status` says ok.
+After two passes that did not shrink by a quarter, the leader admits the chunk's writes at half the rate at which the follower stores data, until the follower has
+caught up with the log too (`node/src/replica/throttle.rs`). Writes wait before they have a slot, in their order of arrival. Reads and fences do not wait.
+
+The leader does not wait for a follower that is down, full, hung, or slower than an eighth of the writes or than 2 MiB/s (C7). If eight passes in a row do not shrink,
+it reports that follower as stuck, so that a manager replaces the replica (C13). [The architecture](../../docs/architecture.md#a-copy-under-load) has the details.
+
+This costs speed. A flooded chunk can run at a sixteenth of its rate until the copy ends, and does so again each time that a slower follower falls out of the log.
+Beside a very slow follower its writes pause for about a second at each attempt, which is once a minute in the long run.
 
 ## Test
-`known_issue_a_copy_does_not_end_while_its_chunk_is_written_faster_than_it_is_copied` in `node/tests/scenarios/slow_disks.rs`. It needs a slower third disk,
-since it has no other chunks to share that disk with.
+`a_copy_ends_while_its_chunk_is_written_faster_than_it_is_copied` in `node/tests/scenarios/slow_disks.rs`, and `node/tests/scenarios/outrun_copies.rs`.
+Without the fix, the copy does not end. With 30 s of grace instead of 1 s, the writer waits too long for a hung follower.
+
+On real processes, round 987542307 passes unchanged. A variant that always floods a chunk with a lost replica once failed and once took 85 s to repair it without the fix, and twice took 25 s with it,
+of which 20 s are `repair_wait`.

@@ -1,6 +1,6 @@
 //! What a leader is waiting for, so that its host can tell when it gets no work done.
 
-use parvol_types::{Index, NodeId};
+use parvol_types::{Index, NodeId, ReplicaId};
 
 use super::election::TURNS_OF_OTHERS;
 use super::leadership::Progress;
@@ -15,6 +15,12 @@ impl Group {
             let lacks = |peer: &&Progress| peer.stored.prefix() < peer.reserved;
             leader.followers.iter().filter(lacks).map(|peer| (peer.id.node, peer.stored.prefix()))
         })
+    }
+
+    /// The slot through which a follower of this leader has acknowledged everything.
+    pub fn stored_by(&self, follower: ReplicaId) -> Option<Index> {
+        let Role::Leader(leader) = &self.role else { return None };
+        leader.progress(follower).map(|peer| peer.stored.prefix())
     }
 
     /// Whether this leader has entries that it cannot apply, while the other voters could go on without it.

@@ -107,6 +107,9 @@ impl Replica {
     /// Answers a request, starts on it, or parks it.
     fn serve(&mut self, turn: &mut Turn, request: Request) {
         let Request { client, ref ask, ref payload, .. } = request;
+        if matches!(ask, Ask::Command(command) if self.throttles.hold_back(turn.host.now, command.op)) {
+            return self.requests.hold_or_refuse(turn, request);
+        }
         let started = match *ask {
             Ask::Command(ref command) => self.submit(turn, client, command, payload).map(|()| None),
             Ask::Fence(epoch) => self.fence(turn, client, epoch).map(|()| None),
@@ -182,6 +185,9 @@ impl Replica {
         self.check_entry_allowance(turn, &Action::Command(command.seq, command.op))?;
         let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
         self.note_standby_bytes(turn.host);
+        if let Admission::Appended(id) = admission {
+            self.throttles.note_admitted(turn.host.now, id.index, command.op);
+        }
         if admission == Admission::Pending && Lane::for_payload(payload) == Lane::Urgent {
             self.repeat(turn, command);
         }
@@ -295,6 +301,20 @@ impl Requests {
             self.parked.push_back(request);
         } else {
             request.client.answer(turn, Err(refusal));
+        }
+    }
+
+    /// Parks a write for as long as it is throttled, since a refusal would cost it its turn. Such writes leave
+    /// places and memory for every other request.
+    fn hold_or_refuse(&mut self, turn: &mut Turn, request: Request) {
+        let host = &mut *turn.host;
+        let has_place =
+            self.parked.len() < REPLICA_REQUESTS / 4 * 3 && host.held_bytes < NODE_HELD_BYTES / 8 * 3;
+        if has_place || request.client.asked_at < host.now {
+            host.held_bytes += request.held_bytes();
+            self.parked.push_back(request);
+        } else {
+            request.client.answer(turn, Err(Refusal::Busy));
         }
     }
 

@@ -8,6 +8,7 @@ mod interrupted_copies;
 mod load;
 mod missed_moves;
 mod old_copies;
+mod outrun_copies;
 mod partial_faults;
 mod replaced_disk;
 mod slow_disks;

@@ -224,8 +224,7 @@ fn known_issue_a_copy_to_a_very_slow_disk_never_ends() {
 }
 
 #[test]
-#[should_panic(expected = "the copy did not end under the flood")]
-fn known_issue_a_copy_does_not_end_while_its_chunk_is_written_faster_than_it_is_copied() {
+fn a_copy_ends_while_its_chunk_is_written_faster_than_it_is_copied() {
     let mut cluster = Cluster::with_capacities(1, [256; 3]);
     cluster.kill(2);
     cluster.limit_disks([40, 40, 20]);

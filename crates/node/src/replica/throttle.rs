@@ -1,0 +1,217 @@
+//! Slows a chunk's writes while a follower cannot catch up with them.
+//!
+//! Each pass of a copy sends what was written during the one before. Once passes have failed to shrink, the leader
+//! admits writes at half the rate at which the follower stores pieces, and afterwards entries, until it has caught up.
+//! So each pass is at most half of the last. A write that must wait is parked before it has a slot, as if it had
+//! arrived later, so order is not affected. Reads and fences never wait here.
+//!
+//! A chunk must not depend on a follower that it has a majority without (C7). So the throttle is suspended within
+//! [`GRACE`] if the follower stops or is very slow, and at once if it is down or full.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use parvol_types::limits::{MIB, REPAIR_PIECE_BYTES};
+use parvol_types::request::Op;
+use parvol_types::{Index, Range, ReplicaId, Time};
+
+use super::Replica;
+use super::blocks::BLOCK_BYTES;
+use crate::host::Host;
+
+/// Writes are slowed after this many passes that were not a quarter smaller than the one before.
+const SETBACKS_TO_THROTTLE: u32 = 2;
+/// After this many of them in a row, the copy no longer counts as making progress.
+const SETBACKS_TO_GIVE_UP: u32 = 8;
+/// A follower is very slow if it stores less than this, or less than this fraction of what was being written.
+const LEAST_BYTES_PER_SECOND: u64 = 2 * MIB;
+const GREATEST_SHORTFALL: u64 = 8;
+/// How far it may fall behind that rate.
+const GRACE: Duration = Duration::from_secs(1);
+/// How long a suspension lasts. It doubles each time.
+const FIRST_SUSPENSION: Duration = Duration::from_secs(1);
+const LONGEST_SUSPENSION: Duration = Duration::from_secs(64);
+/// However large the last write was, the next waits no longer than this.
+const LONGEST_GAP: Duration = Duration::from_secs(3);
+/// The most that may be written at once after a quiet time.
+const BURST_BYTES: i64 = 2 * MIB as i64;
+/// A follower that has stored nothing for this long starts afresh.
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+
+/// One throttle for each follower that has been sent a copy, and has not caught up since.
+#[derive(Default)]
+pub(super) struct Throttles {
+    followers: Vec<Throttle>,
+    /// Whether a write waits. Later ones then wait behind it, so that none starves.
+    is_holding: bool,
+}
+
+struct Throttle {
+    to: ReplicaId,
+    pass_bytes: u64,
+    setbacks: u32,
+    setbacks_in_a_row: u32,
+    last_progress: Time,
+    /// The slot and cost of each write that the follower may yet get from the log.
+    unstored: VecDeque<(Index, u64)>,
+    state: State,
+    next_suspension: Duration,
+}
+
+enum State {
+    /// It measures the rate of writes, and does not slow them before `until`.
+    Off { since: Time, written_bytes: u64, until: Time },
+    /// Progress moves `until` on, by the time that it would take at `least_bytes_per_second`.
+    On { until: Time, least_bytes_per_second: u64, credit_bytes: i64, last_write: Time },
+}
+
+/// What a copy has to send for an operation. A trim is sent without data, but for its edges.
+fn cost_bytes(op: Op) -> u64 {
+    match op {
+        Op::Write(range) | Op::Prepare(_, range) | Op::Decide(_, range) => {
+            (range.end().div_ceil(BLOCK_BYTES) - range.offset / BLOCK_BYTES) * BLOCK_BYTES
+        }
+        Op::Zero(_) => BLOCK_BYTES,
+        Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_) => 0,
+    }
+}
+
+impl Throttle {
+    fn new(to: ReplicaId, now: Time) -> Self {
+        Self {
+            to,
+            pass_bytes: u64::MAX,
+            setbacks: 0,
+            setbacks_in_a_row: 0,
+            last_progress: now,
+            unstored: VecDeque::new(),
+            state: State::Off { since: now, written_bytes: 0, until: now },
+            next_suspension: FIRST_SUSPENSION,
+        }
+    }
+
+    fn note_progress(&mut self, now: Time, bytes: u64) {
+        self.last_progress = now;
+        match &mut self.state {
+            State::On { until, least_bytes_per_second, credit_bytes, .. } => {
+                let earned = Duration::from_secs_f64(bytes as f64 / *least_bytes_per_second as f64);
+                *until = (*until + earned).min(now + GRACE);
+                *credit_bytes = (*credit_bytes + bytes as i64 / 2).min(BURST_BYTES);
+            }
+            &mut State::Off { since, written_bytes, until } => {
+                if self.setbacks >= SETBACKS_TO_THROTTLE && until <= now {
+                    let rate = (written_bytes as f64 / (now - since).max(GRACE).as_secs_f64()) as u64;
+                    self.state = State::On {
+                        until: now + GRACE,
+                        least_bytes_per_second: (rate / GREATEST_SHORTFALL).max(LEAST_BYTES_PER_SECOND),
+                        credit_bytes: BURST_BYTES,
+                        last_write: now,
+                    };
+                }
+            }
+        }
+    }
+
+    fn suspend_if_due(&mut self, host: &Host) {
+        let (now, node) = (host.now, self.to.node);
+        if let State::On { until, .. } = self.state
+            && (until <= now || !host.peers.is_up(node) || host.peers.is_full(node))
+        {
+            self.state = State::Off { since: now, written_bytes: 0, until: now + self.next_suspension };
+            self.next_suspension = (2 * self.next_suspension).min(LONGEST_SUSPENSION);
+        }
+    }
+
+    fn holds_back(&self, now: Time) -> bool {
+        matches!(self.state, State::On { until, credit_bytes: ..0, last_write, .. }
+            if now < until.min(last_write + LONGEST_GAP))
+    }
+
+    /// Forgets the writes through a slot, and returns their cost.
+    fn take_through(&mut self, index: Index) -> u64 {
+        let count = self.unstored.partition_point(|&(slot, _)| slot <= index);
+        self.unstored.drain(..count).map(|(_, bytes)| bytes).sum()
+    }
+}
+
+impl Throttles {
+    /// A pass begins to send this much. One that resumes another need only be smaller than that was.
+    pub fn note_pass(&mut self, now: Time, to: ReplicaId, bytes: u64, is_resumed: bool) {
+        if self.of(to).is_none() {
+            self.followers.push(Throttle::new(to, now));
+        }
+        let throttle = self.of(to).expect("it was just made");
+        let before = std::mem::replace(&mut throttle.pass_bytes, bytes);
+        let is_setback = if is_resumed { bytes >= before } else { bytes > before - before / 4 };
+        throttle.setbacks += u32::from(is_setback);
+        if !is_resumed {
+            throttle.setbacks_in_a_row = if is_setback { throttle.setbacks_in_a_row + 1 } else { 0 };
+        }
+    }
+
+    /// The follower has stored a piece.
+    pub fn note_piece(&mut self, now: Time, to: ReplicaId, range: Range) {
+        if let Some(throttle) = self.of(to).filter(|_| range.len > 0) {
+            throttle.note_progress(now, range.len.min(REPAIR_PIECE_BYTES));
+        }
+    }
+
+    /// A pass has its checkpoint at this slot, so the writes through it will be counted as pieces.
+    pub fn note_checkpoint(&mut self, to: ReplicaId, index: Index) {
+        if let Some(throttle) = self.of(to) {
+            throttle.take_through(index);
+        }
+    }
+
+    /// A well-formed command has got a slot.
+    pub fn note_admitted(&mut self, now: Time, index: Index, op: Op) {
+        let bytes = cost_bytes(op);
+        for throttle in self.followers.iter_mut().filter(|_| bytes > 0) {
+            throttle.unstored.push_back((index, bytes));
+            match &mut throttle.state {
+                State::Off { written_bytes, .. } => *written_bytes += bytes,
+                State::On { credit_bytes, last_write, .. } => {
+                    (*credit_bytes, *last_write) = ((*credit_bytes).max(0) - bytes as i64, now)
+                }
+            }
+        }
+    }
+
+    /// Whether a command must wait.
+    pub fn hold_back(&mut self, now: Time, op: Op) -> bool {
+        if self.followers.is_empty() || matches!(op, Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_)) {
+            return false;
+        }
+        self.is_holding |= self.followers.iter().any(|throttle| throttle.holds_back(now));
+        self.is_holding
+    }
+
+    /// Whether a follower is so slow that its copy will not end under this load.
+    pub fn is_outrun(&self, to: ReplicaId) -> bool {
+        self.followers.iter().any(|it| it.to == to && it.setbacks_in_a_row >= SETBACKS_TO_GIVE_UP)
+    }
+
+    fn of(&mut self, to: ReplicaId) -> Option<&mut Throttle> {
+        self.followers.iter_mut().find(|throttle| throttle.to == to)
+    }
+}
+
+impl Replica {
+    /// Counts what followers have stored from the log. The parked writes must be tried next, in their order.
+    pub(super) fn advance_throttles(&mut self, host: &Host) {
+        let (group, copies) = (&self.group, &self.copies);
+        self.throttles.is_holding = false;
+        self.throttles.followers.retain_mut(|throttle| {
+            let Some(stored) = group.stored_by(throttle.to) else { return false };
+            throttle.suspend_if_due(host);
+            let bytes = throttle.take_through(stored);
+            if bytes > 0 {
+                throttle.note_progress(host.now, bytes);
+            }
+            throttle.take_through(Index(group.held_slots().start.0 - 1));
+            let is_copying = copies.iter().any(|copy| copy.to == throttle.to && !copy.is_finished());
+            (is_copying || stored < group.applied().prefix())
+                && host.now - throttle.last_progress < FORGET_AFTER
+        });
+    }
+}

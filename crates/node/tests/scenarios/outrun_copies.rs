@@ -1,0 +1,97 @@
+//! A copy ends however fast its chunk is written, and the writes never wait long for a follower that fails.
+
+use parvol_client::{Reply, Request};
+use parvol_types::Range;
+use parvol_types::limits::MIB;
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::load::{Client, Load};
+
+fn flood() -> Client {
+    Client::writer(0, MIB).flat_out(32).scattered()
+}
+
+/// Machine 2 returns far behind a flood that goes on. The log holds 32 MiB.
+fn return_to(flood: Client, mib_per_second: [u64; 3], is_wiped: bool) -> (Cluster, Load) {
+    let mut cluster = Cluster::with_capacities(1, [256; 3]);
+    cluster.write(0..64);
+    cluster.kill(2);
+    cluster.limit_disks(mib_per_second);
+    let mut load = Load::new([flood]);
+    load.run(&mut cluster, 5 * SECOND);
+    if is_wiped {
+        cluster.wipe(2);
+    }
+    cluster.boot(2);
+    load.run(&mut cluster, SECOND);
+    (cluster, load)
+}
+
+fn written_in_a_second(cluster: &mut Cluster, load: &mut Load) -> u64 {
+    let before = cluster.counters(0).write_bytes;
+    load.run(cluster, SECOND);
+    cluster.counters(0).write_bytes - before
+}
+
+/// The disks take 40 MiB a second but for the follower's, and the writes have been slowed.
+fn throttled() -> (Cluster, Load) {
+    let (mut cluster, mut load) = return_to(flood(), [40, 40, 12], false);
+    let is_slowed = (0..60).any(|_| written_in_a_second(&mut cluster, &mut load) < 12 * MIB);
+    assert!(is_slowed && !cluster.is_whole(), "the writes were not slowed");
+    (cluster, load)
+}
+
+#[test]
+fn a_new_replica_joins_under_any_flood() {
+    let sectors = Client::writer(0, 512).flat_out(512).scattered();
+    let pages = Client::writer(0, PAGE).flat_out(1024).scattered();
+    let (deep, large) = (flood().flat_out(200), Client::writer(0, 16 * MIB).flat_out(4));
+    for flood in [sectors, pages, deep, large] {
+        let (mut cluster, mut load) = return_to(flood.clone(), [40, 40, 20], true);
+        let has_joined = load.run_until(&mut cluster, 60 * SECOND, Cluster::is_whole);
+        assert!(has_joined, "the copy did not end under {flood:?}");
+        load.finish(&mut cluster);
+        cluster.check();
+    }
+}
+
+#[test]
+fn slowed_writes_recover_at_once_if_the_follower_fails() {
+    let faults: [fn(&mut Cluster); 5] = [
+        |cluster| cluster.machines[2].drive.stall(true),
+        |cluster| cluster.machines[2].drive.set_bytes_per_second(Some(MIB)),
+        |cluster| cluster.machines[2].host.isolate(true),
+        |cluster| cluster.machines[0].host.cut_large_packets_to(&cluster.machines[2].host),
+        |cluster| cluster.kill(2),
+    ];
+    for (at, fault) in faults.into_iter().enumerate() {
+        let (mut cluster, mut load) = throttled();
+        fault(&mut cluster);
+        let before = cluster.counters(0).write_bytes;
+        let stall = load.run(&mut cluster, 15 * SECOND);
+        let written = cluster.counters(0).write_bytes - before;
+        assert!(stall < 3 * SECOND / 2, "with fault {at} the writer waited {stall:?}");
+        assert!(written > 15 * 30 * MIB, "with fault {at} only {} MiB were written", written / MIB);
+    }
+}
+
+#[test]
+fn reads_and_takeovers_do_not_wait_behind_slowed_writes() {
+    let (mut cluster, _) = throttled();
+    cluster.take_over();
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(SECOND / 2) == Some(Reply::Data(cluster.page(0))));
+    cluster.check();
+}
+
+#[test]
+fn a_follower_that_is_too_slow_to_wait_for_is_reported_as_stuck() {
+    let (mut cluster, mut load) = return_to(flood(), [40, 40, 3], false);
+    let is_stuck =
+        |cluster: &Cluster| !cluster.report(0).replicas[0].leading.as_ref().unwrap().stuck.is_empty();
+    load.run(&mut cluster, 20 * SECOND);
+    assert!(!is_stuck(&cluster));
+    assert!(load.run_until(&mut cluster, 150 * SECOND, is_stuck), "the copy still counts as progress");
+    assert!(!load.run_until(&mut cluster, 20 * SECOND, |cluster| !is_stuck(cluster)));
+}
