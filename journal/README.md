@@ -173,3 +173,4 @@ fixed. Numbers 64 and 85 were duplicates.
 - [101](bugs/101-useless-node-is-not-named.md): With a short `repair_wait`, a useless node could be emptied and never named.
 - [102](bugs/102-no-leader-after-quick-moves.md): Two voters that have just joined elect nobody after the third is lost.
 - [104](bugs/104-new-volume-before-the-first-reports.md): The simulator asked for a volume before rebooted nodes had reported.
+- [106](bugs/106-drain-to-a-node-that-is-too-small.md): A drain's copy that does not fit kept its node full.

@@ -191,6 +191,41 @@ fn a_move_whose_target_fills_up_is_called_off_even_from_a_full_node() {
     assert_eq!(world.status().chunks.moving, 0);
 }
 
+/// Node 1 is drained of a chunk of 8 GiB, and node 4 says for a while that it is full before the copy has ended.
+fn with_a_drain_to_a_full_node(capacity_bytes: u64) -> World {
+    let mut world = with_nodes(&[200; 3], 1);
+    write_each(&mut world, &[0], 8 * GIB);
+    world.copying = false;
+    world.add(4, location(4, None), 200 * GIB);
+    world.decide(|cluster, _| cluster.set_duty(NodeId(1), Duty::Drain)).unwrap();
+    world.settle();
+    assert_eq!((chunks_on(&world, 4).len(), world.moves), (1, 1));
+    (world.node(4).capacity_bytes, world.node(4).has_lately_refused) = (capacity_bytes, true);
+    world.settle();
+    (world.node(4).has_lately_refused, world.copying) = (false, true);
+    world.settle();
+    world
+}
+
+#[test]
+fn a_drain_whose_only_target_turns_out_too_small_frees_that_node_and_holds_up_no_repair() {
+    let mut world = with_a_drain_to_a_full_node(4 * GIB);
+    assert!(world.node(4).disk.replicas.is_empty(), "the unfinished replica keeps its node full");
+    world.wipe(2);
+    world.settle();
+    assert_at_rest(&world);
+
+    world.add(5, location(5, None), 200 * GIB);
+    world.settle();
+    assert_eq!(chunks_on(&world, 1), [] as [u32; 0]);
+}
+
+#[test]
+fn a_drain_does_not_begin_again_when_its_only_target_is_full_for_a_moment() {
+    let world = with_a_drain_to_a_full_node(200 * GIB);
+    assert_eq!((chunks_on(&world, 1).len(), world.moves), (0, 1));
+}
+
 #[test]
 fn a_full_rack_is_not_relieved_by_putting_two_copies_in_another() {
     let mut world = World::new(0);

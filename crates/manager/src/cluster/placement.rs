@@ -276,10 +276,12 @@ impl Placer {
 
     /// Whether the site may hold a replica beside these others at all.
     pub fn may_join(&self, site: &Site, company: &[&Site]) -> bool {
-        site.serves
-            && company
-                .iter()
-                .all(|other| other.id != site.id && !(self.distinct_hosts && other.host == site.host))
+        site.serves && self.is_apart(site, company)
+    }
+
+    /// Whether the site is none of these others, and shares no host with them that it need not.
+    pub fn is_apart(&self, site: &Site, company: &[&Site]) -> bool {
+        company.iter().all(|other| other.id != site.id && !(self.distinct_hosts && other.host == site.host))
     }
 
     /// The allowed sites that have the fewest flaws beside these others.

@@ -143,7 +143,10 @@ impl Cluster {
         let is_vacant = |site: &Site| !site.is_at_replica_limit() && Placer::is_free_of(site, record);
         let fittest = placer.fittest(&company, |site| need.fits(site, 0) && is_vacant(site));
         if fittest.is_empty() {
-            return self.make_room(now, placer, need).or_else(|| self.try_avoided_node(placer, need));
+            return self
+                .make_room(now, placer, need)
+                .or_else(|| self.try_avoided_node(placer, need))
+                .or_else(|| self.return_to_drained_node(now, placer, need));
         }
         let to = placer
             .emptiest(need.chunk, need.bytes, fittest.into_iter().filter(|site| site.receiving < limit))?
@@ -165,6 +168,28 @@ impl Cluster {
         let sites = placer.fittest(&placer.company(record, need.member), may_try);
         let to = sites.first()?.id;
         Some(placer.replace(record, need.member, need.serving.leader, to, need.bytes))
+    }
+
+    /// A drain's copy that does not fit, and has no other place, would keep its node full and the chunk from
+    /// any other repair. So the chunk goes back to the drained voter, and the drain waits for room.
+    fn return_to_drained_node(&self, now: Time, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
+        let (record, joiner, voters) = (self.chunk(need.chunk), need.member, &need.serving.report.voters);
+        if voters.contains(&joiner.replica) || !self.has_outgrown_its_node(now, need.chunk, joiner) {
+            return None;
+        }
+        let company = placer.company(record, joiner);
+        let drained = record.leaving.iter().find(|member| {
+            let site = &placer[member.replica.node];
+            voters.contains(&member.replica)
+                && member.replica.serial < joiner.replica.serial
+                && !self.is_lost(member)
+                && site.up
+                && !site.avoided
+                && placer.is_apart(site, &company)
+        })?;
+        let mut next = placer.replace_with(record, joiner, need.serving.leader, *drained);
+        next.leaving.retain(|member| member != drained);
+        Some(next)
     }
 
     /// A member that was written off has returned, its successor is gone, and its own disk is the only

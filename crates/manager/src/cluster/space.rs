@@ -104,6 +104,15 @@ impl Cluster {
         leader.map(|leader| leader.data_bytes).or_else(largest).unwrap_or(0)
     }
 
+    /// Whether a member's node is full and has no room for the rest of its copy. A node also says that it is
+    /// full for a moment while it recalls credit, so this goes by the room that it reports.
+    pub(super) fn has_outgrown_its_node(&self, now: Time, chunk: ChunkId, member: &Member) -> bool {
+        self.nodes[&member.replica.node].live(now).is_some_and(|heard| {
+            let space = Space { room_bytes: heard.report.room_bytes, ..Space::of(&heard.report) };
+            heard.report.full && !space.has_room_for_repair(self.missing_bytes(now, chunk, member))
+        })
+    }
+
     /// What a member's replica lacks of a complete one.
     pub(super) fn missing_bytes(&self, now: Time, chunk: ChunkId, member: &Member) -> u64 {
         self.data_bytes(now, chunk, self.chunk(chunk)).saturating_sub(self.held_bytes(now, chunk, member))

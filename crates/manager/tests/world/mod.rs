@@ -30,6 +30,8 @@ pub struct Node {
     pub suspect: bool,
     /// Whether it says that it is full whatever it holds.
     pub full: bool,
+    /// Whether it says that it is full although it has room, as a node does while it recalls credit.
+    pub has_lately_refused: bool,
     pub reserve_released: bool,
     pub location: Location,
     pub capacity_bytes: u64,
@@ -171,6 +173,7 @@ impl World {
             hung: false,
             suspect: false,
             full: false,
+            has_lately_refused: false,
             reserve_released: false,
             location,
             capacity_bytes,
@@ -442,7 +445,8 @@ impl World {
         let mut beat = heartbeat(id, node.location.clone(), node.disk.id);
         (beat.report.trust, beat.report.capacity_bytes) = (node.trust, node.capacity_bytes);
         (beat.report.used_bytes, beat.report.room_bytes) = (node.used_bytes(), node.room_bytes());
-        (beat.report.reserve_bytes, beat.report.full) = (node.reserve_bytes(), node.room_bytes() == 0);
+        beat.report.reserve_bytes = node.reserve_bytes();
+        beat.report.full = node.room_bytes() == 0 || node.has_lately_refused;
         beat.report.version = node.obeyed.1;
         beat.report.reachable_peers =
             self.nodes.iter().filter(|(_, node)| node.up).map(|(&id, _)| id).collect();

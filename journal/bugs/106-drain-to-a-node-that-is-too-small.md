@@ -1,0 +1,19 @@
+# 106. A drain's copy that does not fit kept its node full
+
+## How it showed
+Seed 549420008800 of the simulator, at 38e49f3. A drain sent a replica to a node whose file system was far smaller than its capacity. That node filled
+up, and no other had room. The unfinished replica stayed, so the node stayed full. The chunk served, but could have no other repair during its move (C13).
+
+## Cause
+A move whose new node fills up goes to another node, or back to the old one. It never went back to a node that was being drained.
+
+## Fix
+If the rest of the copy does not fit and there is no other place, the chunk goes back to the drained voter. The unfinished replica is destroyed,
+and the drain waits for room. A node that is full only for a moment keeps its copy.
+
+The manager judges room by a chunk's data, without the store's overhead. A chunk that fits by that measure and not in fact is therefore copied again
+and again, until there is room or the drain is ended.
+
+## Test
+`a_drain_whose_only_target_turns_out_too_small_frees_that_node_and_holds_up_no_repair` and
+`a_drain_does_not_begin_again_when_its_only_target_is_full_for_a_moment` in `manager/tests/space.rs`.
