@@ -167,10 +167,12 @@ fixed. Numbers 64 and 85 were duplicates.
 - [95](bugs/95-voter-that-cannot-supply.md): A voter whose reads hang keeps a candidate waiting for its entries.
 - [96](bugs/96-peer-that-keeps-returning.md): A peer that keeps returning lets no election on slow disks end.
 - [97](bugs/97-slow-backer-beside-a-suspect.md): A slow voter's backing is ignored beside a suspect.
-- [98](bugs/98-slow-candidate-beside-a-suspect.md): A candidate with a very slow disk is ignored beside a suspect. **Open.**
-- [99](bugs/99-suspect-leader-that-cannot-copy.md): A suspect leader that cannot copy to a voter keeps the lead. **Open.**
+- [98](bugs/98-slow-candidate-beside-a-suspect.md): A candidate with a very slow disk is ignored beside a suspect.
+- [99](bugs/99-suspect-leader-that-cannot-copy.md): A suspect leader that cannot copy to a voter keeps the lead.
 - [100](bugs/100-copy-that-never-catches-up.md): A copy does not end while its chunk is written faster than it is copied.
 - [101](bugs/101-useless-node-is-not-named.md): With a short `repair_wait`, a useless node could be emptied and never named.
 - [102](bugs/102-no-leader-after-quick-moves.md): Two voters that have just joined elect nobody after the third is lost.
 - [104](bugs/104-new-volume-before-the-first-reports.md): The simulator asked for a volume before rebooted nodes had reported.
 - [106](bugs/106-drain-to-a-node-that-is-too-small.md): A drain's copy that does not fit kept its node full.
+- [107](bugs/107-election-after-trust.md): An election beside a hung voter goes on after the suspect is trusted.
+- [109](bugs/109-unfound-fault-beside-busy-disks.md): A leader whose fault passes the path check stays while its peers are busy. **Open.**

@@ -341,3 +341,7 @@ While the manager counts fewer than two nodes as up, the simulator waits for the
 ## The test of bug 102
 `known_issue_two_voters_that_have_just_joined_elect_nobody_after_the_third_is_lost` replayed a seed, which any change could send on another course.
 `a_voter_that_missed_a_move_elects_a_newcomer_that_is_already_leaving` builds the same state by hand, and demands service within 10 s where the simulator waits for 60 s.
+
+## The seed of bug 99
+The test that replayed one seed and was expected to fail is gone, since the seed now passes. The scenarios in `node/tests/scenarios/giving_way.rs` replace it,
+and demand an answer within 15 s where the simulator waited for 60 s ([bug 99](bugs/99-suspect-leader-that-cannot-copy.md)).

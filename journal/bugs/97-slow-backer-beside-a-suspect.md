@@ -10,6 +10,7 @@ The election needed all three. While the other two did without the slow voter's 
 
 ## Fix
 A replica that is suspect, or has had a suspect's vote in this election, ignores no backing and no vote (`node/src/replica/timer.rs`).
+That ends when the suspect is trusted ([bug 107](107-election-after-trust.md)).
 
 ## Test
 `a_slow_voter_can_back_a_candidate_beside_a_suspect` in `node/tests/scenarios/slow_disks.rs`. Without the fix no leader was elected.

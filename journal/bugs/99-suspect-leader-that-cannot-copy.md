@@ -1,23 +1,21 @@
 # 99. A suspect leader that cannot copy to a voter keeps the lead
 
-**This bug is open.** It breaks C7.
-
 ## How it showed
 Seed 472517008196 of the simulator. A node comes back from a power loss as a suspect, its links lose large packets, and it wins an election.
 One follower is current. The other was away and needs a copy, which fails. Both are sound and could serve without the leader, but the chunk
 answers nothing for the 60 s that the simulator waits. No disk is full.
 
 ## Cause
-This much is in the trace. The leader needs both followers, since it is a suspect, and never starts to serve. It finds that its path to the
-lagging follower is down, and stays leader. The current follower still hears it, so the lagging one polls in vain.
-
-The rest is from reading the code, and no experiment has confirmed it. The leader counts itself and the current follower as a majority in reach
-(`reaches_quorum` in `consensus/src/group/election.rs`), so it does not step down. It cannot hand over, since only a leader that serves does that,
-and the watchdog makes a leader resign only if it has entries that it cannot apply (`holds_up_sound_voters`). This one has applied them all.
+The leader needs both followers, since it is a suspect, and never starts to serve. The current follower still hears it, so the lagging one polls in vain.
+The watchdog made a leader resign only if it had entries that it could not apply, and only if both followers were up and needed no copy.
 
 ## Fix
-Not fixed. The chunk is unavailable, and the simulator saw no wrong answer. Repairing the leader's network should end the stall, and so should
-stopping that node, which leaves two sound voters. Neither was tried on this seed.
+The watchdog now covers any leader that does not serve, has entries that it cannot apply, or has no majority that takes its log. A voter that is behind or stalled
+counts as able to do without it, and so does a silent one if the leader serves nothing (`node/src/replica/watchdog.rs`). The leader stays while a copy to a voter
+moves or waits for room, and while a peer is busy. A busy peer is no reason for a suspect that lacks a path to a voter.
+
+On busy disks, a leader still stays if its fault passes the path check, which is [bug 109](109-unfound-fault-beside-busy-disks.md).
 
 ## Test
-`known_issue_a_suspect_leader_that_cannot_copy_to_a_voter_keeps_the_lead` in `sim/tests/seeds.rs` plays the seed and is expected to fail.
+`node/tests/scenarios/giving_way.rs` strikes a suspect leader with four faults of the network, also on saturated disks, and a sound leader beside a voter that needs a copy.
+Without the fix, the leader stayed each time. `a_leader_that_waits_for_a_long_copy_stays` shows that a slow copy changes no leader.

@@ -51,7 +51,7 @@ pub(crate) struct Host {
     pub held_bytes: u64,
     /// Groups that have entries for a peer whose backlog is full, or that wait for credit.
     pub blocked: BTreeSet<ChunkId>,
-    /// Groups whose peers that are up make no majority.
+    /// Groups whose peers that are up make no majority that may vote, or have long elected nobody.
     pub without_quorum: BTreeSet<ChunkId>,
     pub behind_until: Time,
     /// The end and the length of the time for which it declines to lead, after a leader here has resigned.

@@ -164,6 +164,11 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| peer.health == Health::Up)
     }
 
+    /// Whether a peer answers pings.
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.health != Health::Silent)
+    }
+
     /// In ascending order.
     pub fn reachable(&self) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(|(_, peer)| peer.health != Health::Silent).map(|(&node, _)| node)

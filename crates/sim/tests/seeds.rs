@@ -167,18 +167,3 @@ fn chunks_serve_and_are_repaired_after_a_one_way_cut_during_a_move() {
 fn chunks_serve_and_are_repaired_on_saturated_disks() {
     endure(PartialFailure::SaturatedDisks, 8);
 }
-
-/// Bug 99. A change to the code can make this seed take another course without fixing the bug.
-#[test]
-#[should_panic(expected = "a suspect leader did not make way")]
-fn known_issue_a_suspect_leader_that_cannot_copy_to_a_voter_keeps_the_lead() {
-    let Err(violation) = run(Plan::draw(472_517_008_196), false).result else { return };
-    let report = violation.to_string();
-    let signs = [
-        "C7: waited in vain for answers",
-        "chunk 1/0: 2.3, term 2, 75776 bytes, suspect: true",
-        "chunk 1/0: 3.1, term 2, 0 bytes, suspect: false",
-    ];
-    assert!(signs.iter().all(|sign| report.contains(sign)), "the seed fails in another way: {report}");
-    panic!("a suspect leader did not make way: {report}");
-}

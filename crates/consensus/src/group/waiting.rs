@@ -2,7 +2,7 @@
 
 use parvol_types::{Index, NodeId, ReplicaId};
 
-use super::election::TURNS_OF_OTHERS;
+use super::election::{TURNS_OF_OTHERS, is_enough};
 use super::leadership::Progress;
 use super::{Group, Role};
 use crate::Links;
@@ -23,14 +23,19 @@ impl Group {
         leader.progress(follower).map(|peer| peer.stored.prefix())
     }
 
-    /// Whether this leader has entries that it cannot apply, while the other voters could go on without it.
-    pub fn holds_up_sound_voters(&self, links: &impl Links) -> bool {
+    /// Whether requests would wait for this leader, while the other voters could go on without it as far as
+    /// it knows. The host says which nodes may take part. A voter that is behind counts, since a successor
+    /// can catch it up.
+    pub fn holds_up_sound_voters(&self, may_take_part: impl Fn(NodeId) -> bool, links: &impl Links) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
+        let takes_log = |peer: &Progress| peer.is_within_log(self.log.base, links) && !peer.copying;
+        let is_idle = self.is_serving()
+            && self.log.applied.prefix() == leader.last
+            && leader.members.majority(|id| leader.progress(id).is_none_or(takes_log));
         let is_sound = |peer: &Progress| {
-            !peer.suspect && !peer.is_short_of_room() && peer.is_within_log(self.log.base, links)
+            !peer.suspect && !peer.is_full && peer.incomplete_after.is_none() && may_take_part(peer.id.node)
         };
-        self.log.applied.prefix() < leader.last
-            && leader.members.majority(|id| leader.progress(id).is_some_and(is_sound))
+        !is_idle && leader.members.majority(|id| leader.progress(id).is_some_and(is_sound))
     }
 
     /// Steps down, and leaves the other voters time to elect one of themselves.
@@ -38,8 +43,13 @@ impl Group {
         self.withdraw_for(TURNS_OF_OTHERS);
     }
 
-    /// Whether the host reaches a majority of the voters.
+    /// Whether the host reaches a majority of the voters that are not known to be suspect, or all voters.
     pub fn has_quorum(&self, is_up: impl Fn(NodeId) -> bool) -> bool {
-        self.ledger.members.majority(|id| id == self.me || is_up(id.node))
+        is_enough(&self.ledger.members, |id| match &self.role {
+            _ if id == self.me => Some(self.suspect),
+            _ if !is_up(id.node) => None,
+            Role::Leader(leader) => Some(leader.progress(id).is_some_and(|peer| peer.suspect)),
+            Role::Follower(_) | Role::Candidate(_) => Some(false),
+        })
     }
 }

@@ -38,8 +38,8 @@ impl Successor {
 }
 
 impl Replica {
-    /// Says what the group would say to any further message of the old leader's.
-    pub(super) fn announce_candidacy(&self, turn: &mut Turn, to: ReplicaId) {
+    /// Says what the group would say to any message of an earlier term's leader.
+    pub(super) fn announce_term(&self, turn: &mut Turn, to: ReplicaId) {
         let stale = Message { term: self.group.term(), body: Body::Stale };
         self.send(turn, to, Lane::Control, Talk::Consensus(stale), &Payload::EMPTY);
     }

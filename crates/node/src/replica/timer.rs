@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use parvol_consensus::{Body, Group, Timer};
-use parvol_types::{Term, Time};
+use parvol_types::{ReplicaId, Term, Time};
 
 use crate::host::Host;
 
@@ -29,8 +29,8 @@ pub(super) struct GroupTimer {
     has_just_stood_in_vain: bool,
     /// Whether the last candidacy that timed out had its votes, and waited for entries.
     has_lacked_entries: bool,
-    /// Whether it or a peer has shown itself to be suspect in this election.
-    has_met_suspect: bool,
+    /// A peer that has voted as a suspect in this election, and has given no sign since that it is trusted.
+    suspect_voter: Option<ReplicaId>,
     /// How many peers answer pings, while it waits for votes.
     reachable_peers: Option<usize>,
     /// How many waits for votes a returning peer has cut short in this election.
@@ -54,11 +54,20 @@ impl GroupTimer {
         }
         self.unanswered_candidacies += u32::from(awaited_votes);
         self.has_just_stood_in_vain = awaited_votes;
-        self.has_met_suspect |= group.is_suspect();
     }
 
-    pub fn note_message(&mut self, body: &Body) {
-        self.has_met_suspect |= matches!(body, Body::Vote(vote) if vote.suspect);
+    /// A voter announces with [`Body::Stale`] that it is no longer suspect, so its vote may now suffice.
+    pub fn note_message(&mut self, now: Time, from: ReplicaId, body: &Body) {
+        match body {
+            Body::Vote(vote) if vote.suspect => self.suspect_voter = Some(from),
+            Body::Vote(_) | Body::Backing { suspect: false } | Body::Stale => {
+                self.suspect_voter.take_if(|voter| *voter == from);
+            }
+            _ => {}
+        }
+        if matches!(body, Body::Stale) && self.reachable_peers.is_some() {
+            self.shorten_wait_for_votes(now);
+        }
     }
 
     /// Whether to do without this message if its sender is stalled. Such a peer can back a candidate and then
@@ -66,7 +75,7 @@ impl GroupTimer {
     /// beside a suspect voter, since that election needs all three.
     pub fn distrusts(&self, body: &Body) -> bool {
         match body {
-            _ if self.has_met_suspect => false,
+            _ if self.suspect_voter.is_some() => false,
             Body::Backing { .. } => self.has_just_stood_in_vain,
             Body::Vote(_) => self.has_lacked_entries,
             _ => false,
@@ -74,11 +83,16 @@ impl GroupTimer {
     }
 
     /// A peer that returns has not been asked for its vote, so a long wait for another's is cut short.
-    /// Each time it is left twice as long, or a peer that keeps returning would let no slow voter finish.
     pub fn note_reachable_peers(&mut self, now: Time, count: Option<usize>) {
         let before = std::mem::replace(&mut self.reachable_peers, count);
-        if before.is_some_and(|before| Some(before) < count)
-            && let Some((Timer::Merge, _, due)) = &mut self.running
+        if before.is_some_and(|before| Some(before) < count) {
+            self.shorten_wait_for_votes(now);
+        }
+    }
+
+    /// Each time it is left twice as long, or a peer that keeps returning would let no slow voter finish.
+    fn shorten_wait_for_votes(&mut self, now: Time) {
+        if let Some((Timer::Merge, _, due)) = &mut self.running
             && *due > now + LONGEST * (1 << self.shortened_waits)
         {
             *due = now + LONGEST * (1 << self.shortened_waits);
@@ -99,7 +113,7 @@ impl GroupTimer {
     pub fn set(&mut self, host: &mut Host, wanted: Option<Timer>, term: Term) -> Option<Time> {
         if matches!(wanted, None | Some(Timer::Lead | Timer::Rest)) {
             (self.failures, self.unanswered_candidacies, self.save_time) = (0, 0, Duration::ZERO);
-            (self.shortened_waits, self.has_met_suspect) = (0, false);
+            (self.shortened_waits, self.suspect_voter) = (0, None);
         } else if self.saving_since.is_some() {
             self.running = None;
             return None;

@@ -2,8 +2,8 @@
 //!
 //! The remedies come in the order of their cost. A follower that stores nothing has its path checked, which
 //! finds most causes and marks the link as down on both sides. Then its connections are replaced. If nothing
-//! commits even so, the leader resigns. Only the check is made while a follower is busy, and none of this
-//! concerns one that is full: a successor would wait just as long.
+//! commits even so, or the leader does not get to serve, it resigns. Only the check is made while a follower is
+//! busy, and none of this concerns one that is full: a successor would wait just as long.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use parvol_types::{Index, NodeId, ReplicaId, Time};
 
 use super::Replica;
 use crate::DiskLoad;
-use crate::host::Turn;
+use crate::host::{Host, Turn};
 
 const PERIOD: Duration = Duration::from_secs(1);
 const RECONNECT_AFTER_PERIODS: u32 = 4;
@@ -19,7 +19,6 @@ const RESIGN_AFTER_PERIODS: u32 = 7;
 
 #[derive(Default)]
 pub(super) struct Watchdog {
-    /// It needs no deadline: the group's own timer runs while a follower owes an ack.
     next_look: Time,
     awaited: Vec<Awaited>,
     applied: Index,
@@ -43,17 +42,48 @@ impl Replica {
         self.check_paths_of_copies(turn);
         let is_any_storing = self.watch_followers(turn);
 
-        let (watchdog, applied) = (&mut self.watchdog, self.group.applied().prefix());
-        let is_stuck = std::mem::replace(&mut watchdog.applied, applied) == applied
+        let applied = self.group.applied().prefix();
+        let is_stuck = std::mem::replace(&mut self.watchdog.applied, applied) == applied
             && !is_any_storing
-            && self.group.holds_up_sound_voters(&turn.links(self.chunk))
-            && !self.group.peers().any(|peer| turn.host.peers.is_busy(peer.node));
-        watchdog.periods_without_commit = if is_stuck { watchdog.periods_without_commit + 1 } else { 0 };
-        if watchdog.periods_without_commit >= RESIGN_AFTER_PERIODS {
+            && self.holds_up_sound_voters(turn)
+            && !self.has_reason_to_wait(turn.host);
+        let periods = &mut self.watchdog.periods_without_commit;
+        *periods = if is_stuck { *periods + 1 } else { 0 };
+        if *periods >= RESIGN_AFTER_PERIODS {
+            *periods = 0;
             tracing::warn!(chunk = %self.chunk, "giving up the lead, since nothing commits");
             self.group.resign();
             turn.host.note_resignation();
         }
+    }
+
+    /// The group's own timer does not run for a voter that is down, or that is being copied.
+    pub(super) fn watchdog_deadline(&self, turn: &mut Turn) -> Option<Time> {
+        (self.watchdog.periods_without_commit > 0 || self.holds_up_sound_voters(turn))
+            .then_some(self.watchdog.next_look)
+    }
+
+    fn holds_up_sound_voters(&self, turn: &mut Turn) -> bool {
+        let links = turn.links(self.chunk);
+        // A silent voter may be cut off from this node alone, or dead. The leader finds out only by resigning,
+        // so it must have nothing to lose: no reads that it serves, and no slow save that it would have to repeat.
+        let may_be_cut_off = !self.group.is_serving() && (self.group.is_suspect() || !links.host.is_behind());
+        self.group.holds_up_sound_voters(|node| may_be_cut_off || links.host.peers.is_reachable(node), &links)
+    }
+
+    /// Whether a successor would wait just as long: for a voter's copy, for room, or for a busy peer.
+    fn has_reason_to_wait(&self, host: &Host) -> bool {
+        let peers = &host.peers;
+        let has_path = |node| peers.is_reachable(node) && !peers.is_path_down(node);
+        let mut copied = self.copies.iter().map(|copy| copy.to);
+        let is_copy_slow = |to: ReplicaId| {
+            self.group.latest_members().has_voter(to)
+                && (self.is_catching_up(host, to) || has_path(to.node) && peers.is_full(to.node))
+        };
+        // A suspect that lacks a path to a voter would not serve however fast the others were.
+        let could_serve = !self.group.is_suspect() || self.group.has_quorum(has_path);
+        let is_busy = |peer: ReplicaId| peers.is_reachable(peer.node) && peers.is_busy(peer.node);
+        copied.any(is_copy_slow) || could_serve && self.group.peers().any(is_busy)
     }
 
     /// A leader takes writes no faster than its own disk does, although they commit without it. The followers

@@ -28,6 +28,7 @@ pub struct Machine {
     pub running: Option<(Node, VirtNet)>,
     pub is_paused: bool,
     pub index_memory_bytes: u64,
+    is_vouched_for: bool,
     capacity_bytes: u64,
     /// The member that it is in every group, and its trust when it became that.
     member: ReplicaId,
@@ -51,6 +52,7 @@ impl Machine {
             witness: VirtWitness::default(),
             running: None,
             is_paused: false,
+            is_vouched_for: false,
             index_memory_bytes: INDEX_MEMORY_BYTES,
             capacity_bytes,
             member: founder(at),
@@ -192,6 +194,12 @@ impl Cluster {
         self.give_orders();
     }
 
+    /// Does the same for a machine that is suspect.
+    pub fn vouch_for(&mut self, at: usize) {
+        self.machines[at].is_vouched_for = true;
+        self.give_orders();
+    }
+
     /// Tells the nodes, in a new version of the metadata, that the volume has one more chunk.
     pub fn grow(&mut self) {
         (self.chunks, self.generation) = (self.chunks + 1, self.generation + 1);
@@ -244,7 +252,7 @@ impl Cluster {
             assignments: (0..volume.chunks.len() as u32).map(assignment).collect(),
             removals: Vec::new(),
             peers: volume.nodes.clone(),
-            trusted: None,
+            trusted: machine.is_vouched_for.then(|| node.report().trust),
             reserve_released: false,
             keep_peers: false,
         })

@@ -3,6 +3,7 @@
 mod cluster;
 mod full_and_failed;
 mod full_follower;
+mod giving_way;
 mod hostile;
 mod interrupted_copies;
 mod load;

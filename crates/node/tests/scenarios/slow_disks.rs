@@ -140,7 +140,13 @@ fn a_restarted_cluster_of_very_slow_disks_serves() {
 
 /// Restarts every machine, with disks that take about this long for each operation, and submits a read.
 fn restart_and_read(millis: [u64; 3], suspect: Option<usize>) -> Cluster {
-    let mut cluster = Cluster::start(1, |_| {});
+    let mut cluster = restart(1, millis, suspect);
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    cluster
+}
+
+fn restart(chunks: u32, millis: [u64; 3], suspect: Option<usize>) -> Cluster {
+    let mut cluster = Cluster::start(chunks, |_| {});
     cluster.write([0]);
     cluster.settle();
     (0..3).for_each(|at| cluster.kill(at));
@@ -149,7 +155,6 @@ fn restart_and_read(millis: [u64; 3], suspect: Option<usize>) -> Cluster {
     for (machine, millis) in cluster.machines.iter().zip(millis) {
         machine.drive.set_latency(Latency::micros(900 * millis, 1000 * millis));
     }
-    cluster.submit(Request::Read(Range::new(0, PAGE)));
     cluster
 }
 
@@ -171,10 +176,89 @@ fn a_slow_voter_can_back_a_candidate_beside_a_suspect() {
 }
 
 #[test]
-#[should_panic(expected = "the slow candidate was ignored")]
-fn known_issue_a_slow_candidate_is_ignored_beside_a_suspect() {
+fn a_slow_candidate_is_elected_beside_a_suspect() {
     let mut cluster = restart_and_read([1, 1, 5000], Some(1));
     assert!(cluster.reply_within(300 * SECOND).is_some(), "the slow candidate was ignored");
+}
+
+#[test]
+fn an_election_beside_a_suspect_ends_whichever_disks_are_slow() {
+    for slow_millis in [1500, 5000, 30_000] {
+        for (slow_set, suspect) in (1..8).flat_map(|set| (0..3).map(move |suspect| (set, suspect))) {
+            let millis = [0, 1, 2].map(|at| if slow_set >> at & 1 == 1 { slow_millis } else { 1 });
+            let limit = Duration::from_millis(30 * slow_millis);
+            let reply = restart_and_read(millis, Some(suspect)).reply_within(limit);
+            assert!(reply.is_some(), "no leader with writes of {millis:?} ms beside suspect {suspect}");
+        }
+    }
+}
+
+/// The chunks' saves make the slow suspect stall and recover in turns.
+#[test]
+fn the_elections_of_several_chunks_end_beside_a_slow_suspect() {
+    let mut cluster = restart(4, [1500, 1500, 1], Some(0));
+    let mut load = Load::new((0..4).map(|chunk| Client::writer(chunk, PAGE).every(SECOND)));
+    let stall = load.run(&mut cluster, 60 * SECOND);
+    assert!(stall < 45 * SECOND, "a client waited {stall:?}");
+}
+
+/// Stops every machine, of which one may have missed a write, makes one suspect, and submits a read.
+fn stop_with_a_suspect(suspect: usize, behind: Option<usize>) -> Cluster {
+    let mut cluster = Cluster::start(1, |_| {});
+    behind.into_iter().for_each(|at| cluster.kill(at));
+    cluster.write([0]);
+    (0..3).for_each(|at| cluster.kill(at));
+    cluster.machines[suspect].witness.clear();
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    cluster
+}
+
+const PAIRS: [(usize, usize); 6] = [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)];
+
+/// The hung voter backs candidates and never votes, so they wait ever longer until the operator acts.
+#[test]
+fn an_election_beside_a_hung_voter_ends_once_the_suspect_is_vouched_for() {
+    for (hung, suspect) in PAIRS {
+        for behind in [None, Some(0), Some(1), Some(2)] {
+            let mut cluster = stop_with_a_suspect(suspect, behind);
+            (0..3).for_each(|at| cluster.boot(at));
+            cluster.machines[hung].drive.stall(true);
+            assert!(cluster.reply_within(200 * SECOND).is_none());
+            cluster.vouch_for(suspect);
+            let reply = cluster.reply_within(15 * SECOND);
+            assert!(reply.is_some(), "no leader with {hung} hung, {suspect} suspect and {behind:?} behind");
+        }
+    }
+}
+
+/// The voter that returns has the longest log, and cannot vote for the former suspect.
+#[test]
+fn a_former_suspect_that_only_a_hung_voter_backs_gives_way() {
+    for (hung, suspect) in PAIRS {
+        let returning = 3 - hung - suspect;
+        let mut cluster = Cluster::start(1, |_| {});
+        cluster.prefer_leader(0, returning);
+        cluster.run_until(|cluster| group(cluster, returning, 0).is_serving());
+        cluster.write([0]);
+        [hung, suspect].into_iter().for_each(|at| cluster.machines[at].is_paused = true);
+        cluster.submit(Request::Write { offset: PAGE, data: vec![1; 512].into() });
+        assert!(cluster.reply_within(SECOND / 20).is_none());
+        for at in 0..3 {
+            cluster.kill(at);
+            cluster.machines[at].is_paused = false;
+        }
+        cluster.machines[suspect].witness.clear();
+        [hung, suspect].into_iter().for_each(|at| cluster.boot(at));
+        cluster.machines[hung].drive.stall(true);
+        assert!(cluster.reply_within(5 * SECOND).is_none());
+        cluster.vouch_for(suspect);
+        assert!(cluster.reply_within(5 * SECOND).is_none());
+        cluster.boot(returning);
+        assert!(
+            cluster.reply_within(15 * SECOND).is_some(),
+            "no leader with {hung} hung and {suspect} suspect"
+        );
+    }
 }
 
 /// Machine 2 returns in need of a copy of the second chunk, and one machine's disk then does 128 KiB a second.

@@ -1,0 +1,92 @@
+//! Whether a group does without its stalled peers, or needs them for a majority.
+//!
+//! A suspect does not count towards that majority, but only a leader knows which of its peers are suspect.
+//! So a follower goes by the outcome: it turns to the stalled peers if the others have long elected nobody.
+
+use std::time::Duration;
+
+use parvol_types::{ReplicaId, Time};
+
+use super::Replica;
+use crate::host::{Host, Turn};
+
+/// The other peers get this long to elect a leader, and a few writes of this node's disk on top.
+const LEAST_WAIT: Duration = Duration::from_secs(3);
+const WRITES_AWAITED: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct Quorum {
+    /// The replica that last asked for a pre-vote.
+    last_poller: Option<ReplicaId>,
+    attempt: Attempt,
+    /// Whether the operator has just vouched for this replica.
+    is_newly_trusted: bool,
+}
+
+/// How a follower that seems to have a majority without its stalled peers is getting on.
+#[derive(Clone, Copy, Default)]
+enum Attempt {
+    #[default]
+    None,
+    /// It has had no leader since then, and ignores them.
+    WithoutStalled(Time),
+    /// That took too long, so it listens to them.
+    Failed,
+    /// It has followed one of them since then. What made the attempt fail may pass, so it will make another.
+    FollowsStalled(Time),
+}
+
+impl Attempt {
+    fn next(self, host: &Host, leader: Option<ReplicaId>) -> Self {
+        let (now, wait) = (host.now, LEAST_WAIT + WRITES_AWAITED * host.disk_wait());
+        match (self, leader) {
+            (_, Some(leader)) if !host.peers.is_stalled(leader.node) => Self::None,
+            (Self::None, _) => Self::WithoutStalled(now),
+            (Self::WithoutStalled(since), _) if now - since >= wait => Self::Failed,
+            (Self::Failed, Some(_)) => Self::FollowsStalled(now),
+            (Self::FollowsStalled(since), _) if now - since >= 2 * wait => Self::WithoutStalled(now),
+            _ => self,
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn note_quorum(&mut self, host: &mut Host) {
+        let quorum = &mut self.quorum;
+        // Its own members are out of date if a newer one stands, and that one has a majority in reach.
+        let voters = &self.group.ledger().members.voters;
+        let is_newer = |id: ReplicaId| voters.iter().all(|voter| voter.serial < id.serial);
+        let has_newer_voter = quorum.last_poller.is_some_and(|id| is_newer(id) && host.peers.is_up(id.node));
+        let has_quorum = has_newer_voter || self.group.has_quorum(|node| host.peers.is_up(node));
+        // The attempt goes on while a slow peer is stalled now and then, but one that was absent gets a new one.
+        let awaits_return = !has_quorum && self.group.peers().any(|peer| !host.peers.is_reachable(peer.node));
+        quorum.attempt =
+            if awaits_return { Attempt::None } else { quorum.attempt.next(host, self.group.leader()) };
+        if has_quorum && matches!(quorum.attempt, Attempt::None | Attempt::WithoutStalled(_)) {
+            host.without_quorum.remove(&self.chunk);
+        } else {
+            host.without_quorum.insert(self.chunk);
+        }
+    }
+
+    pub fn trust(&mut self) {
+        self.quorum.is_newly_trusted |= self.group.is_suspect();
+        self.group.trust();
+    }
+
+    /// A candidate may be in a long wait for a hung voter, whom it no longer needs. The message only states the
+    /// term, and makes it [ask again](super::timer::GroupTimer::note_message) soon.
+    pub(super) fn announce_trust(&mut self, turn: &mut Turn) {
+        if std::mem::take(&mut self.quorum.is_newly_trusted) {
+            self.group.peers().for_each(|peer| self.announce_term(turn, peer));
+        }
+    }
+
+    pub(super) fn note_poller(&mut self, host: &Host, from: ReplicaId) {
+        self.quorum.last_poller = Some(from);
+        // A sound peer has given up on the stalled leader too, so the two try again without it.
+        if host.peers.is_up(from.node) && matches!(self.quorum.attempt, Attempt::FollowsStalled(_)) {
+            self.quorum.attempt = Attempt::None;
+        }
+    }
+}
