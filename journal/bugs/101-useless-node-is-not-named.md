@@ -17,4 +17,5 @@ for a judgement for at most 30 s. Nothing changes with a `repair_wait` of 30 s o
 ## Test
 In `manager/tests/repair.rs`, `with_a_short_repair_wait_a_useless_node_is_named_before_it_is_emptied` and
 `a_useless_node_that_was_restarted_is_named_before_it_is_emptied` find the node `Up` without the fix.
-`a_useless_node_that_restarts_too_often_to_be_judged_is_emptied` checks the other direction. On real processes: the audit's parts `useless-disk` and `useless-link`.
+`a_useless_node_that_restarts_too_often_to_be_judged_is_emptied` checks the other direction. On real processes: the audit's parts `useless-disk` and `useless-link`,
+which passed unchanged at their first run with the fix.

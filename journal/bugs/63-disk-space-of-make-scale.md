@@ -11,4 +11,5 @@ Since [bug 13](13-journal-overrun.md), 400 replicas reserve 50 MiB, and a file g
 It allows 320 MiB for each node, and so runs 600 nodes only with about 190 GiB free.
 
 ## Test
-None. The sizes were measured with `parvol-faults scale --nodes 3`.
+Each run of `make scale` ends by comparing the space that its stores take with the allowance (`check_disk_use` in `faults/src/scale/mod.rs`). With the old allowance,
+`make scale ARGS="--nodes 3"` fails with "each store takes 290 MiB, and 28 are allowed for". `make test` has no such test, since the size depends on the whole run.

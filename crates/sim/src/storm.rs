@@ -166,11 +166,7 @@ impl Simulation {
         }
         self.demand_answers_to("answers with one node broken")?;
         if self.rng.random() {
-            let nodes = self.machines.iter_mut().filter_map(|machine| machine.running.as_mut());
-            nodes.for_each(|running| running.wants_orders = true);
-            self.demand_after_moves("the manager's last word to arrive", |simulation| {
-                simulation.has_obeyed(victim)
-            })?;
+            self.demand_orders_obeyed(victim)?;
             self.inflict(Fault::StopManager, victim);
         }
         self.burst(100);
@@ -182,6 +178,13 @@ impl Simulation {
         self.demand_answers()?;
         count("outages that were outlasted", 1);
         Ok(())
+    }
+
+    /// Runs until all nodes but one have obeyed their latest orders. That may not be until a repair has ended.
+    pub fn demand_orders_obeyed(&mut self, but: NodeId) -> Result<(), Violation> {
+        let nodes = self.machines.iter_mut().filter_map(|machine| machine.running.as_mut());
+        nodes.for_each(|running| running.wants_orders = true);
+        self.demand_after_moves("the manager's last word to arrive", |simulation| simulation.has_obeyed(but))
     }
 
     /// A replica that was never made, or that no gateway was told of, is no part of a majority.

@@ -490,6 +490,26 @@ fn a_leader_without_descriptors_loses_its_chunk_beside_an_incomplete_follower() 
     assert!(is_attached, "the leader without descriptors kept its chunk");
 }
 
+/// In about every other run, some node has orders outstanding for as long as the repair lasts.
+#[test]
+fn the_simulator_does_not_take_a_long_repair_for_a_stall() -> Outcome {
+    for seed in 0..32 {
+        let control_pause = Duration::from_millis(400);
+        let mut plan = Plan { nodes: 4, volumes: vec![400, 400], control_pause, ..Plan::plain(seed) };
+        plan.policy.copies_per_node = 1;
+        let mut cluster = Simulation::start(plan)?;
+        cluster.demand("every leader", |cluster| cluster.is_whole())?;
+        cluster.inflict(Fault::Kill, NodeId(1));
+        cluster.run_for(Duration::from_secs(7))?;
+        let began = cluster.now();
+        cluster.demand_orders_obeyed(NodeId(1))?;
+        if cluster.now() - began > 2 * LONG {
+            return Ok(());
+        }
+    }
+    panic!("no repair kept orders outstanding for a minute");
+}
+
 /// A node with members that are stuck under one leader is not failing, and has room once they are replaced.
 #[test]
 fn balancing_moves_no_replicas_back_behind_a_cut_link() {

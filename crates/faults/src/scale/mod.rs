@@ -9,6 +9,8 @@ mod readings;
 mod tenants;
 mod trial;
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::thread;
 
@@ -46,6 +48,22 @@ pub fn fit(sizes: &[u32], dir: &Path) -> Result<Vec<u32>> {
     sizes.sort_unstable();
     sizes.dedup();
     Ok(sizes)
+}
+
+/// Fails if the stores take more than [`fit`] allowed for them, since a larger run would then fill the disk.
+fn check_disk_use(nodes: u32) -> Result<()> {
+    let mut bytes = 0;
+    for node in fs::read_dir("disks")? {
+        for file in fs::read_dir(node?.path())? {
+            bytes += file?.metadata()?.blocks() * 512;
+        }
+    }
+    let each_mib = (bytes >> 20) / u64::from(nodes);
+    ensure!(
+        each_mib <= NODE_DISK_MIB,
+        "each store takes {each_mib} MiB, and {NODE_DISK_MIB} are allowed for"
+    );
+    Ok(())
 }
 
 /// Does `work` for each item on a few threads, and gives the results in order.

@@ -7,8 +7,8 @@ use rustix::process::Signal;
 
 use super::fleet::Fleet;
 use super::readings::{Gauge, Readings};
-use super::share_out;
 use super::tenants::{CHUNKS, Tenant, until_served};
+use super::{check_disk_use, share_out};
 use crate::history::Verb;
 use crate::lab::process::Process;
 use crate::lab::{admin, pass, wait_for};
@@ -56,6 +56,7 @@ pub fn measure(nodes: u32) -> Result<Readings> {
     trial.lose_rack()?;
     trial.set_rate(0);
     trial.audit()?;
+    check_disk_use(nodes)?;
     Ok(trial.readings)
 }
 
