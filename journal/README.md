@@ -175,4 +175,5 @@ fixed. Numbers 64 and 85 were duplicates.
 - [104](bugs/104-new-volume-before-the-first-reports.md): The simulator asked for a volume before rebooted nodes had reported.
 - [106](bugs/106-drain-to-a-node-that-is-too-small.md): A drain's copy that does not fit kept its node full.
 - [107](bugs/107-election-after-trust.md): An election beside a hung voter goes on after the suspect is trusted.
+- [108](bugs/108-voter-promoted-twice.md): A voter that was promoted twice could lose a write, or elect nobody.
 - [109](bugs/109-unfound-fault-beside-busy-disks.md): A leader whose fault passes the path check stays while its peers are busy. **Open.**

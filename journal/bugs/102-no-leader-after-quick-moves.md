@@ -23,3 +23,5 @@ The versions of the manager's API and of a node's saved state are now 3. A node 
 ## Test
 - `node/tests/scenarios/missed_moves.rs`. Without the fix, both scenarios fail with "two sound voters do not serve".
 - `every_member_is_told_of_a_leaving_one_until_the_move_ends` in `manager/tests/repair.rs`.
+- The model's walks now try the loss of each disk during changes of members, which found bug [108](108-voter-promoted-twice.md). The model does not check senders.
+  With the node's old check added to it as an experiment, and a trial every 300 turns, 15 of 1,000 walks stalled.

@@ -58,6 +58,7 @@ sights! {
     CutRefused: "a follower refuses to have its copy cut short",
     CopiedIntoHeadroom: "a copy adds a block in the headroom",
     OutlastedLoss: "a group with an incomplete replica outlasts the loss of any disk",
+    LossDuringMove: "a group that is changing members outlasts a blackout and the loss of any disk",
     Limit: "a group stalls at a limit of C11 until it is given room",
     NoRoom: "a write is refused for lack of room",
 }

@@ -64,16 +64,16 @@ impl Group {
     ///
     /// A voter that holds its own removal, not known to be committed, stands as if its log ended
     /// just before. So every candidate is one of its own voters, which `clearing` relies on.
+    /// Only the last change can be in doubt, since each waits for the one before it to commit. After an
+    /// earlier removal it may have been promoted again, and must answer for all that it has stored since.
     pub(super) fn standing(&self) -> (Standing, &Members) {
         let lineage = self.log.accepted.lineage.term();
-        let mut members = &self.ledger.members;
-        for next in self.pending_members() {
-            if members.has_voter(self.me) && !next.has_voter(self.me) {
-                return (Standing { lineage, prefix: Index(next.index.0 - 1) }, self.counted(members));
-            }
-            members = next;
+        let applied = &self.ledger.members;
+        let (before, last) = self.pending_members().fold((applied, applied), |(_, last), next| (last, next));
+        if before.has_voter(self.me) && !last.has_voter(self.me) {
+            return (Standing { lineage, prefix: Index(last.index.0 - 1) }, self.counted(before));
         }
-        (Standing { lineage, prefix: self.log.accepted.known.prefix() }, self.counted(members))
+        (Standing { lineage, prefix: self.log.accepted.known.prefix() }, self.counted(last))
     }
 
     /// The changes of members that are not applied and have no hole before them.

@@ -29,6 +29,39 @@ impl World {
         Ok(())
     }
 
+    /// A number that changes when a running replica logs or applies a change of members.
+    pub(crate) fn membership_progress(&self) -> u64 {
+        self.groups().map(|group| group.latest_members().index.0 + group.ledger().members.index.0).sum()
+    }
+
+    /// Tries the loss of each disk at the worst moment for a change of members.
+    pub(crate) fn try_losing_each_disk_in_a_blackout(&mut self) -> Result<(), Violation> {
+        let mut trial = self.clone();
+        let outcome = trial.black_out().and_then(|()| trial.try_losing_each_disk());
+        if outcome.is_err() {
+            *self = trial;
+        }
+        self.sights.note(Sight::LossDuringMove, true);
+        outcome
+    }
+
+    /// The manager deletes every replica that it may, and begins to move the newest of each group that is on
+    /// target. Then all hosts lose power, and with it what they knew to be committed.
+    fn black_out(&mut self) -> Result<(), Violation> {
+        self.setup.black_box = true;
+        self.delete_leavers()?;
+        for chunk in 0..self.setup.chunks {
+            if self.leaders(chunk).any(|at| self.is_on_target(at)) {
+                let newest = self.hosts_of(chunk).pop().expect("a group has members");
+                self.step(Step::Replace(newest))?;
+            }
+        }
+        (0..self.hosts.len()).try_for_each(|at| self.step(Step::Crash(at)))?;
+        // No connection outlives both of its ends.
+        self.network.clear();
+        Ok(())
+    }
+
     /// The operator does all that can be done: every other host runs, has room, and is vouched for if it may be.
     fn recover_without(&mut self, lost: HostId) -> Result<(), Violation> {
         // The copies are no longer counted, since one of them is gone.

@@ -59,8 +59,13 @@ impl World {
         self.on_process(at, |process| process.group.set_target(target))
     }
 
-    /// Deletes the replicas that a group has left behind, once its leader says so.
     pub(super) fn retire(&mut self) -> Result<(), Violation> {
+        self.delete_leavers()?;
+        self.drain()
+    }
+
+    /// Deletes the replicas that a group has left behind, once its leader says so.
+    pub(super) fn delete_leavers(&mut self) -> Result<(), Violation> {
         for chunk in 0..self.setup.chunks {
             if self.leaders(chunk).any(|at| self.is_on_target(at)) {
                 let target = self.targets[chunk].clone();
@@ -75,7 +80,7 @@ impl World {
                 }
             }
         }
-        self.drain()
+        Ok(())
     }
 
     pub(super) fn is_on_target(&self, at: HostId) -> bool {
