@@ -172,7 +172,9 @@ fixed. Numbers 64 and 85 were duplicates.
 - [100](bugs/100-copy-that-never-catches-up.md): A copy does not end while its chunk is written faster than it is copied.
 - [101](bugs/101-useless-node-is-not-named.md): With a short `repair_wait`, a useless node could be emptied and never named.
 - [102](bugs/102-no-leader-after-quick-moves.md): Two voters that have just joined elect nobody after the third is lost.
+- [103](bugs/103-two-full-replicas-never-move.md): Two replicas that were behind on full nodes never moved.
 - [104](bugs/104-new-volume-before-the-first-reports.md): The simulator asked for a volume before rebooted nodes had reported.
+- [105](bugs/105-last-room-spent-beyond-holes.md): Followers spent their last room on entries beyond holes.
 - [106](bugs/106-drain-to-a-node-that-is-too-small.md): A drain's copy that does not fit kept its node full.
 - [107](bugs/107-election-after-trust.md): An election beside a hung voter goes on after the suspect is trusted.
 - [108](bugs/108-voter-promoted-twice.md): A voter that was promoted twice could lose a write, or elect nobody.

@@ -186,6 +186,7 @@ does not excuse, so **a long soak can still fail**. Neither gives a wrong answer
 - **A full follower holds the only second copy of a write, has no room for what it has missed, and the third voter is down.** Cutting its copy short would leave that write on one disk.
 - **Both followers have no room at all, and each holds entries that the other lacks.** The leader has every entry, but a seal needs a follower with the whole log.
   Letting a candidate drop the entries that a majority is known to lack would help only if one follower held all the rest.
+  Followers now [avoid the commonest way into that state](bugs/105-last-room-spent-beyond-holes.md).
 
 The partial failures have found two more, which are fixed: [86](bugs/86-leader-without-descriptors-beside-an-incomplete-follower.md) and [87](bugs/87-moves-back-behind-a-cut-link.md).
 

@@ -204,6 +204,33 @@ fn a_replacement_that_is_lost_as_it_is_promoted_is_replaced_beside_a_full_follow
 }
 
 #[test]
+fn two_replicas_that_are_behind_on_full_nodes_move_to_nodes_with_room() -> Outcome {
+    let mut cluster = Simulation::start(Plan { nodes: 5, volumes: vec![1], ..Plan::plain(1) })?;
+    cluster.demand_answers()?;
+    cluster.run_for(LONG)?;
+    let follows = |&node: &NodeId| cluster.group(node, CHUNK).is_some_and(|group| !group.is_leader());
+    let followers: Vec<NodeId> = (1..=5).map(NodeId).filter(follows).collect();
+    let [rolled_back, full] = followers[..] else { panic!("the followers are {followers:?}") };
+
+    cluster.inflict(Fault::StopManager, NodeId(1));
+    cluster.inflict(Fault::BackUp, rolled_back);
+    cluster.inflict(Fault::FillFileSystem, full);
+    (0..24).try_for_each(|at| write(&mut cluster, Range::new(at * MIB, MIB)))?;
+    cluster.run_for(Duration::from_secs(5))?;
+    cluster.inflict(Fault::RollBack, rolled_back);
+    cluster.inflict(Fault::FillFileSystem, rolled_back);
+    cluster.cure(Fault::RollBack, rolled_back);
+    cluster.run_for(Duration::from_secs(5))?;
+    assert!(followers.iter().all(|&node| cluster.report(node).unwrap().full));
+
+    cluster.cure(Fault::StopManager, NodeId(1));
+    cluster.write(VOLUME, PAGE)?;
+    cluster.demand("a second replica with room", |cluster| cluster.is_idle())?;
+    cluster.demand("both moves", |cluster| followers.iter().all(|&it| cluster.group(it, CHUNK).is_none()))?;
+    cluster.audit()
+}
+
+#[test]
 fn a_drained_node_and_a_lost_one_end_up_with_nothing_to_hold() -> Outcome {
     let mut cluster = Simulation::start(Plan { nodes: 5, volumes: vec![6], ..Plan::plain(1) })?;
     cluster.burst(500);

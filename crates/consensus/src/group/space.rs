@@ -14,7 +14,7 @@ use parvol_types::{Index, NodeId, ReplicaId};
 use super::leadership::{Leader, Progress};
 use super::{Group, Role};
 use crate::log::Log;
-use crate::{Demand, Links, Room, Stage};
+use crate::{Body, Demand, Links, Message, Room, Stage};
 
 /// A follower that could be made incomplete is caught up from its headroom only if that takes less
 /// than this fraction of it. What it stores there stays, and the next failure needs the rest.
@@ -300,6 +300,26 @@ impl Group {
             && !leader.can_finish(self.suspect, &self.log, links)
             && leader.members.majority(|id| leader.progress(id).is_some_and(may_vote))
             && !planted!(self.settings, AdmitWithoutRoom)
+    }
+
+    /// Whether a follower should drop a write that its leader has sent, because its room would not also fill
+    /// the holes before it. `room_entries` is how many entries of that size it has room for: the sizes of the
+    /// missing ones are not known here.
+    ///
+    /// A file system can take back room that was reserved. Two followers that then stored whichever entries
+    /// happened to fit would each hold some that the other lacks, and neither could win a merge or join a seal.
+    pub fn would_leave_holes(&self, message: &Message, room_entries: u64) -> bool {
+        let Body::Append(entry, _) = &message.body else { return false };
+        let known = &self.log.offered.as_deref().unwrap_or(&self.log.accepted).known;
+        let (prefix, index) = (known.prefix().0, entry.id.index);
+        // The next entry of the prefix may use the last of the room.
+        let room_entries = room_entries.max(1);
+        let missing = || (prefix + 1..=index.0).filter(|&slot| !known.contains(Index(slot))).count() as u64;
+        entry.payload_bytes() > 0
+            && index.0.saturating_sub(prefix) > room_entries
+            && known.reaches(index, self.settings.window)
+            && !known.contains(index)
+            && missing() > room_entries
     }
 
     /// For each follower's node, the room that is reserved for entries that it has yet to acknowledge.

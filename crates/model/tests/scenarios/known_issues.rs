@@ -1,8 +1,8 @@
 //! Stalls beside full hosts that only room ends (C11). Each is expected to fail.
 
 use parvol_consensus::{Ordering, Settings};
-use parvol_model::{HostId, Link, Setup, Step, Violation, World};
-use parvol_types::Term;
+use parvol_model::{HostId, Job, Link, Setup, Step, Violation, World};
+use parvol_types::{Epoch, Term};
 
 use super::full::comes_to_serve;
 use super::old_terms::{take_over_in_a_new_term, world_without_b};
@@ -52,6 +52,23 @@ fn known_issue_two_full_followers_that_each_hold_what_the_other_lacks_seal_no_te
     let mut world = commit_each_write_with(&[B, C, B, C, B, C]).unwrap();
     let serves = serves_after_a_restart(&mut world, &[A, B, C]).unwrap();
     assert!(serves, "no leader serves with all three voters up");
+}
+
+/// No election is needed: a follower is sent nothing beyond the writes that it has no room for.
+#[test]
+#[should_panic(expected = "a trim waits although the leader serves")]
+fn known_issue_two_full_followers_that_each_hold_what_the_other_lacks_take_no_trim() {
+    let followers = [B, C, B, C, B, C];
+    let (mut world, trim) = (commit_each_write_with(&followers).unwrap(), followers.len());
+    world.step(Step::Issue(Epoch::new(1), Job::Zero(sectors(0, 1)))).unwrap();
+    // The followers lose the room that they had reserved, and the leader notices.
+    assert!(comes_to_serve(&mut world, &[A, B, C]).unwrap());
+    world.step(Step::Submit(trim, A)).unwrap();
+    assert!(comes_to_serve(&mut world, &[A, B, C]).unwrap());
+    let is_answered = world.is_answered(trim);
+    world.give_room_and_trust().unwrap();
+    assert!(comes_to_serve(&mut world, &[A, B, C]).unwrap() && world.is_answered(trim));
+    assert!(is_answered, "a trim waits although the leader serves");
 }
 
 /// As in the first case, but B is up. It has been rolled back, and may not be cleared without the blocks that C lacks.

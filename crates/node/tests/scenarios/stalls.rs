@@ -1,9 +1,12 @@
 //! Stalls beside a full node that the simulator has found (C11).
 
-use parvol_types::limits::MIB;
+use parvol_client::Request;
+use parvol_types::Range;
+use parvol_types::limits::{KIB, MIB};
 
-use crate::cluster::Cluster;
-use crate::full_and_failed::{group, idle, write};
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::{answers, group, idle, write};
 use crate::space::pages;
 
 #[test]
@@ -26,4 +29,27 @@ fn a_copy_does_not_wait_for_room_for_a_border_write_that_has_since_been_aborted(
     assert!(group(&cluster, 2, 0).is_receiving_copy());
     cluster.take_over();
     cluster.check();
+}
+
+/// Writes new blocks, `depth` at a time, until no write is answered any more.
+fn write_until_stalled(cluster: &mut Cluster, bytes: u64, depth: u64) {
+    for count in 0.. {
+        cluster.submit(Request::Write { offset: count * bytes, data: vec![1; bytes as usize].into() });
+        if count >= depth && cluster.reply_within(2 * SECOND).is_none() {
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_chunk_outlasts_the_file_systems_of_both_followers_filling_amid_many_writes() {
+    for (kib, depth) in [(8, 200), (8, 250), (32, 200), (32, 250), (192, 70), (192, 100)] {
+        let mut cluster = Cluster::with_capacities(1, [256; 3]);
+        cluster.write([0]);
+        (1..3).for_each(|at| cluster.machines[at].drive.set_room_bytes(0));
+        write_until_stalled(&mut cluster, kib * KIB, depth);
+        cluster.take_over();
+        let what = format!("a takeover and a read after {depth} writes of {kib} KiB at a time");
+        answers(&mut cluster, Request::Read(Range::new(0, PAGE)), &what);
+    }
 }

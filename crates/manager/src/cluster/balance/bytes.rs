@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use parvol_types::control::ReplicaReport;
-use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
+use parvol_types::limits::TRANSACTION_OPS;
 use parvol_types::{ChunkId, NodeId};
 
 use super::{Balancer, Move};
@@ -118,12 +118,16 @@ impl Balancer<'_> {
     }
 
     /// Like [`Self::source`], but a replica on a full node may also move when it has fallen behind.
+    /// It does not wait for another that is behind on a full node, since that one would be waiting for it.
     fn source_for(&self, giver: &Site, chunk: ChunkId, record: &ChunkRecord, old: &Member) -> Option<NodeId> {
         if !giver.full {
             return self.source(chunk, record);
         }
         let serving = self.serving_at_rest(chunk, record)?;
-        let others = self.cluster.in_sync(record, serving.report).filter(|&member| member != old).count();
-        (others == REPLICAS - 1 && self.placer[serving.leader].sending < self.limit).then_some(serving.leader)
+        let follows = |member: &Member| self.cluster.in_sync(record, serving.report).any(|it| it == member);
+        let is_no_reason_to_wait =
+            |other: &Member| follows(other) || !follows(old) && self.placer[other.replica.node].full;
+        let may_move = record.target.iter().filter(|&member| member != old).all(is_no_reason_to_wait);
+        (may_move && self.placer[serving.leader].sending < self.limit).then_some(serving.leader)
     }
 }
