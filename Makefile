@@ -78,7 +78,7 @@ prove: ## The model check's deep searches and long walks
 	cargo run --release --package parvol-model --example walk --locked 2000000000 2000020000
 
 ##@ Measure it
-.PHONY: bench bench-databases trace-databases failover scale need-databases
+.PHONY: bench bench-databases trace-databases failover scale need-databases need-compiler
 
 # docs/performance.md has the command for each figure.
 # Beside Ceph, with a plot: make bench ARGS="--ceph --save target/all.json", then ARGS="--draw target/all.json"
@@ -110,3 +110,8 @@ need-databases:
 	scripts/need e2fsprogs libnbd-bin mariadb-client-core mariadb-server-core qemu-utils sysbench
 	scripts/unpack postgresql postgresql postgresql-client
 	$(RELEASE) --package parvol-databases
+
+# Rust links with the C compiler, and the TLS library has parts in C.
+run lint planted crates short-faults faults audit soak prove bench failover scale need-databases: need-compiler
+need-compiler:
+	scripts/need gcc libc6-dev
