@@ -345,3 +345,10 @@ While the manager counts fewer than two nodes as up, the simulator waits for the
 ## The seed of bug 99
 The test that replayed one seed and was expected to fail is gone, since the seed now passes. The scenarios in `node/tests/scenarios/giving_way.rs` replace it,
 and demand an answer within 15 s where the simulator waited for 60 s ([bug 99](bugs/99-suspect-leader-that-cannot-copy.md)).
+## Changed after a run by an ordinary user on a new machine
+| Test | The change | Why |
+|---|---|---|
+| `a_clients_connection_outlasts_an_outage_that_ends_a_link_to_a_node` | Its client runs as root. | The kernel refused an ordinary user's filter on a TCP socket. |
+| `every_recipe_works_as_written` | The `root` function of operate.md also searches `/usr/sbin` and `/sbin`. | `fstrim` is not on an ordinary user's path. |
+
+No assertion, limit, timing or workload changed.

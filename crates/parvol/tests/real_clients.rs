@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use clients::{fio, program, script};
-use harness::{Attachment, Cluster, Process, succeed, wait_until};
+use harness::{Attachment, Cluster, Process, as_root, succeed, wait_until};
 use parvol_types::limits::MIB;
 use rand::RngCore;
 use serde_json::{Value, json};
@@ -57,7 +57,9 @@ fn the_write_of_a_client_that_hangs_or_dies_does_not_undo_its_successors() {
 #[test]
 fn a_clients_connection_outlasts_an_outage_that_ends_a_link_to_a_node() {
     let (_cluster, _gateway, port) = three_chunks_over_tcp();
-    succeed(script("outage.py").arg(port));
+    // Recent kernels let only root attach a filter to a TCP socket.
+    let outage = script("outage.py");
+    succeed(as_root("env").arg(outage.get_program()).args(outage.get_args()).arg(port));
 }
 
 #[test]
