@@ -352,3 +352,6 @@ and demand an answer within 15 s where the simulator waited for 60 s ([bug 99](b
 | `every_recipe_works_as_written` | The `root` function of operate.md also searches `/usr/sbin` and `/sbin`. | `fstrim` is not on an ordinary user's path. |
 
 No assertion, limit, timing or workload changed.
+## The calls of a dead node in the simulator
+A call that has not reached its peer when the node's process ends is now dropped, as TCP drops it ([bug 110](bugs/110-call-of-a-dead-process.md)).
+No assertion has changed. A seed in which a node dies during a handshake has another history than before.

@@ -170,6 +170,7 @@ impl Machine {
     pub fn take_node(&mut self) -> Option<Node> {
         self.start_at = None;
         let node = self.running.take()?.node;
+        self.host.abort_handshakes();
         tally(node.report().counters);
         Some(node)
     }

@@ -647,3 +647,29 @@ fn a_volume_is_replaced_just_after_two_of_three_nodes_were_rebooted() -> Outcome
     cluster.demand_replacement(VOLUME)?;
     cluster.audit()
 }
+
+#[test]
+fn a_call_that_a_dead_process_never_completed_does_not_stop_its_successor() -> Outcome {
+    let (mut cluster, [_, restored, peer]) = start(Plan::plain(1))?;
+    let image = cluster.drive(restored).snapshot();
+    write(&mut cluster, PAGE)?;
+    // Each start on the image takes a new trust id, and knows nothing of the one before.
+    let start_on_the_image = |cluster: &mut Simulation| {
+        cluster.inflict(Fault::Kill, restored);
+        cluster.drive(restored).restore(&image);
+        cluster.cure(Fault::Kill, restored);
+        cluster.run_for(Duration::from_millis(200))
+    };
+    cluster.inflict(Fault::Isolate, restored);
+    start_on_the_image(&mut cluster)?;
+    (0..100).for_each(|_| _ = cluster.host(restored).stall_one(Duration::from_secs(2)));
+    cluster.cure(Fault::Isolate, restored);
+    start_on_the_image(&mut cluster)?;
+
+    cluster.inflict(Fault::Pause, restored);
+    cluster.inflict(Fault::Kill, peer);
+    cluster.cure(Fault::Kill, peer);
+    cluster.run_for(Duration::from_secs(3))?;
+    cluster.cure(Fault::Pause, restored);
+    cluster.audit()
+}

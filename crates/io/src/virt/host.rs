@@ -50,6 +50,11 @@ impl Host {
         self.network.borrow_mut().lose_power(self.ip);
     }
 
+    /// Gives up the calls that were closed before they reached their peers, as a kernel does.
+    pub fn abort_handshakes(&self) {
+        self.network.borrow_mut().abort_handshakes(self.ip);
+    }
+
     /// Loses what this host sends to `other`, one way.
     pub fn cut_to(&self, other: &Host) {
         self.network.borrow_mut().cuts.insert((self.ip, other.ip));

@@ -217,6 +217,11 @@ impl Network {
         self.powerless.insert(ip);
     }
 
+    pub fn abort_handshakes(&mut self, ip: IpAddr) {
+        let is_dialling = |end: &End| matches!(end.wire.front(), Some((_, Packet::Open)));
+        self.ends.retain(|_, end| !(end.ip == ip && end.owner.is_none() && is_dialling(end)));
+    }
+
     pub fn conns(&self, wanted: impl Fn(&End) -> bool) -> Vec<Conn> {
         self.ends.iter().filter(|(_, end)| wanted(end)).map(|(&conn, _)| conn).collect()
     }
