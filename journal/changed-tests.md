@@ -338,9 +338,17 @@ A second independent review agreed. A refusal at any other time fails the seed a
 ## The simulator's wait before it replaces a volume
 While the manager counts fewer than two nodes as up, the simulator waits for the first reports of the nodes that run before it asks for a new volume
 ([bug 104](bugs/104-new-volume-before-the-first-reports.md)). Nothing promises a new volume while two of three nodes count as down. The assertion on a refusal is unchanged.
+An independent review agreed that the old test was wrong, and that this one is as strict. The wait ends once every running node has reported, so a manager
+that still counts too few fails the seed as before, and a node that never reports fails the wait.
+
 ## The test of bug 102
 `known_issue_two_voters_that_have_just_joined_elect_nobody_after_the_third_is_lost` replayed a seed, which any change could send on another course.
 `a_voter_that_missed_a_move_elects_a_newcomer_that_is_already_leaving` builds the same state by hand, and demands service within 10 s where the simulator waits for 60 s.
+An independent review agreed that it is as strict, and saw it fail when the node ignores the leaving members.
+
+## The walks' trial of a blackout
+The model's walks also try the loss of each disk during changes of members ([bug 108](bugs/108-voter-promoted-twice.md)). An independent review found that
+this only adds a check: the trial runs in a copy of the world and draws no random number, so every seed takes the course that it took before.
 
 ## The seed of bug 99
 The test that replayed one seed and was expected to fail is gone, since the seed now passes. The scenarios in `node/tests/scenarios/giving_way.rs` replace it,

@@ -18,10 +18,16 @@ An assignment also names the leaving members, and a replica hears every member t
 made until it may be destroyed, so a replica that has current orders hears every voter, whatever its log holds. The replica saves that list with its copy of the
 manager's record, which changes at the same moments, so it also has it after a restart with no manager.
 
-The versions of the manager's API and of a node's saved state are now 3. A node refuses a disk that an earlier version wrote.
+The versions of the manager's API and of a node's saved state are now 3, and the store's is 5, so a node refuses a disk that an earlier version wrote.
 
 ## Test
 - `node/tests/scenarios/missed_moves.rs`. Without the fix, both scenarios fail with "two sound voters do not serve".
 - `every_member_is_told_of_a_leaving_one_until_the_move_ends` in `manager/tests/repair.rs`.
+- `a_leaving_member_is_heard_until_the_manager_ends_the_move` in `node/tests/scenarios/hostile/peer.rs`.
+- `a_store_that_holds_an_earlier_nodes_states_is_refused_and_left_alone` in `store/tests/store/garbage.rs`.
 - The model's walks now try the loss of each disk during changes of members, which found bug [108](108-voter-promoted-twice.md). The model does not check senders.
   With the node's old check added to it as an experiment, and a trial every 300 turns, 15 of 1,000 walks stalled.
+
+## What did not work
+At first the store's version was not raised. An independent review found that a node then refused an earlier disk only after it had taken the
+clean mark from the managers and written to the store, although [operate.md](../../docs/operate.md#versions) promises that nothing changes.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk_history::DiskHistory;
 
+/// Raise the store's version with it. This one is read only after the clean mark is used up and the disk is written.
 const VERSION: u8 = 3;
 /// Goes before the node's state, or stands alone, on a disk that a manager has refused as a duplicate.
 pub(crate) const REFUSED: &[u8] = &[u8::MAX];

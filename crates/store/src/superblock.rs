@@ -22,7 +22,8 @@ use crate::{Label, OpenError};
 pub const COPIES: [u64; 2] = [0, 4 * MIB - BLOCK_BYTES];
 const _: () = assert!(COPIES[1] < HEAD_BYTES);
 const MAGIC: [u8; 8] = *b"parvolst";
-const VERSION: u32 = 4;
+/// It also covers the states that a node keeps here, since a store must be refused before it is opened.
+const VERSION: u32 = 5;
 /// No disk lives to count this far, and what is below it cannot overflow.
 pub const MAX_COUNT: u64 = 1 << 62;
 

@@ -136,3 +136,17 @@ fn a_foreign_a_shortened_and_a_newer_file_are_refused_and_left_alone() {
         assert_eq!(rig.drive.snapshot(), image);
     }
 }
+
+/// Version 4 has the same layout, but holds states that a node cannot read. To open it would use up its clean mark.
+#[test]
+fn a_store_that_holds_an_earlier_nodes_states_is_refused_and_left_alone() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    let mut image = rig.drive.snapshot();
+    let mut superblock = block_at(&image, 0);
+    superblock[12] = 4;
+    Kind::Superblock.seal(&rig, 0, &mut superblock);
+    image.write(0, &superblock);
+    rig.drive.restore(&image);
+    assert!(matches!(rig.try_open(), Err(OpenError::Version(4))), "the store was opened");
+    assert_eq!(rig.drive.snapshot(), image);
+}

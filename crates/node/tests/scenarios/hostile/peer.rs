@@ -96,6 +96,18 @@ fn a_replica_that_has_missed_a_move_hears_the_new_member_on_the_word_of_another(
     assert!(matches!(heard[..], [Talk::Mend(_, MendMessage::Data(_)), ..]), "{heard:?}");
 }
 
+#[test]
+fn a_leaving_member_is_heard_until_the_manager_ends_the_move() {
+    let mut outsider = Outsider::start(&[]);
+    for leaving in [vec![OUTSIDER], vec![]] {
+        let (cluster, is_leaving) = (&mut outsider.cluster, !leaving.is_empty());
+        let mut orders = cluster.orders(FOLLOWER, &cluster.layout()).unwrap();
+        (orders.assignments[0].leaving, orders.keep_peers) = (leaving, true);
+        cluster.machines[FOLLOWER].running.as_mut().unwrap().0.obey(orders).unwrap();
+        assert_eq!(!outsider.say(ask_for_blocks()).is_empty(), is_leaving);
+    }
+}
+
 /// The only member that knows of the move dies, so the newcomer and the follower would be the chunk's majority.
 #[test]
 #[should_panic(expected = "the new member is not heard")]
