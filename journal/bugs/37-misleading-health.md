@@ -24,3 +24,6 @@ The second fix was a special case, and an independent review found wrong explana
 
 Now every move is explained by the protocol's own rule: with four voters, a chunk needs a majority of the old three and of the new three. The two tests
 `trust_is_not_advised_...`, `a_chunk_that_needs_a_promoted_member_on_another_node_says_what_it_waits_for` and `a_chunk_needs_the_old_voter_only_until_it_is_removed` failed before that.
+
+That fix in turn advised `node trust` for a promoted member while two of the old three were down, when its vote could not help. `status` now names those two
+(`trust_is_not_advised_for_a_promoted_member_while_the_old_voters_have_no_majority`).

@@ -13,3 +13,4 @@ It allows 320 MiB for each node, and so runs 600 nodes only with about 190 GiB f
 ## Test
 Each run of `make scale` ends by comparing the space that its stores take with the allowance (`check_disk_use` in `faults/src/scale/mod.rs`). With the old allowance,
 `make scale ARGS="--nodes 3"` fails with "each store takes 290 MiB, and 28 are allowed for". `make test` has no such test, since the size depends on the whole run.
+A larger run has a smaller share of busy volumes, and needs less for each node: 226 MiB with 12 nodes. The check has not been run with more.

@@ -326,3 +326,11 @@ fn a_chunk_needs_the_old_voter_only_until_it_is_removed() {
         assert_health(&world, Health::Unavailable, words);
     }
 }
+
+#[test]
+fn trust_is_not_advised_for_a_promoted_member_while_the_old_voters_have_no_majority() {
+    let mut world = replacing_node_1(false);
+    (world.node(1).up, world.node(2).up, world.node(4).suspect) = (false, false, true);
+    report_promotion(&mut world, true);
+    assert_health(&world, Health::Unavailable, "without a majority, waiting for node 1 and node 2");
+}

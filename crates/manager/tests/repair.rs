@@ -628,3 +628,20 @@ fn a_useless_node_that_restarts_too_often_to_be_judged_is_emptied() {
     };
     assert!((0..7).any(is_emptied));
 }
+
+/// Bug 111: each start gives a node a clean record.
+#[test]
+#[should_panic(expected = "the useless node was given new replicas")]
+fn known_issue_a_useless_node_that_keeps_restarting_is_not_avoided() {
+    let mut world = World::new(4);
+    world.create("db", 8).unwrap();
+    world.settle();
+    world.node(2).hung = true;
+    for _ in 0..36 {
+        world.restart(2);
+        world.pass_slowly(A_WHILE / 2);
+    }
+    world.create("new", 8).unwrap();
+    let is_avoided = world.chunks("new").iter().all(|chunk| !chunk.replicas.contains(&NodeId(2)));
+    assert!(is_avoided, "the useless node was given new replicas");
+}

@@ -226,6 +226,42 @@ fn a_drain_does_not_begin_again_when_its_only_target_is_full_for_a_moment() {
     assert_eq!((chunks_on(&world, 1).len(), world.moves), (0, 1));
 }
 
+/// Node 1 is drained of a chunk of 8 GiB. The new nodes have room for its data, and not for the overhead.
+fn with_a_drain_that_does_not_quite_fit(new_nodes: u32, overhead_percent: u64) -> World {
+    let mut world = with_nodes(&[200; 3], 1);
+    write_each(&mut world, &[0], 8 * GIB);
+    for id in 4..4 + new_nodes {
+        world.add(id, location(id, None), 8 * GIB / 24 * 25 + MIB);
+        world.node(id).overhead_percent = overhead_percent;
+    }
+    world.decide(|cluster, _| cluster.set_duty(NodeId(1), Duty::Drain)).unwrap();
+    world.settle();
+    world
+}
+
+#[test]
+fn a_drain_does_not_repeat_a_copy_that_did_not_fit_until_there_is_more_room() {
+    for new_nodes in 1..=3 {
+        let mut world = with_a_drain_that_does_not_quite_fit(new_nodes, 5);
+        world.pass_slowly(REPAIR_WAIT);
+        assert_at_rest(&world);
+        assert_eq!(world.moves, new_nodes as usize + 1, "one copy to each, and one move back");
+
+        world.node(4).capacity_bytes += 2 * GIB;
+        world.settle();
+        assert_eq!(chunks_on(&world, 1), [] as [u32; 0]);
+    }
+}
+
+#[test]
+fn a_drains_copy_that_lacks_very_little_room_holds_up_no_repair() {
+    let mut world = with_a_drain_that_does_not_quite_fit(1, 1);
+    world.wipe(2);
+    world.settle();
+    assert!(!world.node(2).disk.replicas.is_empty(), "the new disk stays empty");
+    assert_eq!(world.status().chunks.degraded, 0);
+}
+
 #[test]
 fn a_full_rack_is_not_relieved_by_putting_two_copies_in_another() {
     let mut world = World::new(0);

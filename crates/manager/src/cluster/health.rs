@@ -213,9 +213,14 @@ impl<'a> Assessment<'a> {
             Voters::Old => old(),
             Voters::New => new(),
             // What the new three lack is named first, since the old voter may be gone for good.
-            Voters::Both => match new() {
-                mild @ (Fault::NoRoom(_) | Fault::Electing) => mild.min(old()),
-                fault => fault,
+            Voters::Both => match (new(), old()) {
+                (mild @ (Fault::NoRoom(_) | Fault::Electing), old) => mild.min(old),
+                // No trust makes up for old voters that are absent.
+                (
+                    Fault::Suspect { .. },
+                    old @ (Fault::Lost(_) | Fault::LostAndDown { .. } | Fault::Down(_)),
+                ) => old,
+                (fault, _) => fault,
             },
         }
     }

@@ -255,6 +255,7 @@ impl Cluster {
         for member in old.target.iter().filter(|member| !record.target.contains(member)) {
             self.note_replaced(id, member.replica);
         }
+        self.note_misfit(id, &old, &record);
         // Either may show that a replica of which the record knows nothing is finished with.
         if old.unverified || !old.leaving.is_empty() && record.leaving.is_empty() {
             self.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|node| self.review(node, id));
@@ -268,6 +269,7 @@ impl Cluster {
         self.gateways.forget(id);
         let Some(volume) = self.volumes.remove(&id) else { return };
         self.names.remove(&volume.record.name);
+        self.nodes.values_mut().for_each(|node| node.misfits.retain(|chunk, _| chunk.volume != id));
         for (index, record) in (0..).zip(&volume.chunks) {
             self.unlink(ChunkId { volume: id, index }, record);
             self.forget_stuck(ChunkId { volume: id, index }, record.target.iter());

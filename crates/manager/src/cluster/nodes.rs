@@ -36,6 +36,8 @@ pub(super) struct Node {
     pub heard: Option<Hearing>,
     pub claims: Claims,
     pub stuck: StuckMembers,
+    /// How often a drain's copy of each chunk has been called off while this node's disk was full.
+    pub misfits: BTreeMap<ChunkId, u64>,
 }
 
 /// What a node last said, from its present disk.
@@ -70,8 +72,8 @@ impl Hearing {
 
 impl Node {
     pub fn new(record: NodeRecord, changed: u64) -> Self {
-        let (chunks, peers, targeted, stuck, claims) = Default::default();
-        Self { record, changed, chunks, peers, targeted, preferred: 0, heard: None, stuck, claims }
+        let (chunks, peers, targeted, stuck, claims, misfits) = Default::default();
+        Self { record, changed, chunks, peers, targeted, preferred: 0, heard: None, stuck, claims, misfits }
     }
 
     /// What it last said, if it is up.
@@ -176,6 +178,7 @@ impl Cluster {
         let mut stirred = node.live(now).is_none() || !beat.gone.is_empty();
         if node.live(now).is_none_or(|heard| heard.edition.0 != beat.incarnation) {
             node.stuck.start_afresh(now);
+            node.misfits.clear();
         }
         let stopped = node.record.farewell.is_some();
         let mut synced_at = node.heard.as_ref().map_or(now, |heard| heard.synced_at);

@@ -39,12 +39,12 @@ impl Cluster {
                 if serving.is_none() {
                     return Some(Obstacle::NoMajority);
                 }
-                replaced.push((self.data_bytes(now, chunk, record), record, member));
+                replaced.push((self.data_bytes(now, chunk, record), chunk, record, member));
             }
         }
         replaced.sort_by_key(|&(bytes, ..)| Reverse(bytes));
         let mut placer = (!replaced.is_empty()).then(|| Placer::new(self, now))?;
-        for (bytes, record, member) in replaced {
+        for (bytes, chunk, record, member) in replaced {
             let company = placer.company(record, member);
             // A node that holds a leaving member counts too: repair takes that back if there is no other way.
             let is_eligible = |site: &&Site| site.up && !site.avoided && placer.may_join(site, &company);
@@ -56,7 +56,10 @@ impl Cluster {
             if vacant.peek().is_none() {
                 return Some(Obstacle::ReplicaLimit);
             }
-            match vacant.find(|site| !site.full && site.space.has_room_for_repair(bytes)).map(|site| site.id)
+            let needed = |site: &Site| self.room_needed(now, chunk, member, site.id, bytes);
+            match vacant
+                .find(|site| !site.full && site.space.has_room_for_repair(needed(site)))
+                .map(|site| site.id)
             {
                 Some(id) => {
                     let site = placer.site_mut(id);

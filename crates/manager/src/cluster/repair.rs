@@ -141,11 +141,13 @@ impl Cluster {
         }
         let company = placer.company(record, need.member);
         let is_vacant = |site: &Site| !site.is_at_replica_limit() && Placer::is_free_of(site, record);
-        let fittest = placer.fittest(&company, |site| need.fits(site, 0) && is_vacant(site));
+        let fittest = placer.fittest(&company, |site| {
+            site.is_welcoming() && self.has_room(now, site, need) && is_vacant(site)
+        });
         if fittest.is_empty() {
             return self
                 .make_room(now, placer, need)
-                .or_else(|| self.try_avoided_node(placer, need))
+                .or_else(|| self.try_avoided_node(now, placer, need))
                 .or_else(|| self.return_to_drained_node(now, placer, need));
         }
         let to = placer
@@ -154,14 +156,18 @@ impl Cluster {
         Some(placer.replace(record, need.member, need.serving.leader, to, need.bytes))
     }
 
+    fn has_room(&self, now: Time, site: &Site, need: &Need) -> bool {
+        site.space.has_room_for_repair(self.room_needed(now, need.chunk, need.member, site.id, need.bytes))
+    }
+
     /// A replica with no other place has nothing to lose on a node that was failing, which may work again by now.
-    fn try_avoided_node(&self, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
+    fn try_avoided_node(&self, now: Time, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
         let record = self.chunk(need.chunk);
         let may_try = |site: &Site| {
             site.avoided
                 && site.is_open()
                 && !site.is_at_replica_limit()
-                && site.space.has_room_for_repair(need.bytes)
+                && self.has_room(now, site, need)
                 && site.receiving < self.policy.copies_per_node
                 && Placer::is_free_of(site, record)
         };
@@ -174,7 +180,11 @@ impl Cluster {
     /// any other repair. So the chunk goes back to the drained voter, and the drain waits for room.
     fn return_to_drained_node(&self, now: Time, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
         let (record, joiner, voters) = (self.chunk(need.chunk), need.member, &need.serving.report.voters);
-        if voters.contains(&joiner.replica) || !self.has_outgrown_its_node(now, need.chunk, joiner) {
+        // A copy that lacks very little may yet end, but a lost replica does not wait for that.
+        let must_end = self.has_outgrown_its_node(now, need.chunk, joiner)
+            || placer[joiner.replica.node].full
+                && record.target.iter().any(|it| it != joiner && self.is_lost(it));
+        if voters.contains(&joiner.replica) || !must_end {
             return None;
         }
         let company = placer.company(record, joiner);

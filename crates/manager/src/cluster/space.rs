@@ -5,10 +5,11 @@
 
 use parvol_types::control::NodeReport;
 use parvol_types::limits::HEADROOM_BYTES;
-use parvol_types::{ChunkId, Time};
+use parvol_types::{ChunkId, NodeId, Time};
 
 use super::records::Member;
 use super::{ChunkRecord, Cluster};
+use crate::api::Duty;
 
 /// Up to this fill, a node takes replicas from any node that has too many, whatever they hold.
 pub(super) const LOW_FILL: f64 = 0.5;
@@ -20,6 +21,8 @@ pub(super) const NEARLY_FULL: f64 = 0.85;
 pub(super) const MOST_FILL: f64 = 0.95;
 /// A difference in fill that is smaller than this is not worth a move.
 pub(super) const FILL_MARGIN: f64 = 0.05;
+/// Each time that a drain's copy has not fitted on a node, it needs this fraction of its size more there.
+const MISFIT_DIVISOR: u64 = 8;
 
 /// One node's space, for the length of one decision.
 #[derive(Clone, Copy, Debug, Default)]
@@ -111,6 +114,29 @@ impl Cluster {
             let space = Space { room_bytes: heard.report.room_bytes, ..Space::of(&heard.report) };
             heard.report.full && !space.has_room_for_repair(self.missing_bytes(now, chunk, member))
         })
+    }
+
+    /// Notes the full nodes that a move had tried, if it has gone back to a drained node.
+    pub(super) fn note_misfit(&mut self, chunk: ChunkId, old: &ChunkRecord, new: &ChunkRecord) {
+        let is_back = old.leaving.contains(new.newest())
+            && self.nodes[&new.newest().replica.node].record.duty != Duty::Serve;
+        for member in new.leaving.iter().filter(|_| is_back) {
+            let node = self.nodes.get_mut(&member.replica.node).expect("nodes are never forgotten");
+            if node.heard.as_ref().is_some_and(|heard| heard.report.full) {
+                *node.misfits.entry(chunk).or_default() += 1;
+            }
+        }
+    }
+
+    /// The room that a node needs for the successor of a member whose chunk holds `bytes`. That figure leaves
+    /// out the store's overhead, so without a margin a drain would repeat a copy that nearly fits for ever.
+    /// A replica that is down or lost cannot wait, and has no margin.
+    pub(super) fn room_needed(&self, now: Time, chunk: ChunkId, old: &Member, on: NodeId, bytes: u64) -> u64 {
+        let misfits = self.nodes[&on].misfits.get(&chunk).filter(|_| {
+            self.nodes[&old.replica.node].record.duty != Duty::Serve
+                && self.word_of(now, chunk, old).is_some()
+        });
+        bytes.saturating_add(misfits.map_or(0, |&count| count.saturating_mul(bytes / MISFIT_DIVISOR)))
     }
 
     /// What a member's replica lacks of a complete one.

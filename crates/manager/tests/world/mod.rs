@@ -35,6 +35,8 @@ pub struct Node {
     pub reserve_released: bool,
     pub location: Location,
     pub capacity_bytes: u64,
+    /// The space that it takes beside its replicas' data, as a percentage of that.
+    pub overhead_percent: u64,
     pub trust: TrustId,
     pub disk: Disk,
     reporter: Reporter,
@@ -52,7 +54,7 @@ pub struct Disk {
 
 impl Node {
     pub fn used_bytes(&self) -> u64 {
-        self.disk.data_bytes.values().sum()
+        (self.disk.data_bytes.values().sum::<u64>() * (100 + self.overhead_percent)).div_ceil(100)
     }
 
     fn reserve_bytes(&self) -> u64 {
@@ -177,6 +179,7 @@ impl World {
             reserve_released: false,
             location,
             capacity_bytes,
+            overhead_percent: 0,
             trust: TrustId(disk.id.0),
             disk,
             reporter,
@@ -415,7 +418,8 @@ impl World {
         for &replica in reached.voters.iter().chain(latest.voters.iter().filter(|_| self.copying)) {
             if self.is_present(chunk, replica) {
                 let node = self.nodes.get_mut(&replica.node).unwrap();
-                let held = (node.held_bytes(chunk) + node.room_bytes()).min(*data_bytes);
+                let room_bytes = (node.room_bytes() * 100).div_ceil(100 + node.overhead_percent);
+                let held = (node.held_bytes(chunk) + room_bytes).min(*data_bytes);
                 node.disk.data_bytes.insert(chunk, held);
             }
         }
