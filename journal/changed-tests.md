@@ -363,3 +363,8 @@ No assertion, limit, timing or workload changed.
 ## The calls of a dead node in the simulator
 A call that has not reached its peer when the node's process ends is now dropped, as TCP drops it ([bug 110](bugs/110-call-of-a-dead-process.md)).
 No assertion has changed. A seed in which a node dies during a handshake has another history than before.
+
+*Independent review: the simulator was wrong, and it is as strict as before.* A process writes only once its handshake has been answered, and that answer
+comes from the peer's listener of that time. So its hello cannot reach the peer's next process. Calls that were made still deliver after the caller's death.
+Neither version models a call whose last handshake packet is lost, so that the same listener accepts it after a call of the caller's successor. By a reading
+of the code, that successor would then stop and catch up at its next start, if it was restored from an image that predates the caller. TLS rules this out.

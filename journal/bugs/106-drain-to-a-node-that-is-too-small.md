@@ -11,8 +11,8 @@ A move whose new node fills up goes to another node, or back to the old one. It 
 If the rest of the copy does not fit and there is no other place, the chunk goes back to the drained voter. The unfinished replica is destroyed,
 and the drain waits for room. A node that is full only for a moment keeps its copy.
 
-The manager judges room by a chunk's data, without the store's overhead. So each time that a drain's copy is called off, that node needs room for
-an eighth of the chunk more before it is tried again. The manager forgets this when it or the node restarts.
+The manager judges room by a chunk's data, without the store's overhead. So each time that a drain's copy is called off, the nodes that it filled need room for
+an eighth of the chunk more before they are tried again. The manager forgets this when it restarts, or the node does.
 
 A copy may go up to 128 MiB past the point at which its node is full, so one that lacks less than that is left to end. If it cannot, it stays until
 there is room, and is called off as soon as another replica of its chunk is lost.

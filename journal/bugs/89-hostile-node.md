@@ -10,11 +10,12 @@ peers exit and claim their free space, which breaks C15. It could also grow the 
 Old metadata and old copies of a disk are found from what single nodes report, and nobody else can check that.
 
 ## Fix
-Only the manager's memory is fixed. It refuses a heartbeat that would leave it with reports of more than 16,384 replicas on one node, which is eight times
+Only the growth of what the manager keeps is fixed. It refuses a heartbeat that would leave it with reports of more than 16,384 replicas on one node, which is eight times
 what a node is given, or that has overlong lists of members or peers.
 
 The rest is not fixed, so guard the nodes' keys.
 - To wait for a second node's word about the metadata or a disk would let old metadata or an old disk act meanwhile, which can lose data.
+- Heartbeats that are still arriving are bounded only by 64 MiB for each of a credential's 1,024 connections.
 - A claim of space has no useful bound. An honest one covers all the entries that the peer lacks, in every chunk that the node leads, and can exceed
   the peer's free space. A peer that set aside less would promise the same room twice.
 
