@@ -82,6 +82,11 @@ impl Space {
         self.has_lately_refused(now) || self.writable_bytes(store) < space_for_entry(SECTOR_BYTES)
     }
 
+    /// Whether an entry that a peer has reserved room for may yet find none, or only headroom.
+    pub fn is_overcommitted(&self, store: &Store) -> bool {
+        self.promised_bytes >= self.writable_bytes(store)
+    }
+
     pub fn has_lately_refused(&self, now: Time) -> bool {
         now < self.full_until
     }

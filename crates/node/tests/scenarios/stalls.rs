@@ -53,3 +53,17 @@ fn a_chunk_outlasts_the_file_systems_of_both_followers_filling_amid_many_writes(
         answers(&mut cluster, Request::Read(Range::new(0, PAGE)), &what);
     }
 }
+
+/// Entries of different sizes travel on different connections.
+#[test]
+fn a_follower_with_room_keeps_a_large_write_that_overtakes_many_small_ones() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.kill(2);
+    cluster.write(0..400);
+    answers(&mut cluster, write(16, 2 * MIB), "a large write");
+    cluster.world.set_connection_bytes_per_second(Some(100 * MIB));
+    cluster.boot(2);
+    cluster.check();
+    let leader = cluster.counters(0);
+    assert_eq!((leader.copies, leader.entries_resent), (0, 401));
+}
