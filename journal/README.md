@@ -159,7 +159,7 @@ fixed. Numbers 64 and 85 were duplicates.
 - [87](bugs/87-moves-back-behind-a-cut-link.md): Replicas are moved again and again onto a node behind a cut link.
 - [88](bugs/88-headroom-used-up.md): Reads, trims and moves can wait once a full replica's headroom is too small. **Open.**
 - [89](bugs/89-hostile-node.md): Whoever holds a node's credential can stop the cluster. **Open.**
-- [90](bugs/90-copy-on-a-very-slow-disk.md): A copy on a very slow disk never ends, and stalls other chunks. **Open.**
+- [90](bugs/90-copy-on-a-very-slow-disk.md): A copy on a very slow disk never ends, and stalls other chunks.
 - [91](bugs/91-candidate-backed-by-a-hung-voter.md): A candidate that only a hung voter backs keeps the best voter from being elected.
 - [92](bugs/92-full-node-waits-for-a-trial.md): A full node's replicas, and a drain beside them, waited for a node that had recovered.
 - [93](bugs/93-long-repair-taken-for-a-stall.md): The simulator took a long repair for a stall.

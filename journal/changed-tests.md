@@ -315,7 +315,7 @@ An independent review checked all four.
 | Test | Verdict | Now |
 |---|---|---|
 | The checker | As strict. Only a trim that was not acknowledged may vanish, and a history passes only if the whole of it is then explained. | Unchanged. |
-| `slow-disks` | The split hid a fault of the system. A sound majority goes on serving, but a chunk that needs the slow disk waits without bound. | It is [open bug 90](bugs/90-copy-on-a-very-slow-disk.md), with two tests that are expected to fail. |
+| `slow-disks` | The split hid a fault of the system. A sound majority goes on serving, but a chunk that needs the slow disk waits without bound. | It was [bug 90](bugs/90-copy-on-a-very-slow-disk.md), which has been fixed. |
 | Health | Right, since a report stands for a second. A false "unavailable" that lasts under three samples goes unseen. The check of "ok" is unchanged. | Unchanged. |
 | Errors | Looser than its reason. After the signal it allowed every error, and health went unchecked. | Only `ESHUTDOWN` is allowed, and a planted `EIO` is caught. |
 

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::backlog::Backlog;
 use crate::disk_history::CopyGuard;
+use crate::disk_speed::DiskSpeed;
 use crate::links::GroupLinks;
 use crate::peers::Peers;
 use crate::replica::Client;
@@ -37,6 +38,7 @@ pub(crate) struct Host {
     pub store: Store,
     pub space: Space,
     pub backlog: Backlog,
+    pub disk_speed: DiskSpeed,
     pub disk: DiskId,
     pub trust: TrustId,
     pub copy_guard: CopyGuard,

@@ -207,6 +207,11 @@ impl Calling {
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
                     }
+                    // This also holds a copy that is starting on an idle disk, so the node does not count as behind.
+                    if is_repair && !frame.payload.is_empty() && is_copy_queue_full(turn) {
+                        *held = Some(Box::new(frame));
+                        return Ok(Flow::Held { had_turn });
+                    }
                     from_peer(turn, replicas, conn, *caller, frame)?;
                 }
                 Self::Client(volume, held) => {
@@ -234,6 +239,10 @@ impl Calling {
 /// Changes without a payload add to the journal too, and only this holds them back.
 fn is_journal_behind(turn: &Turn) -> bool {
     turn.host.store.journal_backlog().is_half_full()
+}
+
+fn is_copy_queue_full(turn: &Turn) -> bool {
+    turn.host.store.queued_bytes(WriteQueue::Background) >= turn.host.disk_speed.copy_queue_bytes()
 }
 
 fn next_frame<H: serde::de::DeserializeOwned>(

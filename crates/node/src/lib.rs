@@ -14,6 +14,7 @@ mod config;
 mod credit;
 mod detour;
 mod disk_history;
+mod disk_speed;
 mod duplicates;
 mod host;
 mod inbound;

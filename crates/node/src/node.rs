@@ -103,6 +103,7 @@ impl Node {
                 store,
                 space: Default::default(),
                 backlog: Backlog::new(now),
+                disk_speed: Default::default(),
                 disk: found.disk,
                 trust: found.trust,
                 copy_guard: CopyGuard::new(disks, config.id, found.disk, found.trust),
@@ -186,6 +187,7 @@ impl Node {
             }
             on_store_event(turn, &mut self.replicas, &mut self.scrub, event)?;
         }
+        turn.host.disk_speed.measure(now, turn.host.store.written_bytes());
         while let Some(client) = turn.host.abandoned.pop() {
             client.answer(turn, Err(Refusal::NotLeader { leader: None }));
         }
@@ -397,6 +399,7 @@ fn on_store_event(
         Event::Read { id, result } => {
             let reading = turn.host.reads.remove(&id).expect("every read is tracked");
             turn.host.held_bytes -= reading.bytes;
+            turn.host.disk_speed.note_read(reading.bytes);
             match &reading.purpose {
                 Purpose::Entry { to, .. } => turn.host.peers.unreserve(to.node, reading.bytes),
                 Purpose::Scrub(range) => scrub.on_read(turn.host, *range),

@@ -168,7 +168,9 @@ impl Replica {
         report.data_bytes = host.store.data_bytes(self.chunk);
         if let Some(leading) = &mut report.leading {
             leading.copy_bytes_left = self.copy_bytes_left();
-            leading.stuck.retain(|&member| !self.is_catching_up(host, member));
+            leading
+                .stuck
+                .retain(|&member| !self.is_catching_up(host, member) || self.throttles.is_outrun(member));
         }
         report
     }

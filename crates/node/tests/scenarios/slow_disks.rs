@@ -287,8 +287,7 @@ fn a_copy_to_or_from_a_very_slow_disk_stalls_no_chunk_that_has_a_sound_majority(
 }
 
 #[test]
-#[should_panic(expected = "a write waited for another chunk's copy")]
-fn known_issue_a_copy_from_a_very_slow_disk_stalls_a_chunk_that_needs_that_disk() {
+fn a_copy_from_a_very_slow_disk_stalls_no_chunk_that_needs_that_disk() {
     let mut cluster = start_copy_beside_a_very_slow_disk(0);
     cluster.kill(1);
     let stall = occasional_writes().run(&mut cluster, 90 * SECOND);
@@ -297,8 +296,7 @@ fn known_issue_a_copy_from_a_very_slow_disk_stalls_a_chunk_that_needs_that_disk(
 
 /// The disk could store the 16 MiB in 128 s.
 #[test]
-#[should_panic(expected = "the copy has not ended")]
-fn known_issue_a_copy_to_a_very_slow_disk_never_ends() {
+fn a_copy_to_a_very_slow_disk_ends() {
     let mut cluster = start_copy_beside_a_very_slow_disk(2);
     let has_caught_up = |cluster: &Cluster| group(cluster, 2, 1).applied().prefix().0 > 1024;
     assert!(
@@ -320,4 +318,44 @@ fn a_copy_ends_while_its_chunk_is_written_faster_than_it_is_copied() {
 
     assert!(cluster.run_within(20 * SECOND, |cluster| is_in_sync(cluster, 0)), "nor did it end afterwards");
     assert!(has_ended, "the copy did not end under the flood");
+}
+
+#[test]
+fn a_copy_goes_on_after_either_disk_has_become_very_slow() {
+    for slow in [0, 2] {
+        let mut cluster = start_copy_beside_a_very_slow_disk(slow);
+        cluster.machines[slow].drive.set_bytes_per_second(Some(20 * MIB));
+        cluster.run_until(|cluster| cluster.counters(0).copy_bytes > 8 * MIB);
+        cluster.machines[slow].drive.set_bytes_per_second(Some(128 * KIB));
+        cluster.kill(1);
+        let mut load = occasional_writes();
+        // What was already waiting for the disk takes this long.
+        load.run(&mut cluster, 40 * SECOND);
+        let stall = load.run(&mut cluster, 20 * SECOND);
+        assert!(stall < 3 * SECOND, "with disk {slow} slow, a write waited {stall:?}");
+        let has_caught_up = |cluster: &Cluster| group(cluster, 2, 1).applied().prefix().0 > 1024;
+        assert!(
+            load.run_until(&mut cluster, 150 * SECOND, has_caught_up),
+            "with disk {slow} slow, the copy has not ended"
+        );
+    }
+}
+
+#[test]
+fn many_copies_share_a_very_slow_disk_with_a_chunk_that_needs_it() {
+    for slow in [0, 2] {
+        let mut cluster = Cluster::start(7, |config| config.group.retain_entries = 16);
+        cluster.kill(2);
+        cluster
+            .write((1..7).flat_map(|chunk| (0..128).map(move |page| chunk * MIN_CHUNK_BYTES / PAGE + page)));
+        cluster.run_within(5 * SECOND, |_| false);
+        cluster.boot(2);
+        cluster.machines[slow].drive.set_bytes_per_second(Some(128 * KIB));
+        cluster.kill(1);
+        // The disk could move the 12 MiB in 96 s.
+        let stall = occasional_writes().run(&mut cluster, 240 * SECOND);
+        assert!(stall < 6 * SECOND, "with disk {slow} slow, a write waited {stall:?}");
+        let has_caught_up = (1..7).all(|chunk| group(&cluster, 2, chunk).applied().prefix().0 > 128);
+        assert!(has_caught_up, "with disk {slow} slow, the copies have not ended");
+    }
 }

@@ -1,0 +1,48 @@
+//! How much of a copy may be unacknowledged. It follows what the follower takes in a second.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use parvol_types::Time;
+use parvol_types::limits::{COPY_WINDOW_BYTES, KIB, REPAIR_PIECE_BYTES};
+
+/// It is counted from the sending, so the leader's own disk has no part in it.
+const LATE_AFTER: Duration = Duration::from_secs(1);
+const LEAST_BYTES: u64 = 64 * KIB;
+
+#[derive(Default)]
+pub(super) struct CopyWindow {
+    /// How far it has grown beyond the least.
+    extra_bytes: u64,
+    /// When each unanswered piece was sent. They are answered in that order.
+    sent_at: VecDeque<Time>,
+    first_sent_at: Option<Time>,
+}
+
+impl CopyWindow {
+    pub fn bytes(&self) -> u64 {
+        LEAST_BYTES + self.extra_bytes
+    }
+
+    /// Whether it has only just begun to grow. Its pieces are then so short that they also pass a link that loses
+    /// long messages, so they do not show that the copy makes progress.
+    pub fn is_opening(&self, now: Time) -> bool {
+        self.bytes() < COPY_WINDOW_BYTES && self.first_sent_at.is_none_or(|first| now - first < LATE_AFTER)
+    }
+
+    pub fn note_sent(&mut self, now: Time) {
+        self.first_sent_at.get_or_insert(now);
+        self.sent_at.push_back(now);
+    }
+
+    /// The follower has answered a piece that spans this much.
+    pub fn note_answer(&mut self, now: Time, bytes: u64) {
+        let Some(sent_at) = self.sent_at.pop_front() else { return };
+        let bytes = bytes.min(REPAIR_PIECE_BYTES);
+        self.extra_bytes = if now - sent_at < LATE_AFTER {
+            (self.extra_bytes + bytes).min(COPY_WINDOW_BYTES - LEAST_BYTES)
+        } else {
+            self.extra_bytes.saturating_sub(bytes)
+        };
+    }
+}
