@@ -537,7 +537,18 @@ fn target(world: &World, node: NodeId) -> Vec<ReplicaId> {
 
 #[test]
 fn a_removed_voter_that_a_recovery_names_is_replaced() {
-    let mut world = with_volume(5, 1);
+    assert_a_removed_voter_is_replaced(with_volume(5, 1));
+}
+
+#[test]
+fn a_removed_voter_that_a_recovery_names_does_not_count_as_its_leaders_one_copy() {
+    let mut world = World::with_policy(5, Policy { copies_per_node: 1, ..Policy::default() });
+    world.create("db", 1).unwrap();
+    world.settle();
+    assert_a_removed_voter_is_replaced(world);
+}
+
+fn assert_a_removed_voter_is_replaced(mut world: World) {
     let founders = target(&world, world.chunks("db")[0].replicas[0]);
     let old = founders[0].node;
     world.node(old.0).up = false;

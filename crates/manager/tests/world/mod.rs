@@ -85,6 +85,7 @@ struct Group {
 
 pub struct World {
     pub cluster: Cluster,
+    policy: Policy,
     pub now: Time,
     pub nodes: BTreeMap<NodeId, Node>,
     /// Whether copies finish.
@@ -139,6 +140,7 @@ impl World {
         let policy = Policy { repair_wait: REPAIR_WAIT, ..policy };
         let mut world = Self {
             cluster: Cluster::new(ClusterId(7), policy, Time::default()),
+            policy,
             now: Time::default(),
             nodes: BTreeMap::new(),
             copying: true,
@@ -223,8 +225,7 @@ impl World {
             Inventory { report, record: Vec::new(), peers: Vec::new(), replicas },
         );
         let rebuilt = survey.rebuild(TimelineId(9), None, false).unwrap();
-        self.cluster =
-            Cluster::new(rebuilt.cluster, Policy { repair_wait: REPAIR_WAIT, ..Policy::default() }, self.now);
+        self.cluster = Cluster::new(rebuilt.cluster, self.policy, self.now);
         self.cluster.apply(rebuilt.revision, rebuilt.changes);
         self.serial = rebuilt.revision;
         self.changed_on_stale_report.extend(self.groups.keys());
