@@ -169,7 +169,7 @@ impl Links {
     }
 
     /// Whether nothing has moved on a connection for this long, although its node is not busy and a new
-    /// connection works.
+    /// connection may work.
     pub fn is_dead(&mut self, now: Time, net: &impl Net, conn: Conn, patience: Duration) -> bool {
         let Some(connection) = self.nodes.get_mut(&conn) else { return false };
         let (link, unsent_bytes) = (&self.links[&connection.node], net.unsent_bytes(conn));
@@ -179,7 +179,8 @@ impl Links {
         if is_draining || link.is_busy {
             connection.moved_at = now;
         }
-        now - connection.moved_at >= patience && link.path.has_passed(now)
+        now - connection.moved_at >= patience
+            && (link.path.has_passed(now) || link.path.has_failed_lengthened(now))
     }
 
     /// Takes the event if it is about a path check.

@@ -67,6 +67,11 @@ impl PathCheck {
         !self.has_failed && self.is_recent(now)
     }
 
+    /// Whether a lengthened check has just failed, as it also does on a path that is only slow.
+    pub fn has_failed_lengthened(&self, now: Time) -> bool {
+        self.has_failed && self.is_recent(now) && self.checked_bytes > ECHO_BYTES
+    }
+
     /// Whether the last check failed, however long ago.
     pub fn has_failed(&self) -> bool {
         self.has_failed

@@ -171,7 +171,10 @@ impl Call {
         let leader = leader?;
         if self.is_overdue(now) {
             if links.is_dead(now, net, sent.conn, DEAD_AFTER) && now - sent.first >= DEAD_AFTER {
-                links.lengthen_path_check(now, leader, self.transfer_bytes());
+                // Long checks that fail must not prolong themselves.
+                if links.has_passed_path_check(now, leader) {
+                    links.lengthen_path_check(now, leader, self.transfer_bytes());
+                }
                 links.hang_up(now, net, leader);
                 return None;
             }

@@ -315,6 +315,20 @@ fn a_gateway_whose_own_longest_messages_are_lost_changes_no_leader_and_goes_on_a
 }
 
 #[test]
+fn connections_that_die_twice_on_a_slow_link_are_replaced_twice() {
+    let mut cluster = Cluster::with_data(1);
+    cluster.world.set_connection_bytes_per_second(Some(512 * KIB));
+    let (elections, mut load) = (cluster.elections(), Load::new([Client::writer(0, MIB).every(SECOND)]));
+    load.run(&mut cluster, 5 * SECOND);
+    for _ in 0..2 {
+        cluster.gateway().cut_large_packets_on_open_connections();
+        let stall = load.run(&mut cluster, 25 * SECOND);
+        assert!(stall < 20 * SECOND, "a client waited {stall:?}");
+    }
+    assert_eq!(cluster.elections(), elections);
+}
+
+#[test]
 fn full_disks_change_no_leader() {
     let mut cluster = Cluster::with_capacities(1, [16; 3]);
     let mut load = Load::new([Client::writer(0, 256 * KIB).flat_out(8)]);
