@@ -181,4 +181,5 @@ fixed. Numbers 64 and 85 were duplicates.
 - [109](bugs/109-unfound-fault-beside-busy-disks.md): A leader whose fault passes the path check stays while its peers are busy. **Open.**
 - [110](bugs/110-call-of-a-dead-process.md): The simulator completed a call for a process that had died.
 - [111](bugs/111-useless-node-that-keeps-restarting.md): A useless node that keeps restarting is never named or avoided. **Open.**
+- [112](bugs/112-late-end-of-a-stream.md): After a pause, a closed connection or a lost signal made old writes count as late.
 - [116](bugs/116-refused-voter-counts-as-a-copy.md): After a recovery, a chunk's repair waited for a copy that did not exist.

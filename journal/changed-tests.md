@@ -368,3 +368,6 @@ No assertion has changed. A seed in which a node dies during a handshake has ano
 comes from the peer's listener of that time. So its hello cannot reach the peer's next process. Calls that were made still deliver after the caller's death.
 Neither version models a call whose last handshake packet is lost, so that the same listener accepts it after a call of the caller's successor. By a reading
 of the code, that successor would then stop and catch up at its next start, if it was restored from an image that predates the caller. TLS rules this out.
+## The tests of bugs 70, 72 and 81
+Each `known_issue_` test became a plain one with the same assertions, and `successors.py` gained cases and a TLS mode. An independent review found
+all of them as strict as before. `successors.py` runs every earlier case unchanged without TLS.

@@ -1,6 +1,6 @@
 # 70. A gateway that is briefly held up cannot order all commands of connections that took turns
 
-**This bug is open.** It is fixed for a client that has died or hung, and for every pause of a second or more.
+**This bug is open.** It is fixed for a client that has died or hung, and for open connections in every pause of a second or more.
 
 ## How it showed
 Two clients are connected, and the gateway's process is paused. The second sends any request, the first sends a write and dies without a
@@ -8,6 +8,8 @@ close that arrives, and the second then writes the same block. When the gateway 
 
 What remains needs a first client that lives on. It sends a request and its write, the second client writes the block, and the first sends
 another request, all within a second in which the gateway does not look at its sockets. Both writes are acknowledged, and the earlier wins.
+Before the fix, this order was kept and its mirror image was not. The two look alike, and the fix chooses the one in which the first client has died.
+Also, a write can count as earlier than it was if its client hangs up before the gateway looks, however long the pause.
 
 ## Cause
 Epoll tells which socket became ready first, and not when each of its bytes came.
@@ -22,14 +24,15 @@ if it overlaps another connection's from the same time ([rule 5](../../docs/nbd.
 would give errors to the clients of a gateway that is merely busy.
 
 One connection costs what it did. With several, each arrival costs a signal, each turn of the gateway counts the sockets, and an idle gateway
-wakes ten times a second. If `RLIMIT_SIGPENDING` is reached, all connections with input are taken to have taken turns, in epoll's order.
+wakes ten times a second. If `RLIMIT_SIGPENDING` is reached, the connections are taken one at a time in epoll's order, as before the fix.
 
 ## Test
 `a_paused_gateway_orders_two_connections_that_took_turns`, `no_earlier_write_wins_however_connections_take_turns_during_a_pause` and
 `a_client_that_has_fallen_silent_comes_first_however_short_the_pause` in `nbd/tests/gateway/order.rs`, and `turns_during_a_pause` in `successors.py`,
-which stops a real gateway. Without the fix, the earlier write wins.
+which stops a real gateway, with and without TLS. Without the fix, the earlier write wins.
 `known_issue_a_short_pause_misorders_a_write_whose_client_goes_on_sending` shows what remains.
 
 ## What did not work
-These were ruled out without a trial. Receive timestamps do not exist on Unix stream sockets, and TCP keeps only the latest of the segments that it merges.
+The first version of the fix brought [bug 112](112-late-end-of-a-stream.md).
+The following were ruled out without a trial. Receive timestamps do not exist on Unix stream sockets, and TCP keeps only the latest of the segments that it merges.
 A thread that only watches the sockets is paused with its process.

@@ -15,6 +15,8 @@
 //! If connections took turns, each one's first command gets a ticket where its input began, and the others where it
 //! ended. So all that a client sent before it fell silent comes before what another sends afterwards. The commands
 //! in the middle may really be earlier, and after a pause of the gateway they are refused where that would matter.
+//! A connection that has hung up may have been replaced, so all its input counts from the beginning, and it gets
+//! nothing of its successor's refused.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -65,8 +67,8 @@ impl Arrival {
 struct Doubt {
     after: Ticket,
     before: Ticket,
-    /// The position of the last byte, if that is known to have come after them all.
-    end: Option<u64>,
+    /// The position of the last byte, which came after them all.
+    end: u64,
 }
 
 impl Doubt {
@@ -264,7 +266,7 @@ impl Order {
     pub fn is_overtaken(&self, net: &mut impl Net, conn: Conn) -> bool {
         let input = &self.inputs[&conn];
         let Admitted { ticket, command, doubt, .. } = input.admitted.expect("it has had its turn");
-        let doubt = doubt.filter(|it| it.end.is_none_or(|end| net.position(conn, 1) <= end));
+        let doubt = doubt.filter(|it| net.position(conn, 1) <= it.end);
         ticket == 0
             || doubt.is_some_and(|it| self.unordered.numbers(command.range()).any(|other| it.covers(other)))
             || self.overtakers.highest(command.range()) > ticket
@@ -286,7 +288,7 @@ impl Order {
         if self.oldest(Input::first_ticket).is_some_and(|(oldest, _)| oldest < ticket) {
             self.overtakers.record(range, ticket);
         }
-        if ticket <= self.doubts_end && command.is_change() {
+        if ticket <= self.doubts_end && command.is_change() && net.remote(conn) == Remote::Open {
             self.unordered.record(range, ticket);
         }
         if self.has_backlog_before(connected) {
@@ -350,12 +352,12 @@ impl Order {
             let (is_full, is_open) = (input.arrivals.len() >= NBD_ARRIVALS, net.remote(conn) == Remote::Open);
             match input.arrivals.back_mut() {
                 // What came last on a connection that has hung up may be just the end of its stream.
-                Some(last) if last.ticket >= first_new && (is_open || was_paused) => {
+                Some(last) if last.ticket >= first_new && is_open => {
                     self.last_ticket += 1;
                     let after = std::mem::replace(&mut last.ticket, self.last_ticket);
                     last.start = Some((after, starts[&conn]));
                     if was_paused {
-                        last.doubt = Some(Doubt { after, before: last.ticket, end: is_open.then_some(end) });
+                        last.doubt = Some(Doubt { after, before: last.ticket, end });
                         self.doubts_end = last.ticket;
                     }
                 }

@@ -66,11 +66,12 @@ impl ArrivalLog {
     pub fn list(&mut self, began: Time, mut reports: Vec<(Option<u64>, &Connection)>) -> Vec<(Conn, u64)> {
         self.window = super::now() - std::mem::replace(&mut self.counted_at, began);
         self.has_asked_for_count = false;
-        let mut spans = std::mem::take(&mut self.spans);
-        if std::mem::take(&mut self.has_overflowed) {
-            spans.clear();
-        }
+        let spans = std::mem::take(&mut self.spans);
         reports.sort_by_key(|&(report, _)| report.unwrap_or(u64::MAX));
+        // A second listing says that input ended late, which only a signal can show.
+        if std::mem::take(&mut self.has_overflowed) || self.signals.is_none() {
+            return reports.into_iter().map(|(_, it)| (Conn(it.id), it.arrived_bytes)).collect();
+        }
         // A signal follows epoll's report, and may be left over from input that has been counted. So epoll
         // decides whose input began first.
         let mut first = 0;

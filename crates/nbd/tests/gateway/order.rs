@@ -295,6 +295,21 @@ fn a_client_that_has_fallen_silent_comes_first_however_short_the_pause() {
 }
 
 #[test]
+fn a_write_that_is_repeated_after_its_connection_was_given_up_is_not_refused_for_a_pause() {
+    let mut rig = Rig::new(1);
+    let (given_up, other) = (rig.connect(), rig.connect());
+    rig.send(other, &command(0, FLUSH, 1, 0, 0));
+    rig.pause_gateway(SECOND);
+    rig.send(given_up, &write(2, 0, 512, OLD));
+    rig.pause_gateway(SECOND);
+    rig.clients.half_close(given_up);
+    rig.send(other, &[write(3, 0, 512, NEW), write(4, 512, 512, NEW)].concat());
+    rig.pause_gateway(SECOND);
+    assert_eq!([(); 3].map(|()| rig.reply(other).1), [0; 3]);
+    rig.assert_holds(other, 0, NEW);
+}
+
+#[test]
 #[should_panic(expected = "an earlier write won")]
 fn known_issue_a_short_pause_misorders_a_write_whose_client_goes_on_sending() {
     take_turns("a01a", SECOND / 100);

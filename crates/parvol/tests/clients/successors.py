@@ -1,10 +1,11 @@
-"""Clients that hang or die with a write under way, and their successors: successors.py PORT GATEWAY_PID"""
-import os, signal, socket, struct, sys, time
+"""Clients that hang or die with a write under way, and their successors: successors.py PORT GATEWAY_PID [CREDENTIAL]"""
+import os, resource, signal, socket, ssl, struct, sys, time
 
 KIB, MIB = 1 << 10, 1 << 20
 READ, WRITE = 0, 1
 OLD, NEW = 0x11, 0x22
 ADDRESS, GATEWAY = ("127.0.0.1", int(sys.argv[1])), int(sys.argv[2])
+CREDENTIAL = sys.argv[3] if len(sys.argv) > 3 else None
 
 
 def command(kind, offset, length, fill=0):
@@ -15,10 +16,22 @@ def command(kind, offset, length, fill=0):
 class Client:
     def __init__(self):
         self.socket = socket.create_connection(ADDRESS, 60)
-        self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0))
+        if CREDENTIAL:
+            self.start_tls()
+        else:
+            self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0))
+
+    def start_tls(self):
+        self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 5, 0))
+        self.take(38)
+        context = ssl.create_default_context(cafile=f"{CREDENTIAL}/ca-cert.pem")
+        context.check_hostname = False
+        context.load_cert_chain(f"{CREDENTIAL}/client-cert.pem", f"{CREDENTIAL}/client-key.pem")
+        self.socket = context.wrap_socket(self.socket)
+        self.socket.sendall(struct.pack(">8sII", b"IHAVEOPT", 1, 0))
 
     def greeted(self):
-        self.take(28)
+        self.take(10 if CREDENTIAL else 28)
         return self
 
     def take(self, count):
@@ -125,9 +138,49 @@ def doubt_during_a_pause(page):
     check(successor, port, page)
 
 
+def hang_up_during_a_pause(page):
+    """The old client is killed only after its successor has begun, so the end of its stream comes last."""
+    old, successor = Client().greeted(), Client().greeted()
+    old.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    pause()
+    old.socket.sendall(command(WRITE, 0, 512, OLD) + command(WRITE, page, 16 * KIB, OLD))
+    time.sleep(0.6)
+    successor.socket.sendall(command(READ, page, 16 * KIB))
+    time.sleep(0.6)
+    port = old.port()
+    old.socket.close()
+    time.sleep(0.02)
+    os.kill(GATEWAY, signal.SIGCONT)
+    seen = successor.take(16 + 16 * KIB)[16:]
+    wait_until(lambda: gateway_has_closed(port))
+    assert successor.run(READ, page, 16 * KIB) == seen, "the old write landed after its successor had read"
+
+
+def no_signals_during_a_pause(page):
+    """The gateway's user has no room for another queued signal."""
+    old, successor = Client().greeted(), Client().greeted()
+    limits = resource.prlimit(GATEWAY, resource.RLIMIT_SIGPENDING)
+    resource.prlimit(GATEWAY, resource.RLIMIT_SIGPENDING, (0, limits[1]))
+    pause()
+    old.socket.sendall(command(WRITE, 0, 512, OLD) + command(WRITE, page, 16 * KIB, OLD))
+    time.sleep(1.2)
+    successor.socket.sendall(command(WRITE, page, 16 * KIB, NEW))
+    time.sleep(0.02)
+    os.kill(GATEWAY, signal.SIGCONT)
+    assert struct.unpack(">IIQ", successor.take(16))[1] == 0
+    resource.prlimit(GATEWAY, resource.RLIMIT_SIGPENDING, limits)
+    old.take(32)
+    port = old.port()
+    old.socket.close()
+    check(successor, port, page)
+
+
 for at, (seconds, excess) in enumerate((s, e) for s in (0.02, 1.5) for e in (b"", command(WRITE, 0, MIB, OLD))):
     turns_during_a_pause((140 + at) * MIB, seconds, excess)
 doubt_during_a_pause(150 * MIB)
+hang_up_during_a_pause(151 * MIB)
+no_signals_during_a_pause(152 * MIB)
 hung_client(128 * MIB)
-for attempt in range(10):
+# A paused gateway answers no TLS handshake.
+for attempt in range(0 if CREDENTIAL else 10):
     paused_gateway((129 + attempt) * MIB)

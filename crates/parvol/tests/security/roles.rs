@@ -224,6 +224,16 @@ fn a_client_that_half_closes_under_tls_gets_every_reply() {
 }
 
 #[test]
+fn the_write_of_a_client_that_hangs_or_dies_under_tls_does_not_undo_its_successors() {
+    let cluster = Cluster::start("--tls");
+    cluster.run("volume create mine --size 192M --chunk-size 64M");
+    let credential = cluster.issue("user", "client mine");
+    let (gateway, address) = cluster.serve(&credential, "mine");
+    let arguments = [address.port().to_string(), gateway.pid().as_raw_nonzero().to_string()];
+    succeed(script("successors.py").args(arguments).arg(credential));
+}
+
+#[test]
 fn nbd_on_a_port_needs_tls_and_a_credential_for_that_volume() {
     let cluster = two_volumes();
     let (_gateway, address) = cluster.serve(&cluster.issue("gateway", "client mine"), "mine");
