@@ -9,6 +9,8 @@ holds. After the next election the chunk answers nothing. This breaks C7 and C11
 Seed 472517010167, at 1f5ef15, shows that no election is needed. Six writes of 1 MiB reach the two followers in different orders. Each has stored
 three when it finds that its file system is full, neither copy is cut short, and trims wait under a leader that still serves.
 
+The model's walk 2,000,610,245, at 486b441, ends with two full followers that are behind, one of them a suspect.
+
 ## Cause
 A seal needs one follower with the whole log, and neither may have its copy cut short. Each holds a write that the other lacks, or one of them
 has been rolled back and so may have held any. The second form came with the fix of [bug 3](03-write-on-one-disk.md): such a follower used to be cut

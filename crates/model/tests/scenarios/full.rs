@@ -4,7 +4,7 @@ use parvol_consensus::{Body, Ordering, Settings};
 use parvol_model::{Envelope, HostId, Job, Link, Packet, Setup, Sight, Step, Violation, World};
 use parvol_types::{EntryId, Epoch, Index, Term};
 
-use super::{A, B, C, P, Q, carries, serves};
+use super::{A, B, C, D, P, Q, carries, serves};
 
 /// A leads term 1, and C has room for this many payloads.
 pub fn world_with_room_on_c(payloads: usize) -> Result<World, Violation> {
@@ -84,6 +84,39 @@ fn an_incomplete_leader_gives_way_when_no_suspect_can_be_cleared_without_a_copy(
     world.step(Step::Timeout(C))?;
     world.drain()?;
     assert!(serves(&world, A));
+    world.heal()
+}
+
+#[test]
+fn an_incomplete_leader_of_four_voters_gives_way_when_its_seal_needs_a_suspect() -> Result<(), Violation> {
+    let mut world = world_with_room_on_c(1)?;
+    for page in [P, Q] {
+        world.write(A, page)?;
+        world.drain()?;
+    }
+    // Without B, a trim needs C, which becomes incomplete.
+    world.step(Step::Link(A, B, Link::Down))?;
+    world.step(Step::Issue(Epoch::new(1), Job::Zero(P)))?;
+    world.step(Step::Submit(2, A))?;
+    world.run_among(&[A, C])?;
+
+    // No copy moves. C stores D's promotion in the place of B, and A does not hear of that.
+    world.step(Step::Replace(B))?;
+    world.step(Step::Backup(D))?;
+    world.run_if(|it| match it.body() {
+        Some(Body::Ack(ack)) => !ack.stored.contains(Index(5)),
+        body => body.is_some(),
+    })?;
+    let on_c = world.group(C).unwrap();
+    assert!(on_c.is_incomplete() && on_c.latest_members().voters.len() == 4);
+    for step in [Step::Restore(D), Step::StartSuspect(D), Step::Crash(A), Step::StartSuspect(A)] {
+        world.step(step)?;
+    }
+
+    // B could succeed C, but the seal needs A or D, and neither is cleared until D has had a copy.
+    world.elect(C, 2, &[A, B, C, D])?;
+    assert!(world.group(C).unwrap().is_leader());
+    assert!(comes_to_serve(&mut world, &[A, B, C, D])?, "no leader serves with all four voters up");
     world.heal()
 }
 
