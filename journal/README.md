@@ -184,3 +184,4 @@ fixed. Numbers 64 and 85 were duplicates.
 - [112](bugs/112-late-end-of-a-stream.md): After a pause, a closed connection or a lost signal made old writes count as late.
 - [116](bugs/116-refused-voter-counts-as-a-copy.md): After a recovery, a chunk's repair waited for a copy that did not exist.
 - [115](bugs/115-incomplete-leader-of-four-voters.md): An incomplete leader of four voters waited for suspects that it could not clear.
+- [118](bugs/118-slow-leader-gives-way-to-a-stalled-voter.md): A slow leader gives way to a voter whose paths are down.

@@ -353,6 +353,8 @@ this only adds a check: the trial runs in a copy of the world and draws no rando
 ## The seed of bug 99
 The test that replayed one seed and was expected to fail is gone, since the seed now passes. The scenarios in `node/tests/scenarios/giving_way.rs` replace it,
 and demand an answer within 15 s where the simulator waited for 60 s ([bug 99](bugs/99-suspect-leader-that-cannot-copy.md)).
+An independent review found the replacement as strict: the seed passes, and the three scenarios in which a leader must give way fail without the fix.
+The one on saturated disks allows 20 s. Bug 98's test keeps its assertion and its limit, and fails without its fix too.
 ## Changed after a run by an ordinary user on a new machine
 | Test | The change | Why |
 |---|---|---|

@@ -70,7 +70,10 @@ impl Replica {
     }
 
     pub fn trust(&mut self) {
-        self.quorum.is_newly_trusted |= self.group.is_suspect();
+        if self.group.is_suspect() {
+            // It now counts, so the attempt that failed for want of its vote may succeed.
+            (self.quorum.is_newly_trusted, self.quorum.attempt) = (true, Attempt::None);
+        }
         self.group.trust();
     }
 

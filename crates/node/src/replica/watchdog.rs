@@ -65,10 +65,14 @@ impl Replica {
 
     fn holds_up_sound_voters(&self, turn: &mut Turn) -> bool {
         let links = turn.links(self.chunk);
-        // A silent voter may be cut off from this node alone, or dead. The leader finds out only by resigning,
-        // so it must have nothing to lose: no reads that it serves, and no slow save that it would have to repeat.
-        let may_be_cut_off = !self.group.is_serving() && (self.group.is_suspect() || !links.host.is_behind());
-        self.group.holds_up_sound_voters(|node| may_be_cut_off || links.host.peers.is_reachable(node), &links)
+        // A voter that is not up may be at fault itself, or cut off from this node alone. The leader finds out only
+        // by resigning, so it must have no slow start to repeat, and for a silent voter no reads that it serves.
+        let (host, is_serving) = (&*links.host, self.group.is_serving());
+        let may_try = self.group.is_suspect() || !host.is_behind();
+        let may_take_part = |node| {
+            host.is_up_for(self.chunk, node) || may_try && (!is_serving || host.peers.is_reachable(node))
+        };
+        self.group.holds_up_sound_voters(may_take_part, &links)
     }
 
     /// Whether a successor would wait just as long: for a voter's copy, for room, or for a busy peer.

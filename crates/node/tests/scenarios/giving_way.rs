@@ -1,6 +1,7 @@
 //! A leader that gets nothing done gives way to voters that can do without it, also if one of them is behind (C7).
 
 use parvol_client::Request;
+use parvol_io::virt::Latency;
 use parvol_types::Range;
 use parvol_types::limits::{ECHO_BYTES, KIB, MIB};
 
@@ -97,6 +98,24 @@ fn followers_replace_a_hung_leader_as_soon_as_they_reach_each_other() {
 }
 
 #[test]
+fn followers_replace_a_hung_leader_as_soon_as_the_suspect_is_vouched_for() {
+    for seconds in 4..14 {
+        let mut cluster = Cluster::start(1, |_| {});
+        cluster.write([0]);
+        cluster.kill(1);
+        cluster.machines[1].witness.clear();
+        cluster.machines[0].drive.stall(true);
+        cluster.boot(1);
+        let mut load = Load::new([Client::reader(0, PAGE)]);
+        load.run(&mut cluster, seconds * SECOND);
+        assert!(group(&cluster, 1, 0).is_suspect());
+        cluster.vouch_for(1);
+        let is_replaced = |cluster: &Cluster| (1..3).any(|at| group(cluster, at, 0).is_serving());
+        assert!(load.run_until(&mut cluster, 2 * SECOND, is_replaced), "it stayed after {seconds} s");
+    }
+}
+
+#[test]
 fn a_leader_that_waits_for_a_long_copy_stays() {
     let slowdowns: [fn(&Cluster); 3] = [
         |cluster| cluster.world.set_connection_bytes_per_second(Some(256 * KIB)),
@@ -115,6 +134,23 @@ fn a_leader_that_waits_for_a_long_copy_stays() {
         assert!(cluster.world.now() - start > 15 * SECOND, "slowdown {which} left the copy short");
         assert_eq!(cluster.elections(), elections, "slowdown {which}");
     }
+}
+
+/// Machine 0 is the only other voter that could be elected, and it could not copy to anyone.
+#[test]
+fn a_slow_leader_does_not_give_way_to_a_voter_whose_paths_are_down() {
+    let mut cluster = Cluster::start(1, |config| config.group.retain_entries = 8);
+    cluster.kill(2);
+    cluster.write([0; 32]);
+    idle(&mut cluster, 2);
+    cluster.machines[1].drive.set_latency(Latency::micros(4_500_000, 5_000_000));
+    cut_large_packets_to_peers(&cluster);
+    cluster.boot(2);
+    let mut load = Load::new([Client::writer(0, PAGE).every(SECOND / 2)]);
+    assert!(load.run_until(&mut cluster, 60 * SECOND, |cluster| group(cluster, 1, 0).is_leader()));
+    let term = group(&cluster, 1, 0).term();
+    assert!(load.run_until(&mut cluster, 60 * SECOND, |cluster| group(cluster, 1, 0).is_serving()));
+    assert_eq!(group(&cluster, 1, 0).term(), term, "it resigned on the way");
 }
 
 #[test]
