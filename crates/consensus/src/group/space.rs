@@ -91,6 +91,18 @@ impl Progress {
             .fold((self.reserved, 0), add)
     }
 
+    /// Keeps the room of the unacknowledged entries through a slot that it has been sent. Call this before those
+    /// entries are released, or their reservation is given up.
+    pub(super) fn keep_room_for_sent(&mut self, log: &Log, through: Index) {
+        let through = through.min(self.sent).min(self.reserved);
+        let after = log.base.max(self.stored.prefix());
+        let held = log.after(after).take_while(|entry| entry.id.index <= through);
+        let lacking = held.filter(|entry| !self.stored.contains(entry.id.index));
+        let sent =
+            lacking.filter_map(|entry| Some((entry.id.index, entry.action.demand()?.bytes()))).collect();
+        self.in_transit.extend(sent);
+    }
+
     /// Reserves room for what it lacks, in slot order, as far as its node allows.
     fn reserve(&mut self, log: &Log, window: u64, links: &mut impl Links) -> Room {
         let (node, mut reserved) = (self.id.node, self.reserved);
@@ -328,7 +340,8 @@ impl Group {
         followers.iter().map(|peer| {
             let lacking = peer.lacks(&self.log, Index(0), self.settings.window);
             let reserved = lacking.take_while(|&(index, _)| index <= peer.reserved);
-            (peer.id.node, reserved.filter_map(|(_, demand)| demand).map(Demand::bytes).sum())
+            let bytes: u64 = reserved.filter_map(|(_, demand)| demand).map(Demand::bytes).sum();
+            (peer.id.node, bytes + peer.in_transit.bytes())
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use parvol_client::Request;
 use parvol_types::Range;
-use parvol_types::limits::{KIB, MIB};
+use parvol_types::limits::{KIB, MIB, MIN_CHUNK_BYTES};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
@@ -66,4 +66,27 @@ fn a_follower_with_room_keeps_a_large_write_that_overtakes_many_small_ones() {
     cluster.check();
     let leader = cluster.counters(0);
     assert_eq!((leader.copies, leader.entries_resent), (0, 401));
+}
+
+/// The follower has room for either write, but not for both.
+#[test]
+fn a_write_on_its_way_to_a_follower_keeps_its_room_after_the_leader_has_released_it() {
+    let mut cluster = Cluster::tuned(2, [256, 256, 32], |config| config.group.retain_bytes = MIB);
+    let mut filled_mib = 0;
+    while cluster.report(2).room_bytes > 5 * MIB {
+        cluster.write(pages(filled_mib..filled_mib + 1));
+        cluster.settle();
+        filled_mib += 1;
+    }
+    let bytes = cluster.report(2).room_bytes / PAGE * PAGE - 256 * KIB;
+    cluster.machines[0].host.cut_large_packets_to(&cluster.machines[2].host);
+    answers(&mut cluster, write(48, 3 * MIB), "the first write");
+    cluster.run_until(|cluster| group(cluster, 0, 0).retained_bytes() == 0);
+    cluster.kill(1);
+    cluster.submit(write(MIN_CHUNK_BYTES / MIB, bytes));
+    cluster.run_within(SECOND / 10, |_| false);
+    cluster.machines[0].host.mend_to(&cluster.machines[2].host);
+    idle(&mut cluster, 1);
+    cluster.take_over();
+    answers(&mut cluster, Request::Zero(Range::new(MIN_CHUNK_BYTES, bytes)), "a takeover and a trim");
 }
