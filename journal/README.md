@@ -184,4 +184,6 @@ fixed. Numbers 64 and 85 were duplicates.
 - [112](bugs/112-late-end-of-a-stream.md): After a pause, a closed connection or a lost signal made old writes count as late.
 - [116](bugs/116-refused-voter-counts-as-a-copy.md): After a recovery, a chunk's repair waited for a copy that did not exist.
 - [115](bugs/115-incomplete-leader-of-four-voters.md): An incomplete leader of four voters waited for suspects that it could not clear.
+- [117](bugs/117-room-of-entries-in-transit.md): The room of entries that were still on their way was promised again.
 - [118](bugs/118-slow-leader-gives-way-to-a-stalled-voter.md): A slow leader gives way to a voter whose paths are down.
+- [119](bugs/119-restart-on-a-full-file-system.md): A node that restarted on a full file system promised room that it lacked.

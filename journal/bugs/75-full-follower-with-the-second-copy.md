@@ -9,9 +9,8 @@ holds, and has a write that the absent voter lacks. Takeovers, trims and new lea
 ## Cause
 The chunk needs the full follower's log. To catch up without room it would have to give up its blocks, and that write would then be on one disk.
 
-Seed 429048001782, at 5f33fd9, shows how a follower can miss a write with no fault of its own. Its replica of another chunk fell behind the log, and the leader
-gave up that replica's reservations while the entries were still on their way. They arrived, and took the room that was reserved for the write.
-It takes a store whose headroom is smaller than the entries in flight.
+Two ways into this state were mistakes in the accounting of room, and are closed: [bug 117](117-room-of-entries-in-transit.md) and
+[bug 119](119-restart-on-a-full-file-system.md). A follower can still miss a write because it was away, or because its file system filled after it had promised the room.
 
 ## Fix
 Not fixed. Nothing is lost, and the chunk goes on when the absent voter returns or the full node is given room.

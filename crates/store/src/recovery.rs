@@ -137,6 +137,11 @@ impl<D: Disk, W: Witness> Store<D, W> {
             self.growth.grow(SEGMENT_BLOCKS.into(), &self.space, &mut self.device, self.now);
             self.settle()?;
         }
+        // Until its file system has refused it, a store counts its whole capacity as room, and its node promises that.
+        if self.growth.expects_refusal(&self.space, &self.device.disk) {
+            self.growth.grow(SEGMENT_BLOCKS.into(), &self.space, &mut self.device, self.now);
+            self.settle()?;
+        }
         self.refill_intake();
         self.commit_and_wait()?;
         headers().for_each(|run| self.space.unpin(run));

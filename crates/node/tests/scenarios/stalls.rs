@@ -90,3 +90,23 @@ fn a_write_on_its_way_to_a_follower_keeps_its_room_after_the_leader_has_released
     cluster.take_over();
     answers(&mut cluster, Request::Zero(Range::new(MIN_CHUNK_BYTES, bytes)), "a takeover and a trim");
 }
+
+#[test]
+fn a_node_that_restarts_on_a_full_file_system_promises_no_room() {
+    let mut cluster = Cluster::with_capacities(1, [256; 3]);
+    cluster.machines[2].drive.set_room_bytes(0);
+    cluster.write(pages(0..20));
+    idle(&mut cluster, 1);
+    let before = cluster.report(2);
+    assert!(before.full && before.capacity_bytes < 20 * MIB);
+    cluster.kill(2);
+    cluster.boot(2);
+    assert_eq!(
+        cluster.report(2).capacity_bytes,
+        before.capacity_bytes,
+        "it has forgotten that it cannot grow"
+    );
+    assert!(cluster.report(2).room_bytes < MIB);
+    cluster.machines[2].drive.set_room_bytes(u64::MAX);
+    cluster.check();
+}

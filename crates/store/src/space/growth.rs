@@ -86,6 +86,12 @@ impl Growth {
         if self.starved { space.total() } else { self.capacity.max(space.total()) }
     }
 
+    /// Whether it counts on growth although its file system shows no room for one more segment.
+    pub fn expects_refusal(&self, space: &Space, disk: &impl Disk) -> bool {
+        space.total() < self.limit_blocks(space)
+            && disk.available_bytes() / BLOCK_BYTES < SEGMENT_BLOCKS.into()
+    }
+
     /// When to ask a file system that was full again.
     pub fn deadline(&self) -> Option<Time> {
         (self.starved && self.in_flight.is_none() && self.lately_refused.is_some())
