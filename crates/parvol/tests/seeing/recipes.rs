@@ -37,9 +37,17 @@ fn every_recipe_works_as_written() {
     };
     let done = (0..recipes.len()).take_while(is_done).count();
     kill_process_group(bash.pid(), Signal::TERM).ok();
+    kill_parvol_in(dir.path());
     bash.wait();
     kill_process_group(bash.pid(), Signal::KILL).ok();
     // A recipe that fails may leave its file system mounted.
     as_root("umount").arg("--lazy").arg(dir.path().join("mnt")).output().unwrap();
     assert!(done == recipes.len(), "{}\nthis did not end well:\n{}", bash.log(), recipes[done]);
+}
+
+/// Kills every parvol that was started in this directory. A mount runs as root, out of reach of an ordinary user's
+/// signals. Left without its cluster, it would wait for ever to unmount, and so would every `sync` on the machine.
+fn kill_parvol_in(dir: &Path) {
+    let script = r#"cd /proc; for id in [0-9]*; do [ $id/cwd -ef "$1" ] && [ $id/exe -ef "$2" ] && kill -KILL $id; done"#;
+    as_root("sh").args(["-c", script, "sh"]).arg(dir).arg(PARVOL).output().unwrap();
 }
