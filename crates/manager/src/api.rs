@@ -266,7 +266,7 @@ pub struct ChunkCounts {
     pub total: usize,
     /// Those that no leader with a majority serves.
     pub leaderless: usize,
-    /// Those whose leader, if they have one, does not reach the manager.
+    /// Those whose leader, if they have one, does not reach the manager or is too new to have reported.
     pub unknown: usize,
     /// Those that serve with fewer than three replicas in sync.
     pub degraded: usize,

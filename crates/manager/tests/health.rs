@@ -334,3 +334,22 @@ fn trust_is_not_advised_for_a_promoted_member_while_the_old_voters_have_no_major
     report_promotion(&mut world, true);
     assert_health(&world, Health::Unavailable, "without a majority, waiting for node 1 and node 2");
 }
+
+#[test]
+fn a_chunk_is_not_unavailable_between_the_reports_of_its_old_leader_and_its_new_one() {
+    let mut world = with_volume(3, 1);
+    let leader = world.chunks("db")[0].leader.unwrap();
+    let report_no_leader = |world: &mut World, id| {
+        let mut beat = world.heartbeat(id);
+        beat.report.replicas[0].leading = None;
+        world.cluster.hear(world.now, beat);
+    };
+    report_no_leader(&mut world, leader);
+    assert_health(&world, Health::Unknown, "changing leaders");
+
+    for _ in 0..3 {
+        world.now = world.now + SECOND;
+        (1..=3).for_each(|id| report_no_leader(&mut world, NodeId(id)));
+    }
+    assert_health(&world, Health::Unavailable, "waiting for a leader to be elected");
+}

@@ -48,6 +48,8 @@ pub(super) enum Fault {
     Electing,
     /// A node that does not report may be leading it.
     Unseen,
+    /// It served a moment ago, and its next leader may have yet to report.
+    ChangingLeaders,
     /// A growth added it, and it is not made until that is confirmed. No gateway knows of it.
     Unassigned,
     /// It serves with fewer than three replicas in sync.
@@ -68,7 +70,7 @@ impl Fault {
             | Self::OnFullNode
             | Self::OnSilentNode
             | Self::OnOneHost(_) => Health::Degraded,
-            Self::Unseen => Health::Unknown,
+            Self::Unseen | Self::ChangingLeaders => Health::Unknown,
             _ => Health::Unavailable,
         }
     }
@@ -155,7 +157,7 @@ impl<'a> Assessment<'a> {
                 found.chunks.moving += usize::from(!record.leaving.is_empty());
                 let Some(fault) = fault else { continue };
                 found.chunks.leaderless += usize::from(fault.health() == Health::Unavailable);
-                found.chunks.unknown += usize::from(fault == Fault::Unseen);
+                found.chunks.unknown += usize::from(fault.health() == Health::Unknown);
                 found.chunks.degraded += usize::from(fault == Fault::OutOfSync);
                 found.faults.entry(fault).or_insert(Affected { first: chunk, count: 0 }).count += 1;
             }
@@ -173,7 +175,12 @@ impl<'a> Assessment<'a> {
             None if is_withheld && !record.unverified => Some(Fault::Unassigned),
             None if self.may_serve_unseen(chunk, record) => Some(Fault::Unseen),
             None if record.is_unknown() => Some(Fault::NotFound),
-            None => Some(self.stall(chunk, record)),
+            None => Some(match self.stall(chunk, record) {
+                Fault::Electing if cluster.handovers.may_have_new_leader(now, chunk) => {
+                    Fault::ChangingLeaders
+                }
+                fault => fault,
+            }),
             Some(serving) if serving.in_sync < REPLICAS => Some(Fault::OutOfSync),
             Some(serving) => reports
                 .filter_map(|heard| match heard {

@@ -9,6 +9,7 @@ mod claims;
 mod gateways;
 mod glance;
 mod groups;
+mod handovers;
 mod health;
 mod nodes;
 mod obstacles;
@@ -39,6 +40,7 @@ use parvol_types::{ChunkId, ClusterId, Epoch, NodeId, Time, VolumeId};
 pub use self::gateways::GATEWAY_SILENCE;
 use self::gateways::Gateways;
 pub use self::glance::{Backlog, Glance, VolumeGlance};
+use self::handovers::Handovers;
 use self::nodes::Node;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
 pub use self::recovery::{Findings, Rebuilt, Survey};
@@ -109,6 +111,7 @@ pub struct Cluster {
     volumes: BTreeMap<VolumeId, Volume>,
     names: BTreeMap<String, VolumeId>,
     gateways: Gateways,
+    handovers: Handovers,
     /// Each with the token of the request that made it.
     deleted: BTreeMap<VolumeId, u64>,
     /// The chunks with a member leaving.
@@ -138,6 +141,7 @@ impl Cluster {
             volumes: BTreeMap::new(),
             names: BTreeMap::new(),
             gateways: Gateways::default(),
+            handovers: Handovers::default(),
             deleted: BTreeMap::new(),
             moving: BTreeSet::new(),
             moved: 0,

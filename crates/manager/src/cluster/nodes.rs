@@ -171,7 +171,7 @@ impl Cluster {
         }
         let report = &beat.report;
         let (id, edition) = (report.node, (beat.incarnation, beat.version));
-        let present = self.version();
+        let (present, served) = (self.version(), self.served_before(now, &beat));
         let Some(node) = self.nodes.get_mut(&id).filter(|node| node.record.disk == report.disk) else {
             return Heard::Resend;
         };
@@ -215,6 +215,7 @@ impl Cluster {
         let chunks: Vec<_> = changed.iter().filter(is_news).map(|replica| replica.chunk).collect();
         heard.replicas.extend(changed.iter().map(|each| ((each.chunk, each.replica), each.clone())));
         node.heard = Some(heard);
+        self.note_handovers(now, served);
         self.note_epochs(id, &changed);
         for chunk in chunks {
             self.review(id, chunk);

@@ -117,6 +117,9 @@ impl Cluster {
             Fault::Unseen => {
                 format!("{which} in an unknown state: a node that does not report may be leading.")
             }
+            Fault::ChangingLeaders => {
+                format!("{which} changing leaders, and the new one has not reported yet.")
+            }
             Fault::Unassigned => format!(
                 "{which} not in use yet: the volume keeps its old size until most nodes of its chunk 0 have reported the new one."
             ),
