@@ -62,6 +62,7 @@ class Record:
         yield from self.stalls()
         yield from self.waits()
         yield from self.health()
+        yield from self.health_without_faults()
         yield from (f"{n['promises']}: expected {n['what']}, found {n['found']}" for n in self.notes["missed"])
         if not self.notes["end"]:
             yield "the record ends before the last reading of the volume"
@@ -96,7 +97,7 @@ class Record:
                 lanes[r.lane] += in_each_chunk(r) if r.kind in (nbd.TRIM, nbd.ZEROES) else [r]
         for lane, requests in lanes.items():
             if impossible := first_impossible(requests):
-                promises = "P4 P12 P50" if lane.startswith("successor") else "P1 P2 P3 P4 P5 P6 P7 P8 P19 P51"
+                promises = "P4 P12 P50 P58" if lane.startswith("successor") else "P1 P2 P3 P4 P5 P6 P7 P8 P19 P51"
                 yield "{}: no order of whole requests explains {}, where the lane held {}".format(promises, *impossible)
 
     def stalls(self):
@@ -141,6 +142,16 @@ class Record:
             elif lasting and not slow:
                 if busy.issuperset(range(int(since), int(until) + 1)):
                     yield f"P39: health was unavailable at {until:.1f}, though every request was answered promptly"
+
+    def health_without_faults(self):
+        """Here even one sample counts, unless a request had recently waited for long enough to explain it."""
+        for period in self.notes["faultless"]:
+            for sample in self.notes["health"]:
+                if sample["health"] == "unavailable" and period["since"] < sample["since"] < period["at"]:
+                    since, until = sample["since"] - HEALTH_LAG, sample["at"]
+                    if not any(r.sent < until and r.answered > since for r in self.slow):
+                        yield f"{period['promises']}: {period['what']}, health was unavailable though all was served: {sample}"
+                        break
 
     def counts(self):
         counts = Counter(

@@ -38,7 +38,7 @@ def judge(path):
     violations = [violation[:3000] for violation in record.violations()]
     violations += [f"it stopped early, for want of this: {note['why']}" for note in record.notes["stopped"]]
     periods = [period for period in record.notes["serving"] if record.longest_wait(period)[0] <= checker.LONGEST_WAIT]
-    met = [note["promises"] for note in record.notes["met"] + record.notes["stalled"] + periods]
+    met = [note["promises"] for note in record.notes["met"] + record.notes["stalled"] + record.notes["faultless"] + periods]
     return dict(violations=violations, met=met, counts=record.counts(), **record.pace())
 
 

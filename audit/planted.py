@@ -143,6 +143,12 @@ CASES = {
         write(30, (8, 9), (15, 15.1)),
         write(30, (8, 9), (15, 18)),
     ),
+    "health is unavailable for a moment while replicas move": (
+        [dict(note="faultless", since=0, at=30, promises="P60", what="moves"), health("unavailable")[0]],
+        [],
+        write(1, (0, 4), (20, 20.1)),
+        write(1, (0, 4), (18, 21)),
+    ),
     "service during a stall": ([dict(note="stalled", since=2, at=5, promises="C9")], [], SECOND, FIRST),
 }
 

@@ -61,6 +61,11 @@ PROMISES = {
     53: "A node that fails in part stalls nothing for more than seconds, also under load",
     54: "A node that reports but is of no use is named by `status`, and replaced",
     55: "A cluster that is merely busy rebuilds nothing, and elections end however slow the disks are",
+    56: "Any one node may be lost at any moment of moves that follow each other or are called off",
+    57: "A lost replica is rebuilt while its chunk is written as fast as possible, and the chunk serves",
+    58: "A paused gateway refuses nothing to a client that awaits its replies, and keeps a silent client before its successor",
+    59: "A clone of a running node is refused, stays refused, and disturbs nothing",
+    60: "Health is never unavailable while replicas move and I/O is served",
 }
 LEFT_TO_OTHERS = {49: "see `make bench`"}
 

@@ -74,12 +74,12 @@ class Trial:
         pause = max((pause for at, pause in self.pauses if at > since), default=0)
         return f"load average {os.getloadavg()[0]:.0f}, and the audit itself was held up for at most {pause:.1f} s"
 
-    async def watch_health(self):
+    async def watch_health(self, pause=1):
         while True:
             since = time.monotonic()
             if (status := await self.cluster.ask("status")) and "health" in status:
                 self.record.note("health", since=since, health=status["health"], problems=status.get("problems"))
-            await asyncio.sleep(1)
+            await asyncio.sleep(pause)
 
     def judge(self, promises, what, holds, found=None):
         self.record.note("met" if holds else "missed", promises=promises, what=what, found=None if holds else str(found))

@@ -182,8 +182,10 @@ fixed. Numbers 64 and 85 were duplicates.
 - [110](bugs/110-call-of-a-dead-process.md): The simulator completed a call for a process that had died.
 - [111](bugs/111-useless-node-that-keeps-restarting.md): A useless node that keeps restarting is never named or avoided. **Open.**
 - [112](bugs/112-late-end-of-a-stream.md): After a pause, a closed connection or a lost signal made old writes count as late.
-- [116](bugs/116-refused-voter-counts-as-a-copy.md): After a recovery, a chunk's repair waited for a copy that did not exist.
+- [113](bugs/113-unavailable-during-a-handover.md): Health said unavailable while a chunk changed leaders.
+- [114](bugs/114-copy-to-a-much-slower-disk.md): A flooded chunk is not rebuilt on a disk that is much slower than its writes. **Open.**
 - [115](bugs/115-incomplete-leader-of-four-voters.md): An incomplete leader of four voters waited for suspects that it could not clear.
+- [116](bugs/116-refused-voter-counts-as-a-copy.md): After a recovery, a chunk's repair waited for a copy that did not exist.
 - [117](bugs/117-room-of-entries-in-transit.md): The room of entries that were still on their way was promised again.
 - [118](bugs/118-slow-leader-gives-way-to-a-stalled-voter.md): A slow leader gives way to a voter whose paths are down.
 - [119](bugs/119-restart-on-a-full-file-system.md): A node that restarted on a full file system promised room that it lacked.

@@ -80,6 +80,18 @@ A *check* is an expectation that was met, or a period in which no request waited
 | 54 | A node that reports but is of no use is named by `status`, and replaced | held | 20 checks |
 | 55 | A cluster that is merely busy rebuilds nothing, and elections end however slow the disks are | held | 10 checks |
 
+## Promises that were added later
+
+A second independent review listed the promises again, and added these with six parts. Of the rest that it found, those that are still left out are [listed below](#what-a-pass-does-not-show).
+
+| | Promise | Parts |
+|---|---|---|
+| 56 | Any one node may be lost at any moment of moves that follow each other or are called off | `quick-moves` |
+| 57 | A lost replica is rebuilt while its chunk is written as fast as possible, and the chunk serves | `hot-rebuilds` |
+| 58 | A paused gateway refuses nothing to a client that awaits its replies, and keeps a silent client before its successor | `pauses-unix`, `pauses-tcp` |
+| 59 | A clone of a running node is refused, stays refused, and disturbs nothing | `clones` |
+| 60 | Health is never unavailable while replicas move and I/O is served | `moves-health` |
+
 ## What it found
 
 | Where | Finding |
@@ -88,8 +100,10 @@ A *check* is an expectation that was met, or a period in which no request waited
 | The first fix of bug 1 | [Bug 49](bugs/49-slow-writers-stall-a-gateway.md): slow writers to one block stalled every other client, while health said ok |
 | The first fix of bug 24 | It missed large packets that are lost only from the gateway to a leader |
 | The first fix of bug 28 | [Bug 50](bugs/50-avoided-node-is-no-last-resort.md): a node that had recovered was refused repairs for ten minutes |
+| 7cda2d2, promise 60 | [Bug 113](bugs/113-unavailable-during-a-handover.md): health said unavailable while a chunk changed leaders |
+| 7cda2d2, promise 57 | [Bug 114](bugs/114-copy-to-a-much-slower-disk.md), which is open: a flooded chunk is not rebuilt on a much slower disk. `hot-rebuilds` no longer provokes it |
 
-The checker rejects 21 planted violations, and accepts a twin of each. It also agrees with a search of every order on 3,000 random histories.
+The checker rejects 22 planted violations, and accepts a twin of each. It also agrees with a search of every order on 3,000 random histories.
 [changed-tests.md](changed-tests.md#changed-with-the-audit) lists where the audit itself was wrong.
 
 ## What a pass does not show
@@ -99,10 +113,12 @@ The checker rejects 21 planted violations, and accepts a twin of each. It also a
 - Order across connections is demanded where the clock implies it, and where a command was known to be in the gateway's socket. A dead client's bytes that really
   arrive later may take effect, as [nbd.md](../docs/nbd.md#order-across-connections) says. A hung client's write may be refused.
 - A store's file may exceed `capacity` by its margins of 7 MiB. The promise was changed to say so.
+- Moves are struck at eight random moments in a run, so a window of milliseconds is left to the simulator and the model. The blocks that fio floods are compared between replicas, but not recorded.
 - The mount is tried with files, through the `fuse` driver. Databases are left to `make faults-databases`.
 - Bad input is noise, crowds and bad NBD requests. A client with a valid credential that speaks the nodes' protocol wrongly is left to the crates' tests.
-- Not audited: speed, scale, `make run`, deploy.md, the dashboard, metrics and alerts, strict ordering, expired credentials, clones of a running node,
-  requests that reach a manager late, and old copies of a disk on another machine. The README's known issues are not provoked here.
+- Not audited: speed, scale, `make run`, deploy.md, the dashboard, metrics and alerts, strict ordering, expired credentials, requests that reach a manager late,
+  old copies of a stopped node's disk on another machine, `node run --replace`, a clone that is cut off from its original, peers of another version,
+  several busy volumes at once, and health in any view but `status`. The README's known issues are not provoked here.
 
 ## The first audit
 

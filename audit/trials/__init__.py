@@ -2,11 +2,12 @@
 
 from cluster import Plan
 
-from . import clients, crashes, full, metadata, partial, security
+from . import clients, clones, crashes, full, metadata, moves, partial, pauses, security
 
 # The longest come first.
 TRIALS = {
     "mixed": (Plan(nodes=5, repair_wait="12s"), partial.amid_operations),
+    "quick-moves": (Plan(nodes=5), moves.quick_moves),
     "crashes": (Plan(nodes=5, capacity_mib=384, longest=True, tcp=False), crashes.outages),
     "tls": (Plan(nodes=4, tls=True, etcd=True), security.tls),
     "losses": (Plan(nodes=4, repair_wait="8s"), crashes.losses),
@@ -19,6 +20,11 @@ TRIALS = {
     "cut-moves": (Plan(nodes=4, chunks=24), partial.cut_during_moves),
     "clients-tcp": (Plan(), clients.misbehave),
     "clients-unix": (Plan(tcp=False), clients.misbehave),
+    "hot-rebuilds": (Plan(nodes=4, repair_wait="3s"), moves.hot_rebuilds),
+    "moves-health": (Plan(nodes=5, chunks=16), moves.health_of_moves),
+    "pauses-tcp": (Plan(), pauses.paused_gateway),
+    "pauses-unix": (Plan(tcp=False), pauses.paused_gateway),
+    "clones": (Plan(), clones.clones),
     "old-disks": (Plan(), crashes.old_disks),
     "power": (Plan(loses_cache=True), crashes.power_cuts),
     "full-cluster": (Plan(capacity_mib=160), full.whole_cluster),
