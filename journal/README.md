@@ -180,7 +180,7 @@ fixed. Numbers 64 and 85 were duplicates.
 - [108](bugs/108-voter-promoted-twice.md): A voter that was promoted twice could lose a write, or elect nobody.
 - [109](bugs/109-unfound-fault-beside-busy-disks.md): A leader whose fault passes the path check stays while its peers are busy. **Open.**
 - [110](bugs/110-call-of-a-dead-process.md): The simulator completed a call for a process that had died.
-- [111](bugs/111-useless-node-that-keeps-restarting.md): A useless node that keeps restarting is never named or avoided. **Open.**
+- [111](bugs/111-useless-node-that-keeps-restarting.md): A useless node that kept restarting was never named or avoided.
 - [112](bugs/112-late-end-of-a-stream.md): After a pause, a closed connection or a lost signal made old writes count as late.
 - [113](bugs/113-unavailable-during-a-handover.md): Health said unavailable while a chunk changed leaders.
 - [114](bugs/114-copy-to-a-much-slower-disk.md): A flooded chunk is not rebuilt on a disk that is much slower than its writes. **Open.**

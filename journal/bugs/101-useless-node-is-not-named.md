@@ -11,8 +11,8 @@ less than 10 s, since it is not judged until then.
 
 ## Fix
 Each judgement records the members that counted, and only those are replaced (`manager/src/cluster/stuck.rs`). So the judgement before a node's
-last members go finds all of them stuck, and the node is failing. A node that restarts more often than every 10 s is never judged, so a member waits
-for a judgement for at most 30 s, and that node is not named ([bug 111](111-useless-node-that-keeps-restarting.md)). Nothing changes with a `repair_wait` of 30 s or more.
+last members go finds all of them stuck, and the node is failing. A node that restarts more often than every 10 s is judged late, so a member waits
+for a judgement for at most 30 s (see [bug 111](111-useless-node-that-keeps-restarting.md)). Nothing changes with a `repair_wait` of 30 s or more.
 
 ## Test
 In `manager/tests/repair.rs`, `with_a_short_repair_wait_a_useless_node_is_named_before_it_is_emptied` and

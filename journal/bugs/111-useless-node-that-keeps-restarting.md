@@ -1,17 +1,22 @@
-# 111. A useless node that keeps restarting is never named or avoided
-
-**This bug is open.** It loses nothing, and delays C13.
+# 111. A useless node that kept restarting was never named or avoided
 
 ## How it showed
-In an independent review of the fix for [bug 101](101-useless-node-is-not-named.md). A node reports, does no work, and restarts more often than every 10 s.
-Its replicas are rebuilt elsewhere after `repair_wait`, or after 30 s if that is longer. But it never becomes `failing`, so new volumes, repairs and balancing
-put replicas on it again. Each of those is replaced after the same wait, and a chunk that is moving there has no other repair meanwhile.
+In an independent review of the fix for [bug 101](101-useless-node-is-not-named.md). A node reported, did no work, and restarted more often than every 10 s.
+Its replicas were rebuilt elsewhere, but it never became `failing`, so new volumes, repairs and balancing put replicas on it again.
+A node that restarted less often was named, and was given replicas again after each start.
 
 ## Cause
-A restart is how an operator says that a failing node has been mended. So each start clears the node's record, and it is not judged for 10 s.
+A restart is how an operator says that a failing node has been mended. So each start cleared the node's record, and it was not judged for 10 s.
 
 ## Fix
-Not fixed. The manager would have to tell a restart that mends a node from one that does not. Stop such a node, or drain it.
+The manager counts the starts that did not help (`manager/src/cluster/stuck.rs`).
+- A member that has stayed stuck through three starts counts against its node at once. A sound node's members catch up between its restarts, so they never get there.
+- A start clears a failure only twice, unless the node works in between or gets a new disk. A node that is mended after that is `up` when its replicas
+  catch up. If it has none left, it waits for its next trial, which comes within ten minutes.
+
+The counts are kept in memory like the rest of the judgement, so a manager that takes over starts them again.
 
 ## Test
-`known_issue_a_useless_node_that_keeps_restarting_is_not_avoided` in `manager/tests/repair.rs` is expected to fail.
+In `manager/tests/repair.rs`, `a_useless_node_that_keeps_restarting_is_avoided` and `restarts_that_do_not_help_stop_clearing_a_useless_node`
+fail without the fix. `rolling_restarts_make_no_sound_node_a_failing_one` and `a_node_that_restarts_did_not_help_returns_by_a_trial_or_with_a_new_disk`
+check the other direction.

@@ -640,10 +640,8 @@ fn a_useless_node_that_restarts_too_often_to_be_judged_is_emptied() {
     assert!((0..7).any(is_emptied));
 }
 
-/// Bug 111: each start gives a node a clean record.
 #[test]
-#[should_panic(expected = "the useless node was given new replicas")]
-fn known_issue_a_useless_node_that_keeps_restarting_is_not_avoided() {
+fn a_useless_node_that_keeps_restarting_is_avoided() {
     let mut world = World::new(4);
     world.create("db", 8).unwrap();
     world.settle();
@@ -655,4 +653,72 @@ fn known_issue_a_useless_node_that_keeps_restarting_is_not_avoided() {
     world.create("new", 8).unwrap();
     let is_avoided = world.chunks("new").iter().all(|chunk| !chunk.replicas.contains(&NodeId(2)));
     assert!(is_avoided, "the useless node was given new replicas");
+}
+
+/// Node 2 does no work, and restarts with this period for five minutes.
+fn with_a_node_in_a_restart_loop(mut world: World, seconds: u64) -> World {
+    world.node(2).hung = true;
+    for _ in 0..300 / seconds {
+        world.restart(2);
+        world.pass_slowly(Duration::from_secs(seconds));
+    }
+    world
+}
+
+#[test]
+fn restarts_that_do_not_help_stop_clearing_a_useless_node() {
+    for seconds in [1, 5, 9, 15, 40] {
+        for world in [with_volume(4, 8), with_a_useless_node_and_a_short_repair_wait()] {
+            let mut world = with_a_node_in_a_restart_loop(world, seconds);
+            let moves = world.moves;
+            world.restart(2);
+            world.pass_slowly(A_WHILE / 2);
+            assert_emptied_and_named(&world);
+            assert_eq!(world.moves, moves);
+            assert_says(&world, "Restarts have not helped");
+        }
+    }
+}
+
+#[test]
+fn a_node_that_restarts_did_not_help_returns_by_a_trial_or_with_a_new_disk() {
+    for is_wiped in [false, true] {
+        let mut world = with_a_node_in_a_restart_loop(with_volume(4, 8), 5);
+        world.node(2).hung = false;
+        if is_wiped {
+            world.wipe(2);
+        }
+        world.restart(2);
+        world.pass_slowly(if is_wiped { A_WHILE } else { 11 * REPAIR_WAIT });
+        assert_eq!((state_of(&world, 2), world.node(2).disk.replicas.len()), (NodeState::Up, 6));
+
+        // It has worked since, so a restart clears its next failure.
+        world.node(2).hung = true;
+        world.pass_slowly(REPAIR_WAIT + 2 * A_WHILE);
+        assert_emptied_and_named(&world);
+        world.restart(2);
+        world.pass_slowly(A_WHILE / 2);
+        assert_eq!(state_of(&world, 2), NodeState::Up);
+    }
+}
+
+#[test]
+fn rolling_restarts_make_no_sound_node_a_failing_one() {
+    let mut world = with_volume(4, 8);
+    for (id, starts) in [1, 2, 1, 2].into_iter().flat_map(|starts| (1..=4).map(move |id| (id, starts))) {
+        world.node(id).up = false;
+        world.pass_slowly(2 * A_WHILE);
+        // It reports for some seconds before its replicas are in sync.
+        (world.node(id).up, world.node(id).hung) = (true, true);
+        for second in 0..8 * starts {
+            if second % 8 == 0 {
+                world.restart(id);
+            }
+            world.pass(Duration::from_secs(1));
+            assert_eq!(state_of(&world, id), NodeState::Up);
+        }
+        world.node(id).hung = false;
+        world.pass(Duration::from_secs(1));
+    }
+    assert_eq!(world.moves, 0);
 }

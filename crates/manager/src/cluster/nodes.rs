@@ -176,8 +176,8 @@ impl Cluster {
             return Heard::Resend;
         };
         let mut stirred = node.live(now).is_none() || !beat.gone.is_empty();
-        if node.live(now).is_none_or(|heard| heard.edition.0 != beat.incarnation) {
-            node.stuck.start_afresh(now);
+        let has_started = node.live(now).is_none_or(|heard| heard.edition.0 != beat.incarnation);
+        if has_started {
             node.misfits.clear();
         }
         let stopped = node.record.farewell.is_some();
@@ -199,6 +199,10 @@ impl Cluster {
             None if beat.since.is_none() => Default::default(),
             None => return Heard::Resend,
         };
+        // Starts are counted, so neither a report that must be sent again nor one after a farewell is one.
+        if has_started && !stopped {
+            node.stuck.note_start(now, report.disk);
+        }
         let Heartbeat { mut report, .. } = beat;
         let changed = mem::take(&mut report.replicas);
         let mut heard =

@@ -192,9 +192,12 @@ impl Cluster {
         let stuck = plural(self.stuck_members(now, node), "replica");
         let lasting = format!("Node {id} reports, but has {stuck} out of sync and not catching up");
         if self.stuck_members(now, node) == 0 {
-            format!(
-                "Node {id} did not keep its replicas in sync, and is avoided; {CHECK}, and then restart it."
-            )
+            let next = if node.stuck.outlasts_restarts() {
+                ". Restarts have not helped, so it is only tried again every ten minutes"
+            } else {
+                ", and then restart it"
+            };
+            format!("Node {id} did not keep its replicas in sync, and is avoided; {CHECK}{next}.")
         } else if let Some(obstacle) = self.obstacle_to_replacing(now, &[id]) {
             format!("{lasting}; {CHECK}. A rebuild is not possible: {obstacle}.")
         } else {

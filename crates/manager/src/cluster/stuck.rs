@@ -7,6 +7,7 @@
 //! The fault may be the leader's, or lie in one link. So a node is *failing* only if it has members that
 //! are stuck under two leaders, or if all its members are stuck. A failing node is chosen for no replica
 //! that has another place. It is sound again once a member catches up, or when it is restarted.
+//! Restarts that do not help count against it: they stop delaying its judgement, and stop clearing it.
 //! A member is replaced only once it has counted in such a judgement, since a node that has been emptied
 //! can no longer be judged.
 //!
@@ -16,7 +17,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use parvol_types::{ChunkId, NodeId, ReplicaId, Time};
+use parvol_types::{ChunkId, DiskId, NodeId, ReplicaId, Time};
 
 use super::Cluster;
 use super::groups::Serving;
@@ -25,7 +26,11 @@ use super::records::Member;
 
 /// An election, a restart or the start of a copy leaves a member stuck for less time than this.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
-/// A node that keeps restarting is never judged, so a member waits for that no longer than this.
+/// A member that stays stuck through this many starts of its node counts, however recent the last one is.
+const STUCK_THROUGH_STARTS: u32 = 3;
+/// How many times a start clears a node's failure, unless the node works in between.
+const PARDONS: u32 = 2;
+/// Restarts delay a node's judgement, so a member waits for that no longer than this.
 const JUDGED_WITHIN: Duration = Duration::from_secs(30);
 /// How long a failing node has no stuck member before it is given replicas again, as a trial.
 const TRIAL_AFTER: Duration = Duration::from_secs(600);
@@ -46,6 +51,10 @@ pub(super) struct StuckMembers {
     failure: Option<Failure>,
     /// When the node began to report after its last absence.
     reporting_since: Time,
+    /// The disk that it started with then.
+    disk: Option<DiskId>,
+    /// How many failures its starts have cleared since it last worked.
+    pardons: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +62,8 @@ struct Stuck {
     /// When it was first reported stuck. A change of leader does not reset that.
     since: Time,
     leader: NodeId,
+    /// How often its node has started or come back since.
+    starts: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -65,9 +76,22 @@ struct Failure {
 
 impl StuckMembers {
     /// The node has started or come back, so it has yet to show whether it works.
-    pub fn start_afresh(&mut self, now: Time) {
-        (self.failure, self.reporting_since) = (None, now);
-        self.doubted_links.clear();
+    pub fn note_start(&mut self, now: Time, disk: DiskId) {
+        self.reporting_since = now;
+        if self.disk.replace(disk) != Some(disk) {
+            self.pardons = 0;
+            self.members.values_mut().for_each(|member| member.starts = 0);
+        }
+        self.members.values_mut().for_each(|member| member.starts = member.starts.saturating_add(1));
+        if !self.outlasts_restarts() {
+            self.pardons += u32::from(self.failure.take().is_some());
+            self.doubted_links.clear();
+        }
+    }
+
+    /// Whether the node is failing, and another start would not clear that.
+    pub fn outlasts_restarts(&self) -> bool {
+        self.failure.is_some() && self.pardons >= PARDONS
     }
 
     /// Decides which trials a node that was failing is due for.
@@ -118,9 +142,12 @@ impl Cluster {
         for (replica, is_stuck, has_joined) in record.target.iter().map(judge).collect::<Vec<_>>() {
             let stuck = &mut self.nodes.get_mut(&replica.node).expect("nodes are never forgotten").stuck;
             if is_stuck {
-                stuck.members.entry((chunk, replica)).or_insert(Stuck { since: now, leader }).leader = leader;
+                let new = Stuck { since: now, leader, starts: 0 };
+                stuck.members.entry((chunk, replica)).or_insert(new).leader = leader;
             } else if stuck.members.remove(&(chunk, replica)).is_some() || has_joined {
-                stuck.failure.take_if(|_| stuck.members.is_empty());
+                if stuck.members.is_empty() {
+                    (stuck.failure, stuck.pardons) = (None, 0);
+                }
                 if has_joined {
                     stuck.doubted_links.remove(&leader);
                 }
@@ -131,7 +158,7 @@ impl Cluster {
     /// Drops a member that has left the chunk's target.
     pub(super) fn note_replaced(&mut self, chunk: ChunkId, replica: ReplicaId) {
         let stuck = &mut self.nodes.get_mut(&replica.node).expect("nodes are never forgotten").stuck;
-        if let Some(Stuck { since, leader }) = stuck.members.remove(&(chunk, replica)) {
+        if let Some(Stuck { since, leader, .. }) = stuck.members.remove(&(chunk, replica)) {
             stuck.doubted_links.insert(leader, since);
         }
     }
@@ -193,10 +220,12 @@ impl Cluster {
         self.stuck_on(now, node, |key| self.wait_of(node, key)).count()
     }
 
-    /// The members that are stuck for more than a moment, if their node has been reporting for as long.
+    /// The members that are stuck for more than a moment, if their node has been reporting for as long
+    /// or keeps restarting.
     fn counting_against(&self, now: Time, node: &Node) -> impl Iterator<Item = (Key, Serving<'_>)> {
-        let has_had_time = node.live(now).is_some() && now - node.stuck.reporting_since >= STUCK_AFTER;
-        has_had_time.then(|| self.stuck_on(now, node, |_| STUCK_AFTER)).into_iter().flatten()
+        let has_had_time = now - node.stuck.reporting_since >= STUCK_AFTER;
+        let stuck = node.live(now).map(|_| self.stuck_on(now, node, |_| STUCK_AFTER)).into_iter().flatten();
+        stuck.filter(move |(key, _)| has_had_time || node.stuck.members[key].starts >= STUCK_THROUGH_STARTS)
     }
 
     /// How long this member of the node is stuck before it is replaced.
