@@ -17,12 +17,14 @@ its log, and refused the rest, as it should. The leader now logs when a follower
 ## Fix
 After two passes that did not shrink by a quarter, the leader admits the chunk's writes at half the rate at which the follower stores data, until the follower has
 caught up with the log too (`node/src/replica/throttle.rs`). Writes wait before they have a slot, in their order of arrival. Reads and fences do not wait.
+Urgent writes and trims pass the others while they take no more than half of what is admitted.
 
 The leader does not wait for a follower that is down, full, hung, or slower than an eighth of the writes or than 2 MiB/s (C7). If eight passes in a row do not shrink,
 it reports that follower as stuck, so that a manager replaces the replica (C13). [The architecture](../../docs/architecture.md#a-copy-under-load) has the details.
 
 This costs speed. A flooded chunk can run at a sixteenth of its rate until the copy ends, and does so again each time that a slower follower falls out of the log.
 Beside a very slow follower its writes pause for about a second at each attempt, which is once a minute in the long run.
+Writes that are not urgent wait for all that came before them, which took up to 9 s behind 32 MiB.
 
 ## Test
 `a_copy_ends_while_its_chunk_is_written_faster_than_it_is_copied` in `node/tests/scenarios/slow_disks.rs`, and `node/tests/scenarios/outrun_copies.rs`.
@@ -30,3 +32,10 @@ Without the fix, the copy does not end. With 30 s of grace instead of 1 s, the w
 
 On real processes, round 987542307 passes unchanged. A variant that always floods a chunk with a lost replica once failed and once took 85 s to repair it without the fix, and twice took 25 s with it,
 of which 20 s are `repair_wait`.
+
+The simulator's writes are too small to be slowed. An independent review ran it with the thresholds lowered, and with writes held for half of the time, and it found no wrong answer.
+No test shows that a full follower ends the slowing at once. Without that rule it would end within a second, as for a hung one.
+
+## What did not work
+At first every write waited in one queue. An independent review found that a database's log then waited up to 9 s behind 32 MiB of other writes, each time that a slower follower
+fell out of the log (C7). `a_log_does_not_wait_behind_slowed_writes` tests this.

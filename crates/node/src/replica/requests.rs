@@ -107,7 +107,8 @@ impl Replica {
     /// Answers a request, starts on it, or parks it.
     fn serve(&mut self, turn: &mut Turn, request: Request) {
         let Request { client, ref ask, ref payload, .. } = request;
-        if matches!(ask, Ask::Command(command) if self.throttles.hold_back(turn.host.now, command.op)) {
+        if matches!(ask, Ask::Command(command) if self.throttles.hold_back(turn.host.now, command.op, payload))
+        {
             return self.requests.hold_or_refuse(turn, request);
         }
         let started = match *ask {
@@ -141,6 +142,10 @@ impl Replica {
                 } else {
                     client.answer(turn, Err(refusal));
                 }
+            }
+            // It may follow a write that is held. After a refusal, the gateway would delay the log as well.
+            Err(Refusal::Busy) if matches!(ask, Ask::Command(_)) && self.throttles.is_holding() => {
+                self.requests.hold_or_refuse(turn, request)
             }
             Err(Refusal::Busy) => self.requests.park_or_refuse(turn, request, Refusal::Busy),
             Err(refusal) => client.answer(turn, Err(refusal)),
@@ -186,7 +191,7 @@ impl Replica {
         let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
         self.note_standby_bytes(turn.host);
         if let Admission::Appended(id) = admission {
-            self.throttles.note_admitted(turn.host.now, id.index, command.op);
+            self.throttles.note_admitted(turn.host.now, id.index, command.op, payload);
         }
         if admission == Admission::Pending && Lane::for_payload(payload) == Lane::Urgent {
             self.repeat(turn, command);

@@ -5,15 +5,19 @@
 //! So each pass is at most half of the last. A write that must wait is parked before it has a slot, as if it had
 //! arrived later, so order is not affected. Reads and fences never wait here.
 //!
+//! A database's log must not wait behind a flood. So urgent writes and trims pass those that wait, as long as they
+//! take no more than half of what is admitted.
+//!
 //! A chunk must not depend on a follower that it has a majority without (C7). So the throttle is suspended within
 //! [`GRACE`] if the follower stops or is very slow, and at once if it is down or full.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use parvol_types::limits::{MIB, REPAIR_PIECE_BYTES};
+use parvol_types::limits::{MIB, REPAIR_PIECE_BYTES, URGENT_WRITE_BYTES};
 use parvol_types::request::Op;
-use parvol_types::{Index, Range, ReplicaId, Time};
+use parvol_types::{Index, Range, ReplicaId, Time, TrafficClass};
+use parvol_wire::Payload;
 
 use super::Replica;
 use super::blocks::BLOCK_BYTES;
@@ -62,7 +66,8 @@ enum State {
     /// It measures the rate of writes, and does not slow them before `until`.
     Off { since: Time, written_bytes: u64, until: Time },
     /// Progress moves `until` on, by the time that it would take at `least_bytes_per_second`.
-    On { until: Time, least_bytes_per_second: u64, credit_bytes: i64, last_write: Time },
+    /// A write that passes others is charged to both credits, and does not count as the last write.
+    On { until: Time, least_bytes_per_second: u64, credit_bytes: i64, passing_bytes: i64, last_write: Time },
 }
 
 /// What a copy has to send for an operation. A trim is sent without data, but for its edges.
@@ -74,6 +79,11 @@ fn cost_bytes(op: Op) -> u64 {
         Op::Zero(_) => BLOCK_BYTES,
         Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_) => 0,
     }
+}
+
+fn is_urgent(payload: &Payload) -> bool {
+    payload.is_empty()
+        || payload.class() == TrafficClass::Urgent && payload.len() as u64 <= URGENT_WRITE_BYTES
 }
 
 impl Throttle {
@@ -93,10 +103,11 @@ impl Throttle {
     fn note_progress(&mut self, now: Time, bytes: u64) {
         self.last_progress = now;
         match &mut self.state {
-            State::On { until, least_bytes_per_second, credit_bytes, .. } => {
+            State::On { until, least_bytes_per_second, credit_bytes, passing_bytes, .. } => {
                 let earned = Duration::from_secs_f64(bytes as f64 / *least_bytes_per_second as f64);
                 *until = (*until + earned).min(now + GRACE);
                 *credit_bytes = (*credit_bytes + bytes as i64 / 2).min(BURST_BYTES);
+                *passing_bytes = (*passing_bytes + bytes as i64 / 4).min(BURST_BYTES);
             }
             &mut State::Off { since, written_bytes, until } => {
                 if self.setbacks >= SETBACKS_TO_THROTTLE && until <= now {
@@ -105,6 +116,7 @@ impl Throttle {
                         until: now + GRACE,
                         least_bytes_per_second: (rate / GREATEST_SHORTFALL).max(LEAST_BYTES_PER_SECOND),
                         credit_bytes: BURST_BYTES,
+                        passing_bytes: BURST_BYTES,
                         last_write: now,
                     };
                 }
@@ -164,12 +176,16 @@ impl Throttles {
     }
 
     /// A well-formed command has got a slot.
-    pub fn note_admitted(&mut self, now: Time, index: Index, op: Op) {
+    pub fn note_admitted(&mut self, now: Time, index: Index, op: Op, payload: &Payload) {
         let bytes = cost_bytes(op);
         for throttle in self.followers.iter_mut().filter(|_| bytes > 0) {
             throttle.unstored.push_back((index, bytes));
             match &mut throttle.state {
                 State::Off { written_bytes, .. } => *written_bytes += bytes,
+                State::On { credit_bytes, passing_bytes: passing_bytes @ 1.., .. } if is_urgent(payload) => {
+                    *credit_bytes -= bytes as i64;
+                    *passing_bytes -= bytes as i64;
+                }
                 State::On { credit_bytes, last_write, .. } => {
                     (*credit_bytes, *last_write) = ((*credit_bytes).max(0) - bytes as i64, now)
                 }
@@ -178,11 +194,20 @@ impl Throttles {
     }
 
     /// Whether a command must wait.
-    pub fn hold_back(&mut self, now: Time, op: Op) -> bool {
+    pub fn hold_back(&mut self, now: Time, op: Op, payload: &Payload) -> bool {
         if self.followers.is_empty() || matches!(op, Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_)) {
             return false;
         }
+        let is_used_up =
+            |throttle: &Throttle| matches!(throttle.state, State::On { passing_bytes: ..=0, .. });
+        if is_urgent(payload) && !self.followers.iter().any(is_used_up) {
+            return false;
+        }
         self.is_holding |= self.followers.iter().any(|throttle| throttle.holds_back(now));
+        self.is_holding
+    }
+
+    pub fn is_holding(&self) -> bool {
         self.is_holding
     }
 

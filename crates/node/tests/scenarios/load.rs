@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_client::{Request, RequestId};
-use parvol_types::limits::{MIB, MIN_CHUNK_BYTES};
+use parvol_types::limits::{KIB, MIB, MIN_CHUNK_BYTES};
 use parvol_types::{Range, Time};
 
 use crate::cluster::{Cluster, PAGE};
@@ -21,6 +21,8 @@ pub struct Client {
     chunk: u64,
     bytes: u64,
     is_writer: bool,
+    /// The part of the chunk that a writer uses.
+    written: Range,
     /// How many places each request is from the last. A gateway takes sequential writes for a log.
     stride: u64,
     depth: usize,
@@ -40,7 +42,12 @@ impl Client {
     }
 
     pub fn writer(chunk: u64, bytes: u64) -> Self {
-        Self { is_writer: true, ..Self::reader(chunk, bytes) }
+        Self { is_writer: true, written: WRITTEN, ..Self::reader(chunk, bytes) }
+    }
+
+    /// A database's log, which overlaps no other writer.
+    pub fn log(chunk: u64) -> Self {
+        Self { written: Range::new(READ_BYTES, READ_BYTES), ..Self::writer(chunk, 4 * KIB) }
     }
 
     pub fn flat_out(self, depth: usize) -> Self {
@@ -67,7 +74,7 @@ impl Client {
         let position = |within_bytes: u64| self.sent * self.stride % (within_bytes / self.bytes) * self.bytes;
         Some(if self.is_writer {
             let data = Bytes::from(vec![self.sent as u8 | 1; self.bytes as usize]);
-            Request::Write { offset: start + WRITTEN.offset + position(WRITTEN.len), data }
+            Request::Write { offset: start + self.written.offset + position(self.written.len), data }
         } else {
             Request::Read(Range::new(start + position(READ_BYTES), self.bytes))
         })
@@ -89,6 +96,11 @@ impl Load {
         self.clients.iter_mut().for_each(|client| client.longest_wait = Duration::ZERO);
         self.run_until(cluster, time, |_| false);
         self.clients.iter().map(|client| client.longest_wait).max().unwrap()
+    }
+
+    /// The longest that one client went without an answer since the last [`Self::run`] began.
+    pub fn longest_wait(&self, client: usize) -> Duration {
+        self.clients[client].longest_wait
     }
 
     /// Whether the condition came true in time. It is tested every 10 ms.

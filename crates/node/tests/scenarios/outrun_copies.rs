@@ -106,3 +106,22 @@ fn known_issue_a_new_replica_never_joins_on_a_disk_that_does_a_twentieth_of_the_
     assert!(cluster.run_within(20 * SECOND, |cluster| cluster.is_whole()), "nor did it end afterwards");
     assert!(has_joined, "the copy did not end under the flood");
 }
+
+#[test]
+fn a_log_does_not_wait_behind_slowed_writes() {
+    let pages = Client::writer(0, PAGE).flat_out(1024).scattered();
+    for flood in [flood(), flood().flat_out(200), pages] {
+        let mut cluster = Cluster::with_capacities(1, [256; 3]);
+        cluster.kill(2);
+        cluster.limit_disks([40, 40, 8]);
+        let mut load = Load::new([flood.clone(), Client::log(0)]);
+        load.run(&mut cluster, 5 * SECOND);
+        cluster.boot(2);
+        let elections = cluster.elections();
+        let has_joined = load.run_until(&mut cluster, 60 * SECOND, Cluster::is_whole);
+        let stall = load.longest_wait(1);
+        assert!(stall < 3 * SECOND / 2, "the log waited {stall:?} beside {flood:?}");
+        assert!(has_joined, "the copy did not end under {flood:?}");
+        assert_eq!(cluster.elections(), elections);
+    }
+}
