@@ -189,3 +189,4 @@ fixed. Numbers 64 and 85 were duplicates.
 - [117](bugs/117-room-of-entries-in-transit.md): The room of entries that were still on their way was promised again.
 - [118](bugs/118-slow-leader-gives-way-to-a-stalled-voter.md): A slow leader gives way to a voter whose paths are down.
 - [119](bugs/119-restart-on-a-full-file-system.md): A node that restarted on a full file system promised room that it lacked.
+- [120](bugs/120-copy-beside-a-high-latency.md): A copy crawled on a disk with a high latency.

@@ -381,3 +381,5 @@ all of them as strict as before. `successors.py` runs every earlier case unchang
 ## The audit's part `hot-rebuilds`
 As first written, it limited only the new replica's disk, to 30 and to 15 MiB/s, and the second failed. That is [open bug 114](bugs/114-copy-to-a-much-slower-disk.md),
 which has a test of its own. The audit provokes no known issue, so the other disks are now limited to three times that rate. This is less strict than the first version, and its bounds are unchanged.
+## The test of bug 118
+`a_slow_leader_does_not_give_way_to_a_voter_whose_paths_are_down` now copies 32 pages instead of one, which [bug 120](bugs/120-copy-beside-a-high-latency.md) had prevented. Its limits and assertions are unchanged.

@@ -19,7 +19,8 @@ A pass of a copy kept 2 MiB in flight whatever the disk's speed, which is 16 s o
   (`node/src/replica/copy_window.rs`). It starts again after a failed pass.
 - Pieces shrink with both, so that neither disk counts as stalled because of one piece.
 
-This may cost speed. A copy takes five round trips to reach its full window, and stays slow on a disk whose every operation takes over 0.4 s.
+This may cost speed. A copy takes five round trips to reach its full window.
+At first it also crawled on a disk with a high latency, for which the period is now longer than 0.4 s ([bug 120](120-copy-beside-a-high-latency.md)).
 If a disk becomes very slow during a copy, what is already queued must still drain once.
 
 ## Test

@@ -2,6 +2,7 @@
 //!
 //! It is what the disk has lately read and written for anyone in a fraction of a second. So a copy starts small,
 //! grows while the disk keeps up, and keeps its share of a fast disk whose queue others have made long.
+//! A disk with a high latency is measured over a longer period, since a short queue would not make it answer sooner.
 
 use std::time::Duration;
 
@@ -10,6 +11,8 @@ use parvol_types::limits::KIB;
 
 /// It is well under the wait after which a disk counts as stalled.
 const PERIOD: Duration = Duration::from_millis(400);
+/// An operation may wait for the one before it, and the queue can grow only if the period is longer than both.
+const PERIOD_LATENCIES: u32 = 3;
 const LEAST_BYTES: u64 = 32 * KIB;
 
 #[derive(Default)]
@@ -26,13 +29,14 @@ impl DiskSpeed {
         self.read_bytes += bytes;
     }
 
-    /// Called in each step, with all that the store has written.
-    pub fn measure(&mut self, now: Time, written_bytes: u64) {
+    /// Called in each step, with all that the store has written, and its disk's latency.
+    pub fn measure(&mut self, now: Time, written_bytes: u64, latency: Duration) {
+        let period = PERIOD.max(PERIOD_LATENCIES * latency);
         let (elapsed, total_bytes) = (now - self.period.0, self.read_bytes + written_bytes);
         self.this_period_bytes = total_bytes - self.period.1;
-        if elapsed >= PERIOD {
+        if elapsed >= period {
             let bytes = std::mem::take(&mut self.this_period_bytes);
-            self.last_period_bytes = (bytes as f64 * PERIOD.div_duration_f64(elapsed)) as u64;
+            self.last_period_bytes = (bytes as f64 * period.div_duration_f64(elapsed)) as u64;
             self.period = (now, total_bytes);
         }
     }

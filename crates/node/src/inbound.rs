@@ -13,6 +13,7 @@ use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Payload, Request, Resp
 use crate::access::{self, Quotas};
 use crate::disk_history;
 use crate::host::Turn;
+use crate::peers::PeerChange;
 use crate::replica::Client;
 use crate::replicas::Replicas;
 use crate::{Grant, PeerMessage, Recognition, Talk};
@@ -82,7 +83,7 @@ impl Inbound {
         if let Some(Calling::Peer((node, ..), _)) = self.connections.remove(&conn)
             && (turn.host.peers.is_up(node) || turn.host.peers.is_stalled(node))
         {
-            turn.host.peers.changed.push(node);
+            turn.host.peers.changed.push((node, PeerChange::Disrupted));
         }
     }
 

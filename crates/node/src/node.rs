@@ -187,7 +187,7 @@ impl Node {
             }
             on_store_event(turn, &mut self.replicas, &mut self.scrub, event)?;
         }
-        turn.host.disk_speed.measure(now, turn.host.store.written_bytes());
+        turn.host.disk_speed.measure(now, turn.host.store.written_bytes(), turn.host.store.disk_latency());
         while let Some(client) = turn.host.abandoned.pop() {
             client.answer(turn, Err(Refusal::NotLeader { leader: None }));
         }
@@ -207,10 +207,10 @@ impl Node {
         }
         let reservations = || self.replicas.reservations(&mut turn.host.reserving);
         turn.host.peers.advance(turn.net, now, turn.host.config.peer_timeout, reservations);
-        while let Some(peer) = turn.host.peers.changed.pop() {
+        while let Some((peer, change)) = turn.host.peers.changed.pop() {
             self.replicas.touch_where(
                 |replica| replica.knows(peer),
-                |replica| replica.on_peer_changed(turn.host, peer),
+                |replica| replica.on_peer_changed(turn.host, peer, change),
             );
         }
         if self.retry.take_if(|due| *due <= now).is_some() {

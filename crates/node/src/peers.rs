@@ -85,6 +85,14 @@ enum Health {
     Silent,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PeerChange {
+    /// It is no longer stalled. Nothing that was sent to it meanwhile was dropped.
+    Recovered,
+    /// Any other change of its health, or a connection has broken.
+    Disrupted,
+}
+
 struct Peer {
     address: SocketAddr,
     lanes: [Option<Conn>; LANES],
@@ -131,7 +139,7 @@ pub(crate) struct Peers {
     unwanted: Vec<Conn>,
     next_due: Option<Time>,
     /// Peers whose health has changed, or to which messages may have been lost.
-    pub changed: Vec<NodeId>,
+    pub changed: Vec<(NodeId, PeerChange)>,
     /// Whether a peer has said that this is an old copy of the disk.
     pub is_superseded: bool,
 }
@@ -144,14 +152,14 @@ impl Peers {
             let peer = if before.get(&node).is_some_and(|peer| peer.address == address) {
                 before.remove(&node).expect("it was just seen")
             } else {
-                self.changed.push(node);
+                self.changed.push((node, PeerChange::Disrupted));
                 Peer::new(address, now)
             };
             self.peers.insert(node, peer);
         }
         for (node, peer) in before {
             self.unwanted.extend(peer.lanes.into_iter().flatten().chain(peer.path.conn()));
-            self.changed.push(node);
+            self.changed.push((node, PeerChange::Disrupted));
         }
         self.next_due = Some(now);
     }
@@ -370,7 +378,7 @@ impl Peers {
             Some(lane) if lane == Lane::Control as usize => self.hang_up(net, now, node),
             Some(lane) => {
                 peer.lanes[lane] = None;
-                self.changed.push(node);
+                self.changed.push((node, PeerChange::Disrupted));
             }
             None => {}
         }
@@ -452,11 +460,14 @@ impl Peers {
 
     fn set_health(&mut self, now: Time, node: NodeId, health: Health) {
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.health != health) {
-            if std::mem::replace(&mut peer.health, health) == Health::Stalled {
+            let was_stalled = std::mem::replace(&mut peer.health, health) == Health::Stalled;
+            if was_stalled {
                 peer.probation.start(now);
             }
             tracing::info!(peer = %node, ?health, "a peer's health changed");
-            self.changed.push(node);
+            let has_recovered = was_stalled && health == Health::Up;
+            self.changed
+                .push((node, if has_recovered { PeerChange::Recovered } else { PeerChange::Disrupted }));
         }
     }
 }

@@ -57,10 +57,14 @@ impl<D: Disk> Device<D> {
 
     /// `started` is absent for a read.
     pub fn submit(&mut self, op: DiskOp, purpose: Purpose, started: Option<Time>) {
-        let bytes = if let DiskOp::Write { bytes, .. } = &op { bytes.len() as u64 } else { 0 };
+        let bytes = match &op {
+            DiskOp::Read { buffer, .. } => buffer.len() as u64,
+            DiskOp::Write { bytes, .. } => bytes.len() as u64,
+            DiskOp::Allocate { .. } | DiskOp::Sync => 0,
+        };
         match started {
             Some(started) => self.waits.write_started(self.next_token, started, bytes),
-            None => self.waits.read_started(self.next_token),
+            None => self.waits.read_started(self.next_token, bytes),
         }
         self.in_flight.insert(self.next_token, purpose);
         self.disk.submit(self.next_token, op);

@@ -34,6 +34,7 @@ mod format;
 mod index;
 mod journal;
 mod lanes;
+mod latency;
 mod layout;
 mod margins;
 mod merge;

@@ -324,6 +324,11 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.device.waits.usual()
     }
 
+    /// How long the disk has lately taken over an operation, however short its queue.
+    pub fn disk_latency(&self) -> Duration {
+        self.device.waits.latency.estimate
+    }
+
     /// Writes the journal afresh and checks the pages of the index, in the background. Call it once in
     /// each pass of a scrub.
     pub fn scrub_metadata(&mut self) {

@@ -3,11 +3,13 @@
 //! A write's wait is its age. Reads may queue in any number, so theirs is the time since one last ended.
 //! Either starts again while the disk is working through the queue ahead of the operation.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parvol_types::Time;
 use parvol_types::limits::KIB;
+
+use crate::latency::Latency;
 
 /// While other reads end, the wait of the oldest counts for this fraction: a disk may reorder its queue.
 const OVERTAKEN_READ_DIVISOR: u32 = 8;
@@ -21,7 +23,8 @@ const PROGRESS_BYTES: u64 = 512 * KIB;
 pub struct Waits {
     /// When each write's wait began, and its length.
     writes: BTreeMap<u64, (Time, u64)>,
-    reads: BTreeSet<u64>,
+    /// The length of each read.
+    reads: BTreeMap<u64, u64>,
     has_read_ended: bool,
     /// The operations after this one have moved up in the queue since the last flush.
     progress: Option<u64>,
@@ -33,30 +36,38 @@ pub struct Waits {
     /// One write at a time is timed, so that a single hang gives a single measurement.
     timed_write: Option<(u64, Time)>,
     last_write_times: [Duration; 2],
+    pub latency: Latency,
 }
 
 impl Waits {
     pub fn write_started(&mut self, token: u64, started: Time, bytes: u64) {
         self.writes.insert(token, (started, bytes));
         self.timed_write.get_or_insert((token, started));
+        self.latency.started(token, bytes);
     }
 
-    pub fn read_started(&mut self, token: u64) {
-        self.reads.insert(token);
+    pub fn read_started(&mut self, token: u64, bytes: u64) {
+        self.reads.insert(token, bytes);
+        self.latency.started(token, bytes);
     }
 
     pub fn ended(&mut self, token: u64) {
         let progress = if let Some((_, bytes)) = self.writes.remove(&token) {
+            self.latency.ended(token, bytes);
             self.written = (self.written.0 + bytes, self.written.1.max(token));
             (self.written.0 >= PROGRESS_BYTES).then(|| std::mem::take(&mut self.written).1)
         } else {
-            self.has_read_ended |= self.reads.remove(&token);
+            if let Some(bytes) = self.reads.remove(&token) {
+                self.latency.ended(token, bytes);
+                self.has_read_ended = true;
+            }
             Some(token)
         };
         self.progress = self.progress.into_iter().chain(progress).min();
     }
 
     pub fn note_time(&mut self, now: Time) {
+        self.latency.note_time(now);
         if let Some((_, started)) = self.timed_write.take_if(|(token, _)| !self.writes.contains_key(token)) {
             self.last_write_times = [self.last_write_times[1], now - started];
         }
@@ -69,7 +80,7 @@ impl Waits {
                 (*since, self.no_read_ended_since) = (now, now);
             }
         }
-        let oldest = self.reads.first().copied();
+        let oldest = self.reads.keys().next().copied();
         if oldest != self.oldest_read.map(|(token, _)| token) {
             self.oldest_read = oldest.map(|token| (token, now));
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parvol_io::{Conn, Net};
 use parvol_types::{NodeId, Time};
 
-use super::{Health, Lane, Peer, Peers};
+use super::{Health, Lane, Peer, PeerChange, Peers};
 use crate::{Condition, DiskLoad, PeerMessage};
 
 /// How long a peer that was stalled must be up before it is handed a leadership. It doubles with each
@@ -96,7 +96,7 @@ impl Peers {
             self.dialled.remove(&conn);
             net.close(conn);
         }
-        self.changed.push(node);
+        self.changed.push((node, PeerChange::Disrupted));
     }
 
     /// Sets a peer's health from its pong. `own_wait` is how long this node's disk keeps it waiting.

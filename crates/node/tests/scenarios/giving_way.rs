@@ -141,7 +141,7 @@ fn a_leader_that_waits_for_a_long_copy_stays() {
 fn a_slow_leader_does_not_give_way_to_a_voter_whose_paths_are_down() {
     let mut cluster = Cluster::start(1, |config| config.group.retain_entries = 8);
     cluster.kill(2);
-    cluster.write([0; 32]);
+    cluster.write(0..32);
     idle(&mut cluster, 2);
     cluster.machines[1].drive.set_latency(Latency::micros(4_500_000, 5_000_000));
     cut_large_packets_to_peers(&cluster);

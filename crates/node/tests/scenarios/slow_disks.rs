@@ -359,3 +359,65 @@ fn many_copies_share_a_very_slow_disk_with_a_chunk_that_needs_it() {
         assert!(has_caught_up, "with disk {slow} slow, the copies have not ended");
     }
 }
+
+/// Machine 2 returns in need of a copy of this many pages of each chunk. Machine 1 is dead, so the chunks wait for it.
+fn start_needed_copies(chunks: u32, pages: u64) -> Cluster {
+    let mut cluster = Cluster::start(chunks, |config| config.group.retain_entries = 8);
+    cluster.kill(2);
+    let firsts = (0..u64::from(chunks)).map(|chunk| chunk * MIN_CHUNK_BYTES / PAGE);
+    cluster.write(firsts.flat_map(|first| first..first + pages));
+    cluster.run_within(5 * SECOND, |_| false);
+    cluster.kill(1);
+    cluster.boot(2);
+    cluster
+}
+
+fn catches_up_within(cluster: &mut Cluster, limit: Duration, chunks: u32, pages: u64) -> bool {
+    Load::new([Client::writer(0, PAGE).every(SECOND)]).run_until(cluster, limit, |cluster| {
+        (0..chunks).all(|chunk| group(cluster, 2, chunk as _).applied().prefix().0 >= pages)
+    })
+}
+
+/// Each case gives a number of chunks, the pages of each, and how many of the disk's operations in a row they may take.
+fn check_copies_beside_a_high_latency(slow: usize, cases: [(u32, u64, u64); 3]) {
+    for (chunks, pages, operations) in cases {
+        for millis in [1500, 300, 700, 3000] {
+            let mut cluster = start_needed_copies(chunks, pages);
+            cluster.machines[slow].drive.set_latency(Latency::micros(900 * millis, 1000 * millis));
+            let limit = Duration::from_millis(operations * millis);
+            assert!(
+                catches_up_within(&mut cluster, limit, chunks, pages),
+                "{chunks} copies of {pages} pages took over {limit:?} with operations of {millis} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_copy_from_a_disk_with_a_high_latency_reaches_its_full_window() {
+    check_copies_beside_a_high_latency(0, [(1, 32, 12), (12, 32, 15), (1, 512, 20)]);
+}
+
+#[test]
+fn a_copy_to_a_disk_with_a_high_latency_reaches_its_full_window() {
+    check_copies_beside_a_high_latency(2, [(1, 32, 12), (12, 32, 40), (1, 512, 60)]);
+}
+
+/// The round trip is almost as long as a peer may take to answer a ping.
+#[test]
+fn a_copy_over_a_long_round_trip_reaches_its_full_window() {
+    let mut cluster = start_needed_copies(1, 512);
+    let latency = Latency::micros(126_000, 140_000);
+    cluster.world.configure_net(NetConfig { latency, socket_bytes: 4 << 20, ..NetConfig::default() });
+    assert!(catches_up_within(&mut cluster, 7 * SECOND, 1, 512));
+}
+
+#[test]
+fn a_copy_keeps_a_share_of_a_leaders_disk_that_reads_saturate() {
+    let mut cluster = start_copy_beside_a_very_slow_disk(0);
+    cluster.machines[0].drive.set_bytes_per_second(Some(10 * MIB));
+    cluster.kill(1);
+    let mut load = Load::new([Client::reader(0, 256 * KIB).flat_out(32)]);
+    let has_caught_up = |cluster: &Cluster| group(cluster, 2, 1).applied().prefix().0 > 1024;
+    assert!(load.run_until(&mut cluster, 20 * SECOND, has_caught_up));
+}
