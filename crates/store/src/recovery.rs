@@ -138,7 +138,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
             self.settle()?;
         }
         // Until its file system has refused it, a store counts its whole capacity as room, and its node promises that.
-        if self.growth.expects_refusal(&self.space, &self.device.disk) {
+        // A first step may show only that the file system cannot allocate.
+        let total = self.space.total();
+        while self.space.total() == total && self.growth.expects_refusal(&self.space, &self.device.disk) {
             self.growth.grow(SEGMENT_BLOCKS.into(), &self.space, &mut self.device, self.now);
             self.settle()?;
         }

@@ -93,7 +93,17 @@ fn a_write_on_its_way_to_a_follower_keeps_its_room_after_the_leader_has_released
 
 #[test]
 fn a_node_that_restarts_on_a_full_file_system_promises_no_room() {
+    assert_a_restarted_node_promises_no_room(true);
+}
+
+#[test]
+fn a_node_that_restarts_on_a_full_file_system_that_cannot_allocate_promises_no_room() {
+    assert_a_restarted_node_promises_no_room(false);
+}
+
+fn assert_a_restarted_node_promises_no_room(can_allocate: bool) {
     let mut cluster = Cluster::with_capacities(1, [256; 3]);
+    cluster.machines[2].drive.set_can_allocate(can_allocate);
     cluster.machines[2].drive.set_room_bytes(0);
     cluster.write(pages(0..20));
     idle(&mut cluster, 1);
