@@ -7,6 +7,9 @@ One replica is full and another is down. If the writes that were in flight, or t
 [headroom](../../docs/protocol.md#space), the chunk answers nothing, reads included. Short trims, a new chunk and a change of members likewise wait
 once two replicas have used theirs up. A single write can be too large only for a store under 1 GiB, or one whose reserve is used up.
 
+Short trims can also leave a full store without a third of its journal's reserve ([bug 121](121-trim-refused-for-good.md)). That replica then takes no long trim
+that frees less than 28 KiB at its ends, unless they hold no data, until something else frees space. Such a trim waits if that replica leads, or if a majority needs it.
+
 ## Cause
 A new leader may not answer for an undecided write alone (C1), so a second replica must store it. The space that is kept for that is bounded.
 
@@ -15,3 +18,4 @@ Not fixed. A larger headroom would only move the bound. Nothing is lost, and the
 
 ## Test
 `known_issue_reads_stall_while_a_full_follower_lacks_the_headroom_for_an_undecided_write` in `node/tests/scenarios/full_and_failed.rs`.
+`known_issue_a_trim_that_frees_little_waits_after_short_trims_have_used_the_reserve` in `store/tests/store/space.rs`.

@@ -35,6 +35,8 @@ const BACKGROUND_READS: usize = 4;
 const CATCH_UP_READS: usize = 32;
 /// How many leaves are read ahead of a walk.
 const READ_AHEAD: usize = 4;
+/// Enough for both ends of a few trims that wait for room.
+const KEPT_LEAVES: usize = 8;
 /// Background work pauses while this much of its output waits.
 const MOST_BACKLOG_BYTES: u64 = 1 << 20;
 const MOST_PENDING_RELEASES: usize = 1 << 14;
@@ -95,6 +97,8 @@ pub struct Paging {
     read_errors: BTreeSet<LeafKey>,
     /// The leaves whose pages could not be read, and when each is tried again.
     retries: VecDeque<(LeafKey, Time)>,
+    /// The last leaves that [`Store::load_and_keep`] has read, oldest first.
+    kept: VecDeque<LeafKey>,
     /// How many leaves have become unreadable since a page was last read.
     newly_unreadable: u32,
     must_rest: bool,
@@ -228,6 +232,18 @@ impl<D: Disk, W: Witness> Store<D, W> {
             for key in missing.map(|(first, _)| LeafKey { layer, first }).collect::<Vec<_>>() {
                 self.load(key);
             }
+        }
+    }
+
+    /// Starts to read a leaf if need be, for a caller that may come back much later. The last few stay in memory.
+    pub(crate) fn load_and_keep(&mut self, key: LeafKey) {
+        if self.state.index.leaf(key).is_some_and(|leaf| !leaf.is_loaded()) {
+            self.load(key);
+            self.paging.kept.retain(|&kept| kept != key);
+            if self.paging.kept.len() == KEPT_LEAVES {
+                self.paging.kept.pop_front();
+            }
+            self.paging.kept.push_back(key);
         }
     }
 
@@ -372,6 +388,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
                 (0..2).for_each(|copy| self.read_page(key, copy, PageRead::Check));
             }
         }
+        self.paging.kept.iter().for_each(|&key| self.state.index.keep_cached(key));
         self.state.index.evict(self.cache_bytes(), now);
     }
 

@@ -4,19 +4,35 @@
 //! two leaves that it covers in part, whether or not it frees anything there.
 
 use parvol_io::{Disk, Witness};
+use parvol_types::limits::RESERVED_ENTRIES;
 use parvol_types::{ChunkId, Range};
 
 use crate::Store;
-use crate::index::{LEAF_SECTORS, LayerId, LeafKey};
-use crate::layout::{Span, byte_range, sectors};
+use crate::checkpoint::reserve_blocks_for;
+use crate::index::{CHANGE_BYTES, LEAF_SECTORS, LayerId, LeafKey};
+use crate::layout::{BLOCK_BYTES, Extent, Span, byte_range, sectors};
 
 impl<D: Disk, W: Witness> Store<D, W> {
     /// Whether a long trim may be taken on. While a third of the journal's reserve is gone, only one that adds no
-    /// change may. That ends as the leaves are condensed, or else when something has been freed.
-    pub fn has_room_for_trim(&self, chunk: ChunkId, range: Range) -> bool {
+    /// change may, or one that frees more than it adds. A refusal starts to read the leaves that would show that.
+    pub fn has_room_for_trim(&mut self, chunk: ChunkId, range: Range) -> bool {
+        let parts = || partial_leaves(sectors(range));
         self.room_bytes() > 0
             || self.free_blocks() >= self.reserve_blocks() / 3 * 2
-            || partial_leaves(sectors(range)).all(|part| !self.may_hold_data(chunk, byte_range(part)))
+            || parts().all(|part| !self.may_hold_data(chunk, byte_range(part)))
+            || parts().map(|part| self.bytes_freed_by_trim(chunk, part)).sum::<u64>() >= least_freed_bytes()
+    }
+
+    /// At least how much a trim within one leaf would free. What a snapshot holds is in another layer.
+    fn bytes_freed_by_trim(&mut self, chunk: ChunkId, part: Span) -> u64 {
+        let key = leaf_of(self.state.layer_of(chunk), &part);
+        self.load_and_keep(key);
+        let Some(leaf) = self.settle_leaf(key) else { return 0 };
+        let is_freed = |extent: &Extent| {
+            let piece_end = extent.origin() + u32::from(extent.piece.sectors);
+            extent.piece.is_stored() && part.start <= extent.origin() && piece_end <= part.end
+        };
+        leaf.within(part.clone()).filter(is_freed).map(Extent::share_bytes).sum()
     }
 
     /// If the store is full, has the leaves that a trim has just changed written again without that change.
@@ -25,12 +41,21 @@ impl<D: Disk, W: Witness> Store<D, W> {
             return;
         }
         for part in partial_leaves(span) {
-            let key = LeafKey { layer, first: part.start - part.start % LEAF_SECTORS };
+            let key = leaf_of(layer, &part);
             if self.state.index.leaf(key).is_some() {
                 self.state.index.edit(key, |leaf| (leaf.should_condense, leaf.is_due) = (true, true));
             }
         }
     }
+}
+
+/// The reserve that the changes of all of a replica's trims in flight can need. They may all count the same blocks.
+fn least_freed_bytes() -> u64 {
+    reserve_blocks_for(RESERVED_ENTRIES * 2 * CHANGE_BYTES) * BLOCK_BYTES
+}
+
+fn leaf_of(layer: LayerId, part: &Span) -> LeafKey {
+    LeafKey { layer, first: part.start - part.start % LEAF_SECTORS }
 }
 
 /// The parts of a span that lie in leaves which it does not wholly cover.

@@ -34,7 +34,7 @@ impl Replica {
             || !self.group.releases_as_it_applies() && turn.host.store.has_room_for_state()
     }
 
-    fn may_apply(&self, host: &Host, action: &Action) -> bool {
+    fn may_apply(&self, host: &mut Host, action: &Action) -> bool {
         let Action::Command(_, Op::Zero(range)) = action else { return true };
         // The group refuses a malformed range.
         !range.is_sectors_within(self.chunk_bytes) || host.store.has_room_for_trim(self.chunk, *range)

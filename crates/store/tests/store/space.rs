@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parvol_io::virt::{DriveConfig, Latency};
 use parvol_store::Event;
-use parvol_types::limits::{MIB, STORE_MARGIN_BYTES};
+use parvol_types::limits::{EXTENT_BYTES, MIB, STORE_MARGIN_BYTES};
 use parvol_types::{Index, Range};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -83,6 +83,54 @@ fn trims_that_free_nothing_are_refused_only_while_they_crowd_a_full_journal_and_
     rig.settle();
     assert!(rig.store().has_room_for_trim(CHUNK, refused), "the room did not come back by itself");
     rig.reopen();
+}
+
+/// Trims every other sector of a full store's data, faster than compaction follows. That only enlarges its index.
+fn with_a_third_of_the_reserve_gone(index_memory_bytes: u64) -> Rig {
+    let (mut rig, _) = Rig::new(12 * MIB);
+    rig.options.index_memory_bytes = index_memory_bytes;
+    rig.reopen();
+    let gaps = fill(&mut rig, PAGE) / (2 * SECTOR);
+    for step in 0..gaps {
+        rig.store().zero(CHUNK, Range::new(step * 7919 % gaps * 2 * SECTOR, SECTOR), Index(1 << 20));
+        if step % 200 == 0 {
+            rig.turn();
+        }
+    }
+    rig.settle();
+    assert!(!rig.store().has_room_for_state(), "most of the reserve is left");
+    rig
+}
+
+/// Asks again later, as a node does when the trim is sent again.
+fn takes_trim(rig: &mut Rig, range: Range) -> bool {
+    rig.store().has_room_for_trim(CHUNK, range);
+    rig.settle();
+    for _ in 0..2 {
+        rig.world.wait(Some(rig.world.now() + Duration::from_secs(1)));
+        rig.settle();
+    }
+    rig.store().has_room_for_trim(CHUNK, range)
+}
+
+#[test]
+fn a_trim_that_frees_space_is_taken_after_short_trims_have_used_the_reserve() {
+    for index_memory_bytes in [64 * MIB, 0] {
+        let mut rig = with_a_third_of_the_reserve_gone(index_memory_bytes);
+        let range = Range::new(MIB, MIB);
+        assert!(takes_trim(&mut rig, range), "a trim of 1 MiB of data was refused");
+        rig.store().zero(CHUNK, range, Index(1 << 21));
+        rig.settle();
+        assert!(rig.store().has_room(PAGE));
+    }
+}
+
+/// Bug 88: C11 lets only trims under 16 KiB wait.
+#[test]
+#[should_panic(expected = "a trim of 16 KiB was refused")]
+fn known_issue_a_trim_that_frees_little_waits_after_short_trims_have_used_the_reserve() {
+    let mut rig = with_a_third_of_the_reserve_gone(64 * MIB);
+    assert!(takes_trim(&mut rig, Range::new(MIB, EXTENT_BYTES)), "a trim of 16 KiB was refused");
 }
 
 #[test]
