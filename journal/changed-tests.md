@@ -383,3 +383,5 @@ As first written, it limited only the new replica's disk, to 30 and to 15 MiB/s,
 which has a test of its own. The audit provokes no known issue, so the other disks are now limited to three times that rate. This is less strict than the first version, and its bounds are unchanged.
 ## The test of bug 118
 `a_slow_leader_does_not_give_way_to_a_voter_whose_paths_are_down` now copies 32 pages instead of one, which [bug 120](bugs/120-copy-beside-a-high-latency.md) had prevented. Its limits and assertions are unchanged.
+## The manager's test world after a recovery (bug 116)
+`recover_from` keeps the world's policy, where it used to take the default. An independent review found it as strict: the tests that called it before use the default policy.
