@@ -385,3 +385,6 @@ which has a test of its own. The audit provokes no known issue, so the other dis
 `a_slow_leader_does_not_give_way_to_a_voter_whose_paths_are_down` now copies 32 pages instead of one, which [bug 120](bugs/120-copy-beside-a-high-latency.md) had prevented. Its limits and assertions are unchanged.
 ## The manager's test world after a recovery (bug 116)
 `recover_from` keeps the world's policy, where it used to take the default. An independent review found it as strict: the tests that called it before use the default policy.
+
+*Independent review: it is as strict as before.* It needs a longer copy within the same limits. It fails without the fix of bug 118, and also if the follower
+gives up its pass when the leader recovers. The version with one page was not wrong, and passes too.

@@ -20,6 +20,8 @@ In virtual time, in seconds:
 ## Fix
 1. The store estimates its disk's latency, and leaves out the time that the bytes in flight could explain (`store/src/latency.rs`). The queue is what the disk has moved in three times that latency, if that is over 0.4 s.
 2. A follower keeps the pass when its leader recovers from a stall. Replies are dropped only while a peer is silent.
+   No piece can be missed, since the leader ends a pass only once every piece has been acknowledged. If replies were lost and the leader was still stalled
+   when it came back, the pass may now wait for its timeout of 5 s before it starts again.
 
 A copy still starts small, which costs about six of the disk's operations in a row, or five round trips. So 512 KiB take 2.3 s with operations of 300 ms, and took under 1 s with fixed limits.
 A latency that rises while over 128 KiB are in flight is noticed only once less is. A leader's disk that reads saturate gives a copy a smaller share than

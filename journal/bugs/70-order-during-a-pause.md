@@ -10,6 +10,7 @@ What remains needs a first client that lives on. It sends a request and its writ
 another request, all within a second in which the gateway does not look at its sockets. Both writes are acknowledged, and the earlier wins.
 Before the fix, this order was kept and its mirror image was not. The two look alike, and the fix chooses the one in which the first client has died.
 Also, a write can count as earlier than it was if its client hangs up before the gateway looks, however long the pause.
+That client sends a request, the other writes the block, and the first writes it too and hangs up. Both writes are acknowledged, and the earlier wins.
 
 ## Cause
 Epoll tells which socket became ready first, and not when each of its bytes came.
@@ -30,7 +31,8 @@ wakes ten times a second. If `RLIMIT_SIGPENDING` is reached, the connections are
 `a_paused_gateway_orders_two_connections_that_took_turns`, `no_earlier_write_wins_however_connections_take_turns_during_a_pause` and
 `a_client_that_has_fallen_silent_comes_first_however_short_the_pause` in `nbd/tests/gateway/order.rs`, and `turns_during_a_pause` in `successors.py`,
 which stops a real gateway, with and without TLS. Without the fix, the earlier write wins.
-`known_issue_a_short_pause_misorders_a_write_whose_client_goes_on_sending` shows what remains.
+`known_issue_a_short_pause_misorders_a_write_whose_client_goes_on_sending` and `known_issue_a_long_pause_misorders_a_write_whose_client_hangs_up`
+show what remains. No test shows a write that counts too early for want of signals.
 
 ## What did not work
 The first version of the fix brought [bug 112](112-late-end-of-a-stream.md).

@@ -316,6 +316,27 @@ fn known_issue_a_short_pause_misorders_a_write_whose_client_goes_on_sending() {
 }
 
 #[test]
+#[should_panic(expected = "an earlier write won")]
+fn known_issue_a_long_pause_misorders_a_write_whose_client_hangs_up() {
+    let mut rig = Rig::new(1);
+    let (leaving, other) = (rig.connect(), rig.connect());
+    for (conn, bytes) in [
+        (leaving, command(0, FLUSH, 1, 0, 0)),
+        (other, write(2, 0, 512, OLD)),
+        (leaving, write(3, 0, 512, NEW)),
+    ] {
+        rig.send(conn, &bytes);
+        rig.pause_gateway(SECOND);
+    }
+    rig.clients.half_close(leaving);
+    rig.pause_gateway(SECOND);
+    assert_eq!((error_of(&mut rig, leaving, 3), error_of(&mut rig, other, 2)), (0, 0));
+    rig.send(other, &command(0, READ, 4, 0, 512));
+    assert_eq!(rig.reply(other), (4, 0));
+    assert_eq!(rig.take(other, 512)[0], NEW, "an earlier write won");
+}
+
+#[test]
 #[should_panic(expected = "the client that waits was closed")]
 fn known_issue_a_client_that_waits_at_its_limit_is_closed_once_others_have_used_too_many_ranges() {
     const BATCH: u64 = 64;
