@@ -9,7 +9,7 @@ use parvol_types::{ChunkId, Range};
 
 use crate::Store;
 use crate::checkpoint::reserve_blocks_for;
-use crate::index::{CHANGE_BYTES, LEAF_SECTORS, LayerId, LeafKey};
+use crate::index::{CHANGE_BYTES, LEAF_SECTORS, LayerId, Leaf, LeafKey};
 use crate::layout::{BLOCK_BYTES, Extent, Span, byte_range, sectors};
 
 impl<D: Disk, W: Witness> Store<D, W> {
@@ -27,6 +27,10 @@ impl<D: Disk, W: Witness> Store<D, W> {
     fn bytes_freed_by_trim(&mut self, chunk: ChunkId, part: Span) -> u64 {
         let key = leaf_of(self.state.layer_of(chunk), &part);
         self.load_and_keep(key);
+        // Changes release nothing until the leaf's page can be read again.
+        if self.state.index.leaf(key).is_some_and(Leaf::has_stand_in) {
+            return 0;
+        }
         let Some(leaf) = self.settle_leaf(key) else { return 0 };
         let is_freed = |extent: &Extent| {
             let piece_end = extent.origin() + u32::from(extent.piece.sectors);

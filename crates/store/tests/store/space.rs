@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_io::virt::{DriveConfig, Latency};
+use parvol_io::virt::{DriveConfig, Failure, Latency};
 use parvol_store::Event;
 use parvol_types::limits::{EXTENT_BYTES, MIB, STORE_MARGIN_BYTES};
 use parvol_types::{Index, Range};
@@ -85,12 +85,17 @@ fn trims_that_free_nothing_are_refused_only_while_they_crowd_a_full_journal_and_
     rig.reopen();
 }
 
-/// Trims every other sector of a full store's data, faster than compaction follows. That only enlarges its index.
 fn with_a_third_of_the_reserve_gone(index_memory_bytes: u64) -> Rig {
     let (mut rig, _) = Rig::new(12 * MIB);
     rig.options.index_memory_bytes = index_memory_bytes;
     rig.reopen();
-    let gaps = fill(&mut rig, PAGE) / (2 * SECTOR);
+    use_a_third_of_the_reserve(&mut rig);
+    rig
+}
+
+/// Trims every other sector of a full store's data, faster than compaction follows. That only enlarges its index.
+fn use_a_third_of_the_reserve(rig: &mut Rig) {
+    let gaps = fill(rig, PAGE) / (2 * SECTOR);
     for step in 0..gaps {
         rig.store().zero(CHUNK, Range::new(step * 7919 % gaps * 2 * SECTOR, SECTOR), Index(1 << 20));
         if step % 200 == 0 {
@@ -99,7 +104,6 @@ fn with_a_third_of_the_reserve_gone(index_memory_bytes: u64) -> Rig {
     }
     rig.settle();
     assert!(!rig.store().has_room_for_state(), "most of the reserve is left");
-    rig
 }
 
 /// Asks again later, as a node does when the trim is sent again.
@@ -123,6 +127,24 @@ fn a_trim_that_frees_space_is_taken_after_short_trims_have_used_the_reserve() {
         rig.settle();
         assert!(rig.store().has_room(PAGE));
     }
+}
+
+#[test]
+fn a_trim_frees_nothing_in_a_leaf_whose_page_cannot_be_read() {
+    let (mut rig, _) = Rig::new(16 * MIB);
+    let range = Range::new(64 * MIB, 2 * MIB);
+    // The leaf gets a page, and the last of these writes stay in the journal as its changes.
+    let written: Vec<_> = (0..300).map(|step| rig.write(range.offset + step % 200 * PAGE, PAGE)).collect();
+    use_a_third_of_the_reserve(&mut rig);
+    for copy in rig.page_copies(&written[200]) {
+        rig.drive.fail(Failure::BadSectors(copy..copy + BLOCK));
+    }
+    rig.reopen();
+    assert!(rig.read(CHUNK, range.offset, range.len).is_err());
+    assert!(!rig.store().has_room_for_trim(CHUNK, range), "a trim that frees nothing was taken");
+    rig.drive.heal();
+    rig.settle();
+    assert!(takes_trim(&mut rig, range));
 }
 
 /// Bug 88: C11 lets only trims under 16 KiB wait.
