@@ -388,3 +388,6 @@ which has a test of its own. The audit provokes no known issue, so the other dis
 
 *Independent review: it is as strict as before.* It needs a longer copy within the same limits. It fails without the fix of bug 118, and also if the follower
 gives up its pass when the leader recovers. The version with one page was not wrong, and passes too.
+## The tests of bugs 119 and 121
+The body of `a_node_that_restarts_on_a_full_file_system_promises_no_room` moved into a function that it shares with the test for a file system that cannot
+allocate. An independent review found it as strict: its one new line sets what was already the drive's default. Bug 121's setup likewise moved into a function, unchanged.
