@@ -381,6 +381,8 @@ all of them as strict as before. `successors.py` runs every earlier case unchang
 ## The audit's part `hot-rebuilds`
 As first written, it limited only the new replica's disk, to 30 and to 15 MiB/s, and the second failed. That is [open bug 114](bugs/114-copy-to-a-much-slower-disk.md),
 which has a test of its own. The audit provokes no known issue, so the other disks are now limited to three times that rate. This is less strict than the first version, and its bounds are unchanged.
+An independent review found that the first version was right, and that the second does not replace it. The case that it showed stays in `make test` as bug 114's
+expected failure, and [the audit's verdict](audit.md#the-last-runs) counts promise 57 as broken in that case.
 ## The test of bug 118
 `a_slow_leader_does_not_give_way_to_a_voter_whose_paths_are_down` now copies 32 pages instead of one, which [bug 120](bugs/120-copy-beside-a-high-latency.md) had prevented. Its limits and assertions are unchanged.
 ## The manager's test world after a recovery (bug 116)
@@ -390,4 +392,4 @@ which has a test of its own. The audit provokes no known issue, so the other dis
 gives up its pass when the leader recovers. The version with one page was not wrong, and passes too.
 ## The tests of bugs 119 and 121
 The body of `a_node_that_restarts_on_a_full_file_system_promises_no_room` moved into a function that it shares with the test for a file system that cannot
-allocate. An independent review found it as strict: its one new line sets what was already the drive's default. Bug 121's setup likewise moved into a function, unchanged.
+allocate. An independent review found it as strict: its one new line sets what was already the drive's default. Bug 121's setup likewise moved into a function, and another review confirmed that it is unchanged.
