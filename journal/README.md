@@ -191,3 +191,4 @@ fixed. Numbers 64 and 85 were duplicates.
 - [119](bugs/119-restart-on-a-full-file-system.md): A node that restarted on a full file system promised room that it lacked.
 - [120](bugs/120-copy-beside-a-high-latency.md): A copy crawled on a disk with a high latency.
 - [121](bugs/121-trim-refused-for-good.md): After many short trims, a full store refused the trims that would have freed its space.
+- [122](bugs/122-successor-on-an-avoided-node.md): A move that was called off too late did not end while its new voter's node was avoided.

@@ -166,6 +166,36 @@ fn a_written_off_voter_is_reinstated_if_its_successor_dies_and_there_is_no_other
 }
 
 #[test]
+fn a_successor_on_an_avoided_node_is_kept_if_the_voter_was_reinstated_too_late() {
+    let mut world = with_volume(4, 1);
+    let first = world.chunks("db")[0].replicas.clone();
+    (world.node(first[0].0).up, world.copying) = (false, false);
+    world.pass(REPAIR_WAIT);
+    let joiner = *world.chunks("db")[0].replicas.iter().find(|node| !first.contains(node)).unwrap();
+    (world.node(first[0].0).up, world.node(first[0].0).full, world.node(joiner.0).hung) = (true, true, true);
+    world.pass_slowly(2 * A_WHILE);
+    let chunk = world.chunks("db").remove(0);
+    assert_eq!((&chunk.replicas, &chunk.leaving), (&first, &vec![joiner]));
+    assert_eq!(state_of(&world, joiner.0), NodeState::Failing);
+
+    // The successor had recovered, and the group had finished the move before it heard of that target.
+    world.node(joiner.0).hung = false;
+    for generation in [2, 3] {
+        let mut beat = world.heartbeat(chunk.leader.unwrap());
+        let group = beat.report.replicas[0].leading.as_mut().unwrap();
+        group.voters.retain(|voter| voter.node != first[0]);
+        group.voters.push(ReplicaId { node: joiner, serial: 4 });
+        (group.generation, group.in_sync) = (generation, group.voters.clone());
+        world.cluster.hear(world.now, beat);
+        world.decide(|cluster, now| Ok(cluster.repair(now))).unwrap();
+    }
+    let chunk = &world.chunks("db")[0];
+    assert_eq!((&chunk.replicas, &chunk.leaving), (&chunk.in_sync, &vec![]), "the move did not end");
+    assert_eq!(world.cluster.orders(first[0], 0).unwrap().removals.len(), 1);
+    assert_eq!(state_of(&world, joiner.0), NodeState::Up);
+}
+
+#[test]
 fn an_empty_disk_is_refilled_at_once_with_new_members() {
     let mut world = with_volume(3, 20);
     world.wipe(2);

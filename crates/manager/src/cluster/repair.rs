@@ -211,10 +211,14 @@ impl Cluster {
         let refused = Some(need.member).filter(|member| need.serving.has_refused(record, member));
         let in_the_way = record.leaving.iter().chain(refused).find(|member| {
             let site = &placer[member.replica.node];
+            let votes = need.serving.report.voters.contains(&member.replica);
             // A voter has its data already, so it needs no room.
-            let has_room = need.serving.report.voters.contains(&member.replica)
-                || need.fits(site, self.held_bytes(now, need.chunk, member));
-            !self.is_lost(member) && site.up && !site.avoided && has_room && placer.may_join(site, &company)
+            let has_room = votes || need.fits(site, self.held_bytes(now, need.chunk, member));
+            // A member outside the target cannot clear its node by catching up, so the node may still be avoided.
+            let has_joined =
+                refused.is_some() && votes && need.serving.report.in_sync.contains(&member.replica);
+            let works = site.up && (!site.avoided || has_joined);
+            !self.is_lost(member) && works && has_room && placer.may_join(site, &company)
         })?;
         let (from, to) = (need.serving.leader, in_the_way.replica.node);
         let mut next = if need.serving.report.voters.contains(&in_the_way.replica) {
