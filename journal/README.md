@@ -192,3 +192,4 @@ fixed. Numbers 64 and 85 were duplicates.
 - [120](bugs/120-copy-beside-a-high-latency.md): A copy crawled on a disk with a high latency.
 - [121](bugs/121-trim-refused-for-good.md): After many short trims, a full store refused the trims that would have freed its space.
 - [122](bugs/122-successor-on-an-avoided-node.md): A move that was called off too late did not end while its new voter's node was avoided.
+- [123](bugs/123-short-trims-to-an-incomplete-replica.md): A flood of short trims overran the journal of an incomplete replica.

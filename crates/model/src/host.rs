@@ -84,7 +84,7 @@ impl Links for Beliefs {
 
     fn take_room(&mut self, node: NodeId, demand: Demand) {
         if let Some(room) = self.rooms.get_mut(node.0 as usize) {
-            *room -= payloads_in(demand.bytes());
+            *room = room.saturating_sub(payloads_in(demand.bytes()));
         }
     }
 }

@@ -146,15 +146,16 @@ impl Progress {
         let waiting = self.lacks(log, self.reserved.max(log.applied.prefix()), window);
         let waiting = waiting.take_while(|&(index, _)| index <= through);
         let trims = waiting.filter_map(|(_, demand)| demand.filter(|it| matches!(it, Demand::Headroom(_))));
-        let (last, bytes) = self.unreserved(log, through, window);
-        let bytes = bytes - trims.map(Demand::bytes).sum::<u64>();
+        let (last, all_bytes) = self.unreserved(log, through, window);
+        let bytes = all_bytes - trims.map(Demand::bytes).sum::<u64>();
         let room = if bytes == 0 { Room::Yes } else { links.room(self.id.node, Demand::Headroom(bytes)) };
         if room == Room::Yes && bytes > 0 && !links.has_spare_room(self.id.node, times * bytes) {
             // One that only waits for credit has room for these entries outside its headroom.
             return if self.is_short_of_room() { Room::No } else { Room::Pending };
         }
         if room == Room::Yes {
-            links.take_room(self.id.node, Demand::Headroom(bytes));
+            // Those trims do use up what is left, or any number more would be admitted against the same room.
+            links.take_room(self.id.node, Demand::Headroom(all_bytes));
             self.reserved = last;
         }
         room

@@ -120,6 +120,25 @@ fn a_majority_serves_after_many_trims_on_an_incomplete_replica() {
     cluster.read_back();
 }
 
+/// Bug 123: thousands of them are admitted between two pings, which alone tell the leader of that replica's room.
+#[test]
+fn a_flood_of_short_trims_does_not_overrun_the_journal_of_an_incomplete_replica() {
+    let mut cluster = Cluster::with_capacities(1, [256, 256, 8]);
+    cluster.write(pages(0..16));
+    idle(&mut cluster, 1);
+    cluster.kill(1);
+    cluster.take_over();
+    answers(&mut cluster, Request::Read(Range::new(0, PAGE)), "a read");
+    assert!(group(&cluster, 2, 0).is_incomplete());
+    let trims = 30_000;
+    (0..trims).for_each(|n| cluster.submit(Request::Zero(Range::new(32 * MIB + n * 1024, 512))));
+    let answered = (0..trims).take_while(|_| cluster.reply_within(5 * SECOND).is_some()).count() as u64;
+    assert!(answered > 0);
+    cluster.boot(1);
+    (answered..trims).for_each(|_| assert_eq!(cluster.reply_within(60 * SECOND), Some(Reply::Done)));
+    cluster.read_back();
+}
+
 #[test]
 fn occasional_trims_do_not_keep_an_incomplete_replica_with_room_from_completing() {
     let mut cluster = Cluster::with_capacities(2, [256, 256, 64]);
