@@ -393,3 +393,9 @@ gives up its pass when the leader recovers. The version with one page was not wr
 ## The tests of bugs 119 and 121
 The body of `a_node_that_restarts_on_a_full_file_system_promises_no_room` moved into a function that it shares with the test for a file system that cannot
 allocate. An independent review found it as strict: its one new line sets what was already the drive's default. Bug 121's setup likewise moved into a function, and another review confirmed that it is unchanged.
+## The model's `take_room` (bug 123)
+A leader's belief of another node's room now stops at zero, where taking more than was left used to panic with an overflow.
+
+*Independent review: the old rule no longer fits, but the change was wider than needed.* Short trims that already have a slot were always sent without room. Now that they
+are counted, they can exceed what is left, and the random walks fail with the old subtraction. A real node's `Credit` stops at zero too. But the overflow also caught a
+write that took room which was not there, so an assertion now checks that again. A demand for headroom stays unchecked, because the model cannot tell which part of it is for trims.

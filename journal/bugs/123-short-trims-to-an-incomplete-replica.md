@@ -11,7 +11,12 @@ they were not counted as spent. An incomplete replica gets all its short trims t
 
 ## Fix
 Those trims are still sent without a check, but now count as spent. Once the known room is used up, the leader asks again before it admits another.
-That can cost a flood of short trims a round trip for each refill, and only while the chunk depends on a full replica.
+A full node is asked only at the next ping, so trims of any length can wait up to 50 ms for each refill, and only while the chunk depends on a full replica.
+Once the spare room is really gone, long trims wait too, as they did before ([bug 88](88-headroom-used-up.md)). Fences and reads go on.
+
+The follower still accepts every short trim, and each leader counts on all of its spare room. A trim is counted as 1 KiB and took about 300 bytes in the tests.
+An independent review found no overrun with two leaders and up to 32 chunks on stores of 8 to 32 MiB. More than two leaders have not been tested.
 
 ## Test
 `a_flood_of_short_trims_does_not_overrun_the_journal_of_an_incomplete_replica` in `node/tests/scenarios/full_and_failed.rs`. Without the fix, the node stops with that error.
+`floods_of_short_trims_from_two_leaders_leave_room_for_a_takeover`, in the same file. Without the fix, the takeover gets no answer.

@@ -84,7 +84,10 @@ impl Links for Beliefs {
 
     fn take_room(&mut self, node: NodeId, demand: Demand) {
         if let Some(room) = self.rooms.get_mut(node.0 as usize) {
-            *room = room.saturating_sub(payloads_in(demand.bytes()));
+            let payloads = payloads_in(demand.bytes());
+            // Only short trims that already have a slot may take more than is left, and they take headroom.
+            assert!(payloads <= *room || matches!(demand, Demand::Headroom(_)), "a write took absent room");
+            *room = room.saturating_sub(payloads);
         }
     }
 }

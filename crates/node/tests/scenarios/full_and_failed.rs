@@ -139,6 +139,31 @@ fn a_flood_of_short_trims_does_not_overrun_the_journal_of_an_incomplete_replica(
     cluster.read_back();
 }
 
+/// Bug 123: each of two leaders counts on all of the same spare room.
+#[test]
+fn floods_of_short_trims_from_two_leaders_leave_room_for_a_takeover() {
+    let chunks = 4;
+    let mut cluster = Cluster::with_capacities(chunks as u32, [256, 256, 8]);
+    [1, 3].into_iter().for_each(|chunk| cluster.prefer_leader(chunk, 1));
+    idle(&mut cluster, 15);
+    (0..chunks).for_each(|chunk| cluster.write(pages(64 * chunk..64 * chunk + 10)));
+    idle(&mut cluster, 1);
+    cluster.machines[0].host.cut_to(&cluster.machines[1].host);
+    cluster.machines[1].host.cut_to(&cluster.machines[0].host);
+    cluster.take_over();
+    cluster.read_back();
+    for chunk in 0..chunks as u32 {
+        assert!(group(&cluster, chunk as usize % 2, chunk).is_serving());
+        assert!(group(&cluster, 2, chunk).is_incomplete());
+    }
+    let offset = |n| (n % chunks * 64 + 32) * MIB + n / chunks * 1024;
+    (0..20_000).for_each(|n| cluster.submit(Request::Zero(Range::new(offset(n), 512))));
+    assert!(std::iter::from_fn(|| cluster.reply_within(SECOND)).count() > 0);
+    cluster.take_over();
+    answers(&mut cluster, Request::Read(Range::new(0, PAGE)), "a takeover and a read");
+    cluster.read_back();
+}
+
 #[test]
 fn occasional_trims_do_not_keep_an_incomplete_replica_with_room_from_completing() {
     let mut cluster = Cluster::with_capacities(2, [256, 256, 64]);
