@@ -193,3 +193,4 @@ fixed. Numbers 64 and 85 were duplicates.
 - [121](bugs/121-trim-refused-for-good.md): After many short trims, a full store refused the trims that would have freed its space.
 - [122](bugs/122-successor-on-an-avoided-node.md): A move that was called off too late did not end while its new voter's node was avoided.
 - [123](bugs/123-short-trims-to-an-incomplete-replica.md): A flood of short trims overran the journal of an incomplete replica.
+- [124](bugs/124-removed-replica-keeps-its-space.md): With no manager, a removed replica keeps its space, even after a trim. **Open.**

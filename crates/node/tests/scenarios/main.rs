@@ -11,6 +11,7 @@ mod missed_moves;
 mod old_copies;
 mod outrun_copies;
 mod partial_faults;
+mod removed_replicas;
 mod replaced_disk;
 mod slow_disks;
 mod space;
