@@ -188,7 +188,8 @@ does not excuse, so **a long soak can still fail**. Neither gives a wrong answer
   Letting a candidate drop the entries that a majority is known to lack would help only if one follower held all the rest.
   Followers now [avoid the commonest way into that state](bugs/105-last-room-spent-beyond-holes.md).
 
-A later soak found a third, which needs the managers to be down: [a removed replica keeps its space](bugs/124-removed-replica-keeps-its-space.md).
+A later soak found two more: [a removed replica keeps its space](bugs/124-removed-replica-keeps-its-space.md) while the managers are down, and
+[a suspect is not cleared beside a full follower](bugs/125-suspect-beside-a-full-follower.md).
 
 The partial failures have found two more, which are fixed: [86](bugs/86-leader-without-descriptors-beside-an-incomplete-follower.md) and [87](bugs/87-moves-back-behind-a-cut-link.md).
 
