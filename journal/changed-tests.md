@@ -399,3 +399,6 @@ A leader's belief of another node's room now stops at zero, where taking more th
 *Independent review: the old rule no longer fits, but the change was wider than needed.* Short trims that already have a slot were always sent without room. Now that they
 are counted, they can exceed what is left, and the random walks fail with the old subtraction. A real node's `Credit` stops at zero too. But the overflow also caught a
 write that took room which was not there, so an assertion now checks that again. A demand for headroom stays unchecked, because the model cannot tell which part of it is for trims.
+## The test of bug 125
+Its expected failure replayed one seed of the simulator, so any change to the code could end it without fixing the bug. A scenario with the same name in
+`node/tests/scenarios/suspect_and_full.rs` replaces it. It waits the same 60 s, and three tests with the same setup check the state of the stall and what ends it.

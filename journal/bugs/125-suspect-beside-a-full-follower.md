@@ -8,12 +8,21 @@ The leader and one follower store the whole log, but that follower is a suspect.
 16 entries, which hold 808 KiB, and its node has 608 KiB to spare. The simulator saw no wrong answer.
 
 ## Cause
-That state is in the trace. The rest is from the protocol's rules, and no experiment has confirmed it. The leader needs one follower to seal its term.
-The full one has no room for the undecided writes, as in [bug 88](88-headroom-used-up.md). The suspect does not count until it is cleared,
-and it is cleared only when every other voter has joined the term.
+The leader needs one follower to seal its term. The full one cannot join that term, because it has no room for the undecided writes, as in
+[bug 88](88-headroom-used-up.md). The suspect does not count until it is cleared, and it is cleared only when every other voter has joined the term.
+An experiment confirmed this: without that last condition, the seed passes and the test below gets its answer. The full follower need not be incomplete.
 
 ## Fix
-Not fixed. Room on the full node should end the stall. That was not tried on this seed.
+Not fixed. Nothing is lost, and the chunk goes on when the full node is given room. `parvol node trust` on the suspect ends the stall too,
+but it is right only if that disk was not restored from a copy.
 
 ## Test
-`known_issue_a_suspect_is_not_cleared_beside_a_full_follower_that_lacks_undecided_writes` in `sim/tests/seeds.rs` replays the seed.
+`known_issue_a_suspect_is_not_cleared_beside_a_full_follower_that_lacks_undecided_writes` in `node/tests/scenarios/suspect_and_full.rs`.
+Three tests beside it end the same stall, by a trim of another chunk, by a larger capacity and by trust, and read the writes back.
+
+## What did not work
+- Clearing the suspect once the full voter has confirmed the term, without waiting for it to join. This loses acknowledged writes. The suspect may have
+  forgotten a vote for a candidate that is not among the leader's voters, and a voter that has not joined can still elect that candidate.
+  `a_voter_that_has_not_joined_can_complete_an_election_with_a_forgotten_vote` in `model/tests/scenarios/clearing.rs` fails with that change.
+- Doing so only if no such candidate can exist. That is plain only for a chunk that has never moved, so the stall would remain for others. It was not built.
+- Dropping the undecided writes. The suspect may have acknowledged them, and the old leader may then have answered them.

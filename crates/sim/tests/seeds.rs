@@ -167,18 +167,3 @@ fn chunks_serve_and_are_repaired_after_a_one_way_cut_during_a_move() {
 fn chunks_serve_and_are_repaired_on_saturated_disks() {
     endure(PartialFailure::SaturatedDisks, 8);
 }
-
-/// Bug 125. A change to the code can make this seed take another course without fixing the bug.
-#[test]
-#[should_panic(expected = "no leader served beside a suspect and a full follower")]
-fn known_issue_a_suspect_is_not_cleared_beside_a_full_follower_that_lacks_undecided_writes() {
-    let Err(violation) = run(Plan::draw(431_507_029_232), false).result else { return };
-    let report = violation.to_string();
-    let signs = [
-        "C7: waited in vain for answers",
-        "13844480 of 15728640 bytes, full: true",
-        "chunk 1/0: 1.1, term 5, 7864320 bytes, suspect: true",
-    ];
-    assert!(signs.iter().all(|sign| report.contains(sign)), "the seed fails in another way: {report}");
-    panic!("no leader served beside a suspect and a full follower: {report}");
-}

@@ -29,7 +29,7 @@ pub struct Machine {
     pub is_paused: bool,
     pub index_memory_bytes: u64,
     is_vouched_for: bool,
-    capacity_bytes: u64,
+    pub capacity_bytes: u64,
     /// The member that it is in every group, and its trust when it became that.
     member: ReplicaId,
     trust: Option<TrustId>,

@@ -16,6 +16,7 @@ mod replaced_disk;
 mod slow_disks;
 mod space;
 mod stalls;
+mod suspect_and_full;
 
 use std::time::Duration;
 

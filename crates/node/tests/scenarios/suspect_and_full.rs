@@ -1,0 +1,74 @@
+//! All three voters are up. One is a suspect, and another has no room for an undecided write (C7, C11).
+
+use parvol_client::{Reply, Request};
+use parvol_types::Range;
+use parvol_types::limits::MIB;
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::{answers, group, idle, write};
+use crate::space::pages;
+
+const SUSPECT: usize = 0;
+const FULL: usize = 2;
+const WRITE_MIB: u64 = 44;
+const WRITE_BYTES: u64 = 2 * MIB;
+
+/// The leader loses power just after a write that is larger than the full follower's headroom, and comes back.
+/// The second chunk holds what fills that follower.
+fn after_a_power_cut() -> Cluster {
+    let mut cluster = Cluster::with_capacities(2, [256, 256, 32]);
+    cluster.write(pages(64..80));
+    cluster.settle();
+    cluster.write(pages(0..24));
+    idle(&mut cluster, 1);
+    assert!(cluster.report(FULL).full);
+    answers(&mut cluster, write(WRITE_MIB, WRITE_BYTES), "the write");
+    cluster.kill(SUSPECT);
+    cluster.machines[SUSPECT].drive.lose_power();
+    cluster.machines[SUSPECT].witness.clear();
+    cluster.boot(SUSPECT);
+    idle(&mut cluster, 10);
+    cluster
+}
+
+/// Ends the stall in one of the ways that the README names. No acknowledged write may be lost.
+fn assert_the_stall_ends(remedy: impl FnOnce(&mut Cluster)) {
+    let mut cluster = after_a_power_cut();
+    assert!(group(&cluster, SUSPECT, 0).is_suspect());
+    assert!((0..3).any(|at| group(&cluster, at, 0).is_leader()));
+    assert!((0..3).all(|at| !group(&cluster, at, 0).is_serving()));
+
+    remedy(&mut cluster);
+    cluster.submit(Request::Read(Range::new(WRITE_MIB * MIB, WRITE_BYTES)));
+    assert!(cluster.reply_within(10 * SECOND) == Some(Reply::Data(vec![1; WRITE_BYTES as usize].into())));
+    cluster.run_until(|cluster| !group(cluster, SUSPECT, 0).is_suspect());
+    cluster.read_back();
+}
+
+/// Bug 125. The read overlaps no undecided write.
+#[test]
+#[should_panic(expected = "a read beside a suspect and a full follower got no answer")]
+fn known_issue_a_suspect_is_not_cleared_beside_a_full_follower_that_lacks_undecided_writes() {
+    let read = Request::Read(Range::new(0, PAGE));
+    answers(&mut after_a_power_cut(), read, "a read beside a suspect and a full follower");
+}
+
+#[test]
+fn a_trim_of_another_chunk_on_the_full_node_ends_the_stall() {
+    assert_the_stall_ends(|cluster| cluster.trim(pages(64..80)));
+}
+
+#[test]
+fn more_capacity_on_the_full_node_ends_the_stall() {
+    assert_the_stall_ends(|cluster| {
+        cluster.kill(FULL);
+        cluster.machines[FULL].capacity_bytes *= 2;
+        cluster.boot(FULL);
+    });
+}
+
+#[test]
+fn trusting_the_suspect_ends_the_stall() {
+    assert_the_stall_ends(|cluster| cluster.vouch_for(SUSPECT));
+}
