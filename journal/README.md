@@ -195,3 +195,4 @@ fixed. Numbers 64 and 85 were duplicates.
 - [123](bugs/123-short-trims-to-an-incomplete-replica.md): A flood of short trims overran the journal of an incomplete replica.
 - [124](bugs/124-removed-replica-keeps-its-space.md): With no manager, a removed replica keeps its space, even after a trim. **Open.**
 - [125](bugs/125-suspect-beside-a-full-follower.md): A suspect is not cleared beside a full follower that lacks undecided writes. **Open.**
+- [126](bugs/126-replies-read-during-a-pause.md): A client that read its replies during a pause had its next write counted too early.

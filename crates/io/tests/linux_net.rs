@@ -86,6 +86,29 @@ fn a_connection_whose_input_went_on_after_anothers_is_listed_twice() {
 }
 
 #[test]
+fn room_for_output_does_not_make_a_connections_input_count_as_earlier() {
+    let mut reactor = reactor();
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("socket");
+    reactor.net().listen_unix(&path).unwrap();
+    let mut peers = [(); 2].map(|()| (UnixStream::connect(&path).unwrap(), next(&mut reactor).conn()));
+    let conns = [peers[0].1, peers[1].1];
+    reactor.net().arrivals(&conns);
+    for (round, order) in (1..).zip([[1, 0], [0, 1]]) {
+        reactor.net().send(conns[0], noise(4 << 20));
+        reactor.wait(Some(now() + Duration::from_millis(200)));
+        peers[0].0.set_nonblocking(true).unwrap();
+        peers[0].0.read_to_end(&mut Vec::new()).unwrap_err();
+        order.iter().for_each(|&at| peers[at].0.write_all(b"12345").unwrap());
+        assert_eq!(reactor.net().arrivals(&conns), order.map(|at| (conns[at], 5 * round)));
+        while reactor.net().inbox(conns[0]).unwrap().len() < 5 * round as usize {
+            next(&mut reactor);
+        }
+        while reactor.net().poll().is_some() {}
+    }
+}
+
+#[test]
 fn idling_is_told_apart_from_a_pause() {
     let mut reactor = reactor();
     let ((mut peer, first), (_peer, second)) = (accepted(&mut reactor), accepted(&mut reactor));

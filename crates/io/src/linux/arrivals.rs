@@ -73,13 +73,16 @@ impl ArrivalLog {
             return reports.into_iter().map(|(_, it)| (Conn(it.id), it.arrived_bytes)).collect();
         }
         // A signal follows epoll's report, and may be left over from input that has been counted. So epoll
-        // decides whose input began first.
-        let mut first = 0;
+        // decides whose input began first, except that a report which may be early holds back no later one.
+        let mut earliest = 0;
         let span = |(report, it): (Option<u64>, &Connection)| {
             let signalled = it.socket.as_ref().and_then(|socket| spans.get(&socket.as_raw_fd())).copied();
             let unknown = (if report.is_some() { 0 } else { u64::MAX }, u64::MAX);
             let (first_signal, last) = signalled.unwrap_or(unknown);
-            first = first.max(first_signal);
+            let first = earliest.max(first_signal);
+            if !it.is_report_early {
+                earliest = first;
+            }
             InputSpan { conn: Conn(it.id), bytes: it.arrived_bytes, first, last: last.max(first) }
         };
         list_arrivals(reports.into_iter().map(span))

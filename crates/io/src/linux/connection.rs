@@ -30,6 +30,8 @@ pub struct Connection {
     pub is_uncounted: bool,
     /// Orders the connections by the first input that epoll has reported since `Net::arrivals` listed them.
     pub first_report: Option<u64>,
+    /// That report also told of room for output, which may have given it its place before the input came.
+    pub is_report_early: bool,
     pub outbox: Outbox,
     /// The socket may hold bytes, and epoll will not say so again.
     pub readable: bool,

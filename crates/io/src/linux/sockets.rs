@@ -170,7 +170,10 @@ impl Sockets {
             it.may_half_close &= !flags.intersects(EventFlags::HUP | EventFlags::ERR);
             if it.hung_up || flags.contains(EventFlags::IN) {
                 self.reports += 1;
-                it.first_report.get_or_insert(self.reports);
+                if it.first_report.is_none() {
+                    it.first_report = Some(self.reports);
+                    it.is_report_early = flags.contains(EventFlags::OUT);
+                }
                 it.is_uncounted = true;
                 it.mark_readable(&mut self.active);
             }

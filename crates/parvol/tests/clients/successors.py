@@ -49,6 +49,17 @@ class Client:
         except TimeoutError:
             pass
 
+    def skip(self, count):
+        """Stops early once nothing comes for 0.2 s, and gives how much is left."""
+        self.socket.settimeout(0.2)
+        try:
+            while count:
+                count -= len(self.socket.recv(count) or sys.exit("the gateway closed the connection"))
+        except TimeoutError:
+            pass
+        self.socket.settimeout(60)
+        return count
+
     def run(self, kind, offset, length, fill=0):
         self.socket.sendall(command(kind, offset, length, fill))
         assert struct.unpack(">IIQ", self.take(16))[1] == 0
@@ -156,6 +167,28 @@ def hang_up_during_a_pause(page):
     assert successor.run(READ, page, 16 * KIB) == seen, "the old write landed after its successor had read"
 
 
+def replies_read_during_a_pause(page):
+    """The successor makes room for its replies before the old client writes, so epoll reports it first."""
+    old, successor = Client().greeted(), Client().greeted()
+    successor.socket.sendall(command(READ, 0, 24 * MIB))
+    successor.take(16)
+    time.sleep(0.2)
+    pause()
+    left = successor.skip(24 * MIB)
+    old.socket.sendall(command(WRITE, page, 512, OLD))
+    time.sleep(1.2)
+    successor.socket.sendall(command(WRITE, page, 16 * KIB, NEW))
+    time.sleep(0.02)
+    os.kill(GATEWAY, signal.SIGCONT)
+    while left:
+        left = successor.skip(left)
+    assert struct.unpack(">IIQ", successor.take(16))[1] == 0
+    old.take(16)
+    port = old.port()
+    old.socket.close()
+    check(successor, port, page)
+
+
 def no_signals_during_a_pause(page):
     """The gateway's user has no room for another queued signal."""
     old, successor = Client().greeted(), Client().greeted()
@@ -180,6 +213,7 @@ for at, (seconds, excess) in enumerate((s, e) for s in (0.02, 1.5) for e in (b""
 doubt_during_a_pause(150 * MIB)
 hang_up_during_a_pause(151 * MIB)
 no_signals_during_a_pause(152 * MIB)
+replies_read_during_a_pause(153 * MIB)
 hung_client(128 * MIB)
 # A paused gateway answers no TLS handshake.
 for attempt in range(0 if CREDENTIAL else 10):
