@@ -15,10 +15,16 @@ from pathlib import Path
 import nbd
 from recorder import CHUNK, MIB, SECTOR, payload
 
+HELD_PORTS = []
+
 
 def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+    """A port that stays bound, so that the kernel gives it to nobody else. A server can still listen there."""
+    held = socket.socket()
+    held.bind(("127.0.0.1", 0))
+    held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    HELD_PORTS.append(held)
+    return held.getsockname()[1]
 
 
 class SmallCluster(unittest.IsolatedAsyncioTestCase):

@@ -402,3 +402,5 @@ write that took room which was not there, so an assertion now checks that again.
 ## The test of bug 125
 Its expected failure replayed one seed of the simulator, so any change to the code could end it without fixing the bug. A scenario with the same name in
 `node/tests/scenarios/suspect_and_full.rs` replaces it. It waits the same 60 s, and three tests with the same setup check the state of the stall and what ends it.
+## The choice of ports (bug 128)
+The harnesses now hold the ports that they choose. No assertion, limit, timing or workload has changed.

@@ -1,12 +1,11 @@
 //! A real etcd for a test.
 
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use tempfile::TempDir;
 
-use super::Process;
+use super::{Process, free_port};
 
 pub struct Etcd {
     members: Vec<Option<Process>>,
@@ -23,18 +22,9 @@ impl Etcd {
 
     /// With a credential, it serves only clients that show one of the same authority.
     pub fn start_with(members: usize, credential: Option<&Path>) -> Self {
-        // Below the ports that the kernel hands out and those of `parvol dev`, since members restart.
-        let free = || {
-            let mut ports = std::iter::repeat_with(|| rand::random_range(4000..10_000));
-            let listener = ports.find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
-            listener.unwrap()
-        };
-        let held: Vec<_> = (0..members).map(|_| [free(), free()]).collect();
-        let urls = held.into_iter().map(|pair| {
-            let [clients, peers] = pair.map(|held| held.local_addr().unwrap());
-            let scheme = if credential.is_some() { "https" } else { "http" };
-            [format!("{scheme}://{clients}"), format!("http://{peers}")]
-        });
+        let schemes = [if credential.is_some() { "https" } else { "http" }, "http"];
+        let urls =
+            (0..members).map(|_| schemes.map(|scheme| format!("{scheme}://127.0.0.1:{}", free_port())));
         let members = (0..members).map(|_| None).collect();
         let mut etcd = Self {
             members,

@@ -4,8 +4,11 @@
 #![allow(dead_code, unused_imports, reason = "each test file uses a part")]
 
 mod etcd;
+pub mod ports;
 
 use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
@@ -18,6 +21,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 pub use self::etcd::Etcd;
+pub use self::ports::free_port;
 
 pub const PARVOL: &str = env!("CARGO_BIN_EXE_parvol");
 /// Far longer than anything takes. It only turns a hang into a failure.
@@ -146,6 +150,8 @@ impl Attachment {
 pub struct Cluster {
     dev: Option<Process>,
     restarted: Vec<Process>,
+    /// `parvol dev` holds its ports only during its first run.
+    kept_ports: Vec<OwnedFd>,
     dir: TempDir,
     /// For witnesses, which must be in memory, and for Unix sockets, whose paths must be short.
     memory: TempDir,
@@ -158,7 +164,7 @@ impl Cluster {
         let dir =
             tempfile::Builder::new().prefix("cluster-").tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let memory = tempfile::Builder::new().prefix("parvol-test-").tempdir_in("/dev/shm").unwrap();
-        let mut cluster = Self { dev: None, restarted: Vec::new(), dir, memory };
+        let mut cluster = Self { dev: None, restarted: Vec::new(), kept_ports: Vec::new(), dir, memory };
         cluster.start_again(arguments);
         cluster
     }
@@ -202,6 +208,7 @@ impl Cluster {
     /// Stops the cluster as an operator would.
     pub fn stop(&mut self) {
         self.dev.take().expect("it is running").stop();
+        self.keep_ports();
     }
 
     /// Kills every node and manager, and `parvol dev`.
@@ -214,6 +221,20 @@ impl Cluster {
         }
         self.restarted.clear();
         wait_until("every process has gone", || names.iter().all(|name| self.pid(name).is_none()));
+        self.keep_ports();
+    }
+
+    fn keep_ports(&mut self) {
+        self.kept_ports.extend(self.addresses().into_iter().filter_map(ports::keep));
+    }
+
+    /// Where the nodes and managers listen.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        let address = |path: &PathBuf| {
+            let config: toml::Table = fs::read_to_string(path).ok()?.parse().ok()?;
+            config.get("listen")?.as_str()?.parse().ok()
+        };
+        self.files("toml").iter().filter_map(address).collect()
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

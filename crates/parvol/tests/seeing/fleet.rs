@@ -14,8 +14,7 @@ use parvol_types::limits::GIB;
 use parvol_types::{Histogram, NodeId, ReplicaId};
 use tempfile::TempDir;
 
-use crate::free_port;
-use crate::harness::{LIMIT, PARVOL, Process, wait_until};
+use crate::harness::{LIMIT, PARVOL, Process, free_port, wait_until};
 
 pub const NODES: u32 = 600;
 /// What one of the gateways calls itself.

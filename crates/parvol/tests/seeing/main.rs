@@ -10,24 +10,18 @@ mod dashboard;
 mod fleet;
 mod health;
 mod known_issues;
+mod ports;
 mod prometheus;
 mod recipes;
 mod terminal;
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 
 use harness::{Attachment, Cluster, Process, qemu_io, succeed};
 
 fn in_tree(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
-}
-
-/// Below the ports that the kernel hands out, and those of `parvol dev`.
-fn free_port() -> u16 {
-    let mut ports = std::iter::repeat_with(|| rand::random_range(8_000..10_000));
-    ports.find(|&port| TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).is_ok()).unwrap()
 }
 
 /// A cluster whose nodes have one more setting each.

@@ -7,8 +7,8 @@ use serde_json::{Value, json};
 
 use crate::browser::http;
 use crate::clients::program;
-use crate::harness::{Cluster, Process, Signal, qemu_io, succeed, wait_until};
-use crate::{cluster_with, free_port, in_tree};
+use crate::harness::{Cluster, Process, Signal, free_port, qemu_io, succeed, wait_until};
+use crate::{cluster_with, in_tree};
 
 fn tool(name: &str) -> Command {
     Command::new(in_tree("target/debian/prometheus/usr/bin").join(name))

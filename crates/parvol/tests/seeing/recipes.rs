@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use rustix::process::kill_process_group;
 
-use crate::harness::{LIMIT, PARVOL, Process, Signal, as_root};
-use crate::{free_port, in_tree};
+use crate::harness::{LIMIT, PARVOL, Process, Signal, as_root, free_port};
+use crate::in_tree;
 
 #[test]
 fn every_recipe_works_as_written() {
