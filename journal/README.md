@@ -196,3 +196,5 @@ fixed. Numbers 64 and 85 were duplicates.
 - [124](bugs/124-removed-replica-keeps-its-space.md): With no manager, a removed replica keeps its space, even after a trim. **Open.**
 - [125](bugs/125-suspect-beside-a-full-follower.md): A suspect is not cleared beside a full follower that lacks undecided writes. **Open.**
 - [126](bugs/126-replies-read-during-a-pause.md): A client that read its replies during a pause had its next write counted too early.
+- [128](bugs/128-two-tests-on-one-port.md): Two tests could choose the same port.
+- [129](bugs/129-timer-of-an-earlier-term.md): The timer of one term ended the election of the next.

@@ -41,8 +41,9 @@ pub(super) struct GroupTimer {
 }
 
 impl GroupTimer {
-    pub fn has_run_out(&mut self, now: Time) -> bool {
-        let ran_out = self.running.take_if(|(_, _, due)| *due <= now).is_some();
+    /// The messages of this step may have begun a new term, which the timer of the last one must not end.
+    pub fn has_run_out(&mut self, now: Time, term: Term) -> bool {
+        let ran_out = self.running.take_if(|(_, set_in, due)| *due <= now && *set_in == term).is_some();
         self.failures = self.failures.saturating_add(ran_out.into());
         ran_out
     }

@@ -23,8 +23,8 @@ use std::time::Duration;
 use cluster::{Cluster, PAGE};
 use parvol_client::{Reply, Request};
 use parvol_io::virt::{Failure, Latency};
-use parvol_types::Range;
 use parvol_types::limits::{MIB, MIN_CHUNK_BYTES};
+use parvol_types::{Range, Term};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -117,6 +117,20 @@ fn a_preferred_leader_that_starts_late_still_holds_the_only_election() {
     cluster.machines[0].is_paused = false;
     cluster.settle();
     assert_eq!([0, 1, 2].map(|at| cluster.counters(at).elections), [20, 0, 0]);
+}
+
+/// The pause outlasts the wait for pre-votes, so their timer runs out in the step that brings them.
+#[test]
+fn a_candidate_that_is_paused_briefly_at_any_moment_wins_its_first_term() {
+    for micros in (0..2_000).step_by(20) {
+        let mut cluster = Cluster::new(1, |_| {});
+        cluster.run_within(Duration::from_micros(micros), |_| false);
+        cluster.machines[0].is_paused = true;
+        cluster.run_within(SECOND / 10, |_| false);
+        cluster.machines[0].is_paused = false;
+        cluster.settle();
+        assert_eq!(cluster.report(0).replicas[0].term, Term(1), "paused after {micros} µs");
+    }
 }
 
 #[test]
