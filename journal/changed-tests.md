@@ -404,3 +404,18 @@ Its expected failure replayed one seed of the simulator, so any change to the co
 `node/tests/scenarios/suspect_and_full.rs` replaces it. It waits the same 60 s, and three tests with the same setup check the state of the stall and what ends it.
 ## The choice of ports (bug 128)
 The harnesses now hold the ports that they choose. No assertion, limit, timing or workload has changed.
+## Tests that could fail by chance
+These were found by reading the tests on real processes, and by running them many times on a busy machine. None of them showed a fault of the system.
+
+| Test | What was wrong | Change |
+|---|---|---|
+| The `etcd::` tests in `manager/tests/stores.rs` | They let go of etcd's ports before etcd had bound them, and the kernel could give one to another test. In one run of ten, an etcd never answered. | The ports stay bound until the test ends. |
+| `a_manager_keeps_each_role_to_its_own_business`, `only_a_node_speaks_as_that_node` | A manager refuses a role before it reads the body, and closes the connection if the body has not come. The tests sent their next call over that connection, and unlike the commands they never repeat a call. In a loop, 33 of 12,000 calls failed so. | Each call has a new connection, and none of 12,000 failed. Each must still be refused at its first attempt. |
+| `Mount::ends` in `mount.rs` | It checks the log's last line. When other tests' writes stalled the disk for a second, that line was the notice of the stall. | It checks the last line that is not one of the two notices of a stall. The exit status and every other line count as before. |
+| `no_name_reaches_a_terminal_unescaped` | It took unknown health to mean that the owner was missed, but a change of leaders causes that too. | It first waits until `status` names the owner. |
+| The tests in a browser | The browser's log must be empty, but on a machine without a network Chromium's own start page writes to it. | They leave the start page and empty the log before they load the dashboard. |
+| `successors.py` | The timeout of 0.2 s that ends a send to a full socket stayed on the socket, and so also limited the wait for replies. | The socket gets its timeout of 60 s back, which every other wait for a reply has. |
+| `a_resync_trims_before_it_writes`, `it_follows_a_failure_and_its_repair_under_load`, the test of a guest's disk | They read a chunk's leader once, and during a hand-over the manager knows of none. | They wait for a leader. |
+| `one_full_node_does_not_stall_a_half_empty_cluster` | It expected node 1 to lead four chunks as soon as the cluster was healthy, but any replica may win the first election. | It waits for that, before the part that it tests. |
+
+The last three rows were found by reading, and have not been seen to fail.

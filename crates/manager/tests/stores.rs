@@ -21,6 +21,7 @@ use parvol_manager::server::Server;
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, NODE_REPLICAS, TRANSACTION_BYTES, TRANSACTION_OPS};
 use parvol_types::{DiskId, Incarnation, NodeId};
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 /// The records of one decision, and the head.
 const STEPS: usize = TRANSACTION_OPS + 1;
@@ -64,8 +65,9 @@ fn with_etcd(test: fn(Arc<dyn Store>)) {
         }
     }
     let dir = TempDir::new().unwrap();
+    let ports = [(); 3].map(|()| reserve_port());
     let [dead, clients, peers] =
-        [listen(), listen(), listen()].map(|(_, address)| format!("http://{address}"));
+        ports.each_ref().map(|port| format!("http://{}", port.local_addr().unwrap()));
     let mut command = Command::new("etcd");
     command.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
     command.args(["--listen-peer-urls", &peers, "--data-dir"]).arg(dir.path().join("etcd"));
@@ -88,6 +90,14 @@ fn listen() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     (listener, address)
+}
+
+/// Keeps the kernel from giving a port to another test. It does not listen, so etcd, which allows reuse too, can.
+fn reserve_port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket
 }
 
 fn start(store: Arc<dyn Store>) -> (Server, String) {

@@ -44,8 +44,12 @@ fn one_full_node_does_not_stall_a_half_empty_cluster() {
     cluster.run("volume create db --size 2G --chunk-size 64M");
     let attachment = cluster.attach("db", "");
     cluster.wait_healthy();
-    let led: Vec<_> = chunks(&cluster).into_iter().filter(|chunk| chunk["leader"] == 1).take(4).collect();
-    assert_eq!(led.len(), 4);
+    // Any replica may win the first election, and hands over to the preferred one a few seconds later.
+    let mut led = Vec::new();
+    wait_until("node 1 leads four chunks", || {
+        led = chunks(&cluster).into_iter().filter(|chunk| chunk["leader"] == 1).take(4).collect();
+        led.len() == 4
+    });
     sweep(&attachment, "write", &led, 6);
     assert_relieved(&cluster, &attachment, &led, 6);
 }

@@ -158,7 +158,7 @@ fn a_resync_trims_before_it_writes() {
     let attachment = attach_new_volume(&cluster);
     write(&attachment, 1, 128..166);
     cluster.run("volume verify db");
-    let away = format!("node-{}", chunk(&cluster)["leader"].as_u64().unwrap() % 3 + 1);
+    let away = format!("node-{}", cluster.first_leader("db") % 3 + 1);
     cluster.signal(&away, Signal::TERM);
     cluster.wait_for_status("it is missed", |status| status["chunks"]["degraded"] == 1);
     qemu_io(&attachment.uri, &["discard 128M 38M"]);

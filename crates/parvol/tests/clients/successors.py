@@ -4,6 +4,8 @@ import os, resource, signal, socket, ssl, struct, sys, time
 KIB, MIB = 1 << 10, 1 << 20
 READ, WRITE = 0, 1
 OLD, NEW = 0x11, 0x22
+# In seconds. It only turns a hang into a failure.
+LIMIT = 60
 ADDRESS, GATEWAY = ("127.0.0.1", int(sys.argv[1])), int(sys.argv[2])
 CREDENTIAL = sys.argv[3] if len(sys.argv) > 3 else None
 
@@ -15,7 +17,7 @@ def command(kind, offset, length, fill=0):
 
 class Client:
     def __init__(self):
-        self.socket = socket.create_connection(ADDRESS, 60)
+        self.socket = socket.create_connection(ADDRESS, LIMIT)
         if CREDENTIAL:
             self.start_tls()
         else:
@@ -48,6 +50,7 @@ class Client:
             self.socket.sendall(data)
         except TimeoutError:
             pass
+        self.socket.settimeout(LIMIT)
 
     def skip(self, count):
         """Stops early once nothing comes for 0.2 s, and gives how much is left."""
@@ -70,7 +73,7 @@ class Client:
 
 
 def wait_until(condition):
-    deadline = time.monotonic() + 60
+    deadline = time.monotonic() + LIMIT
     while not condition():
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.01)

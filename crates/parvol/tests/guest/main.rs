@@ -79,7 +79,7 @@ fn a_guest_keeps_what_it_synced_to_its_disk_when_a_node_and_then_the_guest_die()
     guest.run("while dd if=/dev/urandom of=churn bs=64k count=16 conv=fsync; do :; done 2>/dev/null &");
     let save = |name| format!("dd if=/dev/urandom of={name} bs=64k count=32 conv=fsync && sync .");
     guest.run(&save("before"));
-    let leader = &cluster.json("volume show db")["chunks"][0]["leader"];
+    let leader = cluster.first_leader("db");
     cluster.signal(&format!("node-{leader}"), Signal::KILL);
     guest.run(&save("after"));
     let sums = guest.run("kill -0 $! && md5sum before after");

@@ -280,6 +280,17 @@ impl Cluster {
         wait_until(what, || condition(&self.json("status")));
     }
 
+    /// The node that leads a volume's first chunk. During a hand-over the manager knows of none for a moment.
+    #[track_caller]
+    pub fn first_leader(&self, volume: &str) -> u64 {
+        let mut leader = None;
+        wait_until("the chunk has a leader", || {
+            leader = self.json(&format!("volume show {volume}"))["chunks"][0]["leader"].as_u64();
+            leader.is_some()
+        });
+        leader.unwrap()
+    }
+
     /// Runs `parvol attach VOLUME ARGUMENTS` on a new socket, and waits until it accepts.
     #[track_caller]
     pub fn attach(&self, volume: &str, arguments: &str) -> Attachment {

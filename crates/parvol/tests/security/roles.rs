@@ -25,6 +25,8 @@ fn two_volumes() -> Cluster {
     cluster
 }
 
+/// A manager may refuse a request before its body has come, and then closes the connection. These calls are not
+/// repeated, so each needs a new connection.
 #[track_caller]
 fn assert_forbidden<T: std::fmt::Debug>(result: Result<T, CallError>) {
     assert!(matches!(&result, Err(CallError::Rejected(why)) if why.contains("does not allow")), "{result:?}");
@@ -165,11 +167,11 @@ fn only_a_node_speaks_as_that_node() {
     };
     assert!(cluster.managers(&second).orders(NodeId(2), Tag::default()).is_ok());
     for impostor in [&second, &client, &cluster.path("tls/admin")] {
-        let managers = cluster.managers(impostor);
-        assert_forbidden(managers.heartbeat(&empty_disk));
-        assert_forbidden(managers.orders(NodeId(3), Tag::default()));
+        let managers = || cluster.managers(impostor);
+        assert_forbidden(managers().heartbeat(&empty_disk));
+        assert_forbidden(managers().orders(NodeId(3), Tag::default()));
         let request = MarkRequest { disk: DiskId(1), incarnation: Incarnation(1), is_stopping: false };
-        assert_forbidden(managers.take_farewell(NodeId(3), request));
+        assert_forbidden(managers().take_farewell(NodeId(3), request));
     }
 }
 
@@ -190,23 +192,23 @@ fn a_manager_keeps_each_role_to_its_own_business() {
     assert!(!clear.output().unwrap().status.success());
 
     for credential in [&client, &viewer, &cluster.path("tls/node-1"), &cluster.path("tls/manager")] {
-        let managers = cluster.managers(credential);
-        assert_forbidden(managers.delete("mine", true));
-        assert_forbidden(managers.resize("mine", 1 << 30));
-        assert_forbidden(managers.set_reserve(NodeId(1), Reserve::Released));
-        assert_forbidden(managers.trust(NodeId(1)));
+        let managers = || cluster.managers(credential);
+        assert_forbidden(managers().delete("mine", true));
+        assert_forbidden(managers().resize("mine", 1 << 30));
+        assert_forbidden(managers().set_reserve(NodeId(1), Reserve::Released));
+        assert_forbidden(managers().trust(NodeId(1)));
         assert_forbidden(cluster.take(credential, "theirs"));
         assert_forbidden(cluster.take(credential, "nothing"));
     }
-    let (managers, theirs) = (cluster.managers(&client), cluster.key("theirs").volume);
+    let (managers, theirs) = (|| cluster.managers(&client), cluster.key("theirs").volume);
     let nobody = Owner { name: "an intruder".into(), token: 0 };
-    assert_forbidden(managers.volume("theirs"));
-    assert_forbidden(managers.layout(theirs, Tag::default()));
-    assert_forbidden(managers.release(theirs, Epoch::new(0)));
-    assert_forbidden(managers.renew_grant(theirs, &nobody));
+    assert_forbidden(managers().volume("theirs"));
+    assert_forbidden(managers().layout(theirs, Tag::default()));
+    assert_forbidden(managers().release(theirs, Epoch::new(0)));
+    assert_forbidden(managers().renew_grant(theirs, &nobody));
     let mine = cluster.take(&client, "mine").unwrap().layout.volume;
-    assert_eq!(managers.renew_grant(mine, &nobody), Ok(None), "only the owner's grant is renewed");
-    assert_eq!(managers.layout(mine, Tag::default()).unwrap().unwrap().1.grant, None);
+    assert_eq!(managers().renew_grant(mine, &nobody), Ok(None), "only the owner's grant is renewed");
+    assert_eq!(managers().layout(mine, Tag::default()).unwrap().unwrap().1.grant, None);
 
     cluster.run("volume delete mine --force");
     cluster.run("volume create mine --size 64M");

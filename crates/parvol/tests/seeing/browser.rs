@@ -38,6 +38,9 @@ impl Browser {
         let session = post(&format!("{base}/session"), &json!({ "capabilities": { "alwaysMatch": wants } }));
         let session = format!("{base}/session/{}", session["sessionId"].as_str().unwrap());
         let browser = Self { session, _driver: driver, _profile: profile };
+        // Chromium's own start page may have logged something, and reading the log empties it.
+        browser.ask("url", &json!({ "url": "about:blank" }));
+        browser.ask("se/log", &json!({ "type": "browser" }));
         browser.ask("url", &json!({ "url": url }));
         browser
     }

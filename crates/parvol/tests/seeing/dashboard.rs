@@ -16,7 +16,7 @@ fn it_follows_a_failure_and_its_repair_under_load() {
     assert_eq!((browser.count(".rack"), browser.count(".node.up")), (3, 5));
     wait_until("latencies are plotted", || browser.count("#latency .trace") >= 3);
 
-    let doomed = &cluster.json("volume show orders")["chunks"][0]["leader"];
+    let doomed = cluster.first_leader("orders");
     cluster.signal(&format!("node-{doomed}"), Signal::KILL);
     browser.wait_for("#problems", "will be rebuilt elsewhere in");
     browser.wait_for("#events", &format!("Node {doomed} went down."));

@@ -138,6 +138,8 @@ fn no_name_reaches_a_terminal_unescaped() {
 
     let mut shown = vec![cluster.fail("volume delete db"), cluster.fail("attach db --socket never")];
     shown.extend(["volume list", "volume show db", "node list"].map(|command| cluster.run(command)));
+    // A change of leaders alone can make the health unknown, before the owner is missed.
+    cluster.wait_for_status("the owner is missed", |status| status["problems"].to_string().contains("owner"));
     wait_for_health(&cluster, "unknown");
     for text in shown.into_iter().chain([cluster.run("status")]) {
         assert!(
