@@ -34,7 +34,7 @@ On real processes, round 987542307 passes unchanged. A variant that always flood
 of which 20 s are `repair_wait`.
 
 The simulator's writes are too small to be slowed. An independent review ran it with the thresholds lowered, and with writes held for half of the time, and it found no wrong answer.
-No test shows that a full follower ends the slowing at once. Without that rule it would end within a second, as for a hung one.
+`slowed_writes_recover_once_the_follower_is_full` shows that a full follower ends the slowing. Without that rule the writes stay slow, since a copy that only overwrites goes on.
 
 ## What did not work
 At first every write waited in one queue. An independent review found that a database's log then waited up to 9 s behind 32 MiB of other writes, each time that a slower follower

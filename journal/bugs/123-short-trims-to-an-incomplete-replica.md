@@ -15,8 +15,11 @@ A full node is asked only at the next ping, so trims of any length can wait up t
 Once the spare room is really gone, long trims wait too, as they did before ([bug 88](88-headroom-used-up.md)). Fences and reads go on.
 
 The follower still accepts every short trim, and each leader counts on all of its spare room. A trim is counted as 1 KiB and took about 300 bytes in the tests.
-An independent review found no overrun with two leaders and up to 32 chunks on stores of 8 to 32 MiB. More than two leaders have not been tested.
+An independent review found no overrun with two leaders and up to 32 chunks on stores of 8 to 32 MiB. A second found none with up to 30 leaders on stores of 4 to 128 MiB,
+also with trims in flight when the voter failed. It restarted the leaders on stores of up to 16 MiB, and the least that such a store had free was 960 KiB of 4 MiB.
+Such floods do overdraw the spare room, so a takeover can wait for the absent voter, which is bug 88.
 
 ## Test
 `a_flood_of_short_trims_does_not_overrun_the_journal_of_an_incomplete_replica` in `node/tests/scenarios/full_and_failed.rs`. Without the fix, the node stops with that error.
 `floods_of_short_trims_from_two_leaders_leave_room_for_a_takeover`, in the same file. Without the fix, the takeover gets no answer.
+`floods_of_short_trims_from_eight_leaders_do_not_stop_a_full_node`, in the same file. Without the fix, the node stops.

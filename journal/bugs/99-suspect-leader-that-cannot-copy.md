@@ -14,8 +14,8 @@ The watchdog now covers any leader that does not serve, has entries that it cann
 counts as able to do without it, and so does a silent one if the leader serves nothing (`node/src/replica/watchdog.rs`). The leader stays while a copy to a voter
 moves or waits for room, and while a peer is busy. A busy peer is no reason for a suspect that lacks a path to a voter.
 
-A leader with a slow disk is more careful ([bug 118](118-slow-leader-gives-way-to-a-stalled-voter.md)). Over a link of less than about 50 KiB/s no copy ends, with or
-without this fix. A leader that needs that copy, since the third voter is dead, now resigns and is elected again as often as every 8 s.
+A leader with a slow disk is more careful ([bug 118](118-slow-leader-gives-way-to-a-stalled-voter.md)). Over a very slow link a copy may not end, with or
+without this fix ([bug 130](130-copy-over-a-slow-link.md)). A leader that needs that copy, since the third voter is dead, now resigns and is elected again as often as every 8 s.
 
 On busy disks, a leader still stays if its fault passes the path check, which is [bug 109](109-unfound-fault-beside-busy-disks.md).
 

@@ -34,6 +34,8 @@ pub struct Machine {
     member: ReplicaId,
     trust: Option<TrustId>,
     duty: Duty,
+    /// The chunks that it holds.
+    chunks: std::ops::Range<u32>,
 }
 
 /// What the orders say of a machine's replicas.
@@ -58,6 +60,7 @@ impl Machine {
             member: founder(at),
             trust: None,
             duty: Duty::Wanted,
+            chunks: 0..u32::MAX,
         }
     }
 }
@@ -108,10 +111,28 @@ impl Cluster {
         cluster
     }
 
+    /// Each of the first machines leads a chunk of its own. The last two hold every chunk, and the very last has
+    /// the given capacity.
+    pub fn with_leaders(leaders: u32, capacity_mib: u64) -> Self {
+        let world = World::new(1);
+        let machine = |at: u32| {
+            let mib = if at > leaders { capacity_mib } else { 1024 };
+            let chunks = if at < leaders { at..at + 1 } else { 0..u32::MAX };
+            Machine { chunks, ..Machine::new(&world, at as usize, mib * MIB) }
+        };
+        let machines = (0..leaders + 2).map(machine).collect();
+        let mut cluster = Self::assemble(world, machines, leaders, |_| {});
+        cluster.run_within(Duration::from_secs(5), |_| false);
+        cluster
+    }
+
     fn build(chunks: u32, capacities_mib: [u64; 3], tune: impl FnOnce(&mut Config)) -> Self {
         let world = World::new(1);
-        let machine = |at: usize| Machine::new(&world, at, capacities_mib[at] * MIB);
-        let machines: Vec<Machine> = (0..3).map(machine).collect();
+        let machines = (0..3).map(|at| Machine::new(&world, at, capacities_mib[at] * MIB)).collect();
+        Self::assemble(world, machines, chunks, tune)
+    }
+
+    fn assemble(world: World, machines: Vec<Machine>, chunks: u32, tune: impl FnOnce(&mut Config)) -> Self {
         let mut config = Config::new(NodeId(0), Ordering::Parallel);
         tune(&mut config);
         let mut cluster = Self {
@@ -129,7 +150,7 @@ impl Cluster {
             rng: ChaCha8Rng::seed_from_u64(2),
             pages: BTreeMap::new(),
         };
-        (0..3).for_each(|at| cluster.boot(at));
+        (0..cluster.machines.len()).for_each(|at| cluster.boot(at));
         cluster
     }
 
@@ -228,17 +249,23 @@ impl Cluster {
     pub fn orders(&self, at: usize, volume: &Layout) -> Option<Orders> {
         let machine = &self.machines[at];
         let (node, _) = machine.running.as_ref()?;
-        let members = |duty| self.machines.iter().filter(|it| it.duty == duty).map(|it| it.member).collect();
-        let target = Target { generation: self.generation, voters: members(Duty::Wanted) };
+        let members = |index, duty| -> Vec<_> {
+            holders(&self.machines, index).filter(|it| it.duty == duty).map(|it| it.member).collect()
+        };
+        let founders = |index| {
+            holders(&self.machines, index).take(3).map(|it| founder(it.member.node.0 as usize - 1)).collect()
+        };
         let assignment = |index| Assignment {
             chunk: ChunkId { volume: volume.volume, index },
             chunk_bytes: MIN_CHUNK_BYTES,
             replica: machine.member,
             trust: machine.trust.unwrap(),
-            founding: Founding { voters: (0..3).map(founder).collect(), epoch: Epoch::new(0) },
-            target: target.clone(),
-            leaving: members(Duty::Leaving),
-            preferred_leader: Some(target.voters[self.preferred.get(&index).copied().unwrap_or(0)]),
+            founding: Founding { voters: founders(index), epoch: Epoch::new(0) },
+            target: Target { generation: self.generation, voters: members(index, Duty::Wanted) },
+            leaving: members(index, Duty::Leaving),
+            preferred_leader: Some(
+                members(index, Duty::Wanted)[self.preferred.get(&index).copied().unwrap_or(0)],
+            ),
             vouched_successor: self.vouched_successor,
             volume_bytes: volume.size_bytes,
             record: Vec::new(),
@@ -249,7 +276,10 @@ impl Cluster {
             version: MetadataVersion { revision: self.generation, ..Default::default() },
             ancestor: Default::default(),
             record: Vec::new(),
-            assignments: (0..volume.chunks.len() as u32).map(assignment).collect(),
+            assignments: (0..volume.chunks.len() as u32)
+                .filter(|index| machine.chunks.contains(index))
+                .map(assignment)
+                .collect(),
             removals: Vec::new(),
             peers: volume.nodes.clone(),
             trusted: machine.is_vouched_for.then(|| node.report().trust),
@@ -412,6 +442,10 @@ impl Cluster {
     }
 }
 
+fn holders(machines: &[Machine], index: u32) -> impl Iterator<Item = &Machine> {
+    machines.iter().filter(move |machine| machine.chunks.contains(&index))
+}
+
 fn layout(machines: &[Machine], chunks: u32) -> Layout {
     let address =
         |machine: &Machine| NodeAddress { node: machine.member.node, address: machine.host.address(PORT) };
@@ -420,7 +454,9 @@ fn layout(machines: &[Machine], chunks: u32) -> Layout {
         volume: VolumeId(1),
         size_bytes: u64::from(chunks) * MIN_CHUNK_BYTES,
         chunk_bytes: MIN_CHUNK_BYTES,
-        chunks: vec![machines.iter().map(|machine| machine.member.node).collect(); chunks as usize],
+        chunks: (0..chunks)
+            .map(|index| holders(machines, index).map(|it| it.member.node).collect())
+            .collect(),
         nodes: machines.iter().map(address).collect(),
     }
 }

@@ -164,6 +164,37 @@ fn floods_of_short_trims_from_two_leaders_leave_room_for_a_takeover() {
     cluster.read_back();
 }
 
+/// Bug 123: together they overdraw the spare room several times, and each forgets its reservations at a restart.
+#[test]
+fn floods_of_short_trims_from_eight_leaders_do_not_stop_a_full_node() {
+    let (leaders, absent, full) = (8, 8, 9);
+    for is_absent_before in [true, false] {
+        let mut cluster = Cluster::with_leaders(leaders as u32, 8);
+        (0..leaders).for_each(|chunk| cluster.write(pages(64 * chunk..64 * chunk + 2)));
+        idle(&mut cluster, 3);
+        assert!(cluster.report(full).full);
+        assert!((0..leaders).all(|chunk| group(&cluster, chunk as usize, chunk as u32).is_serving()));
+        // Until the leaders notice, they admit trims against this machine's room.
+        cluster.machines[absent].is_paused = true;
+        if is_absent_before {
+            cluster.take_over();
+            cluster.read_back();
+        }
+        let offset = |n| (n % leaders * 64 + 32) * MIB + n / leaders * 1024;
+        (0..32_000).for_each(|n| cluster.submit(Request::Zero(Range::new(offset(n), 512))));
+        assert!(std::iter::from_fn(|| cluster.reply_within(SECOND / 2)).count() > 1000);
+        cluster.take_over();
+        for at in (0..absent).chain([full]) {
+            cluster.kill(at);
+            cluster.boot(at);
+        }
+        idle(&mut cluster, 1);
+        cluster.machines[absent].is_paused = false;
+        cluster.take_over();
+        cluster.read_back();
+    }
+}
+
 #[test]
 fn occasional_trims_do_not_keep_an_incomplete_replica_with_room_from_completing() {
     let mut cluster = Cluster::with_capacities(2, [256, 256, 64]);

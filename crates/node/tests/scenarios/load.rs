@@ -91,6 +91,10 @@ impl Load {
         Self { clients: clients.into_iter().collect(), in_flight: BTreeMap::new() }
     }
 
+    pub fn add(&mut self, client: Client) {
+        self.clients.push(client);
+    }
+
     /// Runs for a time. Returns the longest that any client went without an answer in it.
     pub fn run(&mut self, cluster: &mut Cluster, time: Duration) -> Duration {
         self.clients.iter_mut().for_each(|client| client.longest_wait = Duration::ZERO);

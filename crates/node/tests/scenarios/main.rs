@@ -14,6 +14,7 @@ mod partial_faults;
 mod removed_replicas;
 mod replaced_disk;
 mod slow_disks;
+mod slow_links;
 mod space;
 mod stalls;
 mod suspect_and_full;

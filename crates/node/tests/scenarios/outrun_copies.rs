@@ -76,6 +76,25 @@ fn slowed_writes_recover_at_once_if_the_follower_fails() {
     }
 }
 
+/// The copy only overwrites, so it goes on, and the follower does not look hung.
+#[test]
+fn slowed_writes_recover_once_the_follower_is_full() {
+    let mut cluster = Cluster::with_capacities(2, [256, 256, 64]);
+    cluster.kill(2);
+    cluster.limit_disks([40, 40, 12]);
+    let mut load = Load::new([Client::writer(0, 4 * PAGE).flat_out(8).scattered()]);
+    load.run(&mut cluster, 5 * SECOND);
+    cluster.boot(2);
+    let is_slowed = (0..60).any(|_| written_in_a_second(&mut cluster, &mut load) < 12 * MIB);
+    assert!(is_slowed && !cluster.report(2).full, "the writes were not slowed");
+
+    load.add(Client::writer(1, 32 * MIB).every(3600 * SECOND));
+    assert!(load.run_until(&mut cluster, 2 * SECOND, |cluster| cluster.report(2).full));
+    load.run(&mut cluster, 2 * SECOND);
+    let written: u64 = (0..15).map(|_| written_in_a_second(&mut cluster, &mut load)).sum();
+    assert!(written > 15 * 20 * MIB, "only {} MiB were written", written / MIB);
+}
+
 #[test]
 fn reads_and_takeovers_do_not_wait_behind_slowed_writes() {
     let (mut cluster, _) = throttled();
