@@ -12,6 +12,8 @@ The leader needs one follower to seal its term. The full one cannot join that te
 [bug 88](88-headroom-used-up.md). The suspect does not count until it is cleared, and it is cleared only when every other voter has joined the term.
 An experiment confirmed this: without that last condition, the seed passes and the test below gets its answer. The full follower need not be incomplete.
 
+In that seed, the follower was full only because it had missed trims. That was [bug 127](127-missed-trims-before-a-seal.md), and the seed passes with its fix.
+
 ## Fix
 Not fixed. Nothing is lost, and the chunk goes on when the full node is given room. `parvol node trust` on the suspect ends the stall too,
 but it is right only if that disk was not restored from a copy.

@@ -173,7 +173,7 @@ fn take_room(links: &mut impl Links, node: NodeId, demand: Demand) -> Room {
 impl Leader {
     /// Whether a majority holds the whole log, or has room reserved for the rest of it. `is_suspect`
     /// is about the leader itself.
-    fn can_finish(&self, is_suspect: bool, log: &Log, links: &impl Links) -> bool {
+    pub(super) fn can_finish(&self, is_suspect: bool, log: &Log, links: &impl Links) -> bool {
         self.members.majority(|id| self.progress(id).map_or(!is_suspect, |peer| peer.can_finish(log, links)))
     }
 }

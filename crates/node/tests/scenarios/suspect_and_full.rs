@@ -1,4 +1,4 @@
-//! All three voters are up. One is a suspect, and another has no room for an undecided write (C7, C11).
+//! One voter is a suspect or is down, and another has no room for an undecided write (C7, C11).
 
 use parvol_client::{Reply, Request};
 use parvol_types::Range;
@@ -40,10 +40,8 @@ fn assert_the_stall_ends(remedy: impl FnOnce(&mut Cluster)) {
     assert!((0..3).all(|at| !group(&cluster, at, 0).is_serving()));
 
     remedy(&mut cluster);
-    cluster.submit(Request::Read(Range::new(WRITE_MIB * MIB, WRITE_BYTES)));
-    assert!(cluster.reply_within(10 * SECOND) == Some(Reply::Data(vec![1; WRITE_BYTES as usize].into())));
+    assert_nothing_is_lost(&mut cluster);
     cluster.run_until(|cluster| !group(cluster, SUSPECT, 0).is_suspect());
-    cluster.read_back();
 }
 
 /// Bug 125. The read overlaps no undecided write.
@@ -71,4 +69,61 @@ fn more_capacity_on_the_full_node_ends_the_stall() {
 #[test]
 fn trusting_the_suspect_ends_the_stall() {
     assert_the_stall_ends(|cluster| cluster.vouch_for(SUSPECT));
+}
+
+/// Bug 127. The full follower misses a trim of the first chunk, and the leader dies after an undecided write.
+/// Its successor cuts the copy short before that has carried the trim.
+fn with_an_incomplete_follower(trimmed_mib: std::ops::Range<u64>) -> Cluster {
+    let mut cluster = Cluster::with_capacities(2, [256, 256, 32]);
+    cluster.write(pages(64..80));
+    cluster.settle();
+    cluster.write(pages(0..40));
+    idle(&mut cluster, 1);
+    cluster.kill(FULL);
+    cluster.trim(pages(trimmed_mib));
+    idle(&mut cluster, 5);
+    answers(&mut cluster, write(WRITE_MIB, WRITE_BYTES), "the write");
+    cluster.kill(SUSPECT);
+    cluster.boot(FULL);
+    cluster.run_until(|cluster| group(cluster, FULL, 0).is_incomplete());
+    assert!(!group(&cluster, 1, 0).is_serving());
+    cluster
+}
+
+fn assert_nothing_is_lost(cluster: &mut Cluster) {
+    cluster.submit(Request::Read(Range::new(WRITE_MIB * MIB, WRITE_BYTES)));
+    let reply = cluster.reply_within(10 * SECOND).expect("the undecided write is read");
+    assert!(reply == Reply::Data(vec![1; WRITE_BYTES as usize].into()));
+    cluster.read_back();
+}
+
+#[test]
+fn a_missed_trim_makes_room_for_undecided_writes_while_a_voter_is_down() {
+    assert_nothing_is_lost(&mut with_an_incomplete_follower(0..40));
+}
+
+#[test]
+fn a_missed_trim_makes_room_for_undecided_writes_beside_a_suspect() {
+    let mut cluster = with_an_incomplete_follower(0..40);
+    cluster.machines[SUSPECT].witness.clear();
+    cluster.boot(SUSPECT);
+    assert_nothing_is_lost(&mut cluster);
+    cluster.check();
+}
+
+#[test]
+fn a_copy_does_not_take_the_room_that_a_missed_trim_makes_for_undecided_writes() {
+    assert_nothing_is_lost(&mut with_an_incomplete_follower(0..3));
+}
+
+/// The missed trim frees nothing. Room appears at different points between the leader's pings and the copy's probes.
+#[test]
+fn a_copy_does_not_take_the_room_that_is_added_for_undecided_writes() {
+    for phase in 0..10 {
+        let mut cluster = with_an_incomplete_follower(60..61);
+        cluster.run_within(5 * SECOND + phase * SECOND / 23, |_| false);
+        assert!(!group(&cluster, 1, 0).is_serving());
+        cluster.trim(pages(64..67));
+        assert_nothing_is_lost(&mut cluster);
+    }
 }
