@@ -419,3 +419,7 @@ These were found by reading the tests on real processes, and by running them man
 | `one_full_node_does_not_stall_a_half_empty_cluster` | It expected node 1 to lead four chunks as soon as the cluster was healthy, but any replica may win the first election. | It waits for that, before the part that it tests. |
 
 The last three rows were found by reading, and have not been seen to fail.
+
+Other tests failed while the machine was so overloaded that a write to its disk took seconds. They are unchanged, because only longer limits would help.
+A restarted manager took longer than the 6 s that `status` waits, a stopping node got no answer within 3 s and so left no mark, an `umount` took over a second and the mount
+called itself busy, and the nodes of `a_standby_takes_over_with_everything_that_was_decided` counted as silent.
