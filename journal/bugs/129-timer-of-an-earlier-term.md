@@ -10,7 +10,7 @@ A candidate then gave up before it had asked for votes, and a voter stood agains
 161ab0e has the same mistake. Why it showed less often there is not known.
 
 ## Fix
-A timer counts only in the term in which it was set.
+A timer counts only in the term in which it was set. Three runs of `make scale` on 30 nodes then counted no needless election.
 
 ## Test
 `a_candidate_that_is_paused_briefly_at_any_moment_wins_its_first_term` in `node/tests/scenarios/main.rs`.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use parvol_consensus::{Body, Group, Timer};
+use parvol_consensus::{Body, Group, Message, Timer};
 use parvol_types::{ReplicaId, Term, Time};
 
 use crate::host::Host;
@@ -31,6 +31,8 @@ pub(super) struct GroupTimer {
     has_lacked_entries: bool,
     /// A peer that has voted as a suspect in this election, and has given no sign since that it is trusted.
     suspect_voter: Option<ReplicaId>,
+    /// The last term in which a peer stood.
+    rival_term: Option<Term>,
     /// How many peers answer pings, while it waits for votes.
     reachable_peers: Option<usize>,
     /// How many waits for votes a returning peer has cut short in this election.
@@ -58,8 +60,10 @@ impl GroupTimer {
     }
 
     /// A voter announces with [`Body::Stale`] that it is no longer suspect, so its vote may now suffice.
-    pub fn note_message(&mut self, now: Time, from: ReplicaId, body: &Body) {
+    pub fn note_message(&mut self, now: Time, from: ReplicaId, message: &Message) {
+        let body = &message.body;
         match body {
+            Body::Canvass(_) => self.rival_term = Some(message.term),
             Body::Vote(vote) if vote.suspect => self.suspect_voter = Some(from),
             Body::Vote(_) | Body::Backing { suspect: false } | Body::Stale => {
                 self.suspect_voter.take_if(|voter| *voter == from);
@@ -121,6 +125,13 @@ impl GroupTimer {
         }
         if self.running.map(|(timer, term, _)| (timer, term)) != wanted.map(|timer| (timer, term)) {
             self.running = wanted.map(|timer| (timer, term, host.jittered(self.wait(timer))));
+        }
+        // If the only peer that answers stands in the same term, no vote can come.
+        if let Some((Timer::Merge, _, due)) = &mut self.running
+            && self.rival_term == Some(term)
+            && self.reachable_peers == Some(1)
+        {
+            *due = (*due).min(host.now + POLL);
         }
         self.running.map(|(_, _, due)| due)
     }

@@ -16,6 +16,7 @@ mod replaced_disk;
 mod slow_disks;
 mod slow_links;
 mod space;
+mod split_votes;
 mod stalls;
 mod suspect_and_full;
 

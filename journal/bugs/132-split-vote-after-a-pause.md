@@ -1,0 +1,16 @@
+# 132. A split vote left a paused leader's chunk without a leader for up to two seconds
+
+## How it showed
+On 30 nodes and an idle machine, `make scale` once took 2,022 ms to replace a paused node's leaders, against a target of 1,000 ms. Of 401 more pauses, nine took
+1.5 to 2 s and the rest under 0.46 s. In each slow one whose logs were read, a single chunk of about 130 was late.
+
+## Cause
+The pre-votes of the two followers can cross, and both then stand in the same term. Each waited for the vote of the paused node. That wait had been doubled for each
+earlier timeout, and noticing a pause takes up to two.
+
+## Fix
+A candidate whose only reachable peer stands in the same term waits 40 ms at most, because no vote can come. While another peer answers pings, it waits as before,
+since that peer's disk may merely be slow.
+
+## Test
+`a_leader_is_replaced_within_a_second_of_its_pause_although_the_vote_is_split` in `node/tests/scenarios/split_votes.rs`. Its worst round took 2.3 s before the fix and 0.7 s after it.
