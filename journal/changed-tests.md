@@ -413,6 +413,7 @@ These were found by reading the tests on real processes, and by running them man
 | `a_manager_keeps_each_role_to_its_own_business`, `only_a_node_speaks_as_that_node` | A manager refuses a role before it reads the body, and closes the connection if the body has not come. The tests sent their next call over that connection, and unlike the commands they never repeat a call. In a loop, 33 of 12,000 calls failed so. | Each call has a new connection, and none of 12,000 failed. Each must still be refused at its first attempt. |
 | `Mount::ends` in `mount.rs` | It checks the log's last line. When other tests' writes stalled the disk for a second, that line was the notice of the stall. | It checks the last line that is not one of the two notices of a stall. The exit status and every other line count as before. |
 | `no_name_reaches_a_terminal_unescaped` | It took unknown health to mean that the owner was missed, but a change of leaders causes that too. | It first waits until `status` names the owner. |
+| The scenario `health-of-cut-off-manager` | It made the same mistake, and so found node 1 still `up`. | It first waits until node 1 is no longer `up`. Its state must then be `unknown`, as before. |
 | The tests in a browser | The browser's log must be empty, but on a machine without a network Chromium's own start page writes to it. | They leave the start page and empty the log before they load the dashboard. |
 | `successors.py` | The timeout of 0.2 s that ends a send to a full socket stayed on the socket, and so also limited the wait for replies. | The socket gets its timeout of 60 s back, which every other wait for a reply has. |
 | `a_resync_trims_before_it_writes`, `it_follows_a_failure_and_its_repair_under_load`, the test of a guest's disk | They read a chunk's leader once, and during a hand-over the manager knows of none. | They wait for a leader. |

@@ -29,6 +29,8 @@ pub fn cut_off_manager() -> Result<Tally> {
 
         wait_for("node 1 leads a chunk", || Ok(admin::node(1)?.leaders > 0))?;
         let heal = separate(rig, &[MANAGER], &NODES[..1])?;
+        // A change of leaders alone can make the health unknown, before the node is missed.
+        wait_for("node 1 is missed", || Ok(admin::node(1)?.state != "up"))?;
         expect_health("unknown")?;
         ensure!(admin::node(1)?.state == "unknown", "C18: a node that serves is said to be down");
         heal(rig)?;
