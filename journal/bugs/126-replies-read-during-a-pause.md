@@ -15,3 +15,8 @@ The [signals](70-order-during-a-pause.md#fix) of their input decide. If `RLIMIT_
 ## Test
 `room_for_output_does_not_make_a_connections_input_count_as_earlier` in `io/tests/linux_net.rs`, and `replies_read_during_a_pause` in `successors.py`,
 which stops a real gateway, with and without TLS. Each fails without the fix.
+
+## What did not work
+The first version of the fix also let input that had no signal yet pass such a connection, although epoll had reported that input later. A second review found this.
+Such input now keeps its place in epoll's order, which `input_without_a_signal_neither_passes_nor_holds_back_other_input` checks.
+A signal that is left over from counted input can still mislead the gateway here, which is part of [bug 70](70-order-during-a-pause.md).

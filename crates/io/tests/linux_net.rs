@@ -109,6 +109,27 @@ fn room_for_output_does_not_make_a_connections_input_count_as_earlier() {
 }
 
 #[test]
+fn input_without_a_signal_neither_passes_nor_holds_back_other_input() {
+    for (writers, listed) in [(&[0, 2][..], [0, 2, 1]), (&[2, 1, 0], [1, 0, 2])] {
+        let mut reactor = reactor();
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("socket");
+        reactor.net().listen_unix(&path).unwrap();
+        let mut peers = [(); 3].map(|()| (UnixStream::connect(&path).unwrap(), next(&mut reactor).conn()));
+        let conns = peers.each_ref().map(|peer| peer.1);
+        // The third connection is left out, so its input brings no signal. The first gets room for output.
+        reactor.net().arrivals(&conns[..2]);
+        reactor.net().send(conns[0], noise(4 << 20));
+        reactor.wait(Some(now() + Duration::from_millis(200)));
+        peers[0].0.set_nonblocking(true).unwrap();
+        peers[0].0.read_to_end(&mut Vec::new()).unwrap_err();
+        writers.iter().for_each(|&at| peers[at].0.write_all(b"12345").unwrap());
+        let expected = listed.map(|at| (conns[at], if writers.contains(&at) { 5 } else { 0 }));
+        assert_eq!(reactor.net().arrivals(&conns), expected);
+    }
+}
+
+#[test]
 fn idling_is_told_apart_from_a_pause() {
     let mut reactor = reactor();
     let ((mut peer, first), (_peer, second)) = (accepted(&mut reactor), accepted(&mut reactor));

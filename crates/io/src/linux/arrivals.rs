@@ -73,15 +73,17 @@ impl ArrivalLog {
             return reports.into_iter().map(|(_, it)| (Conn(it.id), it.arrived_bytes)).collect();
         }
         // A signal follows epoll's report, and may be left over from input that has been counted. So epoll
-        // decides whose input began first, except that a report which may be early holds back no later one.
-        let mut earliest = 0;
+        // decides whose input began first, except that a report which may be early holds back no later one
+        // that has a signal to place it.
+        let (mut earliest, mut latest) = (0, 0);
         let span = |(report, it): (Option<u64>, &Connection)| {
             let signalled = it.socket.as_ref().and_then(|socket| spans.get(&socket.as_raw_fd())).copied();
             let unknown = (if report.is_some() { 0 } else { u64::MAX }, u64::MAX);
             let (first_signal, last) = signalled.unwrap_or(unknown);
-            let first = earliest.max(first_signal);
+            let first = if first_signal == 0 { latest } else { earliest.max(first_signal) };
+            latest = latest.max(first);
             if !it.is_report_early {
-                earliest = first;
+                earliest = earliest.max(first_signal);
             }
             InputSpan { conn: Conn(it.id), bytes: it.arrived_bytes, first, last: last.max(first) }
         };
