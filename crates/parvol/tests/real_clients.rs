@@ -55,6 +55,14 @@ fn the_write_of_a_client_that_hangs_or_dies_does_not_undo_its_successors() {
 }
 
 #[test]
+#[should_panic(expected = "AssertionError: the old write undid its successor's")]
+fn known_issue_a_paused_gateway_misorders_a_write_whose_data_ends_late() {
+    let (_cluster, gateway, port) = three_chunks_over_tcp();
+    let arguments = [port, gateway.pid().as_raw_nonzero().to_string()];
+    succeed(script("successors.py").args(arguments).env("SPLIT_WRITE", "1"));
+}
+
+#[test]
 fn a_clients_connection_outlasts_an_outage_that_ends_a_link_to_a_node() {
     let (_cluster, _gateway, port) = three_chunks_over_tcp();
     // Recent kernels let only root attach a filter to a TCP socket.

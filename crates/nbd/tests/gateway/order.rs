@@ -337,6 +337,23 @@ fn known_issue_a_long_pause_misorders_a_write_whose_client_hangs_up() {
 }
 
 #[test]
+#[should_panic(expected = "an earlier write won")]
+fn known_issue_a_long_pause_misorders_a_write_whose_data_ends_late() {
+    let mut rig = Rig::new(1);
+    let (slow, other) = (rig.connect(), rig.connect());
+    let mut begun = [command(0, FLUSH, 1, 0, 0), write(2, 0, 512, OLD)].concat();
+    let rest = begun.split_off(begun.len() - 256);
+    for (conn, bytes) in [(slow, begun), (other, write(3, 0, 512, NEW)), (slow, rest)] {
+        rig.send(conn, &bytes);
+        rig.pause_gateway(SECOND);
+    }
+    assert_eq!((error_of(&mut rig, slow, 2), error_of(&mut rig, other, 3)), (0, 0));
+    rig.send(other, &command(0, READ, 4, 0, 512));
+    assert_eq!(rig.reply(other), (4, 0));
+    assert_eq!(rig.take(other, 512)[0], NEW, "an earlier write won");
+}
+
+#[test]
 #[should_panic(expected = "the client that waits was closed")]
 fn known_issue_a_client_that_waits_at_its_limit_is_closed_once_others_have_used_too_many_ranges() {
     const BATCH: u64 = 64;

@@ -211,6 +211,28 @@ def no_signals_during_a_pause(page):
     check(successor, port, page)
 
 
+def split_write_during_a_pause(page):
+    """The old write's header comes before the successor's write, and the end of its data after that."""
+    old, successor = Client().greeted(), Client().greeted()
+    write = command(WRITE, page, 16 * KIB, OLD)
+    pause()
+    old.socket.sendall(command(WRITE, 0, 512, OLD) + write[:KIB])
+    time.sleep(0.6)
+    successor.socket.sendall(command(WRITE, page, 16 * KIB, NEW))
+    time.sleep(0.6)
+    old.socket.sendall(write[KIB:])
+    time.sleep(0.02)
+    os.kill(GATEWAY, signal.SIGCONT)
+    assert struct.unpack(">IIQ", successor.take(16))[1] == 0
+    old.take(32)
+    port = old.port()
+    old.socket.close()
+    check(successor, port, page)
+
+
+# It shows an open bug, so it runs alone.
+if "SPLIT_WRITE" in os.environ:
+    sys.exit(split_write_during_a_pause(154 * MIB))
 for at, (seconds, excess) in enumerate((s, e) for s in (0.02, 1.5) for e in (b"", command(WRITE, 0, MIB, OLD))):
     turns_during_a_pause((140 + at) * MIB, seconds, excess)
 doubt_during_a_pause(150 * MIB)
