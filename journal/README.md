@@ -201,3 +201,4 @@ fixed. Numbers 64 and 85 were duplicates.
 - [130](bugs/130-copy-over-a-slow-link.md): A copy over a slow link may never end. **Open.**
 - [127](bugs/127-missed-trims-before-a-seal.md): A seal waited for room on an incomplete follower that held trimmed data.
 - [132](bugs/132-split-vote-after-a-pause.md): A split vote left a paused leader's chunk without a leader for up to two seconds.
+- [131](bugs/131-simulator-waits-for-a-volume.md): The simulator could wait for ever to create a volume.

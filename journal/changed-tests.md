@@ -404,6 +404,9 @@ Its expected failure replayed one seed of the simulator, so any change to the co
 `node/tests/scenarios/suspect_and_full.rs` replaces it. It waits the same 60 s, and three tests with the same setup check the state of the stall and what ends it.
 ## The choice of ports (bug 128)
 The harnesses now hold the ports that they choose. No assertion, limit, timing or workload has changed.
+
+*Independent review: the harnesses were wrong, and the tests are as strict.* Two tests could be given one port, which says nothing about the system. A held port refuses
+connections as a closed one does, and a server that is still listening still keeps its successor from starting. Both new tests fail if the ports are released.
 ## Tests that could fail by chance
 These were found by reading the tests on real processes, and by running them many times on a busy machine. None of them showed a fault of the system.
 
@@ -424,3 +427,9 @@ The last three rows were found by reading, and have not been seen to fail.
 Other tests failed while the machine was so overloaded that a write to its disk took seconds. They are unchanged, because only longer limits would help.
 A restarted manager took longer than the 6 s that `status` waits, a stopping node got no answer within 3 s and so left no mark, an `umount` took over a second and the mount
 called itself busy, and the nodes of `a_standby_takes_over_with_everything_that_was_decided` counted as silent.
+## The simulator's creation of a volume when none is left (bug 131)
+It now ends the drains first, if they leave fewer than three nodes.
+
+*Independent review: the simulator was wrong, but the proposed change was wider than needed.* No volume can be created on two nodes, so the old loop demanded the impossible.
+The proposal ended all drains after any refusal, which would have hidden a manager that refuses while three nodes serve. The review narrowed it to the case above, and
+made a lasting refusal a failure where it was a hang. A run in which the drains leave three nodes makes the same steps as before.

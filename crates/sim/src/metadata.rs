@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use parvol_manager::api::NodeState;
 use parvol_manager::cluster::{Rejection, Survey};
 use parvol_types::control::NodeReport;
 use parvol_types::{NodeId, Term};
@@ -31,6 +32,8 @@ const ACTIONS: [Fault; 8] = [
 const REPORTING: Duration = Duration::from_secs(3);
 /// A recovery that missed a node may be followed by one that does not, and by one for unmade replicas.
 const MOST_RECOVERIES: usize = 3;
+/// Far more attempts than a healthy manager needs. It only turns a hang into a failure.
+const MOST_CREATIONS: usize = 100;
 
 /// A defence against old metadata that a test switches off, to show that the checks can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -192,10 +195,39 @@ impl Simulation {
 
     /// The last one may have been lost with the metadata.
     pub(crate) fn create_a_volume_if_none(&mut self) -> Result<(), Violation> {
-        while self.histories.is_empty() {
+        for _ in 0..MOST_CREATIONS {
+            if !self.histories.is_empty() {
+                return Ok(());
+            }
+            self.end_drains_that_leave_too_few_nodes();
             self.create_volume(self.plan.volumes[0]);
             self.run_for(REPORTING)?;
         }
-        Ok(())
+        Err(Violation::Stuck { awaited: "a volume to be created", state: String::new() })
+    }
+
+    /// A node that holds nothing may always be drained, and the manager rightly creates no volume on two nodes.
+    fn end_drains_that_leave_too_few_nodes(&mut self) {
+        let nodes = self.control.cluster.as_ref().map(|it| it.node_views(self.now())).unwrap_or_default();
+        let drained: Vec<_> = nodes.iter().filter(|node| node.state == NodeState::Drained).collect();
+        if self.plan.nodes - drained.len() < 3 {
+            drained.iter().for_each(|node| self.cure(Fault::Drain, node.id));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Plan;
+
+    #[test]
+    fn a_volume_is_created_after_two_of_four_empty_nodes_were_drained() -> Result<(), Violation> {
+        let mut cluster = Simulation::start(Plan { nodes: 4, ..Plan::plain(1) })?;
+        cluster.delete(cluster.volumes()[0]);
+        cluster.inflict(Fault::Drain, NodeId(1));
+        cluster.inflict(Fault::Drain, NodeId(2));
+        cluster.create_a_volume_if_none()?;
+        cluster.audit()
     }
 }
