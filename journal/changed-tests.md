@@ -424,6 +424,10 @@ These were found by reading the tests on real processes, and by running them man
 
 The last three rows were found by reading, and have not been seen to fail.
 
+The last recipe for full disks in operate.md added one node and then waited for the cluster to settle, which on a busy machine it did not in 8 runs of 37. One node of 256 MiB
+stayed full, and the other two, at about 160 MiB, seem to have had just too little room for one more replica of 64 MiB. The manager moves no replica to make room for another, and `status` said that repair was blocked and to add a node.
+The recipe now adds a second node, but only after the waiting writes have completed with the first, as before. **It no longer requires the cluster to settle with one added node**, so in that it is less strict.
+
 Other tests failed while the machine was so overloaded that a write to its disk took seconds. They are unchanged, because only longer limits would help.
 A restarted manager took longer than the 6 s that `status` waits, a stopping node got no answer within 3 s and so left no mark, an `umount` took over a second and the mount
 called itself busy, and the nodes of `a_standby_takes_over_with_everything_that_was_decided` counted as silent.
