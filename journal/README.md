@@ -196,9 +196,9 @@ fixed. Numbers 64 and 85 were duplicates.
 - [124](bugs/124-removed-replica-keeps-its-space.md): With no manager, a removed replica keeps its space, even after a trim. **Open.**
 - [125](bugs/125-suspect-beside-a-full-follower.md): A suspect is not cleared beside a full follower that lacks undecided writes. **Open.**
 - [126](bugs/126-replies-read-during-a-pause.md): A client that read its replies during a pause had its next write counted too early.
+- [127](bugs/127-missed-trims-before-a-seal.md): A seal waited for room on an incomplete follower that held trimmed data.
 - [128](bugs/128-two-tests-on-one-port.md): Two tests could choose the same port.
 - [129](bugs/129-timer-of-an-earlier-term.md): The timer of one term ended the election of the next.
 - [130](bugs/130-copy-over-a-slow-link.md): A copy over a slow link may never end. **Open.**
-- [127](bugs/127-missed-trims-before-a-seal.md): A seal waited for room on an incomplete follower that held trimmed data.
 - [132](bugs/132-split-vote-after-a-pause.md): A split vote left a paused leader's chunk without a leader for up to two seconds.
 - [131](bugs/131-simulator-waits-for-a-volume.md): The simulator could wait for ever to create a volume.

@@ -402,6 +402,11 @@ write that took room which was not there, so an assertion now checks that again.
 ## The test of bug 125
 Its expected failure replayed one seed of the simulator, so any change to the code could end it without fixing the bug. A scenario with the same name in
 `node/tests/scenarios/suspect_and_full.rs` replaces it. It waits the same 60 s, and three tests with the same setup check the state of the stall and what ends it.
+
+*Independent review: the old test was wrong, and the new one is as strict.* The seed passes since the fix of bug 127 although bug 125 remains, so the old test would have
+reported a fix that was never made. The scenario fails for the stated reason: if a suspect is cleared without waiting for the full voter to join, its read is answered.
+The old test also matched the state in the simulator's report. The three tests beside the new one assert that state: a suspect, a full follower and a leader that does not serve.
+
 ## The choice of ports (bug 128)
 The harnesses now hold the ports that they choose. No assertion, limit, timing or workload has changed.
 

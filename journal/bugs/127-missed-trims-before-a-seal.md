@@ -16,6 +16,10 @@ No rule of voting, committing or cutting short has changed, and a follower that 
 ## Test
 In `node/tests/scenarios/suspect_and_full.rs`: `a_missed_trim_makes_room_for_undecided_writes_while_a_voter_is_down` and the three tests after it.
 
+An independent review saw the first three fail without the new copy, and the fourth fail when its data is not held back. It also ran about 320 random series of failures
+beside a full follower, with and without the fix. None lost a write, and 41 stalled less often with the fix. One stalled only with it, on [bug 125](125-suspect-beside-a-full-follower.md):
+the suspect's vote came just after the election was won, so the leader did not learn from it that the write was committed. With other timing, that series stalls without the fix too.
+
 ## What did not work
 An ordinary copy. Its data took the room that an operator had just made, before the leader had heard of that room, and the stall went on.
 `a_copy_does_not_take_the_room_that_is_added_for_undecided_writes` fails in that way.
