@@ -419,7 +419,7 @@ These were found by reading the tests on real processes, and by running them man
 |---|---|---|
 | The `etcd::` tests in `manager/tests/stores.rs` | They let go of etcd's ports before etcd had bound them, and the kernel could give one to another test. In one run of ten, an etcd never answered. | The ports stay bound until the test ends. |
 | `a_manager_keeps_each_role_to_its_own_business`, `only_a_node_speaks_as_that_node` | A manager refuses a role before it reads the body, and closes the connection if the body has not come. The tests sent their next call over that connection, and unlike the commands they never repeat a call. In a loop, 33 of 12,000 calls failed so. | Each call has a new connection, and none of 12,000 failed. Each must still be refused at its first attempt. |
-| `Mount::ends` in `mount.rs` | It checks the log's last line. When other tests' writes stalled the disk for a second, that line was the notice of the stall. | It checks the last line that is not one of the two notices of a stall. The exit status and every other line count as before. |
+| `Mount::ends` in `mount.rs` | It checks the log's last line. When other tests' writes stalled the disk for a second, that line was the notice of the stall. | It skipped the two notices of a stall. The review below undid that. |
 | `no_name_reaches_a_terminal_unescaped` | It took unknown health to mean that the owner was missed, but a change of leaders causes that too. | It first waits until `status` names the owner. |
 | The scenario `health-of-cut-off-manager` | It made the same mistake, and so found node 1 still `up`. | It first waits until node 1 is no longer `up`. Its state must then be `unknown`, as before. |
 | The tests in a browser | The browser's log must be empty, but on a machine without a network Chromium's own start page writes to it. | They leave the start page and empty the log before they load the dashboard. |
@@ -431,11 +431,22 @@ The last three rows were found by reading, and have not been seen to fail.
 
 The last recipe for full disks in operate.md added one node and then waited for the cluster to settle, which on a busy machine it did not in 8 runs of 37. One node of 256 MiB
 stayed full, and the other two, at about 160 MiB, seem to have had just too little room for one more replica of 64 MiB. The manager moves no replica to make room for another, and `status` said that repair was blocked and to add a node.
-The recipe now adds a second node, but only after the waiting writes have completed with the first, as before. **It no longer requires the cluster to settle with one added node**, so in that it is less strict.
+The first change added a second node, which was less strict. The review below replaced it.
 
 Other tests failed while the machine was so overloaded that a write to its disk took seconds. They are unchanged, because only longer limits would help.
 A restarted manager took longer than the 6 s that `status` waits, a stopping node got no answer within 3 s and so left no mark, an `umount` took over a second and the mount
 called itself busy, and the nodes of `a_standby_takes_over_with_everything_that_was_decided` counted as silent.
+
+*Independent review: two changes were less strict, and are undone. The other old tests were wrong, and the new ones are as strict.*
+
+- **`Mount::ends` is as it was.** Skipping the notices let a healthy mount stall for any length of time. The old check failed only on the overloaded machine, like the tests above.
+- **The recipe adds one node again, and the cluster must then settle.** Its old sizes were wrong. The file fills chunks with 64, 64, 64, 56 and 32 MiB, so some small node must hold
+  220 MiB, which is just more than the manager moves to a node of 256 MiB. It settled only if the node that was left with that much already had it, and stayed degraded in 4 of 7 runs on a busy machine.
+  The small nodes now have 272 MiB, which the file still overfills, and 36 of 36 runs settled.
+- The tests of roles still demand each refusal at the first attempt. The browser's log is emptied before the dashboard loads, so it keeps all that the dashboard writes.
+  The timeout of 0.2 s in `successors.py` was no part of what it checks. The waits for a leader, a missed owner and a missed node come before assertions that are unchanged.
+- The failures that are put down to overload show no wrong answer and no lost write. Each is a fixed wait that ran out. One message misleads, though: during an `umount` that is
+  merely slow, the mount says that it is busy and advises stopping what uses it.
 ## The simulator's creation of a volume when none is left (bug 131)
 It now ends the drains first, if they leave fewer than three nodes.
 

@@ -10,7 +10,12 @@ earlier timeout, and noticing a pause takes up to two.
 
 ## Fix
 A candidate whose only reachable peer stands in the same term waits 40 ms at most, because no vote can come. While another peer answers pings, it waits as before,
-since that peer's disk may merely be slow.
+since that peer's disk may merely be slow. A learner counts as such a peer, so a chunk that is being moved also waits as before.
 
 ## Test
 `a_leader_is_replaced_within_a_second_of_its_pause_although_the_vote_is_split` in `node/tests/scenarios/split_votes.rs`. Its worst round took 2.3 s before the fix and 0.7 s after it.
+
+An independent review compared elections with and without this fix and that of bug 129, in 210 settings in virtual time. They had writes of up to 3 s, round trips of up to 260 ms, suspects,
+cut links and a node that is paused again and again. With the fixes, only one setting was over a quarter slower on average, and about forty were that much faster.
+Two kinds of setting take up to ten minutes with or without them. In both, disks take 1.5 s or more for a write. One kind adds a suspect and a round trip of 120 ms or more.
+In the other, the only node with a fast disk is paused for 1 s of every 1.5 s.

@@ -102,7 +102,7 @@ impl Mount {
     fn ends(&mut self, well: bool, words: &str) {
         let (status, log) = (self.process.wait(), self.process.log());
         assert_eq!(status.success(), well, "{log}");
-        assert!(log.lines().rfind(|line| !is_notice_of_a_stall(line)).unwrap().contains(words), "{log}");
+        assert!(log.lines().last().unwrap().contains(words), "{log}");
         assert!(!self.point.exists(), "the mount point that it made is still there");
     }
 }
@@ -116,11 +116,6 @@ impl Drop for Mount {
         // Root made it, and it would keep anyone else from deleting the cluster's directory.
         as_root("rmdir").arg(&self.point).output().unwrap();
     }
-}
-
-/// Other tests' writes to the same disk can stall a request for a second at any time.
-fn is_notice_of_a_stall(line: &str) -> bool {
-    line.contains("I/O is stalled") || line.contains("every chunk answers again")
 }
 
 fn cluster() -> Cluster {
