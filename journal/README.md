@@ -202,3 +202,4 @@ fixed. Numbers 64 and 85 were duplicates.
 - [130](bugs/130-copy-over-a-slow-link.md): A copy over a slow link may never end. **Open.**
 - [132](bugs/132-split-vote-after-a-pause.md): A split vote left a paused leader's chunk without a leader for up to two seconds.
 - [131](bugs/131-simulator-waits-for-a-volume.md): The simulator could wait for ever to create a volume.
+- [133](bugs/133-last-twentieth-of-a-node.md): A replica stays behind on a full node although another node has room for it. **Open.**

@@ -413,7 +413,7 @@ The harnesses now hold the ports that they choose. No assertion, limit, timing o
 *Independent review: the harnesses were wrong, and the tests are as strict.* Two tests could be given one port, which says nothing about the system. A held port refuses
 connections as a closed one does, and a server that is still listening still keeps its successor from starting. Both new tests fail if the ports are released.
 ## Tests that could fail by chance
-These were found by reading the tests on real processes, and by running them many times on a busy machine. None of them showed a fault of the system.
+These were found by reading the tests on real processes, and by running them many times on a busy machine. Only the recipe for full disks showed a fault of the system.
 
 | Test | What was wrong | Change |
 |---|---|---|
@@ -440,16 +440,27 @@ called itself busy, and the nodes of `a_standby_takes_over_with_everything_that_
 *Independent review: two changes were less strict, and are undone. The other old tests were wrong, and the new ones are as strict.*
 
 - **`Mount::ends` is as it was.** Skipping the notices let a healthy mount stall for any length of time. The old check failed only on the overloaded machine, like the tests above.
-- **The recipe adds one node again, and the cluster must then settle.** Its old sizes were wrong. The file fills chunks with 64, 64, 64, 56 and 32 MiB, so some small node must hold
+- **The recipe adds one node again, and the cluster must then settle.** Its old sizes met bug 133, as the second review below found. The file fills chunks with 64, 64, 64, 56 and 32 MiB, so some small node must hold
   220 MiB, which is just more than the manager moves to a node of 256 MiB. It settled only if the node that was left with that much already had it, and stayed degraded in 4 of 7 runs on a busy machine.
   The small nodes now have 272 MiB, which the file still overfills, and 36 of 36 runs settled.
 - The tests of roles still demand each refusal at the first attempt. The browser's log is emptied before the dashboard loads, so it keeps all that the dashboard writes.
   The timeout of 0.2 s in `successors.py` was no part of what it checks. The waits for a leader, a missed owner and a missed node come before assertions that are unchanged.
 - The failures that are put down to overload show no wrong answer and no lost write. Each is a fixed wait that ran out. One message misleads, though: during an `umount` that is
   merely slow, the mount says that it is busy and advises stopping what uses it.
+
+*Second independent review, of the recipe's larger nodes: the old test was right, and the system is wrong.* A node of 256 MiB takes about 226 MiB, so the 220 MiB fit. In eleven
+runs that settled, the fullest node held that much and still had over 5 MiB of room. The manager does not use that room, which is now [open bug 133](bugs/133-last-twentieth-of-a-node.md).
+With 272 MiB the recipe asserts the same, but its workload is easier and avoids the bug. That is acceptable only because the bug's expected failure now makes the old demand, and does so in every run.
+Whoever fixes the bug should give the recipe its 256 MiB back.
+
+Five runs of `successors.py` also failed on the busy machine, with "the old write undid its successor's". All five were in `replies_read_during_a_pause`, the test of bug 126, within one minute
+after a rebase had brought that test to a binary without the fix. At 760372a, on a busy machine, it passed 90 runs of 90 without TLS and 90 of 90 with it. Its expected failure failed as stated in 60 runs of 60.
 ## The simulator's creation of a volume when none is left (bug 131)
 It now ends the drains first, if they leave fewer than three nodes.
 
 *Independent review: the simulator was wrong, but the proposed change was wider than needed.* No volume can be created on two nodes, so the old loop demanded the impossible.
 The proposal ended all drains after any refusal, which would have hidden a manager that refuses while three nodes serve. The review narrowed it to the case above, and
 made a lasting refusal a failure where it was a hang. A run in which the drains leave three nodes makes the same steps as before.
+
+*Second independent review, of the narrowed change: the old simulator was wrong, and the new one is as strict.* It ends drains only while no volume exists and fewer than three nodes serve,
+so no data or request is affected. The old loop checked nothing there and could only hang. No check or excuse has changed, and a lasting refusal now fails the run.

@@ -262,6 +262,34 @@ fn a_drains_copy_that_lacks_very_little_room_holds_up_no_repair() {
     assert_eq!(world.status().chunks.degraded, 0);
 }
 
+/// Node 1 is full and lacks part of a chunk of 8 GiB. Node 4 is empty, and the chunk would take this much of its room.
+fn with_a_replica_behind_on_a_full_node(percent: u64) -> World {
+    let mut world = with_nodes(&[5, 200, 200], 1);
+    write_each(&mut world, &[0], 8 * GIB);
+    world.add(4, location(4, None), 8 * GIB * 100 / percent / 24 * 25);
+    assert!(world.node(4).room_bytes() > 8 * GIB);
+    world.pass_slowly(10 * REPAIR_WAIT);
+    world
+}
+
+#[test]
+#[should_panic(expected = "with fewer than three replicas in sync")]
+fn known_issue_a_replica_that_is_behind_on_a_full_node_does_not_move_to_a_node_that_it_would_nearly_fill() {
+    let status = with_a_replica_behind_on_a_full_node(97).status();
+    assert_eq!(status.chunks.degraded, 0, "{:?}", status.problems);
+}
+
+#[test]
+fn a_replica_that_is_behind_on_a_full_node_moves_to_a_slightly_larger_node_or_with_a_drain() {
+    assert_eq!(with_a_replica_behind_on_a_full_node(94).status().health, Health::Ok);
+
+    let mut world = with_a_replica_behind_on_a_full_node(97);
+    world.decide(|cluster, _| cluster.set_duty(NodeId(1), Duty::Drain)).unwrap();
+    world.settle();
+    assert_eq!(chunks_on(&world, 4), [0]);
+    assert_at_rest(&world);
+}
+
 #[test]
 fn a_full_rack_is_not_relieved_by_putting_two_copies_in_another() {
     let mut world = World::new(0);
