@@ -453,6 +453,9 @@ runs that settled, the fullest node held that much and still had over 5 MiB of r
 With 272 MiB the recipe asserts the same, but its workload is easier and avoids the bug. That is acceptable only because the bug's expected failure now makes the old demand, and does so in every run.
 Whoever fixes the bug should give the recipe its 256 MiB back.
 
+In one of about 30 runs of that review, most of them with six clusters on two cores, the first recipe for full disks waited without end for its space. ext4 had freed the file's blocks only after `fstrim`:
+a second `fstrim` trimmed them, and the nodes freed the space at once. The killed writer may still have had the file open, but that was not shown, so the recipe is unchanged.
+
 Five runs of `successors.py` also failed on the busy machine, with "the old write undid its successor's". All five were in `replies_read_during_a_pause`, the test of bug 126, within one minute
 after a rebase had brought that test to a binary without the fix. At 760372a, on a busy machine, it passed 90 runs of 90 without TLS and 90 of 90 with it. Its expected failure failed as stated in 60 runs of 60.
 ## The simulator's creation of a volume when none is left (bug 131)
