@@ -14,6 +14,7 @@ since that peer's disk may merely be slow. A learner counts as such a peer, so a
 
 ## Test
 `a_leader_is_replaced_within_a_second_of_its_pause_although_the_vote_is_split` in `node/tests/scenarios/split_votes.rs`. Its worst round took 2.3 s before the fix and 0.7 s after it.
+On 30 real nodes, the slowest of 216 pauses then took 452 ms. Without the fix, one of 216 took 1,567 ms in the same comparison, so the real runs alone are too few to prove it.
 
 An independent review compared elections with and without this fix and that of bug 129, in 210 settings in virtual time. They had writes of up to 3 s, round trips of up to 260 ms, suspects,
 cut links and a node that is paused again and again. With the fixes, only one setting was over a quarter slower on average, and about forty were that much faster.
