@@ -454,7 +454,8 @@ With 272 MiB the recipe asserts the same, but its workload is easier and avoids 
 Whoever fixes the bug should give the recipe its 256 MiB back.
 
 In one of about 30 runs of that review, most of them with six clusters on two cores, the first recipe for full disks waited without end for its space. ext4 had freed the file's blocks only after `fstrim`:
-a second `fstrim` trimmed them, and the nodes freed the space at once. The killed writer may still have had the file open, but that was not shown, so the recipe is unchanged.
+a second `fstrim` trimmed them, and the nodes freed the space at once. The killed writer may still have had the file open, although that was not shown.
+The recipe now waits for the writer to end before it removes the file. That removes no check, and adds one: the writer must end once the reserve is released, as the page says.
 
 Five runs of `successors.py` also failed on the busy machine, with "the old write undid its successor's". All five were in `replies_read_during_a_pause`, the test of bug 126, within one minute
 after a rebase had brought that test to a binary without the fix. At 760372a, on a busy machine, it passed 90 runs of 90 without TLS and 90 of 90 with it. Its expected failure failed as stated in 60 runs of 60.

@@ -9,6 +9,7 @@ holds. After the next election the chunk answers nothing. This breaks C7 and C11
 Seed 472517010167, at 1f5ef15, shows that no election is needed. Six writes of 1 MiB reach the two followers in different orders. Each has stored
 three when it finds that its file system is full, neither copy is cut short, and trims wait under a leader that still serves. Both stores had far more capacity
 than their file systems had room, and a store counts its capacity as room until its file system refuses it.
+Seed 649302017002, at 760372a, ends in the same state for the same reason.
 
 The model's walk 2,000,610,245, at 486b441, ends with two full followers that are behind, one of them a suspect.
 
