@@ -60,8 +60,8 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
 
 ## Bugs
-One page for each: how it showed, its cause, its fix and its test. Numbers 1 to 43 come from the independent reviews of 161ab0e, and the rest were found while those were
-fixed. Numbers 64 and 85 were duplicates.
+One page for each: how it showed, its cause, its fix and its test. Numbers 1 to 43 come from the independent reviews of 161ab0e, and the rest were found during or after
+their fixes. Numbers 64 and 85 were duplicates.
 
 - [01](bugs/01-dead-clients-write.md): A dead client's old write was applied over its successor's.
 - [02](bugs/02-forgotten-term.md): A forgotten term stopped a chunk for good.
@@ -200,6 +200,6 @@ fixed. Numbers 64 and 85 were duplicates.
 - [128](bugs/128-two-tests-on-one-port.md): Two tests could choose the same port.
 - [129](bugs/129-timer-of-an-earlier-term.md): The timer of one term ended the election of the next.
 - [130](bugs/130-copy-over-a-slow-link.md): A copy over a slow link may never end. **Open.**
-- [132](bugs/132-split-vote-after-a-pause.md): A split vote left a paused leader's chunk without a leader for up to two seconds.
 - [131](bugs/131-simulator-waits-for-a-volume.md): The simulator could wait for ever to create a volume.
+- [132](bugs/132-split-vote-after-a-pause.md): A split vote left a paused leader's chunk without a leader for up to two seconds.
 - [133](bugs/133-last-twentieth-of-a-node.md): A replica stays behind on a full node although another node has room for it. **Open.**

@@ -399,6 +399,7 @@ A leader's belief of another node's room now stops at zero, where taking more th
 *Independent review: the old rule no longer fits, but the change was wider than needed.* Short trims that already have a slot were always sent without room. Now that they
 are counted, they can exceed what is left, and the random walks fail with the old subtraction. A real node's `Credit` stops at zero too. But the overflow also caught a
 write that took room which was not there, so an assertion now checks that again. A demand for headroom stays unchecked, because the model cannot tell which part of it is for trims.
+
 ## The test of bug 125
 Its expected failure replayed one seed of the simulator, so any change to the code could end it without fixing the bug. A scenario with the same name in
 `node/tests/scenarios/suspect_and_full.rs` replaces it. It waits the same 60 s, and three tests with the same setup check the state of the stall and what ends it.
@@ -412,6 +413,7 @@ The harnesses now hold the ports that they choose. No assertion, limit, timing o
 
 *Independent review: the harnesses were wrong, and the tests are as strict.* Two tests could be given one port, which says nothing about the system. A held port refuses
 connections as a closed one does, and a server that is still listening still keeps its successor from starting. Both new tests fail if the ports are released.
+
 ## Tests that could fail by chance
 These were found by reading the tests on real processes, and by running them many times on a busy machine. Only the recipe for full disks showed a fault of the system.
 
@@ -457,8 +459,15 @@ In one of about 30 runs of that review, most of them with six clusters on two co
 a second `fstrim` trimmed them, and the nodes freed the space at once. The killed writer may still have had the file open, although that was not shown.
 The recipe now waits for the writer to end before it removes the file. That removes no check, and adds one: the writer must end once the reserve is released, as the page says.
 
+*Independent review of that wait, by reading: the old recipe was wrong, and the new one is as strict.* `kill` returns before its target has ended, and ext4 frees no block of a file that is open, so
+`fstrim` could come too early on a correct volume. No limit, size or later step has changed, and `|| true` discards only the exit status of a killed process.
+The wait cannot hang while the volume takes writes: it names one process, which needs no deletion or trim to end, and it follows the release of the reserve. It can hang if the reserve runs out
+while the writer is blocked in ext4, but `rm` or `sync` would then have hung too. The test fails after 90 s in that case, as before.
+The recipe then passed 8 runs of 8, which is too few to show that this race caused a failure of one run in 30.
+
 Five runs of `successors.py` also failed on the busy machine, with "the old write undid its successor's". All five were in `replies_read_during_a_pause`, the test of bug 126, within one minute
 after a rebase had brought that test to a binary without the fix. At 760372a, on a busy machine, it passed 90 runs of 90 without TLS and 90 of 90 with it. Its expected failure failed as stated in 60 runs of 60.
+
 ## The simulator's creation of a volume when none is left (bug 131)
 It now ends the drains first, if they leave fewer than three nodes.
 

@@ -6,10 +6,10 @@ On 30 nodes and an idle machine, `make scale` once took 2,022 ms to replace a pa
 
 ## Cause
 The pre-votes of the two followers can cross, and both then stand in the same term. Each waited for the vote of the paused node. That wait had been doubled for each
-earlier timeout, and noticing a pause takes up to two.
+earlier timeout, and noticing a pause takes up to two timeouts.
 
 ## Fix
-A candidate whose only reachable peer stands in the same term waits 40 ms at most, because no vote can come. While another peer answers pings, it waits as before,
+A candidate that has seen a rival stand in its term, and can reach only one peer, waits 40 ms at most, because a rival gives no vote. While a second peer answers pings, it waits as before,
 since that peer's disk may merely be slow. A learner counts as such a peer, so a chunk that is being moved also waits as before.
 
 ## Test

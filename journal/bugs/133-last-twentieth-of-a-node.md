@@ -10,8 +10,8 @@ There was room. Such a node takes about 226 MiB of writes, and one move would ha
 C11 says that replicas move to emptier nodes as far as hosts and racks allow, and C13 asks only for a node with room. Nothing is lost, and writes go on while two replicas of each chunk have room.
 
 ## Cause
-A replica that is behind on a full node is moved by balancing, and never by repair. Balancing fills no node past 95% (`MOST_FILL` in `manager/src/cluster/space.rs`), and the taker
-must end five points emptier than the giver began (`best_move` in `balance/bytes.rs`). Both rules keep replicas from moving back and forth. They also apply when the move would restore
+A replica that is behind on a full node is moved by balancing, and never by repair. Balancing fills no node past 95% (`MOST_FILL` in `manager/src/cluster/space.rs`), and the destination
+must end five percentage points emptier than the source was before the move (`best_move` in `balance/bytes.rs`). Both rules keep replicas from moving back and forth. They also apply when the move would restore
 a third copy, although repair and drains may use all of a node's room.
 
 ## Fix
@@ -21,5 +21,5 @@ Add a node or free some space. Draining the full node moves the replicas that fi
 The recipe now has nodes of 272 MiB, so it does not meet this bug.
 
 ## Test
-`known_issue_a_replica_that_is_behind_on_a_full_node_does_not_move_to_a_node_that_it_would_nearly_fill` in `manager/tests/space.rs`, where the taker would end 97% full.
+`known_issue_a_replica_that_is_behind_on_a_full_node_does_not_move_to_a_node_that_it_would_nearly_fill` in `manager/tests/space.rs`, where the destination would end 97% full.
 In `a_replica_that_is_behind_on_a_full_node_moves_to_a_slightly_larger_node_or_with_a_drain`, the replica moves if that figure is 94%, and a drain moves it at 97%.
