@@ -11,9 +11,10 @@ the documents. Its author wrote none of the system. `make audit` repeats it, and
 | 862d78d | All 27 parts passed, with 6,394,735 requests. Every promise that was checked held. |
 | 1f5ef15 | 25 parts passed, with 7,107,205 requests. **Promise 54 was broken** in `useless-disk` and `useless-link`: the node was replaced, but `status` never named it ([bug 101](bugs/101-useless-node-is-not-named.md)). The other 53 that were checked held. |
 | da45e87, d63d386 | Both passed, with the [added promises](#promises-that-were-added-later). |
-| 1d5d7ec, whose program is the final one | All 33 parts passed, with 6,822,392 requests. Promises 1 to 48 and 50 to 60 held, and 49 (speed) is not checked. |
+| 1d5d7ec | All 33 parts passed, with 6,822,392 requests. |
+| cd4a687, whose program is the final one | All 33 parts passed, with 8,664,583 requests. Promises 1 to 48 and 50 to 60 held, and 49 (speed) is not checked. |
 
-Each was the first run of `make audit` on its commit, on a machine that was also running other suites. The audit does not provoke the README's known issues.
+Each was the first run of `make audit` on its commit. All but the last shared the machine with other suites. The audit does not provoke the README's known issues.
 In particular, **promise 57 is broken** when the new replica's disk is far slower than the writes ([bug 114](bugs/114-copy-to-a-much-slower-disk.md)), a case that
 its part [no longer tries](changed-tests.md#the-audits-part-hot-rebuilds). The table below is from the first whole run.
 

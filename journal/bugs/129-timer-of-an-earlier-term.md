@@ -11,6 +11,7 @@ A candidate then gave up before it had asked for votes, and a voter stood agains
 
 ## Fix
 A timer counts only in the term in which it was set. Three runs of `make scale` on 30 nodes then counted no needless election.
+One run on 150 nodes still counted 58 for 20,000 chunks, and those were not traced.
 
 ## Test
 `a_candidate_that_is_paused_briefly_at_any_moment_wins_its_first_term` in `node/tests/scenarios/main.rs`.

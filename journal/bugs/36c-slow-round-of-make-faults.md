@@ -25,7 +25,8 @@ With bugs 26 and 31 fixed (127b018), the round failed in the same way at a load 
 No quiet machine was to be had for the opposite control.
 
 Round 3620194770 failed in the same way at 1d5d7ec, at a load average of about 110. Every replica was in sync, the median request took 10 to 110 ms, and
-over 1% of the requests reached the timeout in every period of 5 s.
+over 1% of the requests reached the timeout in every period of 5 s. On an otherwise idle machine, `make faults` then passed 41 of 41 with new seeds,
+once with that program and once with that of 760372a.
 
 ## Fix
 None, and the check is unchanged. Every fifth round has the short timeout, and needs a machine that can answer a write in a few milliseconds.
