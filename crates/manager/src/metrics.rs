@@ -4,6 +4,7 @@
 
 use std::fmt;
 
+use parvol_api::{GatewayState, Health, NodeState, Status, VolumeSummary};
 use parvol_types::Histogram;
 use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::meters::VolumeMeters;
@@ -13,7 +14,6 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
 use self::Reading::{Counter, Gauge, Seconds};
-use crate::api::{GatewayState, Health, NodeState, Status, VolumeSummary};
 
 /// The media type of [`Page::render`].
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";

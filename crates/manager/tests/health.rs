@@ -4,8 +4,7 @@ mod world;
 
 use std::time::Duration;
 
-use parvol_manager::api::{Attach, Duty, Farewell, GatewayReport, Health, NodeState, Obstacle, Owner};
-use parvol_manager::cluster::Rejection;
+use parvol_api::{Attach, Duty, Farewell, GatewayReport, Health, NodeState, Obstacle, Owner, Rejection};
 use parvol_manager::metrics::Page;
 use parvol_types::limits::GIB;
 use parvol_types::meters::VolumeMeters;

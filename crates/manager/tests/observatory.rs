@@ -4,7 +4,7 @@ mod world;
 
 use std::time::Duration;
 
-use parvol_manager::api::{GatewayReport, Obstacle, Overview, Repair};
+use parvol_api::{GatewayReport, Obstacle, Overview, Repair};
 use parvol_manager::cluster::Backlog;
 use parvol_manager::metrics::Page;
 use parvol_manager::observatory::Observatory;

@@ -5,8 +5,8 @@ mod world;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use parvol_manager::api::{Health, Location, NodeView, Obstacle};
-use parvol_manager::cluster::{Policy, Rejection};
+use parvol_api::{Health, Location, NodeView, Obstacle, Rejection};
+use parvol_manager::cluster::Policy;
 use parvol_types::NodeId;
 use parvol_types::limits::{CELL_NODES, GIB, MIB, NODE_REPLICAS};
 use rand::rngs::StdRng;

@@ -5,8 +5,8 @@ mod world;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parvol_manager::api::{Duty, Farewell, Health, Heard, Heartbeat, NodeState};
-use parvol_manager::cluster::{Policy, Rejection};
+use parvol_api::{Duty, Farewell, Health, Heard, Heartbeat, NodeState, Rejection};
+use parvol_manager::cluster::Policy;
 use parvol_types::limits::{GIB, MIB};
 use parvol_types::{ClusterId, DiskId, Incarnation, NodeId, ReplicaId, TrustId};
 use rand::{Rng, SeedableRng};

@@ -5,8 +5,8 @@ mod world;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use parvol_manager::api::{Duty, Health, Reserve};
-use parvol_manager::reporter::Reporter;
+use parvol_api::reporter::Reporter;
+use parvol_api::{Duty, Health, Reserve};
 use parvol_types::limits::{CELL_NODES, GIB, MIB};
 use parvol_types::{Incarnation, NodeId};
 use rand::rngs::StdRng;

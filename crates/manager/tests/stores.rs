@@ -11,12 +11,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parvol_manager::api::{
-    Attach, Attachment, Create, Farewell, Heartbeat, MarkRequest, Owner, Tag, VolumeIdentity,
-};
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::{Attach, Attachment, Create, Farewell, Heartbeat, MarkRequest, Owner, Tag, VolumeIdentity};
 use parvol_manager::cluster::Policy;
 use parvol_manager::metadata::{Embedded, Entry, Etcd, Op, Store, StoreError, Transaction};
-use parvol_manager::remote::{CallError, Managers};
 use parvol_manager::server::Server;
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, NODE_REPLICAS, TRANSACTION_BYTES, TRANSACTION_OPS};
 use parvol_types::{DiskId, Incarnation, NodeId};

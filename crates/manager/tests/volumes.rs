@@ -5,8 +5,7 @@ mod world;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use parvol_manager::api::{Attach, Create, Duty, Health, Heard, Heartbeat, Owner};
-use parvol_manager::cluster::Rejection;
+use parvol_api::{Attach, Create, Duty, Health, Heard, Heartbeat, Owner, Rejection};
 use parvol_types::control::ReplicaReport;
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, MIB};
 use parvol_types::{ChunkId, Epoch, NodeId, TimelineId, VolumeId};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use clap::error::ErrorKind;
 use clap::{ArgGroup, Args, CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
-use parvol_manager::api::VolumeIdentity;
+use parvol_api::VolumeIdentity;
 use parvol_types::limits::DEFAULT_CHUNK_BYTES;
 
 use crate::config::Ordering;

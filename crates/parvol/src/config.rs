@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use parvol_api::remote::Managers;
 use parvol_manager::cluster::Policy;
-use parvol_manager::remote::Managers;
 use parvol_tls::Credential;
 use parvol_types::NodeId;
 use parvol_types::limits::MIB;

@@ -6,9 +6,9 @@ use std::fs;
 use std::time::Duration;
 
 use harness::{Attachment, Cluster, Etcd, Process, Signal, qemu_io, wait_until};
-use parvol_manager::api::{Health, MarkRequest, Tag};
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::{Health, MarkRequest, Tag};
 use parvol_manager::metadata::{self, Op, Store, Transaction};
-use parvol_manager::remote::{CallError, Managers};
 use parvol_types::{DiskId, Incarnation, NodeId};
 use serde_json::Value;
 

@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use parvol_manager::api::{Attach, Attachment, Create, Farewell, HEARTBEAT, Heard, Heartbeat, Owner};
-use parvol_manager::cluster::{Change, Cluster, Policy, Rejection, Survey, Topic};
+use parvol_api::{Attach, Attachment, Create, Farewell, HEARTBEAT, Heard, Heartbeat, Owner, Rejection};
+use parvol_manager::cluster::{Change, Cluster, Policy, Survey, Topic};
 use parvol_node::CleanMark;
 use parvol_types::control::Layout;
 use parvol_types::{ClusterId, MetadataVersion, NodeId, Time, TimelineId, VolumeId};

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use parvol_api::{Duty, Farewell};
 use parvol_io::Net;
 use parvol_io::virt::{Failure, Host, Image, Latency};
-use parvol_manager::api::{Duty, Farewell};
 use parvol_types::control::ReplicaReport;
 use parvol_types::limits::{MIB, MIN_STORE_BYTES, STORE_MARGIN_BYTES};
 use parvol_types::{NodeId, VolumeId};

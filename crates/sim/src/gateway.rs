@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use parvol_api::Attachment;
 use parvol_client::{Failure, Options, Reply, Request, RequestId, State, Volume};
 use parvol_io::virt::{Host, VirtNet};
-use parvol_manager::api::Attachment;
 use parvol_types::control::Layout;
 use parvol_types::limits::SECTOR_BYTES;
 use parvol_types::{ChunkId, Epoch, Range, Time, VolumeId};

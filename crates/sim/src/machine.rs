@@ -3,10 +3,10 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use parvol_api::Location;
+use parvol_api::reporter::Reporter;
 use parvol_io::Witness;
 use parvol_io::virt::{Drive, DriveConfig, Host, Image, VirtNet, VirtWitness, World};
-use parvol_manager::api::Location;
-use parvol_manager::reporter::Reporter;
 use parvol_node::{CleanMark, Config, Node, OpenError, StoreOptions};
 use parvol_store::OpenError as StoreError;
 use parvol_types::control::{NodeCounters, Orders};

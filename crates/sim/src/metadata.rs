@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use parvol_manager::api::NodeState;
-use parvol_manager::cluster::{Rejection, Survey};
+use parvol_api::{NodeState, Rejection};
+use parvol_manager::cluster::Survey;
 use parvol_types::control::NodeReport;
 use parvol_types::{NodeId, Term};
 use rand::Rng as _;

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
+use parvol_api::Duty;
 use parvol_types::NodeId;
 use parvol_types::limits::CELL_NODES;
 
 use super::{Change, Cluster, NodeRecord};
-use crate::api::Duty;
 
 impl NodeRecord {
     /// What fails together with this node.

@@ -8,12 +8,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use parvol_api::{Heard, Heartbeat};
 use parvol_types::{Incarnation, Time};
 
 use super::Cluster;
 use super::nodes::Node;
 use super::recovery::NO_TRUST;
-use crate::api::{Heard, Heartbeat};
 
 /// How long the manager watches for the node. It covers a running node's search for a new manager, and the
 /// time for which peers go on reporting that they reach a dead one.

@@ -3,14 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use parvol_api::{GATEWAY_SILENCE, GatewayReport, GatewayState};
 use parvol_types::meters::VolumeMeters;
 use parvol_types::{Epoch, Time, VolumeId};
 
 use super::Cluster;
-use crate::api::{GatewayReport, GatewayState, HEARTBEAT};
 
-/// A gateway that has not reported for this long is silent.
-pub const GATEWAY_SILENCE: Duration = HEARTBEAT.saturating_mul(4);
 /// A request that has waited this long is slow. One that has been the oldest for this long is stalled:
 /// in a long queue that moves, the oldest request keeps changing. Failures that go on for this long,
 /// with no write succeeding, are more than an election or a busy machine explains.

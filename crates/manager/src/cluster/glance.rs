@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use parvol_api::{Duty, GatewayState, NodeState, Obstacle};
 use parvol_types::control::NodeReport;
 use parvol_types::{Epoch, NodeId, Time, VolumeId};
 
@@ -9,7 +10,6 @@ use super::Cluster;
 use super::health::Assessment;
 use super::nodes::Node;
 use super::records::Member;
-use crate::api::{Duty, GatewayState, NodeState, Obstacle};
 use crate::metrics::NodeFigures;
 
 /// The cluster at one moment.

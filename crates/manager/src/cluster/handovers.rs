@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use parvol_api::{HEARTBEAT, Heartbeat};
 use parvol_types::{ChunkId, Time};
 
 use super::Cluster;
-use crate::api::{HEARTBEAT, Heartbeat};
 
 /// By then every node that is up has reported again.
 const UNDECIDED_FOR: Duration = HEARTBEAT.saturating_mul(3);

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use parvol_api::{ChunkCounts, Duty, GatewayState, Health, NodeState};
 use parvol_types::limits::REPLICAS;
 use parvol_types::{ChunkId, DiskId, NodeId, Time, VolumeId};
 
@@ -17,7 +18,6 @@ use super::space::Space;
 use super::succession::Voters;
 use super::views::nodes_of;
 use super::{ChunkRecord, Cluster};
-use crate::api::{ChunkCounts, Duty, GatewayState, Health, NodeState};
 
 const MAJORITY: usize = REPLICAS / 2 + 1;
 /// From this share of its space for writes on, a node is nearly full. `monitoring/alerts.yml` has the same figure.

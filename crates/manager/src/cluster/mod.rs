@@ -18,7 +18,6 @@ mod placement;
 mod preconditions;
 mod records;
 mod recovery;
-mod rejection;
 mod repair;
 mod reserve;
 mod space;
@@ -37,19 +36,16 @@ use std::time::Duration;
 use parvol_types::limits::CAPACITY_PER_REPLICA_BYTES;
 use parvol_types::{ChunkId, ClusterId, Epoch, NodeId, Time, VolumeId};
 
-pub use self::gateways::GATEWAY_SILENCE;
 use self::gateways::Gateways;
 pub use self::glance::{Backlog, Glance, VolumeGlance};
 use self::handovers::Handovers;
 use self::nodes::Node;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
 pub use self::recovery::{Findings, Rebuilt, Survey};
-pub use self::rejection::Rejection;
 use self::staleness::Staleness;
 pub(crate) use self::status::{plural, roughly};
 pub use self::timelines::Timeline;
 use self::timelines::Timelines;
-pub use self::volumes::check_name;
 
 /// The operator's settings.
 #[derive(Clone, Copy, Debug)]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
+use parvol_api::{Duty, Farewell, HEARTBEAT, Heard, Heartbeat, Rejection};
 use parvol_types::control::{LeaderReport, NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS};
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, Time};
@@ -12,8 +13,7 @@ use super::claims::Claims;
 use super::reserve::needs_reserve;
 use super::space::Space;
 use super::stuck::StuckMembers;
-use super::{Change, Cluster, NodeRecord, Rejection, Topic};
-use crate::api::{Duty, Farewell, HEARTBEAT, Heard, Heartbeat};
+use super::{Change, Cluster, NodeRecord, Topic};
 
 /// A node that is silent for this long is down. That only stops it being given new replicas.
 pub(super) const DOWN_AFTER: Duration = Duration::from_millis(3500);

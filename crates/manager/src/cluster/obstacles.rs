@@ -2,12 +2,12 @@
 
 use std::cmp::Reverse;
 
+use parvol_api::{Duty, Obstacle};
 use parvol_types::{NodeId, Time};
 
 use super::Cluster;
 use super::nodes::Node;
 use super::placement::{Placer, Site};
-use crate::api::{Duty, Obstacle};
 
 impl Cluster {
     /// What blocks any of the rebuilds, moves and catch-ups that are due.

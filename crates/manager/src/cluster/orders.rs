@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use parvol_api::{Attachment, Rejection, Reserve};
 use parvol_types::control::{Assignment, Layout, NodeAddress, Orders};
 use parvol_types::{ChunkId, NodeId, ReplicaId, Time, VolumeId};
 
 use super::records::{ChunkCopy, NodeCopy};
-use super::{Cluster, Rejection, Topic};
-use crate::api::{Attachment, Reserve};
+use super::{Cluster, Topic};
 
 impl Cluster {
     /// A node's orders, once it has registered and unless the metadata is outdated. If it has

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Index;
 
+use parvol_api::{Duty, Reserve};
 use parvol_types::control::Founding;
 use parvol_types::limits::{REPLICAS, max_replicas};
 use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Time, TrustId};
@@ -11,7 +12,6 @@ use super::nodes::Node;
 use super::records::Member;
 use super::space::{FILL_MARGIN, HIGH_FILL, Space};
 use super::{ChunkRecord, Cluster};
-use crate::api::{Duty, Reserve};
 
 /// A node, as placement sees it. Its counts include what the decision in hand has added.
 #[derive(Debug)]

@@ -10,10 +10,10 @@
 //! | a heartbeat that changes a record | a revision that only a running node can send back |
 //! | taking and leaving a mark | the disk, and the run that last asked for the mark |
 
+use parvol_api::{Farewell, MarkRequest, NodeSeen, Owner, Rejection, VolumeIdentity, VolumeSeen};
 use parvol_types::{NodeId, VolumeId};
 
-use super::{Change, Cluster, NodeRecord, Rejection};
-use crate::api::{Farewell, MarkRequest, NodeSeen, Owner, VolumeIdentity, VolumeSeen};
+use super::{Change, Cluster, NodeRecord};
 
 /// How many runs of a node are remembered as having asked for its mark.
 const MARK_TAKERS: usize = 16;

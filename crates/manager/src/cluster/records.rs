@@ -1,5 +1,6 @@
 //! What a manager remembers. The metadata store holds exactly the latest [`Change`] to each thing.
 
+use parvol_api::{Duty, Farewell, Location, Owner, Reserve};
 use parvol_types::control::{Founding, NodeReport, Target};
 use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
 use parvol_types::{ChunkId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, TrustId, VolumeId};
@@ -7,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use super::recovery::NO_TRUST;
 use super::timelines::Timeline;
-use crate::api::{Duty, Farewell, Location, Owner, Reserve};
 
 /// One step of a decision. A decision's changes are stored together or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,7 +101,7 @@ impl NodeRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeRecord {
     /// Recovery reads it from the nodes.
-    #[serde(deserialize_with = "crate::api::escaped")]
+    #[serde(deserialize_with = "parvol_api::escaped")]
     pub(super) name: String,
     pub(super) size_bytes: u64,
     pub(super) chunk_bytes: u64,

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use parvol_api::{Duty, Location};
 use parvol_types::control::{Founding, Inventory, ReplicaInventory, ReplicaReport};
 use parvol_types::limits::{MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, ClusterId, DiskId, NodeId, ReplicaId, Time, TimelineId, TrustId, VolumeId};
@@ -15,7 +16,6 @@ use serde::Serialize;
 use super::records::{ChunkCopy, Member, NodeCopy};
 use super::timelines::Timeline;
 use super::{Change, ChunkRecord, Cluster, NodeRecord, VolumeRecord};
-use crate::api::{Duty, Location};
 
 /// How far the first revision is above the highest that a node reported. No silent node is further ahead.
 const REVISION_GAP: u64 = 1 << 32;

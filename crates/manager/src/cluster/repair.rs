@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use parvol_api::Duty;
 use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, Time};
 
@@ -14,7 +15,6 @@ use super::nodes::Node;
 use super::placement::{Placer, Site};
 use super::records::Member;
 use super::{Change, ChunkRecord, Cluster};
-use crate::api::Duty;
 
 /// A member that must go.
 struct Need<'a> {

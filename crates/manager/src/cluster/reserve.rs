@@ -3,13 +3,13 @@
 //! A file system must write before it can free anything, so a full cluster needs some space to start
 //! from. A node holds its reserve again by itself once it has room, so that nobody has to remember to.
 
+use parvol_api::{Rejection, Reserve};
 use parvol_types::control::NodeReport;
 use parvol_types::limits::reserve_bytes;
 use parvol_types::{NodeId, Time};
 
 use super::space::{NEARLY_FULL, Space};
-use super::{Change, Cluster, NodeRecord, Rejection};
-use crate::api::Reserve;
+use super::{Change, Cluster, NodeRecord};
 
 /// Whether a node is too full to do without a reserve that has been released.
 pub(super) fn needs_reserve(report: &NodeReport) -> bool {

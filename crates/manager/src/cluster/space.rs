@@ -3,13 +3,13 @@
 //! A node's *usable* space is what clients' writes may take: the bytes in use and the room that it
 //! reports. Its *fill* is the fraction of that which will be in use.
 
+use parvol_api::Duty;
 use parvol_types::control::NodeReport;
 use parvol_types::limits::HEADROOM_BYTES;
 use parvol_types::{ChunkId, NodeId, Time};
 
 use super::records::Member;
 use super::{ChunkRecord, Cluster};
-use crate::api::Duty;
 
 /// Up to this fill, a node takes replicas from any node that has too many, whatever they hold.
 pub(super) const LOW_FILL: f64 = 0.5;

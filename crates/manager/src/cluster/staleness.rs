@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use parvol_api::{Attachment, ChunkCounts, Health, Rejection, Status};
 use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_COUNTER, REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, VolumeId};
@@ -16,8 +17,7 @@ use super::nodes::{DOWN_AFTER, Hearing, WARM_UP};
 use super::placement::Placer;
 use super::records::Member;
 use super::timelines::Timeline;
-use super::{Change, ChunkRecord, Cluster, Rejection, Topic, VolumeRecord};
-use crate::api::{Attachment, ChunkCounts, Health, Status};
+use super::{Change, ChunkRecord, Cluster, Topic, VolumeRecord};
 
 /// What the manager has learnt of whether its metadata is current.
 #[derive(Debug, Default)]

@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use parvol_api::{Duty, GatewayState, Health, NodeCounts, Reserve, Status};
 use parvol_types::limits::REPLICAS;
 use parvol_types::{DiskId, NodeId, Time, VolumeId};
 
 use super::Cluster;
 use super::health::{Affected, Assessment, Fault, Findings};
 use super::nodes::Node;
-use crate::api::{Duty, GatewayState, Health, NodeCounts, Reserve, Status};
 
 /// How many sentences of one kind fit on a screen beside the others.
 const SENTENCES: usize = 4;

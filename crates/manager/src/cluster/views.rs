@@ -1,12 +1,12 @@
 //! Nodes and volumes, as the operator sees them.
 
+use parvol_api::{ChunkView, Health, NodeView, Rejection, VolumeSummary, VolumeView};
 use parvol_types::{ChunkId, NodeId, Time, VolumeId};
 
+use super::Cluster;
 use super::health::{Assessment, Fault};
 use super::nodes::Node;
 use super::records::Member;
-use super::{Cluster, Rejection};
-use crate::api::{ChunkView, Health, NodeView, VolumeSummary, VolumeView};
 
 impl Cluster {
     /// Every node that has not been removed.

@@ -1,5 +1,6 @@
 //! Making, growing, owning and deleting volumes. Each is one transaction, so none can be cut short.
 
+use parvol_api::{Attach, Create, Owner, Rejection, check_name};
 use parvol_types::limits::{
     MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB, MIN_CHUNK_BYTES, SECTOR_BYTES,
 };
@@ -7,8 +8,7 @@ use parvol_types::text::printable;
 use parvol_types::{ChunkId, Epoch, Time, VolumeId};
 
 use super::placement::Placer;
-use super::{Change, Cluster, Rejection, VolumeRecord};
-use crate::api::{Attach, Create, Owner};
+use super::{Change, Cluster, VolumeRecord};
 
 impl Cluster {
     /// The volume with this name.
@@ -149,12 +149,4 @@ impl Cluster {
         }
         Ok(changes)
     }
-}
-
-/// A volume's name goes into URLs and NBD export names unescaped.
-pub fn check_name(name: &str) -> Result<(), Rejection> {
-    let valid = name.len() <= MAX_NAME_BYTES
-        && name.starts_with(|c: char| c.is_ascii_alphanumeric())
-        && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
-    if valid { Ok(()) } else { Err(Rejection::BadName) }
 }

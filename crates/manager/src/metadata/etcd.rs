@@ -10,12 +10,12 @@ use std::time::{Duration, SystemTime};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use parvol_api::https;
 use parvol_tls::Credential;
 use parvol_types::limits::MAX_CONTROL_BYTES;
 use serde_json::{Value, json};
 
 use super::{Entry, Op, Store, StoreError, Transaction, prefix_end};
-use crate::https;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// Keys in one answer. A value is at most a volume's chunks, and nearly all are tiny.

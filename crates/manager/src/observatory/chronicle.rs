@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use parvol_api::{Event, GatewayState, Health, NodeState, Tone};
 use parvol_types::NodeId;
 use parvol_types::control::{NodeCounters, NodeReport};
 use parvol_types::limits::RECENT_EVENTS;
 
-use crate::api::{Event, GatewayState, Health, NodeState, Tone};
 use crate::cluster::{Glance, VolumeGlance, plural, roughly};
 
 /// How many nodes or volumes a sentence names.

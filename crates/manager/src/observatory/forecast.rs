@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use parvol_api::{Obstacle, Repair, Status};
 use parvol_types::Time;
 
-use crate::api::{Obstacle, Repair, Status};
 use crate::cluster::Backlog;
 
 /// How far back the pace is judged.

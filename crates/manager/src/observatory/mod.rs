@@ -8,6 +8,9 @@ mod rates;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use parvol_api::{
+    GATEWAY_SILENCE, GatewayReport, NodeRow, NodeView, Overview, Sample, Status, VolumeRow, VolumeSummary,
+};
 use parvol_types::limits::HISTORY_SECONDS;
 use parvol_types::meters::VolumeMeters;
 use parvol_types::{NodeId, Time, VolumeId};
@@ -15,8 +18,7 @@ use parvol_types::{NodeId, Time, VolumeId};
 use self::chronicle::Chronicle;
 use self::forecast::Forecast;
 use self::rates::{Flow, Gauge};
-use crate::api::{GatewayReport, NodeRow, NodeView, Overview, Sample, Status, VolumeRow, VolumeSummary};
-use crate::cluster::{Backlog, GATEWAY_SILENCE, Glance};
+use crate::cluster::{Backlog, Glance};
 
 /// What one manager has seen in its tenure.
 #[derive(Default)]

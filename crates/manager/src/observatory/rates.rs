@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
+use parvol_api::Rate;
 use parvol_types::Histogram;
-
-use crate::api::Rate;
 
 /// Reports that come sooner than this after the last would give too few requests for a p99.
 const LEAST_WINDOW: Duration = Duration::from_millis(500);

@@ -9,6 +9,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
+use parvol_api::Rejection;
 use parvol_tls::Role;
 use parvol_types::access::VolumeKey;
 use parvol_types::{ClusterId, NodeId, VolumeId};
@@ -16,7 +17,7 @@ use rustls::pki_types::CertificateDer;
 
 use super::holders::Holder;
 use super::routes::failure;
-use crate::cluster::{Cluster, Rejection};
+use crate::cluster::Cluster;
 
 /// Who made a request.
 #[derive(Clone)]

@@ -10,12 +10,12 @@ use std::{io, thread};
 use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Extension, Router, middleware};
+use parvol_api::Rejection;
 use parvol_tls::Credential;
 
 use super::access::{Caller, keep_out_web_pages};
 use super::door;
 use super::routes::{exposition, failure};
-use crate::cluster::Rejection;
 use crate::metrics::Page;
 
 /// How often it looks for a renewed credential. A gateway is not restarted for one.

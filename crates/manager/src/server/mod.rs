@@ -1,6 +1,7 @@
 //! A manager process: the HTTP API over the cluster, whenever this manager holds the seat.
 
 mod access;
+mod checksum;
 mod door;
 mod exporter;
 mod holders;
@@ -25,7 +26,6 @@ use tokio::runtime::Runtime;
 
 pub use self::exporter::export;
 pub use self::recovery::{Recovery, RecoveryError};
-pub(crate) use self::routes::failure;
 use self::seat::{Seat, VIGIL};
 use self::tenure::{Denial, Tenure, lock};
 pub use self::window::Window;

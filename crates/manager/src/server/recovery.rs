@@ -15,24 +15,24 @@ use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::routing::{delete, post};
 use axum::{Extension, Router, middleware};
+use parvol_api::remote::Managers;
+use parvol_api::{Farewell, Heard, Heartbeat, Location, MarkRequest};
 use parvol_tls::Credential;
 use parvol_types::control::Inventory;
 use parvol_types::limits::MAX_CONTROL_BYTES;
 use parvol_types::{Incarnation, NodeId, Time};
 
 use super::access::{Caller, keep_out_web_pages, keep_to_roles};
+use super::checksum;
 use super::routes::{Answer, garbled, pack, unpack};
 use super::seat::{Seat, random_timeline};
 use super::tenure::{Denial, lock};
 use super::version::refuse_other_versions;
 use super::{door, runtime};
-use crate::api::{Farewell, Heard, Heartbeat, Location, MarkRequest};
-use crate::checksum;
 use crate::cluster::{Cluster, Findings, Policy, Survey};
 use crate::metadata::schema::SEAT;
 use crate::metadata::state::{Scan, Stored};
 use crate::metadata::{Store, StoreError, Transaction, check_version};
-use crate::remote::Managers;
 
 /// Every running node has called once no new one has for this long. They try five times a second.
 const QUIET: Duration = Duration::from_secs(3);

@@ -14,6 +14,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router, middleware};
+use parvol_api::{CUT_OFF, Failure, LONG_POLL, Rejection, Tag};
 use parvol_types::limits::MAX_API_REQUEST_BYTES;
 use parvol_types::{ClusterId, Time};
 use serde::Serialize;
@@ -25,12 +26,11 @@ use utoipa_axum::routes;
 
 use super::Manager;
 use super::access::{Caller, keep_out_web_pages, keep_to_roles};
+use super::checksum;
 use super::holders::{Holder, take_turns};
 use super::tenure::{Denial, Tenure, deposed, lock};
 use super::version::refuse_other_versions;
-use crate::api::{CUT_OFF, Failure, LONG_POLL, Tag};
-use crate::checksum;
-use crate::cluster::{Change, Cluster, Rejection, Topic};
+use crate::cluster::{Change, Cluster, Topic};
 use crate::metrics::{self, Page};
 
 pub(super) type Answer = Result<Response, Denial>;

@@ -8,13 +8,13 @@
 use std::thread;
 use std::time::Duration;
 
+use parvol_api::remote::Managers;
 use parvol_tls::Credential;
 use parvol_types::{ClusterId, TimelineId};
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::schema::{self, CHALLENGE, HEAD, SEAT, STATE};
 use crate::metadata::{Op, Store, StoreError, Transaction};
-use crate::remote::Managers;
 
 /// How often the active manager looks for a challenge, and a standby for the active manager.
 pub const VIGIL: Duration = Duration::from_millis(250);

@@ -8,14 +8,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use parvol_api::{HEARTBEAT, Heard, Heartbeat, NodeSeen, Rejection};
 use parvol_types::limits::TRANSACTION_OPS;
 use parvol_types::{NodeId, Time};
 use tokio::sync::watch;
 
 use super::seat::Seat;
 use super::watch::Watch;
-use crate::api::{HEARTBEAT, Heard, Heartbeat, NodeSeen};
-use crate::cluster::{Change, Cluster, Policy, Rejection, Topic};
+use crate::cluster::{Change, Cluster, Policy, Topic};
 use crate::metadata::state::{Scan, Stored};
 use crate::metadata::{Store, StoreError};
 

@@ -4,9 +4,9 @@ use axum::extract::Request;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
+use parvol_api::{VERSION, VERSION_HEADER, other_version};
 
 use super::routes::failure;
-use crate::api::{VERSION, VERSION_HEADER, other_version};
 
 /// Versions before the header existed are known by the name of their HTTP library. They may read.
 const EARLY_USER_AGENT: &[u8] = b"ureq/";

@@ -5,10 +5,10 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use axum::body::Bytes;
+use parvol_api::HEARTBEAT;
 use parvol_types::Histogram;
 
 use super::tenure::{Tenure, lock};
-use crate::api::HEARTBEAT;
 use crate::cluster::Cluster;
 use crate::observatory::Observatory;
 

@@ -12,11 +12,11 @@ use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
 use axum::{Router, middleware};
+use parvol_api::remote::Managers;
 use tokio::runtime::Runtime;
 
 use super::routes::failure;
 use super::{access, door};
-use crate::remote::Managers;
 
 /// A running relay. Dropping it stops it.
 pub struct Window {

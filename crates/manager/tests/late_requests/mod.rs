@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use parvol_manager::api::{Create, Duty, Farewell, Heard, Heartbeat, MarkRequest, NodeState, Reserve, Tag};
+use parvol_api::remote::Managers;
+use parvol_api::{Create, Duty, Farewell, Heard, Heartbeat, MarkRequest, NodeState, Reserve, Tag};
 use parvol_manager::metadata::Embedded;
-use parvol_manager::remote::Managers;
 use parvol_manager::server::Server;
 use parvol_types::control::Orders;
 use parvol_types::limits::GIB;

@@ -4,8 +4,8 @@ use std::io::{BufReader, Write};
 use std::sync::mpsc;
 use std::thread;
 
-use parvol_manager::api::Heard;
-use parvol_manager::remote::CallError;
+use parvol_api::Heard;
+use parvol_api::remote::CallError;
 
 use crate::late_requests::Rig;
 use crate::late_requests::relay::{Relay, read_message, send};

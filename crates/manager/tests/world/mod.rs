@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use parvol_manager::api::{ChunkView, Create, Heard, Heartbeat, Location, Status};
-use parvol_manager::cluster::{Change, Cluster, Policy, Rejection, Survey};
-use parvol_manager::reporter::Reporter;
+use parvol_api::reporter::Reporter;
+use parvol_api::{ChunkView, Create, Heard, Heartbeat, Location, Rejection, Status};
+use parvol_manager::cluster::{Change, Cluster, Policy, Survey};
 use parvol_types::control::{
     Assignment, Inventory, LeaderReport, NodeCounters, NodeReport, ReplicaInventory, ReplicaReport, Target,
 };

@@ -8,8 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use parvol_manager::api::{GatewayState, VolumeIdentity, VolumeSummary};
-use parvol_manager::cluster::GATEWAY_SILENCE;
+use parvol_api::{GATEWAY_SILENCE, GatewayState, VolumeIdentity, VolumeSummary};
 use serde_json::json;
 
 use super::Admin;

@@ -11,8 +11,8 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use parvol_manager::api::Status;
-use parvol_manager::remote::Managers;
+use parvol_api::Status;
+use parvol_api::remote::Managers;
 use parvol_manager::server::Window;
 use serde_json::json;
 

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use parvol_manager::api::{Duty, NodeState, NodeView, Reserve};
+use parvol_api::{Duty, NodeState, NodeView, Reserve};
 use parvol_types::NodeId;
 use serde_json::json;
 

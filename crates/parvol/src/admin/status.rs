@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use parvol_manager::api::{Health, Repair, Status};
+use parvol_api::{Health, Repair, Status};
 
 use super::{Admin, dashboard};
 use crate::output::{report, with_sentences, word};

@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal, Write};
 use std::thread;
 
 use anyhow::Result;
-use parvol_manager::api::{HEARTBEAT, NodeRow, NodeState, Overview, Rate, VolumeRow};
+use parvol_api::{HEARTBEAT, NodeRow, NodeState, Overview, Rate, VolumeRow};
 
 use super::{Admin, nodes, status};
 use crate::output::{report, table, word};

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use parvol_api::Tag;
+use parvol_api::remote::Managers;
 use parvol_client::{Finding, Verifier};
 use parvol_io::{Reactor, now};
-use parvol_manager::api::Tag;
-use parvol_manager::remote::Managers;
 use parvol_tls::{Callers, Role, Shield};
 use parvol_types::control::Layout;
 use parvol_types::{NodeId, ReplicaId};

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use parvol_manager::api::{Create, VolumeSummary, VolumeView};
+use parvol_api::{Create, VolumeSummary, VolumeView};
 use serde_json::json;
 
 use super::Admin;

@@ -11,8 +11,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use parvol_manager::api::{Create, NodeState};
-use parvol_manager::remote::{CallError, Managers};
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::{Create, NodeState};
 use parvol_types::NodeId;
 use parvol_types::limits::{DEFAULT_CHUNK_BYTES, GIB};
 use signal_hook::consts::SIGCHLD;

@@ -4,8 +4,8 @@ use std::sync::mpsc::SyncSender;
 use std::thread;
 use std::time::Duration;
 
-use parvol_manager::api::{Attachment, GatewayReport, Owner, Tag};
-use parvol_manager::remote::{CallError, Managers};
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::{Attachment, GatewayReport, Owner, Tag};
 use parvol_tls::{Credential, Grant};
 use parvol_types::access::VolumeKey;
 

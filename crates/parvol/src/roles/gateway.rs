@@ -12,11 +12,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::{Attachment, GatewayReport, Owner};
 use parvol_client::{Options, State, Volume};
 use parvol_io::{Reactor, now};
-use parvol_manager::api::{self, Attachment, GatewayReport, Owner};
 use parvol_manager::metrics::Page;
-use parvol_manager::remote::{CallError, Managers};
 use parvol_nbd::Gateway;
 use parvol_tls::{Callers, Credential, Shield};
 use parvol_types::access::VolumeKey;
@@ -110,7 +110,7 @@ pub fn serve(
     }
 
     let name = format!("process {} on {}", std::process::id(), process::host_name());
-    let request = api::Attach { owner: Owner { name, token: rand::random() }, force: options.force };
+    let request = parvol_api::Attach { owner: Owner { name, token: rand::random() }, force: options.force };
     let Some(Attachment { epoch, layout, grant, reserve_bytes, .. }) =
         take_epoch(&managers, options, &request, &news, TAKEOVER_PATIENCE)?
     else {
@@ -174,7 +174,7 @@ fn release(managers: &Managers, volume: VolumeId, epoch: Epoch) -> Result<(), Ca
 fn take_epoch(
     managers: &Managers,
     options: &Attach,
-    request: &api::Attach,
+    request: &parvol_api::Attach,
     news: &Receiver<News>,
     takeover_patience: Duration,
 ) -> Result<Option<Attachment>> {
@@ -383,7 +383,7 @@ mod tests {
     #[test]
     fn a_takeover_gives_up_when_no_manager_answers() {
         let options = Attach { name: "db".into(), force: true, ..Attach::default() };
-        let request = api::Attach { owner: Owner { name: "test".into(), token: 1 }, force: true };
+        let request = parvol_api::Attach { owner: Owner { name: "test".into(), token: 1 }, force: true };
         let (stop, news) = mpsc::channel();
         thread::spawn(move || {
             thread::sleep(Duration::from_secs(30));

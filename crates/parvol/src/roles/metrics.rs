@@ -6,9 +6,9 @@ use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 
 use anyhow::{Context, Result};
-use parvol_manager::api::{GatewayReport, HEARTBEAT};
+use parvol_api::remote::Managers;
+use parvol_api::{GatewayReport, HEARTBEAT};
 use parvol_manager::metrics::Page;
-use parvol_manager::remote::Managers;
 use parvol_tls::Credential;
 use parvol_types::VolumeId;
 

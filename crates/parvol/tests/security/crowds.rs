@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use parvol_manager::api::{Attachment, Release};
-use parvol_manager::remote::Managers;
+use parvol_api::remote::Managers;
+use parvol_api::{Attachment, Release};
 use parvol_tls::manager_name;
 use parvol_types::limits::{
     CALLER_CONNECTIONS, CLIENT_UNSENT_BYTES, CREDENTIAL_CONNECTIONS, MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES,

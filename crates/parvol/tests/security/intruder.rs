@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::BytesMut;
-use parvol_manager::api::{Attach, Attachment, Owner};
-use parvol_manager::remote::{CallError, Managers};
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::{Attach, Attachment, Owner};
 use parvol_tls::{Authority, Credential, Grant, Role, Terms, node_name};
 use parvol_types::access::VolumeKey;
 use parvol_types::request::Refusal;

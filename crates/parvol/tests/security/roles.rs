@@ -5,8 +5,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 
-use parvol_manager::api::{Heartbeat, Location, MarkRequest, Owner, Reserve, Tag};
-use parvol_manager::remote::CallError;
+use parvol_api::remote::CallError;
+use parvol_api::{Heartbeat, Location, MarkRequest, Owner, Reserve, Tag};
 use parvol_node::PeerMessage;
 use parvol_tls::{Grant, Role};
 use parvol_types::control::NodeReport;

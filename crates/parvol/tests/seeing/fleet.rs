@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use parvol_manager::api::{Attach, Create, GatewayReport, HEARTBEAT, Heard, Heartbeat, Location, Owner, Tag};
-use parvol_manager::remote::Managers;
+use parvol_api::remote::Managers;
+use parvol_api::{Attach, Create, GatewayReport, HEARTBEAT, Heard, Heartbeat, Location, Owner, Tag};
 use parvol_types::control::{Assignment, LeaderReport, NodeReport, ReplicaReport};
 use parvol_types::limits::GIB;
 use parvol_types::{Histogram, NodeId, ReplicaId};

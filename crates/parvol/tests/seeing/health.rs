@@ -1,7 +1,7 @@
 //! C18 on real processes. Partitions and damage are in the `health-of-*` scenarios of `parvol-faults`.
 
-use parvol_manager::api::{Attach, Owner};
-use parvol_manager::remote::Managers;
+use parvol_api::remote::Managers;
+use parvol_api::{Attach, Owner};
 use serde_json::Value;
 
 use crate::browser::{Browser, http};

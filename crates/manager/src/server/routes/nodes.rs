@@ -3,13 +3,13 @@
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query};
 use axum::{Extension, Json};
+use parvol_api::{Duty, Heartbeat, MarkRequest, NodeSeen, NodeView, Rejection, Reserve, Tag};
 use parvol_types::NodeId;
 use parvol_types::limits::MAX_CONTROL_BYTES;
 use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, garbled, json, pack, unpack};
-use crate::api::{Duty, Heartbeat, MarkRequest, NodeSeen, NodeView, Reserve, Tag};
-use crate::cluster::{Cluster, Rejection, Topic};
+use crate::cluster::{Cluster, Topic};
 use crate::server::access::Caller;
 use crate::server::tenure::Denial;
 

@@ -7,13 +7,13 @@ use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use parvol_api::{Health, NodeState, Overview, Status};
 use parvol_tls::RENEW_WITHIN;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, exposition, json};
-use crate::api::{Health, NodeState, Overview, Status};
 use crate::cluster::Cluster;
 use crate::metrics::{ClusterFigures, ManagerFigures, Page};
 use crate::server::Manager;

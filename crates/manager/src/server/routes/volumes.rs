@@ -6,17 +6,17 @@ use std::time::Duration;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
+use parvol_api::{
+    Attach, Attachment, Create, Delete, Edition, GatewayReport, Owner, Rejection, Release, Resize, Tag,
+    VolumeIdentity, VolumeSeen, VolumeSummary, VolumeView,
+};
 use parvol_tls::Grant;
 use parvol_types::access::VolumeKey;
 use parvol_types::{Epoch, VolumeId};
 use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, garbled, json, pack, unpack};
-use crate::api::{
-    Attach, Attachment, Create, Delete, Edition, GatewayReport, Owner, Release, Resize, Tag, VolumeIdentity,
-    VolumeSeen, VolumeSummary, VolumeView,
-};
-use crate::cluster::{Cluster, Rejection, Topic};
+use crate::cluster::{Cluster, Topic};
 use crate::server::Manager;
 use crate::server::access::Caller;
 use crate::server::tenure::{Tenure, lock};

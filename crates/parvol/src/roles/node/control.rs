@@ -8,9 +8,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use parvol_manager::api::{HEARTBEAT, Heard, Tag};
-use parvol_manager::remote::{CallError, Managers};
-use parvol_manager::reporter::Reporter;
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::reporter::Reporter;
+use parvol_api::{HEARTBEAT, Heard, Tag};
 use parvol_types::NodeId;
 use parvol_types::control::{Inventory, NodeReport, Orders};
 use tracing::{info, warn};

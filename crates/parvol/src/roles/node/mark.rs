@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use parvol_manager::api::{Farewell, MarkRequest};
-use parvol_manager::remote::{CallError, Managers};
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::{Farewell, MarkRequest};
 use parvol_node::{CleanMark, Node};
 use parvol_types::{DiskId, Incarnation, NodeId};
 use tracing::warn;

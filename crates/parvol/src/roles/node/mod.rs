@@ -14,10 +14,10 @@ use std::path::Path;
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Context, Result, bail};
+use parvol_api::reporter::Reporter;
+use parvol_api::{Heard, Location};
 use parvol_io::{Reactor, now};
-use parvol_manager::api::{Heard, Location};
 use parvol_manager::metrics::{NodeFigures, Page};
-use parvol_manager::reporter::Reporter;
 use parvol_node::{Disobeyed, Node};
 use parvol_tls::{Callers, Role, Shield};
 use parvol_types::Incarnation;

@@ -5,10 +5,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use parvol_api::Heard;
+use parvol_api::remote::Managers;
+use parvol_api::reporter::Reporter;
 use parvol_io::{Reactor, now};
-use parvol_manager::api::Heard;
-use parvol_manager::remote::Managers;
-use parvol_manager::reporter::Reporter;
 use parvol_node::{CleanMark, Config, Node};
 use parvol_types::DiskId;
 use tracing::warn;

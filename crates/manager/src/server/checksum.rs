@@ -1,35 +1,14 @@
-//! A checksum on each call to a manager and on its answer, since TCP's is weak and TLS is optional (C10).
-//!
-//! It travels in a header. Browsers and scripts send none, and are served all the same.
+//! The server's side of [`parvol_api::checksum`].
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{MatchedPath, Request};
-use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
+use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use parvol_api::checksum::{HEADER, is_damaged, of_answer, of_request};
 use parvol_types::limits::{MAX_API_REQUEST_BYTES, MAX_CONTROL_BYTES};
 
-use crate::server::failure;
-
-pub const HEADER: &str = "parvol-checksum";
-
-pub fn of_request(method: &Method, path: &str, body: &[u8]) -> HeaderValue {
-    of(&[method.as_str().as_bytes(), path.as_bytes(), body])
-}
-
-pub fn of_answer(status: StatusCode, body: &[u8]) -> HeaderValue {
-    of(&[status.as_str().as_bytes(), body])
-}
-
-fn of(parts: &[&[u8]]) -> HeaderValue {
-    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
-    parts.iter().for_each(|part| digest.update(part));
-    digest.finalize().into()
-}
-
-pub fn is_damaged(headers: &HeaderMap, expected: &HeaderValue) -> bool {
-    headers.get(HEADER).is_some_and(|sent| sent != expected)
-}
+use super::routes::failure;
 
 /// Answers a damaged request with 503, so that it is sent again.
 pub async fn check_and_add(route: MatchedPath, request: Request, next: Next) -> Response {

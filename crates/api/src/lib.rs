@@ -1,14 +1,22 @@
 //! What a manager is asked and what it answers. Nodes speak postcard, and everyone else JSON.
+//!
+//! Nodes, gateways and the command line call the managers through [`remote`]. Nothing here depends on the server.
 
+pub mod checksum;
 mod health;
+pub mod https;
 mod overview;
 mod preconditions;
+mod rejection;
+pub mod remote;
+pub mod reporter;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_tls::Grant;
 use parvol_types::control::{Layout, NodeCounters, NodeReport};
+use parvol_types::limits::MAX_NAME_BYTES;
 use parvol_types::text::escape;
 use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, VolumeId};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -17,9 +25,12 @@ use utoipa::{IntoParams, ToSchema};
 pub use self::health::{GatewayState, Health, Obstacle};
 pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
 pub use self::preconditions::{MarkRequest, NodeSeen, VolumeIdentity, VolumeSeen};
+pub use self::rejection::Rejection;
 
 /// How often a node reports when nothing changes.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
+/// A gateway that has not reported for this long is silent.
+pub const GATEWAY_SILENCE: Duration = HEARTBEAT.saturating_mul(4);
 /// How long a manager holds a long poll that has no news.
 pub const LONG_POLL: Duration = Duration::from_secs(5);
 
@@ -33,7 +44,7 @@ pub const VERSION_HEADER: &str = "parvol-version";
 pub const VERSION: &str = "3";
 
 /// What a caller is told of a manager of another version.
-pub(crate) fn other_version(manager: &str) -> String {
+pub fn other_version(manager: &str) -> String {
     format!(
         "{manager} is not of this version of parvol, and versions cannot be mixed, so nothing was changed; run \
          the same version everywhere"
@@ -56,7 +67,7 @@ pub struct Location {
 
 /// A name that a node or a gateway chose is escaped as it is decoded, so no view, log or error can show
 /// it raw. The decision that stores it then refuses one that is too long.
-pub(crate) fn escaped<'de, D: Deserializer<'de>>(decoder: D) -> Result<String, D::Error> {
+pub fn escaped<'de, D: Deserializer<'de>>(decoder: D) -> Result<String, D::Error> {
     String::deserialize(decoder).map(|name| escape(&name))
 }
 
@@ -126,6 +137,14 @@ pub struct Tag {
     /// The revision of the orders that it came with.
     #[serde(default)]
     pub revision: u64,
+}
+
+/// A volume's name goes into URLs and NBD export names unescaped.
+pub fn check_name(name: &str) -> Result<(), Rejection> {
+    let valid = name.len() <= MAX_NAME_BYTES
+        && name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+    if valid { Ok(()) } else { Err(Rejection::BadName) }
 }
 
 /// Makes a volume.

@@ -6,7 +6,7 @@ use std::mem;
 use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::{ChunkId, Incarnation, ReplicaId};
 
-use crate::api::{Heartbeat, Location};
+use crate::{Heartbeat, Location};
 
 /// A replica's size is sent again when it has changed by more than one part in this many. A replica
 /// that is being written would otherwise be in every heartbeat.

@@ -15,14 +15,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
-use crate::api::{
+use crate::{
     Attach, Attachment, CUT_OFF, Create, Duty, Edition, Failure, Farewell, GatewayReport, Heard, Heartbeat,
-    LONG_POLL, Location, MarkRequest, NodeView, Overview, Owner, Release, Reserve, Resize, Status, Tag,
-    VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, other_version,
+    LONG_POLL, Location, MarkRequest, NodeView, Overview, Owner, Rejection, Release, Reserve, Resize, Status,
+    Tag, VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, check_name, checksum, https,
+    other_version,
 };
-use crate::checksum;
-use crate::cluster::{Rejection, check_name};
-use crate::https;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -288,7 +286,7 @@ impl Managers {
     }
 
     /// Whatever the active manager serves at a path that begins with a slash.
-    pub(crate) fn page(&self, path: &str) -> Result<Response<Vec<u8>>, CallError> {
+    pub fn page(&self, path: &str) -> Result<Response<Vec<u8>>, CallError> {
         self.exchange(&Method::GET, path, None)
     }
 
