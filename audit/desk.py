@@ -65,7 +65,7 @@ class SmallCluster(unittest.IsolatedAsyncioTestCase):
             time.sleep(0.05)
 
     def cluster(self, flags=""):
-        self.start(f"dev --dir c --witness-dir {self.memory} {flags}")
+        self.start(f"dev --dir c {flags}")
         self.until((self.dir / "c/client.toml").exists)
         self.works("volume create db --size 256M --chunk-size 64M")
 
@@ -213,7 +213,7 @@ class Desk(SmallCluster):
             "attach x --socket s",
         ):
             self.refused(words)
-        node = f'id = 9\nlisten = "127.0.0.1:{free_port()}"\nmanagers = ["127.0.0.1:1"]\ndata = "n"\nwitness_dir = "{self.memory}"\n'
+        node = f'id = 9\nlisten = "127.0.0.1:{free_port()}"\nmanagers = ["127.0.0.1:1"]\ndata = "n"\n'
         noise = random.Random(1).randbytes(8 << 20)
         (self.dir / "n").mkdir()
         (self.dir / "n/store").write_bytes(noise)

@@ -82,7 +82,6 @@ class Machine:
             data=str(self.store.parent),
             capacity="512M",
             host=f"host-{number}",
-            witness_dir=str(self.memory),
             **settings,
         )
         self.spawn("node", self.options.parvol, "node", "run", "--insecure", "--config", config, **self.clock())

@@ -33,7 +33,7 @@ class Recipes(SmallCluster):
 
     def node_file(self, number, data, host, managers='managers = ["127.0.0.1:1"]'):
         settings = f'id = {number}\nlisten = "127.0.0.1:{free_port()}"\n{managers}\ndata = "{data}"\nhost = "{host}"\n'
-        (self.dir / f"n{number}.toml").write_text(f'{settings}capacity = "256M"\nwitness_dir = "{self.memory}"')
+        (self.dir / f"n{number}.toml").write_text(f'{settings}capacity = "256M"')
         return f"--config n{number}.toml"
 
     async def test_a_device_that_holds_anything_is_left_alone(self):

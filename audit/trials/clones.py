@@ -14,7 +14,7 @@ HOST = GATEWAYS[0]  # The first owner is on the other.
 def start_clone(t, node):
     c = t.cluster
     settings = dict(id=node, listen=f"{ip(HOST)}:{NODE_PORT}", managers=c.addresses, data=str(Path("clone").resolve()))
-    settings |= dict(capacity=f"{t.plan.capacity_mib}M", host="host-of-the-clone", witness_dir="/run/memory-clone")
+    settings |= dict(capacity=f"{t.plan.capacity_mib}M", host="host-of-the-clone")
     config = c.configure("clone", f"node-{node}", **settings)
     clone = c.spawn("clone", HOST, c.binary, "node", "run", "--config", config, *c.insecure)
     clone.may_end = True

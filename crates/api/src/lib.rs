@@ -18,13 +18,13 @@ use parvol_tls::Grant;
 use parvol_types::control::{Layout, NodeCounters, NodeReport};
 use parvol_types::limits::MAX_NAME_BYTES;
 use parvol_types::text::escape;
-use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, VolumeId};
+use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, NodeId, ReplicaId, VolumeId};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub use self::health::{GatewayState, Health, Obstacle};
 pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
-pub use self::preconditions::{MarkRequest, NodeSeen, VolumeIdentity, VolumeSeen};
+pub use self::preconditions::{NodeSeen, VolumeIdentity, VolumeSeen};
 pub use self::rejection::Rejection;
 
 /// How often a node reports when nothing changes.
@@ -88,6 +88,8 @@ pub struct Heartbeat {
     pub since: Option<u64>,
     /// The replicas that it has destroyed since that version.
     pub gone: Vec<(ChunkId, ReplicaId)>,
+    /// Whether the process is shutting down. The node then counts as down at once.
+    pub is_last: bool,
     /// What it says of itself.
     pub report: NodeReport,
 }
@@ -112,17 +114,6 @@ pub enum Heard {
     /// It would change the node's record, and may be a late one from a run that has ended. Send it again
     /// with this as [`NodeSeen::revision`].
     Repeat(u64),
-}
-
-/// What a node leaves with the manager at a clean shutdown, to prove later that its disk is current.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Farewell {
-    /// The disk.
-    pub disk: DiskId,
-    /// The run that ended. A heartbeat from any other shows that the mark may lag, and voids it.
-    pub incarnation: Incarnation,
-    /// The store's mark, which only the store interprets.
-    pub mark: Vec<u64>,
 }
 
 /// Names one edition of something that is long-polled.

@@ -4,7 +4,7 @@
 //! then a name may be another volume's, or a node may have another disk. So `parvol` reads before it
 //! asks for a change, and sends what it read. A script that leaves this out changes whatever is there.
 
-use parvol_types::{DiskId, Incarnation, VolumeId};
+use parvol_types::VolumeId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -31,17 +31,4 @@ pub struct VolumeSeen {
 pub struct NodeSeen {
     /// Refuse if the node has another revision.
     pub revision: Option<u64>,
-}
-
-/// Who asks for a node's clean-shutdown mark.
-#[derive(Clone, Copy, Debug, Deserialize, IntoParams)]
-pub struct MarkRequest {
-    /// The disk that it runs on.
-    #[param(value_type = u64)]
-    pub disk: DiskId,
-    /// The run of its process.
-    #[param(value_type = u64)]
-    pub incarnation: Incarnation,
-    /// Whether it is about to leave a mark. The request then fails if that would not be kept.
-    pub is_stopping: bool,
 }

@@ -87,8 +87,6 @@ pub enum Rejection {
     NodeDown(NodeId),
     #[error("node {0} changed while this request was on its way; check `parvol node list`, and try again")]
     NodeChanged(NodeId),
-    #[error("node {0} last reported with another disk than this one")]
-    OtherDisk(NodeId),
     #[error(
         "the other nodes could not hold three copies on distinct hosts without node {0}; add a node first"
     )]

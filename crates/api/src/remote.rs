@@ -16,10 +16,9 @@ use serde::de::DeserializeOwned;
 use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
 use crate::{
-    Attach, Attachment, CUT_OFF, Create, Duty, Edition, Failure, Farewell, GatewayReport, Heard, Heartbeat,
-    LONG_POLL, Location, MarkRequest, NodeView, Overview, Owner, Rejection, Release, Reserve, Resize, Status,
-    Tag, VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, check_name, checksum, https,
-    other_version,
+    Attach, Attachment, CUT_OFF, Create, Duty, Edition, Failure, GatewayReport, Heard, Heartbeat, LONG_POLL,
+    Location, NodeView, Overview, Owner, Rejection, Release, Reserve, Resize, Status, Tag, VERSION,
+    VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, check_name, checksum, https, other_version,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -242,19 +241,6 @@ impl Managers {
     /// Waits a while for orders other than those `seen`. The default tag gets some at once.
     pub fn orders(&self, node: NodeId, seen: Tag) -> Result<Option<(Tag, Orders)>, CallError> {
         unpack(&self.long_poll(&format!("nodes/{node}/orders"), seen)?)
-    }
-
-    /// Leaves a node's mark at a clean shutdown.
-    pub fn leave_farewell(&self, node: NodeId, farewell: &Farewell) -> Result<(), CallError> {
-        self.post_packed(&format!("nodes/{node}/farewell"), farewell)
-    }
-
-    /// Takes back the mark that a node left, which can be done once.
-    pub fn take_farewell(&self, node: NodeId, request: MarkRequest) -> Result<Option<Farewell>, CallError> {
-        let MarkRequest { disk, incarnation, is_stopping } = request;
-        let path =
-            format!("nodes/{node}/farewell?disk={disk}&incarnation={incarnation}&is_stopping={is_stopping}");
-        unpack(&self.call(&Method::DELETE, &path, None)?)
     }
 
     fn identify(&self, name: &str) -> Result<VolumeIdentity, CallError> {

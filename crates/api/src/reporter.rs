@@ -45,7 +45,7 @@ impl Reporter {
         let since = Some(self.version);
         self.version += u64::from(!report.replicas.is_empty() || !gone.is_empty());
         let (location, incarnation) = (self.location.clone(), self.incarnation);
-        Heartbeat { location, incarnation, version: self.version, since, gone, report }
+        Heartbeat { location, incarnation, version: self.version, since, gone, is_last: false, report }
     }
 
     /// Where the node is.

@@ -60,7 +60,7 @@ impl Cluster {
         let (capacity, tls) = (options.node_capacity(), if tls { "--tls" } else { "" });
         let arguments = format!("--node-capacity={capacity} --ordering={} {tls}", options.ordering);
         let on_devices = (1..=3).filter(|_| options.devices);
-        let devices = on_devices.map(|node| put_on_device(node, capacity, &binary, &data, &scratch));
+        let devices = on_devices.map(|node| put_on_device(node, capacity, &binary, &data));
         let _devices = devices.collect::<Result<_>>()?;
         let dev = Dev::start(binary, &arguments, data, &scratch)?;
         dev.ask(&format!(
@@ -126,12 +126,12 @@ impl Cluster {
 }
 
 /// Formats a device for a node, and writes the node's configuration, which `parvol dev` then keeps.
-fn put_on_device(node: u32, capacity: u64, binary: &Path, data: &Path, scratch: &Path) -> Result<LoopDevice> {
+fn put_on_device(node: u32, capacity: u64, binary: &Path, data: &Path) -> Result<LoopDevice> {
     fs::create_dir_all(data)?;
     let device = LoopDevice::create(&data.join(format!("node-{node}.image")), capacity)?;
     let (config, listen) =
         (data.join(format!("node-{node}.toml")), TcpListener::bind("127.0.0.1:0")?.local_addr()?);
-    let (path, witnesses) = (&device.path, scratch.join("witnesses"));
+    let path = &device.path;
     let text = format!(
         r#"id = {node}
 listen = "{listen}"
@@ -139,7 +139,6 @@ managers = []
 data = {path:?}
 capacity = "{capacity}"
 host = "node-{node}"
-witness_dir = {witnesses:?}
 pid_file = "node-{node}.pid"
 "#
     );

@@ -68,7 +68,7 @@ fn bench(options: &Options) -> Result<()> {
     fs::create_dir_all(&options.dir).with_context(|| format!("cannot make {}", options.dir.display()))?;
     let durable = check_directory(options)?;
     let data = tempfile::Builder::new().prefix("bench").tempdir_in(std::path::absolute(&options.dir)?)?;
-    // Sockets need short paths, witnesses need memory, and fio's logs must not disturb the disk.
+    // Sockets need short paths, and fio's logs must not disturb the disk.
     let scratch = tempfile::Builder::new().prefix("parvol-bench").tempdir_in("/dev/shm")?;
     let fio = Fio::new(scratch.path(), options.size, options.seconds);
     if options.blocking.is_wanted {

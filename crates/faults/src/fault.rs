@@ -246,9 +246,6 @@ fn roll_back(rig: &mut Rig, node: u32, rng: &mut impl Rng) -> Result<()> {
     pass(Duration::from_millis(rng.random_range(0..1000)))?;
     rig.cluster.kill(&[node])?;
     rig.cluster.disk(node).restore_image()?;
-    if rng.random() {
-        rig.cluster.disk(node).forget_witness()?;
-    }
     Ok(())
 }
 

@@ -100,18 +100,6 @@ pub trait Disk {
     fn wait(&mut self) -> Option<Completion>;
 }
 
-/// The size of a witness's mark.
-pub const WITNESS_WORDS: usize = 8;
-
-/// A mark kept off the disk, in memory that outlives the process but not the machine.
-pub trait Witness {
-    /// The last mark set, or `None` if it is gone.
-    fn get(&self) -> Option<[u64; WITNESS_WORDS]>;
-
-    /// Replaces the mark, wholly or not at all, without a system call.
-    fn set(&mut self, mark: [u64; WITNESS_WORDS]);
-}
-
 impl<P: DerefMut<Target: Disk>> Disk for P {
     fn sector_bytes(&self) -> u64 {
         (**self).sector_bytes()
@@ -143,15 +131,5 @@ impl<P: DerefMut<Target: Disk>> Disk for P {
 
     fn wait(&mut self) -> Option<Completion> {
         (**self).wait()
-    }
-}
-
-impl Witness for Box<dyn Witness> {
-    fn get(&self) -> Option<[u64; WITNESS_WORDS]> {
-        (**self).get()
-    }
-
-    fn set(&mut self, mark: [u64; WITNESS_WORDS]) {
-        (**self).set(mark);
     }
 }

@@ -1,7 +1,7 @@
 //! The seam to disks, sockets and time, and its Linux side.
 //!
-//! `store`, `node`, `client` and `nbd` reach the world only through [`Disk`], [`Net`] and
-//! [`Witness`], and are told the time, so the simulator runs the code that ships.
+//! `store`, `node`, `client` and `nbd` reach the world only through [`Disk`] and [`Net`],
+//! and are told the time, so the simulator runs the code that ships.
 //! [`Reactor`] supplies them on Linux, and [`virt`] in memory.
 
 mod buffer;
@@ -12,9 +12,8 @@ mod slots;
 pub mod virt;
 
 pub use buffer::{ALIGN_BYTES, Buffer};
-pub use disk::{Completion, Disk, DiskOp, WITNESS_WORDS, Witness, is_out_of_space};
+pub use disk::{Completion, Disk, DiskOp, is_out_of_space};
 pub use linux::{
-    AllocationError, DirectDisk, MappedWitness, OpenError, Polling, Reactor, Sockets, Waker,
-    block_stop_signals, now,
+    AllocationError, DirectDisk, OpenError, Polling, Reactor, Sockets, Waker, block_stop_signals, now,
 };
 pub use net::{Conn, Net, NetEvent, Remote};

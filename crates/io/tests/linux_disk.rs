@@ -1,4 +1,4 @@
-//! The reactor on real files, and the witness.
+//! The reactor on real files.
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -6,10 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_io::{
-    Buffer, Completion, DirectDisk, Disk, DiskOp, MappedWitness, OpenError, Polling, Reactor, WITNESS_WORDS,
-    Witness, now,
-};
+use parvol_io::{Buffer, Completion, DirectDisk, Disk, DiskOp, OpenError, Polling, Reactor, now};
 use tempfile::TempDir;
 
 const BLOCK: usize = 4096;
@@ -85,41 +82,6 @@ fn a_disk_has_one_owner() {
     assert!(matches!(reactor.open_disk(&directory.path().join("log")), Err(OpenError::InUse(_))));
 }
 
-#[test]
-fn a_witness_from_another_boot_is_gone() {
-    let directory = in_memory();
-    let open = || MappedWitness::open_in(directory.path(), "mark").unwrap();
-    assert_eq!(open().get(), None);
-    open().set([7; WITNESS_WORDS]);
-    assert_eq!(open().get(), Some([7; WITNESS_WORDS]));
-
-    let mut bytes = std::fs::read(directory.path().join("mark")).unwrap();
-    bytes[20] ^= 1;
-    std::fs::write(directory.path().join("mark"), bytes).unwrap();
-    assert_eq!(open().get(), None);
-}
-
-#[test]
-fn a_witness_refuses_a_directory_that_others_can_write() {
-    let opened = MappedWitness::open_in(Path::new("/dev/shm"), "mark");
-    assert!(matches!(opened, Err(OpenError::UnfitForWitness(_))));
-}
-
-#[test]
-fn a_witness_has_one_lasting_directory_although_someone_else_has_taken_the_usual_name() {
-    let shared = in_memory();
-    let directory = || MappedWitness::private_directory_in(shared.path(), "mark").unwrap();
-    let usual = directory();
-    std::fs::remove_dir(&usual).unwrap();
-    std::os::unix::fs::symlink("/dev/shm", &usual).unwrap();
-    MappedWitness::open_in(&directory(), "mark").unwrap().set([7; WITNESS_WORDS]);
-
-    // The usual name comes free, and a node that started at the same moment takes it.
-    std::fs::remove_file(&usual).unwrap();
-    std::fs::create_dir(&usual).unwrap();
-    assert_eq!(MappedWitness::open_in(&directory(), "mark").unwrap().get(), Some([7; WITNESS_WORDS]));
-}
-
 /// Runs one of the ignored tests below in a process of its own, and kills it once it is under way.
 /// `then` runs before the process has been reaped, as a hasty restart would.
 fn kill_during(victim: &str, directory: &Path, then: impl FnOnce()) {
@@ -134,30 +96,6 @@ fn kill_during(victim: &str, directory: &Path, then: impl FnOnce()) {
     child.kill().unwrap();
     then();
     child.wait().unwrap();
-}
-
-#[test]
-fn a_mark_is_whole_after_sigkill() {
-    let directory = in_memory();
-    for _ in 0..30 {
-        kill_during("victim_setting_marks", directory.path(), || {
-            let mark = MappedWitness::open_in(directory.path(), "mark").unwrap().get().unwrap();
-            assert_eq!(mark, [mark[0]; WITNESS_WORDS]);
-        });
-    }
-}
-
-#[test]
-#[ignore = "run and killed by another test"]
-fn victim_setting_marks() {
-    let Some(directory) = std::env::var_os("VICTIM_DIRECTORY") else { return };
-    let mut witness = MappedWitness::open_in(directory.as_ref(), "mark").unwrap();
-    for count in 0..1 << 30 {
-        witness.set([count; WITNESS_WORDS]);
-        if count == 1 {
-            println!("under way");
-        }
-    }
 }
 
 #[test]

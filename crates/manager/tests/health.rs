@@ -4,11 +4,11 @@ mod world;
 
 use std::time::Duration;
 
-use parvol_api::{Attach, Duty, Farewell, GatewayReport, Health, NodeState, Obstacle, Owner, Rejection};
+use parvol_api::{Attach, Duty, GatewayReport, Health, Heartbeat, NodeState, Obstacle, Owner, Rejection};
 use parvol_manager::metrics::Page;
+use parvol_types::NodeId;
 use parvol_types::limits::GIB;
 use parvol_types::meters::VolumeMeters;
-use parvol_types::{Incarnation, NodeId};
 use serde_json::json;
 use world::{REPAIR_WAIT, World};
 
@@ -217,8 +217,9 @@ fn a_growth_that_waits_for_confirmation_does_not_make_a_volume_unavailable() {
 #[test]
 fn a_node_that_shut_down_and_runs_again_without_a_manager_is_unknown() {
     let mut world = with_volume(3, 3);
-    let farewell = Farewell { disk: world.node(1).disk.id, incarnation: Incarnation(1), mark: vec![1] };
-    world.decide(|cluster, _| cluster.keep_farewell(NodeId(1), farewell)).unwrap();
+    let last = Heartbeat { is_last: true, ..world.heartbeat(NodeId(1)) };
+    world.cluster.hear(world.now, last);
+    assert_eq!(world.status().nodes.up, 2);
     world.node(1).cut_off = true;
     world.pass(5 * SECOND);
     assert_health(&world, Health::Unknown, "Node 1 has not reported");

@@ -5,7 +5,7 @@ mod world;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parvol_api::{Duty, Farewell, Health, Heard, Heartbeat, NodeState, Rejection};
+use parvol_api::{Duty, Health, Heard, Heartbeat, NodeState, Rejection};
 use parvol_manager::cluster::Policy;
 use parvol_types::limits::{GIB, MIB};
 use parvol_types::{ClusterId, DiskId, Incarnation, NodeId, ReplicaId, TrustId};
@@ -328,23 +328,6 @@ fn a_duplicate_is_not_accepted_because_the_manager_has_missed_the_node() {
         assert_eq!(ask_until_answered(&mut world, &duplicate), Heard::Duplicate(address));
         world.node(1).cut_off = false;
     }
-}
-
-#[test]
-fn a_shutdown_mark_is_handed_out_once_and_never_after_the_node_has_run() {
-    let (mut world, id) = (World::new(3), NodeId(1));
-    let farewell = Farewell { disk: world.node(1).disk.id, incarnation: Incarnation(1), mark: vec![5, 6] };
-    world.decide(|cluster, _| cluster.keep_farewell(id, farewell.clone())).unwrap();
-    let (changes, taken) = world.cluster.take_farewell(id);
-    assert_eq!(taken.as_ref(), Some(&farewell));
-    world.decide(|_, _| Ok(changes)).unwrap();
-    assert_eq!(world.cluster.take_farewell(id).1, None);
-
-    world.decide(|cluster, _| cluster.keep_farewell(id, farewell)).unwrap();
-    let mut later_run = world.heartbeat(id);
-    later_run.incarnation = Incarnation(2);
-    world.decide(|cluster, now| cluster.admit(now, &later_run)).unwrap();
-    assert_eq!(world.cluster.take_farewell(id).1, None);
 }
 
 #[test]

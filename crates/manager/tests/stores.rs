@@ -12,12 +12,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parvol_api::remote::{CallError, Managers};
-use parvol_api::{Attach, Attachment, Create, Farewell, Heartbeat, MarkRequest, Owner, Tag, VolumeIdentity};
+use parvol_api::{Attach, Attachment, Create, Heartbeat, Owner, Tag, VolumeIdentity};
 use parvol_manager::cluster::Policy;
 use parvol_manager::metadata::{Embedded, Entry, Etcd, Op, Store, StoreError, Transaction};
 use parvol_manager::server::Server;
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, NODE_REPLICAS, TRANSACTION_BYTES, TRANSACTION_OPS};
-use parvol_types::{DiskId, Incarnation, NodeId};
+use parvol_types::{DiskId, NodeId};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
@@ -45,8 +45,7 @@ on_both_stores!(
     nodes_leave_a_manager_that_is_cut_off_from_its_store,
     a_change_whose_answer_is_lost_happens_once,
     a_record_that_is_damaged_missing_or_old_stops_the_manager,
-    a_mark_that_a_backup_brings_back_is_not_handed_out,
-    marks_left_and_taken_all_at_once_are_each_handed_out_once,
+    a_backup_that_a_node_has_shown_to_be_old_stays_refused,
     an_attach_that_waits_for_confirmation_is_woken_by_it,
 );
 
@@ -127,10 +126,6 @@ fn obey_as_nodes(managers: &Managers) {
 fn create(managers: &Managers, name: &str, chunks: u64) -> Result<(), CallError> {
     hear_from_nodes(managers);
     managers.create(&Create { name: name.into(), size: chunks * GIB, chunk_size: GIB, token: rand::random() })
-}
-
-fn new_run(disk: DiskId) -> MarkRequest {
-    MarkRequest { disk, incarnation: Incarnation(rand::random()), is_stopping: false }
 }
 
 fn takeover(token: u64) -> Attach {
@@ -273,24 +268,6 @@ fn a_change_whose_answer_is_lost_happens_once(store: Arc<dyn Store>) {
     assert_eq!(managers.volumes().unwrap().len(), 1);
 }
 
-fn marks_left_and_taken_all_at_once_are_each_handed_out_once(store: Arc<dyn Store>) {
-    let (_server, address) = start(store);
-    let managers = reach(&[&address]).with_timeout(PATIENCE);
-    let stop_and_start = |id: u32| {
-        let (node, disk) = (NodeId(id), DiskId(id.into()));
-        managers.heartbeat(&world::heartbeat(node, world::location(id, None), disk)).unwrap();
-        let farewell = Farewell { disk, incarnation: Incarnation(1), mark: vec![id.into()] };
-        managers.leave_farewell(node, &farewell).unwrap();
-        let taken = thread::scope(|scope| {
-            let rivals =
-                [(); 3].map(|()| scope.spawn(|| managers.take_farewell(node, new_run(disk)).unwrap()));
-            rivals.into_iter().filter_map(|rival| rival.join().unwrap()).collect::<Vec<_>>()
-        });
-        assert_eq!(taken, [farewell]);
-    };
-    thread::scope(|scope| (1..=50).for_each(|id| drop(scope.spawn(move || stop_and_start(id)))));
-}
-
 fn a_deposed_manager_gives_no_answer_that_stores_nothing(store: Arc<dyn Store>) {
     let link = Link::to(store.clone());
     let (_first, first_address) = start(link.clone());
@@ -302,14 +279,10 @@ fn a_deposed_manager_gives_no_answer_that_stores_nothing(store: Arc<dyn Store>) 
     obey_as_nodes(&active);
     create(&active, "new", 1).unwrap();
     let Attachment { epoch, layout, .. } = active.attach("db", &takeover(2)).unwrap();
-    let farewell = Farewell { disk: heartbeat(1).report.disk, incarnation: Incarnation(1), mark: vec![7] };
-    active.leave_farewell(NodeId(1), &farewell).unwrap();
 
     let deposed = Managers::new(vec![first_address.clone()]);
     let as_it_knows = VolumeIdentity { id: layout.volume, epoch: 1 };
     let answers = [
-        ("no mark", deposed.take_farewell(NodeId(1), new_run(heartbeat(1).report.disk)).err()),
-        ("no mark for that disk", deposed.take_farewell(NodeId(1), new_run(DiskId(99))).err()),
         ("still the owner", deposed.attach_exactly("db", as_it_knows, &takeover(1)).err()),
         ("released", deposed.release(layout.volume, epoch).err()),
         ("no such name", deposed.delete("new", false).err()),
@@ -318,12 +291,7 @@ fn a_deposed_manager_gives_no_answer_that_stores_nothing(store: Arc<dyn Store>) 
     for (wrong, answer) in answers {
         assert!(matches!(answer, Some(CallError::Unreachable(_))), "{wrong}: {answer:?}");
     }
-    assert_eq!(
-        reach(&[&first_address, &second_address])
-            .take_farewell(NodeId(1), new_run(heartbeat(1).report.disk))
-            .unwrap(),
-        Some(farewell)
-    );
+    assert_eq!(reach(&[&first_address, &second_address]).volumes().unwrap().len(), 2);
 }
 
 fn nodes_leave_a_manager_that_is_cut_off_from_its_store(store: Arc<dyn Store>) {
@@ -380,13 +348,10 @@ fn a_record_that_is_damaged_missing_or_old_stops_the_manager(store: Arc<dyn Stor
     assert_eq!(managers.volumes().unwrap().len(), 1);
 }
 
-fn a_mark_that_a_backup_brings_back_is_not_handed_out(store: Arc<dyn Store>) {
+fn a_backup_that_a_node_has_shown_to_be_old_stays_refused(store: Arc<dyn Store>) {
     let (server, managers) = start_as_the_only_one(&store);
     hear_from_nodes(&managers);
-    let farewell = Farewell { disk: heartbeat(1).report.disk, incarnation: Incarnation(1), mark: vec![7] };
-    managers.leave_farewell(NodeId(1), &farewell).unwrap();
     let backup = back_up(&*store);
-    assert_eq!(managers.take_farewell(NodeId(1), new_run(heartbeat(1).report.disk)).unwrap(), Some(farewell));
     let mut beat = heartbeat(2);
     beat.report.version = managers.orders(NodeId(2), Tag::default()).unwrap().unwrap().1.version;
     drop(server);
@@ -394,12 +359,10 @@ fn a_mark_that_a_backup_brings_back_is_not_handed_out(store: Arc<dyn Store>) {
     restore(&*store, &backup);
     let (server, managers) = start_as_the_only_one(&store);
     managers.heartbeat(&beat).unwrap();
-    assert_eq!(managers.take_farewell(NodeId(1), new_run(heartbeat(1).report.disk)).unwrap(), None);
     drop(server);
     // The next manager needs no node to tell it.
     let (_server, managers) = start_as_the_only_one(&store);
     assert!(matches!(managers.orders(NodeId(3), Tag::default()), Err(CallError::Rejected(_))));
-    assert_eq!(managers.take_farewell(NodeId(1), new_run(heartbeat(1).report.disk)).unwrap(), None);
 }
 
 #[test]

@@ -7,12 +7,10 @@ use std::io;
 use crate::{Node, saved};
 
 impl Node {
-    /// Whether it has both another address and another trust id than a manager last accepted. It has then been
-    /// moved or cloned, and only a manager can tell which. No peer knows its address before a manager does.
+    /// Whether it has another address than a manager last accepted. It has then been moved or cloned, and only
+    /// a manager can tell which. No peer knows its address before a manager does.
     pub fn may_be_clone(&self) -> bool {
-        let registered_as = self.saved.as_ref().map(|saved| saved.registered_as);
-        registered_as
-            .is_some_and(|(address, trust)| address != self.host.config.address && trust != self.host.trust)
+        self.saved.as_ref().is_some_and(|saved| saved.registered_as.0 != self.host.config.address)
     }
 
     /// Whether a manager has ever refused this disk as a duplicate. Such a node must not be stepped.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parvol_consensus::{Effect, Message};
-use parvol_io::{Disk, Net, Witness};
+use parvol_io::{Disk, Net};
 use parvol_store::ReadId;
 use parvol_types::control::NodeCounters;
 use parvol_types::limits::NODE_COPIES;
@@ -28,7 +28,7 @@ const BEHIND_LINGERS: Duration = Duration::from_secs(1);
 const FIRST_DECLINE: Duration = Duration::from_secs(60);
 const LONGEST_DECLINE: Duration = Duration::from_secs(3600);
 
-pub(crate) type Store = parvol_store::Store<Box<dyn Disk>, Box<dyn Witness>>;
+pub(crate) type Store = parvol_store::Store<Box<dyn Disk>>;
 
 /// What all replicas of a node share.
 pub(crate) struct Host {

@@ -37,4 +37,4 @@ pub use message::{
 pub use node::{Node, OpenError};
 pub use orders::Disobeyed;
 pub use parvol_consensus::Ordering;
-pub use parvol_store::{CleanMark, Options as StoreOptions};
+pub use parvol_store::Options as StoreOptions;

@@ -5,8 +5,8 @@ use std::io;
 use std::time::Duration;
 
 use parvol_consensus::{Group, Recovered};
-use parvol_io::{Disk, Net, NetEvent, Witness};
-use parvol_store::{CleanMark, Event, RecoveredChunk, Ticket};
+use parvol_io::{Disk, Net, NetEvent};
+use parvol_store::{Event, RecoveredChunk, Ticket};
 use parvol_types::control::{Assignment, NodeCounters};
 use parvol_types::limits::{KIB, NODE_RETAIN_BYTES};
 use parvol_types::request::Refusal;
@@ -78,13 +78,12 @@ impl Node {
     pub fn open(
         config: Config,
         disk: impl Disk + 'static,
-        witness: impl Witness + 'static,
         options: StoreOptions,
         now: Time,
     ) -> Result<Self, OpenError> {
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
         let options = StoreOptions { seed: rng.random(), node: config.id, ..options };
-        let (mut store, found) = Store::open(Box::new(disk), Box::new(witness), options)?;
+        let (mut store, found) = Store::open(Box::new(disk), options)?;
         store.set_state_allowance(config.replica_metadata_bytes);
         let state = found.node_state.unwrap_or_default();
         let saved = Some(state.strip_prefix(saved::REFUSED).unwrap_or(&state))
@@ -271,19 +270,12 @@ impl Node {
     }
 
     /// Whether a peer knows that another copy of this disk has run since this one did. That peer ignores
-    /// the node, which must be opened again without its witness (C9).
+    /// the node, which must stop (C9).
     pub fn is_superseded(&self) -> bool {
         self.host.peers.is_superseded
     }
 
-    /// Finishes the disk's work and stops. The mark lets the next start vote at once, even after the
-    /// machine has been shut down.
-    pub fn close(self) -> io::Result<CleanMark> {
-        self.host.store.close()
-    }
-
-    /// Finishes the disk's work and stops without a mark. The next start votes at once only if the
-    /// machine has stayed up.
+    /// Finishes the disk's work and stops.
     pub fn stop(self) -> io::Result<()> {
         self.host.store.stop()
     }

@@ -119,9 +119,6 @@ pub struct Dev {
     /// How long a node rests before each pass of its scrub
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     pub scrub_pause: Option<Duration>,
-    /// Keep the nodes' witnesses in this directory, which must be in memory
-    #[arg(long, value_name = "DIR")]
-    pub witness_dir: Option<PathBuf>,
     /// Keep the metadata in this running etcd, and not in a file
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     pub etcd: Vec<String>,
@@ -282,9 +279,6 @@ pub enum VolumeCommand {
 pub enum NodeCommand {
     /// Run the node that --config describes, in the foreground
     Run {
-        /// After a clean shutdown or a move, start even if no manager answers; the node then catches up before it votes
-        #[arg(long)]
-        without_manager: bool,
         /// A directory on another disk, in which a failure of the node's disk is noted; the node then refuses that disk
         #[arg(long, value_name = "DIR")]
         retired_dir: Option<PathBuf>,

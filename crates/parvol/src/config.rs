@@ -62,8 +62,6 @@ pub struct NodeConfig {
     /// The rest before each pass of the scrub.
     #[serde(default, with = "humantime_serde")]
     pub scrub_pause: Option<Duration>,
-    /// Where the witness is kept. It must be in memory, so that it goes when the machine does.
-    pub witness_dir: Option<PathBuf>,
     /// A port of its own for Prometheus. The active manager relays its metrics in any case.
     pub metrics: Option<SocketAddr>,
     pub pid_file: Option<PathBuf>,
@@ -163,7 +161,13 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
         .with_context(|| format!("cannot read the configuration {}", path.display()))?;
     toml::from_str(&text).map_err(|error| {
         let line = error.span().map_or(0, |span| text[..span.start].matches('\n').count()) + 1;
-        anyhow!("correct line {line} of {}: {}", path.display(), error.message().trim().replace('\n', ", "))
+        let mut problem = error.message().trim().replace('\n', ", ");
+        if problem.starts_with("unknown field `witness_dir`") {
+            problem =
+                "`witness_dir` was removed in 0.2.0, since a node keeps no witness now; delete that line"
+                    .into();
+        }
+        anyhow!("correct line {line} of {}: {problem}", path.display())
     })
 }
 

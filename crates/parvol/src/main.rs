@@ -53,8 +53,8 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::Delete { name, force, yes } => admin()?.delete(name, *force, *yes),
         },
         Command::Node(command) => match command {
-            NodeCommand::Run { without_manager, replace, retired_dir } => {
-                roles::node::run(global, *without_manager, *replace, retired_dir.as_deref())
+            NodeCommand::Run { replace, retired_dir } => {
+                roles::node::run(global, *replace, retired_dir.as_deref())
             }
             NodeCommand::Format { force } => roles::node::format(global, *force),
             NodeCommand::List => admin()?.list_nodes(),

@@ -137,7 +137,6 @@ fn without_a_manager_nodes_restart_and_fail_over() {
 fn after_a_clean_shutdown_a_machine_votes_at_once() {
     let (mut cluster, attachment) = with_data("");
     cluster.signal("node-1", Signal::TERM);
-    cluster.forget_witness(1);
     cluster.signal("node-2", Signal::KILL);
     cluster.restart("node-1");
     sweep(&attachment, "write", 2);
@@ -166,7 +165,6 @@ fn a_node_does_not_touch_its_disk_while_a_manager_may_still_vouch_for_it() {
 fn after_a_power_cut_a_machine_waits_for_the_operator_and_status_says_so() {
     let (mut cluster, attachment) = with_data("");
     cluster.signal("node-1", Signal::KILL);
-    cluster.forget_witness(1);
     cluster.signal("node-2", Signal::KILL);
     cluster.restart("node-1");
     cluster.wait_for_status("it says what to do", |status| {

@@ -6,10 +6,10 @@ use std::fs;
 use std::time::Duration;
 
 use harness::{Attachment, Cluster, Etcd, Process, Signal, qemu_io, wait_until};
-use parvol_api::remote::{CallError, Managers};
-use parvol_api::{Health, MarkRequest, Tag};
+use parvol_api::remote::Managers;
+use parvol_api::{Health, Tag};
 use parvol_manager::metadata::{self, Op, Store, Transaction};
-use parvol_types::{DiskId, Incarnation, NodeId};
+use parvol_types::NodeId;
 use serde_json::Value;
 
 const SMALL: &str = "--size 64M --chunk-size 64M";
@@ -76,10 +76,6 @@ impl Cluster {
     fn replicas(&self) -> u64 {
         self.json("node list").as_array().unwrap().iter().map(|node| node["replicas"].as_u64().unwrap()).sum()
     }
-}
-
-fn starting_on(disk: DiskId) -> MarkRequest {
-    MarkRequest { disk, incarnation: Incarnation(1), is_stopping: false }
 }
 
 /// The new owner's first command has the number that the old owner's first had.
@@ -374,7 +370,7 @@ fn old_metadata_calls_every_volume_unknown() {
 }
 
 #[test]
-fn a_node_that_starts_during_a_needless_recovery_leaves_no_mark_behind() {
+fn a_node_that_starts_during_a_needless_recovery_serves_afterwards() {
     let mut cluster = Cluster::start("");
     cluster.run(&format!("volume create db {SMALL}"));
     cluster.wait_healthy();
@@ -383,14 +379,12 @@ fn a_node_that_starts_during_a_needless_recovery_leaves_no_mark_behind() {
     cluster.restart("node-2");
     let found = cluster.json(&format!("manager recover --config {}", cluster.path("manager.toml").display()));
     assert_eq!(found["rebuilt"], false);
-    cluster.signal("node-2", Signal::KILL);
     cluster.restart("manager");
-    let disk = cluster.managers().orders(NodeId(2), Tag::default()).unwrap().unwrap().1.disk;
-    assert_eq!(cluster.managers().take_farewell(NodeId(2), starting_on(disk)).unwrap(), None);
+    cluster.wait_healthy();
 }
 
 #[test]
-fn empty_metadata_does_not_tell_a_node_that_it_left_no_mark() {
+fn metadata_that_is_lost_while_every_node_is_stopped_is_noticed_and_rebuilt() {
     let mut cluster = Cluster::start("");
     cluster.run(&format!("volume create db {SMALL}"));
     qemu_io(&cluster.attach("db", "").uri, &["write -P 0x11 0 8k"]);
@@ -398,9 +392,6 @@ fn empty_metadata_does_not_tell_a_node_that_it_left_no_mark() {
     nodes.iter().for_each(|node| cluster.signal(node, Signal::TERM));
     cluster.lose_metadata();
     cluster.restart("manager");
-    let answer = cluster.managers().take_farewell(NodeId(2), starting_on(DiskId(1)));
-    assert!(matches!(answer, Err(CallError::Rejected(_))));
-
     nodes.iter().for_each(|node| cluster.restart(node));
     cluster.wait_for_problem("the metadata is empty, but node");
     cluster.recover("");

@@ -3,9 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use parvol_api::{Attach, Attachment, Create, Farewell, HEARTBEAT, Heard, Heartbeat, Owner, Rejection};
+use parvol_api::{Attach, Attachment, Create, HEARTBEAT, Heard, Heartbeat, Owner, Rejection};
 use parvol_manager::cluster::{Change, Cluster, Policy, Survey, Topic};
-use parvol_node::CleanMark;
 use parvol_types::control::Layout;
 use parvol_types::{ClusterId, MetadataVersion, NodeId, Time, TimelineId, VolumeId};
 use rand::Rng as _;
@@ -195,19 +194,6 @@ impl Control {
         self.cluster.as_ref()?.attachment(now, volume).ok()
     }
 
-    /// Returns whether the manager took the mark.
-    pub fn keep_farewell(&mut self, node: NodeId, farewell: Farewell) -> bool {
-        !self.hidden.contains(&node) && self.decide(|cluster| cluster.keep_farewell(node, farewell)).is_some()
-    }
-
-    pub fn take_farewell(&mut self, node: NodeId) -> Option<CleanMark> {
-        let cluster = self.cluster.as_mut().filter(|_| !self.hidden.contains(&node))?;
-        let (changes, farewell) =
-            cluster.may_answer_for_mark(self.now, node).then(|| cluster.take_farewell(node))?;
-        self.decide(|_| Ok(changes));
-        Some(CleanMark(farewell?.mark.try_into().ok()?))
-    }
-
     /// One round of reports, planning, orders and layouts. Anyone may be left out of it.
     pub fn tick(&mut self, now: Time, machines: &mut [Machine], gateways: &mut [Gateway], rng: &mut Rng) {
         self.now = now;
@@ -263,7 +249,7 @@ impl Control {
                 heard => heard,
             };
             let is_refused = matches!(heard, Some(Heard::Superseded | Heard::Duplicate(_) | Heard::Wait(_)));
-            assert!(!is_refused, "node {} has one witness, so it cannot return to a trust id", machine.id);
+            assert!(!is_refused, "node {} has returned to an old trust id", machine.id);
             running.reported = heard.map(|_| (version, now));
         }
         if let Some(cluster) =

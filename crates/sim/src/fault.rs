@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use parvol_api::{Duty, Farewell};
+use parvol_api::Duty;
 use parvol_io::Net;
 use parvol_io::virt::{Failure, Host, Image, Latency};
 use parvol_types::control::ReplicaReport;
@@ -40,7 +40,7 @@ faults! {
     Kill,
     /// The process stops running.
     Pause,
-    /// The machine loses its witness and what its drive had not synced.
+    /// The machine loses what its drive had not synced.
     PowerLoss,
     /// So does every machine, at one instant.
     Blackout,
@@ -268,17 +268,9 @@ impl Simulation {
     }
 
     pub(crate) fn shut_down(&mut self, id: NodeId) {
-        let machine = self.machine(id);
-        let Some(incarnation) = machine.running.as_ref().map(|running| running.incarnation) else { return };
-        let (node, is_isolated) = (machine.take_node().expect("it runs"), machine.is_isolated);
-        let disk = node.report().disk;
-        if let Ok(mark) = node.close()
-            && !is_isolated
-            && self.control.keep_farewell(id, Farewell { disk, incarnation, mark: mark.0.to_vec() })
-        {
+        if self.machine(id).take_node().is_some_and(|node| node.stop().is_ok()) {
             count("clean shutdowns", 1);
         }
-        self.machine(id).witness.clear();
     }
 
     /// Most of a store is stale, so it takes several hits to find something that matters.
@@ -361,9 +353,9 @@ impl Simulation {
     }
 }
 
-/// The witness survives if only the file is replaced, and not if the machine is.
-fn replace_disk(machine: &mut Machine, image: &Image, keeps_witness: bool) {
-    if keeps_witness {
+/// Either only the file is replaced, or the whole machine.
+fn replace_disk(machine: &mut Machine, image: &Image, keeps_machine: bool) {
+    if keeps_machine {
         machine.kill()
     } else {
         machine.lose_power()

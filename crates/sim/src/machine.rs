@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use parvol_api::Location;
 use parvol_api::reporter::Reporter;
-use parvol_io::Witness;
-use parvol_io::virt::{Drive, DriveConfig, Host, Image, VirtNet, VirtWitness, World};
-use parvol_node::{CleanMark, Config, Node, OpenError, StoreOptions};
+use parvol_io::virt::{Drive, DriveConfig, Host, Image, VirtNet, World};
+use parvol_node::{Config, Node, OpenError, StoreOptions};
 use parvol_store::OpenError as StoreError;
 use parvol_types::control::{NodeCounters, Orders};
 use parvol_types::limits::{GIB, KIB, MIN_STORE_BYTES, STORE_MARGIN_BYTES};
@@ -25,7 +24,6 @@ pub(crate) struct Machine {
     pub id: NodeId,
     pub host: Host,
     pub drive: Drive,
-    pub witness: VirtWitness,
     pub running: Option<Running>,
     /// Absent while the node runs, and while a fault keeps it down.
     pub start_at: Option<Time>,
@@ -47,7 +45,6 @@ pub(crate) struct Running {
     pub node: Node,
     net: VirtNet,
     pub process: Process,
-    pub incarnation: Incarnation,
     pub reporter: Reporter,
     /// The version and the time of its last report.
     pub reported: Option<(u64, Time)>,
@@ -67,7 +64,6 @@ impl Machine {
             id,
             host: world.host([10, 0, 0, id.0 as u8]),
             drive: world.drive(DriveConfig { room_bytes: capacity.room_bytes(), ..plan.drive }),
-            witness: VirtWitness::default(),
             running: None,
             start_at: Some(Time::default()),
             capacity,
@@ -79,30 +75,22 @@ impl Machine {
         }
     }
 
-    pub fn start(
-        &mut self,
-        now: Time,
-        plan: &Plan,
-        rng: &mut Rng,
-        clean_mark: Option<CleanMark>,
-    ) -> Result<(), Violation> {
+    pub fn start(&mut self, now: Time, plan: &Plan, rng: &mut Rng) -> Result<(), Violation> {
         act_as("node", self.id.0.into());
         let process = Process::start(plan, rng);
         let options = StoreOptions {
             initial_bytes: MIN_STORE_BYTES,
             index_memory_bytes: [0, 64 * KIB, GIB][(plan.seed + u64::from(self.id.0)) as usize % 3],
-            clean_mark,
             ..StoreOptions::new(self.capacity.store_bytes, rng.random())
         };
         let config = Config { id: self.id, ..plan.node };
         let errors = self.drive.counts().errors;
-        let opened = Node::open(config, self.drive.open(), self.witness.clone(), options, process.clock(now));
+        let opened = Node::open(config, self.drive.open(), options, process.clock(now));
         self.drive.lose_power_after(None);
         self.start_at = Some(now + RESTART_AFTER);
         match opened {
             _ if !self.drive.is_powered() => {
                 count("power was lost during a start", 1);
-                self.forget_witness();
             }
             Ok(node) => {
                 self.start_at = None;
@@ -116,7 +104,6 @@ impl Machine {
                     node,
                     net: self.host.listen(PORT),
                     process,
-                    incarnation,
                     reporter: Reporter::new(location, incarnation),
                     ordered: (0, 0),
                     reported: None,
@@ -154,22 +141,13 @@ impl Machine {
         self.host.lose_power();
         self.drive.lose_power();
         self.kill();
-        self.forget_witness();
-    }
-
-    pub fn forget_witness(&mut self) {
-        self.witness.clear();
-        self.is_doubted = true;
-    }
-
-    pub fn has_lost_witness(&self) -> bool {
-        self.witness.get().is_none() && self.drive.size_bytes() > 0
     }
 
     /// Takes the node out of its process, which is gone.
     pub fn take_node(&mut self) -> Option<Node> {
         self.start_at = None;
         let node = self.running.take()?.node;
+        self.is_doubted = true;
         self.host.abort_handshakes();
         tally(node.report().counters);
         Some(node)
@@ -208,7 +186,7 @@ impl Machine {
         act_as("node", self.id.0.into());
         let result = node.step(process.clock(now), net);
         process.stepped(now, node.deadline());
-        assert!(!node.is_superseded(), "node {} has one witness, so it cannot return to a trust id", self.id);
+        assert!(!node.is_superseded(), "node {} has returned to an old trust id", self.id);
         if process.is_spinning() {
             return Err(Violation::Spinning(format!("node {}", self.id)));
         }

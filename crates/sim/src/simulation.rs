@@ -113,11 +113,7 @@ impl Simulation {
             if machine.next_step().is_some_and(|due| due <= now) {
                 (now, machine.id).hash(&mut self.fingerprint);
                 if machine.running.is_none() {
-                    let mark =
-                        if machine.is_isolated { None } else { self.control.take_farewell(machine.id) };
-                    // Without its witness, it depends on the mark.
-                    machine.is_doubted |= mark.is_none() && machine.has_lost_witness();
-                    machine.start(now, &self.plan, &mut self.rng, mark)?;
+                    machine.start(now, &self.plan, &mut self.rng)?;
                 }
                 machine.step(now)?;
             }

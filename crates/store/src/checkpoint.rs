@@ -169,12 +169,6 @@ impl Checkpoints {
         }
     }
 
-    /// Blocks to set [`Superblock::mark_issued`] on the disk. Nothing else may be in flight.
-    pub fn note_mark_issued(&self, device: &mut Device<impl Disk>) -> std::io::Result<()> {
-        let superblock = Superblock { mark_issued: true, ..self.published };
-        (0..COPIES.len()).try_for_each(|copy| device.run(superblock.write_op(copy)))
-    }
-
     pub fn written(&mut self, journal: &mut Journal, space: &mut Space) {
         let Phase::Publishing { superblock, copy, .. } = self.phase else {
             unreachable!("a superblock is written only while publishing")

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use parvol_io::{Disk, Witness};
+use parvol_io::Disk;
 use parvol_types::Index;
 
 use crate::index::{LeafExtents, LeafKey};
@@ -105,7 +105,7 @@ pub struct Compaction {
     pub moved_bytes: u64,
 }
 
-impl<D: Disk, W: Witness> Store<D, W> {
+impl<D: Disk> Store<D> {
     /// Whether a sweep can go on at once.
     pub(crate) fn can_compact(&self) -> bool {
         self.compaction.cursor.is_some_and(|(key, _)| !self.paging.is_loading(key))

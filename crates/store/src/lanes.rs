@@ -102,7 +102,6 @@ struct Batch {
 struct Flight {
     lane: usize,
     batch: Batch,
-    number: Option<u64>,
     writes: usize,
     /// The parts that have yet to be given to the disk.
     unsent: Vec<(u32, Bytes)>,
@@ -384,7 +383,7 @@ impl Lanes {
                 && let Some(batch) = self.lanes[index].queue.pop_front()
             {
                 let mut parts = Vec::with_capacity(batch.parts.len() + 1);
-                let number = batch.header.map(|header| {
+                if let Some(header) = batch.header {
                     let block = header.end() - 1;
                     let number = self.next_number;
                     self.next_number += 1;
@@ -396,8 +395,7 @@ impl Lanes {
                     if index == URGENT && space.is_tight() {
                         self.header_reuse.keep(block, number, &mut self.lanes[URGENT].cursor, space);
                     }
-                    number
-                });
+                }
                 parts.extend_from_slice(&batch.parts);
                 parts.sort_unstable_by_key(|&(block, _)| block);
                 let unsent =
@@ -407,7 +405,7 @@ impl Lanes {
                 let writes = device.write(&parts, synced, Purpose::Batch(self.next_flight), now);
                 self.flights.insert(
                     self.next_flight,
-                    Flight { lane: index, batch, number, writes, unsent, synced, started: now },
+                    Flight { lane: index, batch, writes, unsent, synced, started: now },
                 );
                 self.next_flight += 1;
                 self.lanes[index].in_flight += 1;
@@ -492,11 +490,6 @@ impl Lanes {
         let queued = self.lanes.iter().filter_map(|lane| lane.queue.front());
         let waiting = queued.chain(self.flights.values().map(|flight| &flight.batch));
         waiting.map(|batch| Position(batch.first.0 - 1)).fold(issued, Position::min)
-    }
-
-    /// The number of the next batch, and of the earlier ones that are not yet durable.
-    pub fn progress(&self) -> (u64, impl Iterator<Item = u64>) {
-        (self.next_number, self.flights.values().filter_map(|flight| flight.number))
     }
 
     /// The first batch that a journal ending at `position` does not wholly describe.

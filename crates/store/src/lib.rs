@@ -55,7 +55,6 @@ mod store;
 mod superblock;
 mod sweep;
 mod trims;
-mod trust;
 mod waits;
 
 use std::io;
@@ -86,15 +85,12 @@ pub struct Options {
     pub seed: u64,
     /// The key of a new store's checksums, which no client may know.
     pub secret: [u8; 16],
-    /// What the last [`Store::close`] returned. Whoever keeps it must forget it before this store
-    /// acknowledges anything, or it would later vouch for an image taken while the store was closed.
-    pub clean_mark: Option<CleanMark>,
     /// Recorded in a new store, as [`Label::node`].
     pub node: NodeId,
 }
 
 impl Options {
-    /// The defaults, without a mark. The secret is only as random as `seed`.
+    /// The defaults. The secret is only as random as `seed`.
     pub fn new(capacity_bytes: u64, seed: u64) -> Self {
         let initial_bytes = limits::INITIAL_STORE_BYTES;
         Self {
@@ -103,7 +99,6 @@ impl Options {
             index_memory_bytes: limits::INDEX_MEMORY_BYTES,
             seed,
             secret: ChaCha8Rng::seed_from_u64(seed).random(),
-            clean_mark: None,
             node: NodeId(0),
         }
     }
@@ -122,22 +117,16 @@ pub struct Label {
     pub disk: DiskId,
     /// The node that it was formatted for.
     pub node: NodeId,
-    /// Whether [`Store::close`] has issued a mark since the store was last opened.
-    pub mark_issued: bool,
     /// Whether one of the two superblocks is bad.
     pub is_damaged: bool,
 }
-
-/// Proof of exactly what a disk held when it was closed. Opening the disk voids it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CleanMark(pub [u64; 2]);
 
 /// What [`Store::open`] found. All of it is durable.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Recovered {
     /// New if the disk was blank.
     pub disk: DiskId,
-    /// The same as before only if nothing that was reported durable has been forgotten.
+    /// New at every open, because nothing on a disk can show that it is not an old copy (C9).
     pub trust: TrustId,
     /// The last surviving [`Store::save_node`].
     pub node_state: Option<Bytes>,

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use parvol_io::{Disk, Witness};
+use parvol_io::Disk;
 use parvol_types::{Index, Time};
 
 use crate::Store;
@@ -34,7 +34,7 @@ enum Step {
     Finish { child: LayerId, parent: LayerId },
 }
 
-impl<D: Disk, W: Witness> Store<D, W> {
+impl<D: Disk> Store<D> {
     /// When the next step can be taken, unless it waits for the disk or for room.
     pub(crate) fn merge_deadline(&self) -> Option<Time> {
         let is_loading = |step: Step| match step {

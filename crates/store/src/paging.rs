@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_io::{Disk, Witness};
+use parvol_io::Disk;
 use parvol_types::limits::{MAX_CHUNK_BYTES, MAX_REQUEST_BYTES, MOST_INDEX_CHANGES};
 use parvol_types::{Index, Range, Time};
 use smallvec::SmallVec;
@@ -142,7 +142,7 @@ fn page_blocks(leaf: &Leaf) -> u64 {
     if is_inline { 0 } else { 2 * blocks_for(extents.page_bytes() as u64) }
 }
 
-impl<D: Disk, W: Witness> Store<D, W> {
+impl<D: Disk> Store<D> {
     /// Starts a read of a layer's blocks as they are now. It reads the leaves that it may need of all layers
     /// at once, so it waits for one round of reads however long the chain is.
     pub(crate) fn read_layer(&mut self, top: LayerId, range: Range) -> ReadId {

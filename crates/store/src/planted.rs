@@ -15,8 +15,6 @@ pub enum Fault {
     JournalPassesPayloads,
     /// A batch of several unsynced writes counts as durable without the sync that should follow them.
     ScatteredBatchUnsynced,
-    /// A disk keeps its trust although it lacks a batch that the witness saw reported.
-    WitnessIgnoresBatches,
     /// An append goes into a batch although the first save of its chunk is not durable.
     BatchForUnknownChunk,
     /// Recovery may overwrite the batch headers that it has read before its own commit is durable.

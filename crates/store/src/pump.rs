@@ -2,15 +2,15 @@
 
 use std::io;
 
-use parvol_io::{Disk, Witness};
+use parvol_io::Disk;
 use parvol_types::Time;
 
 use crate::device::{Outcome, Purpose};
 use crate::lanes::JournalNeed;
 use crate::record::{Position, Summary};
-use crate::{CleanMark, Event, Store, trust};
+use crate::{Event, Store};
 
-impl<D: Disk, W: Witness> Store<D, W> {
+impl<D: Disk> Store<D> {
     /// The next piece of news. It can leave work to start, so [`Store::flush`] before sleeping.
     pub fn poll(&mut self) -> Option<Event> {
         while self.events.is_empty() {
@@ -109,22 +109,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
         }
     }
 
-    /// Blocks until everything issued is durable. The witness goes on vouching for the disk.
+    /// Blocks until everything issued is durable, and the journal describes it.
     pub fn stop(mut self) -> io::Result<()> {
-        self.finish()
-    }
-
-    /// Like [`Store::stop`], but gives a mark that vouches for the disk in place of the witness. There is
-    /// only ever one proof, so of two copies of a closed store only one can keep the trust.
-    pub fn close(mut self) -> io::Result<CleanMark> {
-        self.finish()?;
-        self.checkpoints.note_mark_issued(&mut self.device)?;
-        let (session, durable) = (self.identity.session, self.journal.durable());
-        self.witness.set(trust::encode_closed(session, durable));
-        Ok(trust::clean_mark(session, durable))
-    }
-
-    fn finish(&mut self) -> io::Result<()> {
         self.settle()?;
         self.lanes.surrender(&mut self.space);
         self.commit_and_wait()
@@ -149,7 +135,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
     }
 
     fn launch(&mut self, need: JournalNeed) {
-        let (session, durable) = (self.identity.session, self.journal.durable());
+        let (session, durable) = (self.session, self.journal.durable());
         self.lanes.launch(session, durable, need, &mut self.space, &mut self.device, self.now);
         self.checkpoints.publish(&mut self.device, self.now);
     }
@@ -177,9 +163,9 @@ impl<D: Disk, W: Witness> Store<D, W> {
 
     fn commit(&mut self, position: Position) {
         let summary = Summary {
-            session: self.identity.session,
-            heir_of: self.identity.heir_of,
-            trust: self.identity.trust,
+            session: self.session,
+            heir_of: None,
+            trust: self.trust,
             position,
             blocks: self.space.total() as u32,
             written: self.space.written(),
@@ -228,10 +214,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
         }
     }
 
-    /// The only way out for a claim of durability, and the witness hears of it first.
+    /// The only way out for a claim of durability.
     fn report(&mut self, events: impl IntoIterator<Item = Event>) {
-        let (next_batch, in_flight) = self.lanes.progress();
-        self.witness.set(trust::encode(self.identity.session, self.journal.durable(), next_batch, in_flight));
         events.into_iter().for_each(|event| self.appends.report(event, &mut self.events));
     }
 

@@ -168,6 +168,7 @@ impl Record {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     pub session: u64,
+    /// Only holds its place in the format. It is written as absent, and ignored when read.
     pub heir_of: Option<u64>,
     pub trust: TrustId,
     /// The position of the commit's last record.

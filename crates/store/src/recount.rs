@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use parvol_io::{Disk, Witness};
+use parvol_io::Disk;
 use parvol_types::Time;
 
 use crate::Store;
@@ -42,7 +42,7 @@ impl Recount {
     }
 }
 
-impl<D: Disk, W: Witness> Store<D, W> {
+impl<D: Disk> Store<D> {
     pub(crate) fn recount_deadline(&self) -> Option<Time> {
         match &self.recount {
             _ if planted!(NoRecount) => None,

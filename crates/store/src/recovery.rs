@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use parvol_io::{Disk, DiskOp, Witness};
+use parvol_io::{Disk, DiskOp};
 use parvol_types::limits::OPEN_VERIFY_BYTES;
 use parvol_types::{DiskId, Time, TrustId};
 use rand::{Rng, SeedableRng};
@@ -24,7 +24,6 @@ use crate::salvage::{Salvage, bad_pieces, salvage};
 use crate::space::{Growth, Space};
 use crate::state::State;
 use crate::superblock::{Copies, Superblock};
-use crate::trust::{self, Identity, Mark};
 use crate::{OpenError, Options, Recovered, RecoveredChunk, RecoveredEntry, Store};
 
 /// What was on the disk.
@@ -33,28 +32,21 @@ struct Found {
     replayed: Replayed,
     salvage: Salvage,
     checkpoints: Checkpoints,
-    /// The old trust, if it can be kept.
-    trust: Option<TrustId>,
 }
 
-impl<D: Disk, W: Witness> Store<D, W> {
+impl<D: Disk> Store<D> {
     /// Formats a blank disk or recovers a store, blocking until what it reports is durable.
-    pub fn open(disk: D, witness: W, options: Options) -> Result<(Self, Recovered), OpenError> {
-        Self::start(disk, witness, options, false)
+    pub fn open(disk: D, options: Options) -> Result<(Self, Recovered), OpenError> {
+        Self::start(disk, options, false)
     }
 
     /// Makes a new store, whatever the disk holds. Pages and batches of an old store that survive carry
     /// another key or session, so they are never taken for the new store's.
-    pub fn format(disk: D, witness: W, options: Options) -> Result<(Self, Recovered), OpenError> {
-        Self::start(disk, witness, options, true)
+    pub fn format(disk: D, options: Options) -> Result<(Self, Recovered), OpenError> {
+        Self::start(disk, options, true)
     }
 
-    fn start(
-        disk: D,
-        mut witness: W,
-        options: Options,
-        overwrite: bool,
-    ) -> Result<(Self, Recovered), OpenError> {
+    fn start(disk: D, options: Options, overwrite: bool) -> Result<(Self, Recovered), OpenError> {
         options.check()?;
         let mut capacity = options.capacity_bytes / BLOCK_BYTES;
         if disk.is_device() {
@@ -70,32 +62,28 @@ impl<D: Disk, W: Witness> Store<D, W> {
         let copies = if overwrite { Copies::default() } else { Copies::read(&mut device)? };
         let found = match copies.newest() {
             Some(superblock) => {
-                let found = recover(superblock, &options, &mut witness, &mut device)?;
+                let found = recover(superblock, &options, &mut device)?;
                 // Only now is it certain that the disk still holds a store, and not just one of its blocks.
                 copies.repair(superblock, &mut device)?;
                 found
             }
             None if overwrite || is_blank(&mut device) => {
-                format(initial as u32, &options, &mut random(&options, &witness, 0), &mut device)?
+                format(initial as u32, &options, &mut random(&options, 0), &mut device)?
             }
             None => return Err(OpenError::NotAStore),
         };
 
-        let Found { superblock, mut replayed, salvage, checkpoints, trust } = found;
-        let mut random = random(&options, &witness, replayed.last.session ^ superblock.disk.0);
+        let Found { superblock, mut replayed, salvage, checkpoints } = found;
+        let mut random = random(&options, replayed.last.session ^ superblock.disk.0);
         let key = Key::new(superblock.secret);
-        let identity = Identity {
-            session: random.random(),
-            heir_of: witness.get().map(|words| Mark::decode(words).session),
-            trust: trust.unwrap_or_else(|| TrustId(random.random())),
-        };
+        let (session, trust) = (random.random(), TrustId(random.random()));
         let mut space = free_space(&mut replayed, &salvage, capacity, &device.disk);
         let journal =
             Journal::resume(key.clone(), replayed.pages, replayed.tail, replayed.last.position, &mut space);
         let mut store = Self {
             device,
-            witness,
-            identity,
+            session,
+            trust,
             state: replayed.state,
             space,
             journal,
@@ -116,7 +104,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         store.begin_session(salvage)?;
         let chunks = store.recovered_chunks(&key);
         let node_state = store.state.node.clone();
-        Ok((store, Recovered { disk: superblock.disk, trust: identity.trust, node_state, chunks }))
+        Ok((store, Recovered { disk: superblock.disk, trust, node_state, chunks }))
     }
 
     /// Moves the salvaged entries into the journal, in the one commit that also names the new session.
@@ -147,9 +135,7 @@ impl<D: Disk, W: Witness> Store<D, W> {
         self.refill_intake();
         self.commit_and_wait()?;
         headers().for_each(|run| self.space.unpin(run));
-        // The witness names this session now, and the older mark must not vouch for what it goes on to
-        // do. This commit also carries a slice of any checkpoint, so even a crash loop finishes one.
-        self.identity.heir_of = None;
+        // This commit carries a slice of any checkpoint, so even a crash loop finishes one.
         while self.checkpoints.is_behind() {
             self.checkpoints.sweep(&self.state, &mut self.journal);
         }
@@ -181,8 +167,8 @@ impl<D: Disk, W: Witness> Store<D, W> {
 }
 
 /// Stirs in what is known of the past, so that even a repeated seed rarely repeats an identity.
-fn random(options: &Options, witness: &impl Witness, past: u64) -> ChaCha8Rng {
-    let words = [options.seed, witness.get().map_or(0, |words| words[0]), past, 0];
+fn random(options: &Options, past: u64) -> ChaCha8Rng {
+    let words = [options.seed, 0, past, 0];
     ChaCha8Rng::from_seed(words.map(u64::to_le_bytes).concat().try_into().expect("four words are a seed"))
 }
 
@@ -200,7 +186,6 @@ fn format(
         start: FIRST_PAGE,
         whole_at: Position(0),
         node: options.node,
-        mark_issued: false,
     };
     let last = Summary { blocks, written: blocks, ..Summary::default() };
     Ok(Found {
@@ -214,43 +199,27 @@ fn format(
         },
         salvage: Salvage::default(),
         checkpoints: Checkpoints::unpublished(superblock),
-        trust: None,
     })
 }
 
 fn recover(
     superblock: Superblock,
     options: &Options,
-    witness: &mut impl Witness,
     device: &mut Device<impl Disk>,
 ) -> Result<Found, OpenError> {
     let key = Key::new(superblock.secret);
-    device.filler = random(options, witness, superblock.disk.0).random();
+    device.filler = random(options, superblock.disk.0).random();
     let replayed = replay(&superblock, &key, device)?;
     let last = &replayed.last;
-    // The clean mark stands in for a witness that is gone or that gave way to it, never for one that
-    // has seen anything later.
-    let closed = trust::encode_closed(last.session, last.position);
-    if witness.get().is_none_or(|words| words == closed)
-        && options.clean_mark == Some(trust::clean_mark(last.session, last.position))
-    {
-        witness.set(trust::encode(last.session, last.position, last.first_batch, std::iter::empty()));
+    let salvage = salvage(&key, last, margins::blocks_between(&device.disk), device);
+    if salvage.journal_cut {
+        tracing::warn!(
+            "damage has cut the store's journal short, so it has forgotten writes; let the node catch up, and do \
+             not run `parvol node trust` for it"
+        );
     }
-    let mark = witness.get().map(Mark::decode);
-    let salvage = salvage(&key, last, mark.as_ref(), margins::blocks_between(&device.disk), device);
-    let proved =
-        !salvage.journal_cut && mark.as_ref().is_some_and(|mark| mark.is_met_by(last, &salvage.batches));
-    if !proved && !replayed.state.chunks.is_empty() {
-        let witness = match &mark {
-            Some(mark) if mark.closed => "gave way to a clean-shutdown mark, and no matching one came back",
-            Some(_) => "is ahead of the disk, or is another copy's",
-            None => "is gone",
-        };
-        tracing::warn!("the store cannot show that it has forgotten nothing: its witness {witness}");
-    }
-    let trust = proved.then_some(last.trust);
     let checkpoints = Checkpoints::resume(superblock, replayed.progress);
-    Ok(Found { superblock, replayed, salvage, checkpoints, trust })
+    Ok(Found { superblock, replayed, salvage, checkpoints })
 }
 
 /// Counts all that is in use. A file may be longer than the journal says, but its end is not known to

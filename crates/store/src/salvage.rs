@@ -10,7 +10,6 @@ use crate::checksum::Key;
 use crate::device::Device;
 use crate::layout::{BLOCK_BYTES, Piece, Run, SEGMENT_BLOCKS};
 use crate::record::{Entry, Summary};
-use crate::trust::Mark;
 
 /// How much is read at once, and how many such reads run together.
 const WINDOW_BLOCKS: u32 = 64;
@@ -20,19 +19,12 @@ const WINDOWS_IN_FLIGHT: usize = 16;
 pub struct Salvage {
     /// In the order in which they were appended.
     pub entries: Vec<Entry>,
-    pub batches: BTreeSet<u64>,
     pub header_blocks: Vec<u32>,
     /// A batch shows that the journal once went further than it does now.
     pub journal_cut: bool,
 }
 
-pub fn salvage(
-    key: &Key,
-    last: &Summary,
-    mark: Option<&Mark>,
-    file_blocks: u32,
-    device: &mut Device<impl Disk>,
-) -> Salvage {
+pub fn salvage(key: &Key, last: &Summary, file_blocks: u32, device: &mut Device<impl Disk>) -> Salvage {
     let segments =
         last.intake.iter().take(INTAKE_SEGMENTS).filter_map(|segment| segment.checked_mul(SEGMENT_BLOCKS));
     let starts = segments
@@ -52,11 +44,9 @@ pub fn salvage(
                 continue;
             }
             salvage.journal_cut |= header.durable > last.position;
-            salvage.batches.insert(header.number);
             salvage.header_blocks.push(block);
-            let reported = mark.is_some_and(|mark| mark.reported(header.session, header.number));
             let later = entries.into_iter().filter(|&(position, _)| position > last.position);
-            found.extend(later.map(|(position, entry)| (position, entry, reported)));
+            found.extend(later);
         }
     });
     if salvage.journal_cut {
@@ -64,15 +54,13 @@ pub fn salvage(
         return Salvage { journal_cut: true, ..Salvage::default() };
     }
 
-    // A bad payload is a torn write, unless the witness saw it reported: then it is damage, and kept.
-    let bad = bad_pieces(
-        key,
-        found.iter().flat_map(|(_, entry, _)| entry.pieces.iter().copied()).collect(),
-        device,
-    );
-    found.retain(|(_, entry, reported)| *reported || !entry.pieces.iter().any(|piece| bad.contains(piece)));
+    // Here damage cannot be told from a torn write. Dropping both is safe, because a replica that has just
+    // started does not vote on the strength of what it lacks (C9).
+    let bad =
+        bad_pieces(key, found.iter().flat_map(|(_, entry)| entry.pieces.iter().copied()).collect(), device);
+    found.retain(|(_, entry)| !entry.pieces.iter().any(|piece| bad.contains(piece)));
     found.sort_by_key(|&(position, ..)| position);
-    salvage.entries = found.into_iter().map(|(_, entry, _)| entry).collect();
+    salvage.entries = found.into_iter().map(|(_, entry)| entry).collect();
     salvage
 }
 

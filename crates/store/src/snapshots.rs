@@ -1,7 +1,7 @@
 //! What the owner of a store may ask about the frozen layers of a chunk.
 
 use bytes::Bytes;
-use parvol_io::{Disk, Witness};
+use parvol_io::Disk;
 use parvol_types::{ChunkId, Index, Range};
 
 use crate::index::{LayerId, Parent};
@@ -9,7 +9,7 @@ use crate::layout::{Extent, byte_range, sectors};
 use crate::record::Record;
 use crate::{LayerExtent, ReadId, Snapshot, SnapshotId, Store, Ticket, Walk};
 
-impl<D: Disk, W: Witness> Store<D, W> {
+impl<D: Disk> Store<D> {
     /// Keeps a chunk's blocks as they are now under a name, unless it has a snapshot of that name. Then it
     /// is an urgent [`Store::save`] of `state`, and a crash keeps both or neither. It copies nothing, and
     /// takes the same time for any amount of data. An entry that is applied later is not in the snapshot.

@@ -4,12 +4,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_io::{Disk, Witness};
+use parvol_io::Disk;
 use parvol_types::limits::{
     MAX_ENTRY_HEADER_BYTES, MAX_REQUEST_BYTES, MAX_STATE_BYTES, SECTOR_BYTES, space_for_trim,
 };
 use parvol_types::meters::StoreMeters;
-use parvol_types::{ChunkId, EntryId, Index, Range, Time, TrafficClass};
+use parvol_types::{ChunkId, EntryId, Index, Range, Time, TrafficClass, TrustId};
 
 use crate::appends::Appends;
 use crate::checkpoint::{Checkpoints, backlog_limit_bytes, reserve_blocks_for};
@@ -26,17 +26,17 @@ use crate::record::{Entry, Position, Record};
 use crate::recount::Recount;
 use crate::space::{Growth, Space};
 use crate::state::State;
-use crate::trust::Identity;
 use crate::{Change, Event, JournalBacklog, ReadId, Ticket, Usage, Walk};
 
 /// Every replica on one disk. Only [`Store::open`] and [`Store::close`] block.
 ///
 /// A chunk exists from its first [`Store::save`]. To append to, apply to, zero or install in one that
 /// does not exist is a panic, as is a range or a payload that is not whole sectors.
-pub struct Store<D, W> {
+pub struct Store<D> {
     pub(crate) device: Device<D>,
-    pub(crate) witness: W,
-    pub(crate) identity: Identity,
+    /// Random for each open, so that no two histories that part from one image can be confused.
+    pub(crate) session: u64,
+    pub(crate) trust: TrustId,
     pub(crate) state: State,
     pub(crate) space: Space,
     pub(crate) journal: Journal,
@@ -57,7 +57,7 @@ pub struct Store<D, W> {
     pub(crate) failed: bool,
 }
 
-impl<D: Disk, W: Witness> Store<D, W> {
+impl<D: Disk> Store<D> {
     /// Holds an entry, replacing any of that id, and reports [`Event::Appended`]. For a payload that
     /// is not empty, [`Store::has_room`] must just have said yes.
     pub fn append(&mut self, chunk: ChunkId, id: EntryId, header: Bytes, payload: Bytes) {

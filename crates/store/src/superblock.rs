@@ -42,7 +42,6 @@ struct Fields {
     blocks: [U32; 2],
     previous: Checksum,
     node: U32,
-    mark_issued: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,8 +53,6 @@ pub struct Superblock {
     /// Replay from `start` has the whole state once it has reached this position.
     pub whole_at: Position,
     pub node: NodeId,
-    /// See [`Label::mark_issued`].
-    pub mark_issued: bool,
 }
 
 /// The offsets of the copies that the disk is long enough to have.
@@ -85,16 +82,14 @@ impl Copies {
         }
     }
 
-    /// The copy to recover from, as an open store has it.
+    /// The copy to recover from.
     pub fn newest(&self) -> Option<Superblock> {
-        let newest = self.0.iter().flatten().max_by_key(|copy| copy.start.number)?;
-        Some(Superblock { mark_issued: false, ..*newest })
+        self.0.into_iter().flatten().max_by_key(|copy| copy.start.number)
     }
 
     pub fn label(&self) -> Option<Label> {
         let Superblock { disk, node, .. } = self.newest()?;
-        let mark_issued = self.0.iter().flatten().any(|copy| copy.mark_issued);
-        Some(Label { disk, node, mark_issued, is_damaged: self.0.contains(&None) })
+        Some(Label { disk, node, is_damaged: self.0.contains(&None) })
     }
 
     /// Makes both equal to `wanted`. The worse copy goes first, so a torn write never hits the only good one.
@@ -118,7 +113,6 @@ impl Superblock {
             blocks: self.start.blocks.map(U32::new),
             previous: self.start.previous,
             node: self.node.0.into(),
-            mark_issued: self.mark_issued.into(),
         };
         let mut block = Buffer::padded([fields.as_bytes()].into_iter(), BLOCK_BYTES as usize);
         let sum = crc32_iscsi(&block[4..]);
@@ -145,7 +139,6 @@ impl Superblock {
             start,
             whole_at: Position(fields.whole_at.get()),
             node: NodeId(fields.node.get()),
-            mark_issued: fields.mark_issued != 0,
         }))
     }
 }

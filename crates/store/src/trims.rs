@@ -3,7 +3,7 @@
 //! A long trim asks for no room, since it must be able to free some (C11). But it adds a change to each of the
 //! two leaves that it covers in part, whether or not it frees anything there.
 
-use parvol_io::{Disk, Witness};
+use parvol_io::Disk;
 use parvol_types::limits::RESERVED_ENTRIES;
 use parvol_types::{ChunkId, Range};
 
@@ -12,7 +12,7 @@ use crate::checkpoint::reserve_blocks_for;
 use crate::index::{CHANGE_BYTES, LEAF_SECTORS, LayerId, Leaf, LeafKey};
 use crate::layout::{BLOCK_BYTES, Extent, Span, byte_range, sectors};
 
-impl<D: Disk, W: Witness> Store<D, W> {
+impl<D: Disk> Store<D> {
     /// Whether a long trim may be taken on. While a third of the journal's reserve is gone, only one that adds no
     /// change may, or one that frees more than it adds. A refusal starts to read the leaves that would show that.
     pub fn has_room_for_trim(&mut self, chunk: ChunkId, range: Range) -> bool {

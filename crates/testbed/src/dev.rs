@@ -23,11 +23,11 @@ pub struct Dev {
 }
 
 impl Dev {
-    /// Its data goes in `dir`. Witnesses and logs go in `scratch`, which must be in memory.
+    /// Its data goes in `dir`, and its log in `scratch`.
     pub fn start(binary: PathBuf, arguments: &str, dir: PathBuf, scratch: &Path) -> Result<Self> {
         let mut command = Command::new(&binary);
         command.arg("dev").args(arguments.split_whitespace());
-        command.arg("--dir").arg(&dir).arg("--witness-dir").arg(scratch.join("witnesses"));
+        command.arg("--dir").arg(&dir);
         let mut process = Process::start(&mut command, &scratch.join("dev.log"))?.with_grace();
         process.await_that("the cluster is ready", |_| dir.join("client.toml").exists())?;
         Ok(Self { binary, dir, scratch: scratch.to_owned(), _process: process })

@@ -84,11 +84,10 @@ impl Cluster {
             let (host, rack) = (Host::Node(id), (id - 1) % plan.racks.unwrap_or(plan.nodes) + 1);
             let settings = format!(
                 "id = {id}\nlisten = '{}'\n{managers}data = '{}'\ncapacity = '{}M'\nhost = '{host}'\n\
-                 rack = 'rack-{rack}'\nwitness_dir = '{}'\n{}",
+                 rack = 'rack-{rack}'\n{}",
                 host.address(),
                 disk.data(),
                 plan.capacity_mib,
-                disk.witness,
                 plan.node_settings
             );
             fs::write(format!("{host}.toml"), plan.credential(&format!("node {id}"))? + &settings)?;
@@ -142,21 +141,21 @@ impl Cluster {
         doomed.iter_mut().try_for_each(|process| process.signal(Signal::KILL))
     }
 
-    /// Stops a node cleanly and restarts its machine, which forgets the witness.
+    /// Stops a node cleanly.
     pub fn shut_down(&mut self, id: u32) -> Result<()> {
         let mut process = self.disown(id)?;
         process.signal(Signal::TERM)?;
         let status = process.wait()?;
         ensure!(status.success(), "node {id} did not stop cleanly ({status})");
-        self.disk(id).forget_witness()
+        Ok(())
     }
 
-    /// Their file systems lose what was not synced, and their machines forget the witness.
+    /// Their file systems lose what was not synced.
     pub fn cut_power(&mut self, ids: &[u32]) -> Result<()> {
         ids.iter().try_for_each(|&id| self.node(id)?.signal(Signal::STOP))?;
         ids.iter().try_for_each(|&id| self.disk(id).fail())?;
         self.kill(ids)?;
-        ids.iter().try_for_each(|&id| self.disk(id).revive().and_then(|()| self.disk(id).forget_witness()))
+        ids.iter().try_for_each(|&id| self.disk(id).revive())
     }
 
     /// Starts the whole control plane.

@@ -13,17 +13,15 @@ use super::wait_for;
 
 pub struct Disk {
     root: String,
-    /// Where the node keeps its witness: the memory of its machine.
-    pub witness: String,
     mounted: bool,
 }
 
 impl Disk {
     /// With no size it is a plain directory, as fast as the machine's disk, that cannot hang, fail or fill.
     pub fn make(node: u32, size_mib: Option<u64>) -> Result<Self> {
-        let (root, witness) = (format!("disks/{node}"), format!("memory/witness-{node}"));
+        let root = format!("disks/{node}");
         fs::create_dir_all(&root)?;
-        let disk = Self { root, witness, mounted: size_mib.is_some() };
+        let disk = Self { root, mounted: size_mib.is_some() };
         if let Some(size) = size_mib {
             shell(&format!("mkfs.ext4 -qF -b 4096 -m 0 -E lazy_journal_init=1 {}.img {size}M", disk.root))?;
             disk.mount()?;
@@ -68,10 +66,6 @@ impl Disk {
 
     pub fn wipe(&self) -> Result<()> {
         shell(&format!("rm -rf {}", self.data()))
-    }
-
-    pub fn forget_witness(&self) -> Result<()> {
-        shell(&format!("rm -rf {}", self.witness))
     }
 
     /// Copies the disk as it is at one instant. The node may be running.

@@ -40,7 +40,7 @@ impl Fleet {
         for id in 1..=size {
             let settings = format!(
                 "id = {id}\nlisten = '{LOOPBACK}:{}'\n{managers}data = 'disks/{id}'\ncapacity = '4T'\n\
-                 initial_size = '8M'\nhost = 'host-{id}'\nrack = 'rack-{}'\nwitness_dir = 'memory/witnesses'\n",
+                 initial_size = '8M'\nhost = 'host-{id}'\nrack = 'rack-{}'\n",
                 10_000 + id,
                 id % RACKS
             );
@@ -66,14 +66,14 @@ impl Fleet {
         (1..=self.size).try_for_each(|id| self.start_node(id))
     }
 
-    /// Kills everything, and forgets the witnesses as machines without power do.
+    /// Kills everything.
     pub fn power_off(&mut self) -> Result<()> {
         self.ensure_running()?;
         for signal in [Signal::STOP, Signal::KILL] {
             self.processes().try_for_each(|process| process.signal(signal))?;
         }
         (self.nodes, self.managers, self.etcd) = Default::default();
-        Ok(fs::remove_dir_all("memory/witnesses")?)
+        Ok(())
     }
 
     pub fn start_node(&mut self, id: u32) -> Result<()> {

@@ -97,8 +97,7 @@ fn misuse_nbd() -> Result<()> {
 
 fn misconfigure() -> Result<()> {
     let good = fs::read_to_string("node-1.toml")?;
-    let spare =
-        good.replace(&Host::Node(1).address(), "127.0.0.1:7400").replace("witness-1", "witness-spare");
+    let spare = good.replace(&Host::Node(1).address(), "127.0.0.1:7400");
     fs::create_dir("noise")?;
     fs::write("noise/store", vec![0xa5; 8 << 20])?;
     fs::write("binary.toml", [0xff; 64])?;

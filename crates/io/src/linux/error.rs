@@ -1,4 +1,4 @@
-//! Why a disk or a witness could not be opened.
+//! Why a disk could not be opened.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -18,9 +18,6 @@ pub enum OpenError {
     /// Someone else has it.
     #[error("{0} is in use by another process, or mounted: stop that first, or choose another path")]
     InUse(PathBuf),
-    /// A witness was to be kept somewhere that could be rolled back or forged.
-    #[error("{0} must be a directory in memory (tmpfs) that only this user can write: mend or remove it")]
-    UnfitForWitness(PathBuf),
     /// Anything else.
     #[error("cannot open {0}: {1}")]
     Io(PathBuf, io::Error),

@@ -17,7 +17,6 @@ mod ring;
 mod signals;
 mod sockets;
 mod tcp;
-mod witness;
 
 pub use allocation::AllocationError;
 pub use direct::DirectDisk;
@@ -26,4 +25,3 @@ pub use polling::Polling;
 pub use reactor::{Reactor, Waker, now};
 pub use signals::block_stop_signals;
 pub use sockets::Sockets;
-pub use witness::MappedWitness;

@@ -1,4 +1,4 @@
-//! Disks, witnesses and a network in memory, on one virtual clock, all decided by one seed.
+//! Disks and a network in memory, on one virtual clock, all decided by one seed.
 //!
 //! A [`Drive`] and a [`Host`] are hardware: they outlive the process, and faults are done to them.
 //! A [`VirtDisk`] and a [`VirtNet`] are a process's handles: dropping them is its crash.
@@ -27,7 +27,6 @@ mod host;
 mod image;
 mod medium;
 mod network;
-mod witness;
 
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
@@ -42,7 +41,6 @@ use network::Network;
 use parvol_types::Time;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-pub use witness::VirtWitness;
 
 type Clock = Rc<Cell<Time>>;
 

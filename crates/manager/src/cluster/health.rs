@@ -293,7 +293,7 @@ impl Cluster {
 impl Node {
     /// Whether it does not report, and has not said that it was shutting down.
     fn is_silent(&self, now: Time) -> bool {
-        self.live(now).is_none() && self.record.farewell.is_none()
+        self.live(now).is_none() && self.heard.as_ref().is_none_or(|heard| !heard.stopped)
     }
 
     /// How much of its space for writes it uses, if it is up and that deserves a warning. This goes by its

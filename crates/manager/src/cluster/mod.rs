@@ -209,9 +209,6 @@ impl Cluster {
         if old.disk != node.record.disk {
             node.heard = None;
         }
-        if let Some(heard) = &mut node.heard {
-            heard.stopped |= node.record.farewell.is_some();
-        }
         if old.location.address != node.record.location.address {
             self.news.extend(node.peers.keys().copied().map(Topic::Orders));
             self.news.extend(node.chunks.keys().map(|chunk| Topic::Layout(chunk.volume)));

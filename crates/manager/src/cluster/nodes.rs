@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use parvol_api::{Duty, Farewell, HEARTBEAT, Heard, Heartbeat, Rejection};
+use parvol_api::{Duty, HEARTBEAT, Heard, Heartbeat, Rejection};
 use parvol_types::control::{LeaderReport, NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS};
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, Time};
@@ -47,7 +47,7 @@ pub(super) struct Hearing {
     edition: (Incarnation, u64),
     /// When it last had the metadata's present version, or was sent it for lacking it.
     synced_at: Time,
-    /// Whether it has said farewell since.
+    /// Whether this run has said that it is shutting down.
     pub stopped: bool,
     /// Its space when that last made balancing look again.
     noted_space: Space,
@@ -130,14 +130,7 @@ impl Cluster {
         let is_same = (old.disk, old.trust) == (report.disk, report.trust);
         record.revision = if is_same { old.revision } else { self.revision + 1 };
         if old.disk == report.disk {
-            (record.mark_takers, record.mark_given) = (old.mark_takers.clone(), old.mark_given.clone());
-            // A run that reports has not ended, although a clone may have asked for the mark after it did.
-            if let Some(at @ 1..) = record.mark_takers.iter().position(|&run| run == beat.incarnation) {
-                record.mark_takers[..=at].rotate_right(1);
-                record.mark_given = None;
-            }
             record.trusted = old.trusted.filter(|&trusted| trusted == report.trust);
-            record.farewell = old.farewell.clone().filter(|left| left.incarnation == beat.incarnation);
         } else if old.duty == Duty::Leave {
             return Ok(self.enrol(id, record));
         }
@@ -180,7 +173,8 @@ impl Cluster {
         if has_started {
             node.misfits.clear();
         }
-        let stopped = node.record.farewell.is_some();
+        let stopped = beat.is_last
+            || node.heard.as_ref().is_some_and(|heard| heard.stopped && heard.run() == beat.incarnation);
         let mut synced_at = node.heard.as_ref().map_or(now, |heard| heard.synced_at);
         // Every node is sent every version before long, so that any one of them can expose old metadata.
         if report.version == present || report.cluster.is_none() {
@@ -199,7 +193,7 @@ impl Cluster {
             None if beat.since.is_none() => Default::default(),
             None => return Heard::Resend,
         };
-        // Starts are counted, so neither a report that must be sent again nor one after a farewell is one.
+        // Starts are counted, so neither a report that must be sent again nor a run's last is one.
         if has_started && !stopped {
             node.stuck.note_start(now, report.disk);
         }
@@ -230,32 +224,6 @@ impl Cluster {
         self.confirm_volumes(now);
         self.stirs += u64::from(stirred);
         Heard::Current
-    }
-
-    /// Keeps the mark of a node that is shutting down cleanly, and counts it as down at once.
-    pub fn keep_farewell(&self, id: NodeId, farewell: Farewell) -> Result<Vec<Change>, Rejection> {
-        let record = &self.node(id)?.record;
-        if record.disk != farewell.disk {
-            return Err(Rejection::OtherDisk(id));
-        } else if record.mark_takers.first().is_some_and(|&latest| latest != farewell.incarnation) {
-            return Err(Rejection::NodeChanged(id));
-        } else if farewell.mark.len() > MAX_NAME_BYTES {
-            return Err(Rejection::BadNode);
-        }
-        Ok(vec![Change::Node(id, NodeRecord { farewell: Some(farewell), ..record.clone() })])
-    }
-
-    /// Hands a starting node its mark, once: from then on the mark would lag, and must clear nobody.
-    /// Outdated metadata may hold one that was taken already, so it hands out none.
-    pub fn take_farewell(&self, id: NodeId) -> (Vec<Change>, Option<Farewell>) {
-        let is_current = self.staleness.outdated.is_none();
-        let Some(node) = self.nodes.get(&id).filter(|node| is_current && node.record.farewell.is_some())
-        else {
-            return (Vec::new(), None);
-        };
-        let mut record = node.record.clone();
-        let farewell = record.farewell.take();
-        (vec![Change::Node(id, record)], farewell)
     }
 
     /// Drains a node, removes it, or puts it back to work.

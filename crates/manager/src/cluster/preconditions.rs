@@ -8,15 +8,11 @@
 //! | release, a gateway's report | the volume's id and the owner's epoch |
 //! | duty, reserve, trust | the node's revision |
 //! | a heartbeat that changes a record | a revision that only a running node can send back |
-//! | taking and leaving a mark | the disk, and the run that last asked for the mark |
 
-use parvol_api::{Farewell, MarkRequest, NodeSeen, Owner, Rejection, VolumeIdentity, VolumeSeen};
+use parvol_api::{NodeSeen, Owner, Rejection, VolumeIdentity, VolumeSeen};
 use parvol_types::{NodeId, VolumeId};
 
 use super::{Change, Cluster, NodeRecord};
-
-/// How many runs of a node are remembered as having asked for its mark.
-const MARK_TAKERS: usize = 16;
 
 impl Cluster {
     /// Which volume has this name.
@@ -77,37 +73,5 @@ impl Cluster {
         let changed = self.nodes.get(&id)?.changed;
         let changes_record = changes.iter().any(|change| matches!(change, Change::Node(..)));
         (changes_record && seen.revision != Some(changed)).then_some(changed)
-    }
-
-    /// [`Self::take_farewell`], for one run on one disk. That run gets the same answer if it asks again, and
-    /// no other run may leave the next mark.
-    pub fn hand_out_mark(
-        &self,
-        id: NodeId,
-        request: MarkRequest,
-    ) -> Result<(Vec<Change>, Option<Farewell>), Rejection> {
-        let record = match self.record_for_mark(id, request) {
-            Ok(record) => record,
-            Err(rejection) if request.is_stopping => return Err(rejection),
-            Err(_) => return Ok((Vec::new(), None)),
-        };
-        if record.mark_takers.first() == Some(&request.incarnation) {
-            return Ok((Vec::new(), record.mark_given.clone()));
-        }
-        let takers = [request.incarnation].into_iter().chain(record.mark_takers.iter().copied());
-        let (mark_takers, mark_given) = (takers.take(MARK_TAKERS).collect(), record.farewell.clone());
-        let next = NodeRecord { farewell: None, mark_takers, mark_given, ..record.clone() };
-        Ok((vec![Change::Node(id, next)], record.farewell.clone()))
-    }
-
-    /// Outdated metadata may hold a mark that was taken already, and keeps no new one.
-    fn record_for_mark(&self, id: NodeId, request: MarkRequest) -> Result<&NodeRecord, Rejection> {
-        self.staleness.outdated.map_or(Ok(()), |node| Err(Rejection::Outdated(node)))?;
-        let record = &self.node(id)?.record;
-        if record.disk != request.disk {
-            return Err(Rejection::OtherDisk(id));
-        }
-        let has_ended = record.mark_takers.iter().skip(1).any(|&run| run == request.incarnation);
-        if has_ended { Err(Rejection::NodeChanged(id)) } else { Ok(record) }
     }
 }

@@ -1,6 +1,6 @@
 //! What a manager remembers. The metadata store holds exactly the latest [`Change`] to each thing.
 
-use parvol_api::{Duty, Farewell, Location, Owner, Reserve};
+use parvol_api::{Duty, Location, Owner, Reserve};
 use parvol_types::control::{Founding, NodeReport, Target};
 use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
 use parvol_types::{ChunkId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, TrustId, VolumeId};
@@ -42,16 +42,18 @@ pub struct NodeRecord {
     pub(super) trust: TrustId,
     /// What the operator last vouched for.
     pub(super) trusted: Option<TrustId>,
-    pub(super) farewell: Option<Farewell>,
-    /// The last few runs that asked for the mark, the latest first.
-    pub(super) mark_takers: Vec<Incarnation>,
-    /// What the latest was given.
-    pub(super) mark_given: Option<Farewell>,
+    pub(super) unused: UnusedFields,
     /// The metadata's revision at the last command to it, or the last change of its disk or trust id.
     pub(super) revision: u64,
     /// The disks and trust ids that it reported before the present ones, oldest first.
     pub(super) earlier: Vec<(DiskId, TrustId)>,
 }
+
+/// Only holds its place in the stored record. It is ignored when read, and emptied by the node's next heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct UnusedFields(Option<ShutdownMark>, Vec<Incarnation>, Option<ShutdownMark>);
+
+type ShutdownMark = (DiskId, Incarnation, Vec<u64>);
 
 impl NodeRecord {
     /// Whether this disk was reported under this trust id and later under another. A store never returns
@@ -88,9 +90,7 @@ impl NodeRecord {
             disk: report.disk,
             trust: report.trust,
             trusted: None,
-            farewell: None,
-            mark_takers: Vec::new(),
-            mark_given: None,
+            unused: UnusedFields::default(),
             revision: 0,
             earlier: Vec::new(),
         }

@@ -13,7 +13,7 @@ use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_COUNTER, REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, VolumeId};
 
-use super::nodes::{DOWN_AFTER, Hearing, WARM_UP};
+use super::nodes::{DOWN_AFTER, Hearing};
 use super::placement::Placer;
 use super::records::Member;
 use super::timelines::Timeline;
@@ -30,8 +30,6 @@ pub(super) struct Staleness {
     pub unconfirmed: BTreeMap<VolumeId, u64>,
     /// The chunks whose records are [unverified](ChunkRecord::unverified).
     pub unverified: BTreeSet<ChunkId>,
-    /// The nodes that have asked this manager for their clean-shutdown marks.
-    starting: BTreeSet<NodeId>,
 }
 
 impl Cluster {
@@ -86,31 +84,8 @@ impl Cluster {
         self.stirs += u64::from(last.is_none_or(|(_, at)| now - at >= DOWN_AFTER));
     }
 
-    /// Fails if a node asks empty metadata for its clean-shutdown mark. The metadata that has the mark may
-    /// only be mislaid, and must forget it before the node runs.
-    pub fn check_knows_of_mark(&mut self, now: Time, id: NodeId) -> Result<(), Rejection> {
-        if self.is_empty() && !self.nodes.contains_key(&id) && self.timelines.recovered_at().is_none() {
-            self.note_foreign(now, id);
-            return Err(Rejection::EmptyMetadata(id));
-        }
-        Ok(())
-    }
-
     pub(super) fn is_empty(&self) -> bool {
         self.volumes.is_empty() && self.deleted.is_empty()
-    }
-
-    /// Whether a starting node may be answered now when it asks for its clean-shutdown mark.
-    ///
-    /// Restored metadata may hold a mark that was taken long ago, which only the nodes that have run
-    /// since can show. So a new manager first waits for each node to report or to ask for its own mark.
-    pub fn may_answer_for_mark(&mut self, now: Time, id: NodeId) -> bool {
-        if self.nodes.get(&id).is_none_or(|node| node.record.farewell.is_none()) {
-            return true;
-        }
-        self.staleness.starting.insert(id);
-        let mut unheard = self.nodes.iter().filter(|(_, node)| node.heard.is_none() && !node.is_removed());
-        now - self.started >= WARM_UP || unheard.all(|(id, _)| self.staleness.starting.contains(id))
     }
 
     /// Whether the node has seen a decision that the metadata lacks.

@@ -90,9 +90,7 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
     match (route, role) {
         ("/v1/ping" | "/v1/cluster", _) => true,
         ("/v1/heartbeats" | "/v1/inventories", role) => matches!(role, Role::Node(_)),
-        ("/v1/nodes/{id}/orders" | "/v1/nodes/{id}/farewell", role) => {
-            node.map(Role::Node).as_ref() == Some(role)
-        }
+        ("/v1/nodes/{id}/orders", role) => node.map(Role::Node).as_ref() == Some(role),
         (_, Role::Admin) => true,
         ("/v1/volumes/{name}/attach" | "/v1/volumes/{name}/identity", Role::Client(_)) => true,
         ("/v1/volumes/{name}/identity", _) => false,

@@ -3,7 +3,7 @@
 //! Only the nodes know where the nodes are, so it listens where the manager would, with the manager's
 //! credential, and answers each heartbeat by asking for an inventory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::mem;
 use std::net::TcpListener;
@@ -12,11 +12,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Path, Query, State};
-use axum::routing::{delete, post};
+use axum::extract::{DefaultBodyLimit, State};
+use axum::routing::post;
 use axum::{Extension, Router, middleware};
 use parvol_api::remote::Managers;
-use parvol_api::{Farewell, Heard, Heartbeat, Location, MarkRequest};
+use parvol_api::{Heard, Heartbeat, Location};
 use parvol_tls::Credential;
 use parvol_types::control::Inventory;
 use parvol_types::limits::MAX_CONTROL_BYTES;
@@ -30,7 +30,6 @@ use super::tenure::{Denial, lock};
 use super::version::refuse_other_versions;
 use super::{door, runtime};
 use crate::cluster::{Cluster, Findings, Policy, Survey};
-use crate::metadata::schema::SEAT;
 use crate::metadata::state::{Scan, Stored};
 use crate::metadata::{Store, StoreError, Transaction, check_version};
 
@@ -73,10 +72,6 @@ struct Gathered {
     asked: BTreeMap<NodeId, (Incarnation, u64)>,
     /// When each node's first inventory came.
     arrivals: BTreeMap<NodeId, Instant>,
-    /// The nodes that have asked for their clean-shutdown marks.
-    starting: BTreeSet<NodeId>,
-    /// Those of them whose marks the old metadata no longer has.
-    unmarked: BTreeSet<NodeId>,
 }
 
 type Shared = Arc<Mutex<Gathered>>;
@@ -109,14 +104,14 @@ impl Recovery {
             return Err(RecoveryError::ManagerRunning);
         }
         let scan = old.map(Scan::read).transpose()?;
-        let mut sound = scan.zip(holder).and_then(|(scan, (id, _))| {
+        // Only metadata that is sound counts, though it may be out of date.
+        let old = scan.zip(holder).and_then(|(scan, (id, _))| {
             let (stored, changes) = scan.check(id).ok()?;
             let mut cluster = Cluster::new(id, Policy::default(), Time::default());
             cluster.apply(stored.revision(), changes);
-            Some(OldMetadata { store: old?, seat, stored, cluster })
+            Some(cluster)
         });
-        let survey = survey(listener, credential, wait, sound.as_mut())?;
-        let old = sound.map(|sound| sound.cluster);
+        let survey = survey(listener, credential, wait, old.as_ref())?;
         match old.as_ref().and_then(|old| survey.foreign_node(old)) {
             Some(node) => Err(RecoveryError::OtherCluster(node)),
             None => Ok(Self { address, survey, old, seat }),
@@ -147,40 +142,17 @@ impl Recovery {
     }
 }
 
-/// Stored metadata that is sound, though it may be out of date.
-struct OldMetadata<'a> {
-    store: &'a dyn Store,
-    seat: u64,
-    stored: Stored,
-    cluster: Cluster,
-}
-
-impl OldMetadata<'_> {
-    /// It stays in use if the recovery is needless or is cut short. So it must forget a node's
-    /// clean-shutdown mark before that node runs (C9).
-    fn forget_marks(&mut self, nodes: &[NodeId]) -> Result<(), RecoveryError> {
-        let mut changes: Vec<_> = nodes.iter().flat_map(|&node| self.cluster.take_farewell(node).0).collect();
-        if !changes.is_empty() {
-            changes.extend(self.cluster.begin_timeline(random_timeline()));
-            let revision = self.stored.commit(self.store, (SEAT.into(), self.seat), &changes)?;
-            self.cluster.apply(revision.ok_or(RecoveryError::ManagerRunning)?, changes);
-        }
-        Ok(())
-    }
-}
-
 fn survey(
     listener: TcpListener,
     credential: Option<Credential>,
     wait: Duration,
-    mut old: Option<&mut OldMetadata>,
+    old: Option<&Cluster>,
 ) -> Result<Survey, RecoveryError> {
     let (gathered, start) = (Shared::default(), Instant::now());
     let on_loopback = listener.local_addr()?.ip().to_canonical().is_loopback() && credential.is_none();
     let router = Router::new()
         .route("/v1/heartbeats", post(heartbeat))
         .route("/v1/inventories", post(inventory))
-        .route("/v1/nodes/{id}/farewell", delete(take_mark))
         .route_layer(middleware::from_fn(checksum::check_and_add))
         .route_layer(middleware::from_fn(keep_to_roles))
         .fallback(async || Denial::Unavailable("the metadata is being recovered".into()))
@@ -190,39 +162,15 @@ fn survey(
         .with_state(gathered.clone());
     let (runtime, listener) = runtime(listener)?;
     runtime.spawn(door::serve(listener, router, credential, Arc::default()));
-    let has_heard_all = |gathered: &Gathered, old: Option<&OldMetadata>| {
+    let has_heard_all = |gathered: &Gathered| {
         gathered.arrivals.values().max().is_some_and(|last| last.elapsed() >= QUIET)
-            && gathered.survey.silent_nodes(old.map(|old| &old.cluster)).is_empty()
+            && gathered.survey.silent_nodes(old).is_empty()
     };
-    while start.elapsed() < wait && !has_heard_all(&lock(&gathered), old.as_deref()) {
-        let starting = mem::take(&mut lock(&gathered).starting);
-        if let Some(old) = &mut old {
-            Vec::from_iter(starting.iter().copied())
-                .chunks(BATCH)
-                .try_for_each(|nodes| old.forget_marks(nodes))?;
-        }
-        lock(&gathered).unmarked.extend(starting);
+    while start.elapsed() < wait && !has_heard_all(&lock(&gathered)) {
         thread::sleep(LOOK_EVERY);
     }
     drop(runtime);
     Ok(mem::take(&mut lock(&gathered).survey))
-}
-
-/// A node that stopped cleanly asks before it starts. It gets no mark, since the metadata is in doubt.
-/// One that is stopping is refused, because its mark would not be kept.
-async fn take_mark(
-    State(gathered): State<Shared>,
-    Path(id): Path<NodeId>,
-    Query(request): Query<MarkRequest>,
-) -> Answer {
-    let mut gathered = lock(&gathered);
-    if !request.is_stopping {
-        if gathered.unmarked.contains(&id) {
-            return pack(None::<Farewell>);
-        }
-        gathered.starting.insert(id);
-    }
-    Err(Denial::Unavailable("the metadata is being recovered".into()))
 }
 
 async fn heartbeat(

@@ -1,16 +1,15 @@
 //! One manager's time in the seat: the cluster in memory, kept in step with the store.
 
 use std::cell::Cell;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{Receiver, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parvol_api::{HEARTBEAT, Heard, Heartbeat, NodeSeen, Rejection};
-use parvol_types::limits::TRANSACTION_OPS;
-use parvol_types::{NodeId, Time};
+use parvol_types::Time;
 use tokio::sync::watch;
 
 use super::seat::Seat;
@@ -32,9 +31,6 @@ pub enum Denial {
     Unavailable(String),
 }
 
-/// A decision that reads and changes one node's record and nothing else.
-type Edit = Box<dyn FnOnce(&Cluster, Time) -> Vec<Change> + Send>;
-
 pub struct Tenure {
     pub seat: Seat,
     pub(super) watch: Watch,
@@ -43,7 +39,6 @@ pub struct Tenure {
     cluster: Mutex<Cluster>,
     /// Held from a decision until it is applied. Reports and reads go on while the store works.
     deciding: Mutex<Stored>,
-    edits: Mutex<Vec<(NodeId, Edit)>>,
     editions: Mutex<HashMap<Topic, watch::Sender<u64>>>,
     nudge: SyncSender<()>,
     ended: AtomicBool,
@@ -75,7 +70,6 @@ impl Tenure {
             began: Instant::now(),
             cluster: Mutex::new(cluster),
             deciding: Mutex::new(stored),
-            edits: Mutex::default(),
             editions: Mutex::default(),
             nudge,
             ended: AtomicBool::new(false),
@@ -149,42 +143,6 @@ impl Tenure {
             self.update(|cluster, _| cluster.apply(revision, changes));
         }
         Ok(self.update(outcome)?)
-    }
-
-    /// Like [`Self::decide`], for a decision about one node's record alone. Those that are waiting share a
-    /// transaction, since all the nodes of a cluster stop or start at once. Blocks.
-    pub fn edit<T: Send + 'static>(
-        &self,
-        node: NodeId,
-        edit: impl FnOnce(&Cluster, Time) -> Result<(Vec<Change>, T), Rejection> + Send + 'static,
-    ) -> Result<T, Denial> {
-        let (sender, answers) = mpsc::channel();
-        let edit = move |cluster: &Cluster, now| {
-            let mut changes = Vec::new();
-            let answer = edit(cluster, now).and_then(|(made, answer)| {
-                if !made.is_empty() {
-                    cluster.check_metadata(now)?;
-                }
-                changes = made;
-                Ok(answer)
-            });
-            sender.send(answer).ok();
-            changes
-        };
-        lock(&self.edits).push((node, Box::new(edit)));
-        let waiting = |cluster: &Cluster, now| {
-            let (mut edits, mut nodes) = (lock(&self.edits), HashSet::new());
-            let batch = edits.extract_if(.., |(node, _)| nodes.insert(*node)).take(TRANSACTION_OPS);
-            Ok(batch.flat_map(|(_, edit)| edit(cluster, now)).collect())
-        };
-        // The answer is looked for between decisions, when whatever was decided has been stored.
-        loop {
-            if let Some(answer) = self.carry_out(waiting, |_, _| Ok(answers.try_recv().ok()))? {
-                // It may have stored nothing, as when there is no mark to take.
-                self.confirm()?;
-                return Ok(answer?);
-            }
-        }
     }
 
     /// Takes in a heartbeat that changes no record, or gives it back for [`Self::admit`].

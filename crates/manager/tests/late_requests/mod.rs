@@ -7,16 +7,16 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parvol_api::remote::Managers;
-use parvol_api::{Create, Duty, Farewell, Heard, Heartbeat, MarkRequest, NodeState, Reserve, Tag};
+use parvol_api::{Create, Duty, Heard, Heartbeat, NodeState, Reserve, Tag};
 use parvol_manager::metadata::Embedded;
 use parvol_manager::server::Server;
 use parvol_types::control::Orders;
 use parvol_types::limits::GIB;
-use parvol_types::{DiskId, Incarnation, NodeId, TrustId};
+use parvol_types::{Incarnation, NodeId, TrustId};
 use tempfile::TempDir;
 
 use self::relay::Relay;
-use crate::{create, hear_from_nodes, heartbeat, new_run, reach, start, takeover};
+use crate::{create, hear_from_nodes, heartbeat, reach, start, takeover};
 
 const NODE: NodeId = NodeId(1);
 
@@ -127,41 +127,6 @@ fn a_late_heartbeat_of_an_ended_run_does_not_stop_the_running_one() {
 }
 
 #[test]
-fn late_requests_neither_bring_back_a_mark_nor_take_the_next_one() {
-    let (rig, disk) = (Rig::new(), heartbeat(NODE.0).report.disk);
-    let stop = |managers: &Managers, run: MarkRequest| {
-        let farewell = Farewell { disk, incarnation: run.incarnation, mark: vec![run.incarnation.0] };
-        managers.take_farewell(NODE, MarkRequest { is_stopping: true, ..run }).unwrap();
-        managers.leave_farewell(NODE, &farewell).unwrap();
-        farewell
-    };
-    let [first, second, third, fourth] = [(); 4].map(|()| new_run(disk));
-    let mark = stop(&rig.direct, first);
-    assert_eq!(rig.relayed.take_farewell(NODE, second).unwrap().as_ref(), Some(&mark));
-    // The answer may have been lost.
-    assert_eq!(rig.direct.take_farewell(NODE, second).unwrap(), Some(mark));
-    let mark = stop(&rig.direct, second);
-    rig.relay.deliver_late();
-    assert_eq!(rig.direct.take_farewell(NODE, third).unwrap(), Some(mark));
-
-    let mark = stop(&rig.relayed, third);
-    assert_eq!(rig.direct.take_farewell(NODE, fourth).unwrap(), Some(mark));
-    rig.relay.deliver_late();
-    assert_eq!(rig.direct.take_farewell(NODE, new_run(disk)).unwrap(), None);
-}
-
-#[test]
-fn a_mark_is_given_only_to_the_disk_that_left_it() {
-    let (rig, disk) = (Rig::new(), heartbeat(NODE.0).report.disk);
-    let farewell = Farewell { disk, incarnation: Incarnation(1), mark: vec![7] };
-    rig.direct.leave_farewell(NODE, &farewell).unwrap();
-    assert_eq!(rig.direct.take_farewell(NODE, new_run(DiskId(99))), Ok(None));
-    let refusal = rig.direct.leave_farewell(NODE, &Farewell { disk: DiskId(99), ..farewell.clone() });
-    assert!(refusal.unwrap_err().to_string().contains("another disk"));
-    assert_eq!(rig.direct.take_farewell(NODE, new_run(disk)), Ok(Some(farewell)));
-}
-
-#[test]
 fn a_bit_that_flips_on_the_way_changes_no_request_and_no_answer() {
     let rig = Rig::new();
     let damage = |sound, damaged| *rig.relay.damage.lock().unwrap() = Some((sound, damaged));
@@ -183,20 +148,4 @@ fn a_bit_that_flips_in_the_path_does_not_make_a_volume_seem_deleted() {
     *rig.relay.damage.lock().unwrap() = Some(("layouts", "layoutr"));
     assert!(rig.relayed.layout(volume, Tag::default()).unwrap().is_some());
     assert!(rig.relay.damage.lock().unwrap().is_none());
-}
-
-#[test]
-fn a_clone_that_has_asked_for_the_mark_does_not_keep_the_node_from_leaving_one() {
-    let (rig, beat) = (Rig::new(), heartbeat(NODE.0));
-    let (disk, incarnation) = (beat.report.disk, beat.incarnation);
-    let (node, clone) = (MarkRequest { disk, incarnation, is_stopping: false }, new_run(disk));
-    for run in [node, clone] {
-        assert_eq!(rig.direct.take_farewell(NODE, run), Ok(None));
-    }
-    rig.direct.heartbeat(&beat).unwrap();
-    let farewell = Farewell { disk, incarnation, mark: vec![7] };
-    rig.direct.take_farewell(NODE, MarkRequest { is_stopping: true, ..node }).unwrap();
-    rig.direct.leave_farewell(NODE, &farewell).unwrap();
-    assert_eq!(rig.direct.take_farewell(NODE, clone), Ok(None));
-    assert_eq!(rig.direct.take_farewell(NODE, new_run(disk)), Ok(Some(farewell)));
 }

@@ -122,7 +122,15 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         counters: NodeCounters::default(),
         meters: Default::default(),
     };
-    Heartbeat { location, incarnation: Incarnation(1), version: 0, since: None, gone: Vec::new(), report }
+    Heartbeat {
+        location,
+        incarnation: Incarnation(1),
+        version: 0,
+        since: None,
+        gone: Vec::new(),
+        is_last: false,
+        report,
+    }
 }
 
 pub fn location(id: u32, rack: Option<u32>) -> Location {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_client::{Reply, Request, Verifier, Volume};
-use parvol_io::virt::{Drive, DriveConfig, Host, VirtNet, VirtWitness, World};
+use parvol_io::virt::{Drive, DriveConfig, Host, VirtNet, World};
 use parvol_node::{Config, Node, Ordering, StoreOptions};
 use parvol_types::control::{
     Assignment, Founding, Layout, NodeAddress, NodeCounters, NodeReport, Orders, Target,
@@ -24,7 +24,6 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Machine {
     pub drive: Drive,
     pub host: Host,
-    pub witness: VirtWitness,
     pub running: Option<(Node, VirtNet)>,
     pub is_paused: bool,
     pub index_memory_bytes: u64,
@@ -51,7 +50,6 @@ impl Machine {
         Self {
             drive: world.drive(DriveConfig::default()),
             host: world.host([10, 0, 0, at as u8 + 1]),
-            witness: VirtWitness::default(),
             running: None,
             is_paused: false,
             is_vouched_for: false,
@@ -162,12 +160,22 @@ impl Cluster {
             index_memory_bytes: machine.index_memory_bytes,
             ..StoreOptions::new(machine.capacity_bytes, self.rng.random())
         };
-        let node =
-            Node::open(config, machine.drive.open(), machine.witness.clone(), options, self.world.now())
-                .unwrap();
+        let node = Node::open(config, machine.drive.open(), options, self.world.now()).unwrap();
         machine.trust.get_or_insert(node.report().trust);
         machine.running = Some((node, machine.host.listen(PORT)));
         self.give_orders();
+    }
+
+    /// Boots a machine, and gives the operator's word for that one run.
+    pub fn boot_trusted(&mut self, at: usize) {
+        self.machines[at].is_vouched_for = true;
+        self.boot(at);
+        self.machines[at].is_vouched_for = false;
+    }
+
+    /// Boots a machine, which is trusted unless it is the `suspect`.
+    pub fn boot_beside(&mut self, at: usize, suspect: Option<usize>) {
+        if suspect == Some(at) { self.boot(at) } else { self.boot_trusted(at) }
     }
 
     pub fn kill(&mut self, at: usize) {

@@ -22,7 +22,6 @@ fn with_a_voter_behind(chunks: u32) -> Cluster {
 /// Restarts every machine, and returns as soon as machine 0 has been elected as a suspect.
 fn elect_a_suspect(cluster: &mut Cluster) {
     (0..2).for_each(|at| cluster.kill(at));
-    cluster.machines[0].witness.clear();
     // The other two cannot elect each other meanwhile.
     cluster.machines[1].host.cut_to(&cluster.machines[2].host);
     (0..3).for_each(|at| cluster.boot(at));
@@ -103,7 +102,6 @@ fn followers_replace_a_hung_leader_as_soon_as_the_suspect_is_vouched_for() {
         let mut cluster = Cluster::start(1, |_| {});
         cluster.write([0]);
         cluster.kill(1);
-        cluster.machines[1].witness.clear();
         cluster.machines[0].drive.stall(true);
         cluster.boot(1);
         let mut load = Load::new([Client::reader(0, PAGE)]);

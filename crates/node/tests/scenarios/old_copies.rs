@@ -1,18 +1,18 @@
-//! An old copy of a disk returns to a witness that still matches it, and no manager says so (C9).
+//! An old copy of a disk returns, and no manager says so (C9).
 
 use parvol_client::Request;
-use parvol_io::virt::{Image, VirtWitness};
+use parvol_io::virt::Image;
 use parvol_types::Range;
 use parvol_types::limits::PEER_TRUST_IDS;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 
-/// Crashes machine 1, and takes its disk to a machine with another witness. Gives what is left behind.
-fn move_the_disk(cluster: &mut Cluster) -> (Image, VirtWitness) {
+/// Crashes machine 1, and takes its disk to another machine. Gives what is left behind.
+fn move_the_disk(cluster: &mut Cluster) -> Image {
     cluster.kill(1);
     let machine = &mut cluster.machines[1];
-    let left_behind = (machine.drive.snapshot(), std::mem::take(&mut machine.witness));
+    let left_behind = machine.drive.snapshot();
     cluster.boot(1);
     left_behind
 }
@@ -22,22 +22,19 @@ fn is_suspect(cluster: &Cluster, at: usize) -> bool {
 }
 
 /// Has page 0 overwritten on machine 0 and the moved disk alone, and leaves the old copy with machine 2.
-fn assert_the_old_copy_does_not_vote(mut cluster: Cluster, (image, witness): (Image, VirtWitness)) {
+fn assert_the_old_copy_does_not_vote(mut cluster: Cluster, image: Image) {
     cluster.run_until(|cluster| !is_suspect(cluster, 1));
     cluster.kill(2);
     cluster.write([0]);
     (0..2).for_each(|at| cluster.kill(at));
     cluster.machines[1].drive.restore(&image);
-    cluster.machines[1].witness = witness;
     (1..3).for_each(|at| cluster.boot(at));
-    assert!(!is_suspect(&cluster, 1), "its witness vouches for the old copy");
 
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     assert!(cluster.reply_within(10 * SECOND).is_none(), "a read was served from the old copy");
     assert!(cluster.machines[1].running.as_ref().unwrap().0.is_superseded());
 
     cluster.kill(1);
-    cluster.machines[1].witness.clear();
     (0..2).for_each(|at| cluster.boot(at));
     assert!(cluster.reply_within(10 * SECOND).is_some());
     cluster.check();
@@ -94,26 +91,24 @@ fn a_peer_remembers_the_last_run_of_a_disk_that_is_restored_with_a_long_history(
 
         cluster.kill(1);
         let machine = &mut cluster.machines[1];
-        let left_behind = (machine.drive.snapshot(), std::mem::take(&mut machine.witness));
+        let left_behind = machine.drive.snapshot();
         machine.drive.restore(&image);
         cluster.boot(1);
         assert_the_old_copy_does_not_vote(cluster, left_behind);
     }
 }
 
-/// Bug 47: a snapshot of a virtual machine holds the disk and the witness of one moment.
+/// Bug 47: a snapshot of a virtual machine holds the disk and the memory of one moment, and its node is then restarted.
 #[test]
-#[should_panic(expected = "a read was served from the restored machine")]
-fn known_issue_a_machine_that_is_restored_with_its_memory_votes() {
+fn a_node_that_starts_on_a_restored_machine_does_not_vote() {
     let mut cluster = Cluster::start(1, |_| {});
     cluster.write([0]);
     cluster.settle();
     cluster.kill(2);
-    let (image, witness) = (cluster.machines[1].drive.snapshot(), cluster.machines[1].witness.snapshot());
+    let image = cluster.machines[1].drive.snapshot();
     cluster.write([0]);
     (0..2).for_each(|at| cluster.kill(at));
     cluster.machines[1].drive.restore(&image);
-    cluster.machines[1].witness = witness;
     (1..3).for_each(|at| cluster.boot(at));
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     assert!(cluster.reply_within(10 * SECOND).is_none(), "a read was served from the restored machine");

@@ -150,8 +150,7 @@ fn restart(chunks: u32, millis: [u64; 3], suspect: Option<usize>) -> Cluster {
     cluster.write([0]);
     cluster.settle();
     (0..3).for_each(|at| cluster.kill(at));
-    suspect.into_iter().for_each(|at| cluster.machines[at].witness.clear());
-    (0..3).for_each(|at| cluster.boot(at));
+    (0..3).for_each(|at| cluster.boot_beside(at, suspect));
     for (machine, millis) in cluster.machines.iter().zip(millis) {
         machine.drive.set_latency(Latency::micros(900 * millis, 1000 * millis));
     }
@@ -202,13 +201,12 @@ fn the_elections_of_several_chunks_end_beside_a_slow_suspect() {
     assert!(stall < 45 * SECOND, "a client waited {stall:?}");
 }
 
-/// Stops every machine, of which one may have missed a write, makes one suspect, and submits a read.
-fn stop_with_a_suspect(suspect: usize, behind: Option<usize>) -> Cluster {
+/// Stops every machine, of which one may have missed a write, and submits a read.
+fn stop_and_read(behind: Option<usize>) -> Cluster {
     let mut cluster = Cluster::start(1, |_| {});
     behind.into_iter().for_each(|at| cluster.kill(at));
     cluster.write([0]);
     (0..3).for_each(|at| cluster.kill(at));
-    cluster.machines[suspect].witness.clear();
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     cluster
 }
@@ -220,8 +218,8 @@ const PAIRS: [(usize, usize); 6] = [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 
 fn an_election_beside_a_hung_voter_ends_once_the_suspect_is_vouched_for() {
     for (hung, suspect) in PAIRS {
         for behind in [None, Some(0), Some(1), Some(2)] {
-            let mut cluster = stop_with_a_suspect(suspect, behind);
-            (0..3).for_each(|at| cluster.boot(at));
+            let mut cluster = stop_and_read(behind);
+            (0..3).for_each(|at| cluster.boot_beside(at, Some(suspect)));
             cluster.machines[hung].drive.stall(true);
             assert!(cluster.reply_within(200 * SECOND).is_none());
             cluster.vouch_for(suspect);
@@ -247,8 +245,7 @@ fn a_former_suspect_that_only_a_hung_voter_backs_gives_way() {
             cluster.kill(at);
             cluster.machines[at].is_paused = false;
         }
-        cluster.machines[suspect].witness.clear();
-        [hung, suspect].into_iter().for_each(|at| cluster.boot(at));
+        [hung, suspect].into_iter().for_each(|at| cluster.boot_beside(at, Some(suspect)));
         cluster.machines[hung].drive.stall(true);
         assert!(cluster.reply_within(5 * SECOND).is_none());
         cluster.vouch_for(suspect);

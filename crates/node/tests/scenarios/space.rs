@@ -91,7 +91,6 @@ fn a_full_follower_that_is_behind_does_not_block_the_return_from_a_power_loss() 
     for at in 0..3 {
         cluster.kill(at);
         cluster.machines[at].drive.lose_power();
-        cluster.machines[at].witness.clear();
     }
     (0..3).for_each(|at| cluster.boot(at));
     cluster.write(pages(40..41));

@@ -26,7 +26,6 @@ fn after_a_power_cut() -> Cluster {
     answers(&mut cluster, write(WRITE_MIB, WRITE_BYTES), "the write");
     cluster.kill(SUSPECT);
     cluster.machines[SUSPECT].drive.lose_power();
-    cluster.machines[SUSPECT].witness.clear();
     cluster.boot(SUSPECT);
     idle(&mut cluster, 10);
     cluster
@@ -105,7 +104,6 @@ fn a_missed_trim_makes_room_for_undecided_writes_while_a_voter_is_down() {
 #[test]
 fn a_missed_trim_makes_room_for_undecided_writes_beside_a_suspect() {
     let mut cluster = with_an_incomplete_follower(0..40);
-    cluster.machines[SUSPECT].witness.clear();
     cluster.boot(SUSPECT);
     assert_nothing_is_lost(&mut cluster);
     cluster.check();

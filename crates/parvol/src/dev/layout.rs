@@ -83,7 +83,6 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
             scrub_pause: None,
             initial_size: None,
             index_memory: None,
-            witness_dir: None,
             metrics: None,
             pid_file: Some(format!("{}.pid", node_name(id)).into()),
         });
@@ -114,7 +113,6 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
         node.capacity = options.node_capacity.unwrap_or(node.capacity);
         node.peer_timeout = options.peer_timeout.or(node.peer_timeout);
         node.scrub_pause = options.scrub_pause.or(node.scrub_pause);
-        node.witness_dir = absolute(&options.witness_dir)?.or(node.witness_dir);
         node.ordering = options.ordering.unwrap_or(node.ordering);
         node.rack = options.racks.map(|racks| format!("rack-{}", position % racks + 1)).or(node.rack);
         config::write(&dir.join(format!("{name}.toml")), &node)?;

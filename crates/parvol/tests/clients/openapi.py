@@ -78,8 +78,6 @@ call("post", "/v1/nodes/{id}/reserve", "released", id=1)
 call("post", "/v1/nodes/{id}/duty", "drain", id=4)
 call("get", "/v1/nodes/{id}", id=4)
 call("get", "/v1/nodes/{id}/orders", id=1)
-call("post", "/v1/nodes/{id}/farewell", b"", 400, id=1)
-call("delete", "/v1/nodes/{id}/farewell", id=1, disk=1, incarnation=1, is_stopping="false")
 call("post", "/v1/heartbeats", b"", 400)
 deadline = time.monotonic() + 90
 while not call("get", "/v1/overview")["events"]:

@@ -153,7 +153,7 @@ pub struct Cluster {
     /// `parvol dev` holds its ports only during its first run.
     kept_ports: Vec<OwnedFd>,
     dir: TempDir,
-    /// For witnesses, which must be in memory, and for Unix sockets, whose paths must be short.
+    /// For Unix sockets, whose paths must be short.
     memory: TempDir,
 }
 
@@ -196,7 +196,6 @@ impl Cluster {
         let client = self.path("client.toml");
         fs::remove_file(&client).ok();
         let mut command = self.command(&format!("dev {arguments}"));
-        command.arg("--witness-dir").arg(self.memory.path().join("witnesses"));
         let dev = Process::spawn(command.arg("--dir").arg(self.dir.path()), self.path("dev.log"));
         let dev = self.dev.insert(dev);
         wait_until("the cluster is ready", || {
@@ -338,17 +337,6 @@ impl Cluster {
             self.pid(name) == Some(Pid::from_child(&process.child))
         });
         self.restarted.push(process);
-    }
-
-    /// Does to a stopped node's witness what restarting its machine would.
-    pub fn forget_witness(&self, id: u32) {
-        let paths = fs::read_dir(self.memory.path().join("witnesses")).unwrap().map(|entry| entry.unwrap());
-        let prefix = format!("node-{id}-");
-        let own = paths.filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix));
-        assert!(
-            own.map(|entry| fs::remove_file(entry.path()).unwrap()).count() > 0,
-            "the node has no witness"
-        );
     }
 
     fn files(&self, extension: &str) -> Vec<PathBuf> {

@@ -6,12 +6,12 @@ use std::net::TcpStream;
 use std::path::Path;
 
 use parvol_api::remote::CallError;
-use parvol_api::{Heartbeat, Location, MarkRequest, Owner, Reserve, Tag};
+use parvol_api::{Heartbeat, Location, Owner, Reserve, Tag};
 use parvol_node::PeerMessage;
 use parvol_tls::{Grant, Role};
 use parvol_types::control::NodeReport;
 use parvol_types::request::{Command, Op, Refusal};
-use parvol_types::{DiskId, Epoch, Incarnation, NodeId, Range, Seq};
+use parvol_types::{Epoch, Incarnation, NodeId, Range, Seq};
 use parvol_wire::{Ask, Caller, Hello, Payload};
 
 use crate::clients::{program, script};
@@ -163,6 +163,7 @@ fn only_a_node_speaks_as_that_node() {
         version: 1,
         since: None,
         gone: Vec::new(),
+        is_last: false,
         report,
     };
     assert!(cluster.managers(&second).orders(NodeId(2), Tag::default()).is_ok());
@@ -170,8 +171,6 @@ fn only_a_node_speaks_as_that_node() {
         let managers = || cluster.managers(impostor);
         assert_forbidden(managers().heartbeat(&empty_disk));
         assert_forbidden(managers().orders(NodeId(3), Tag::default()));
-        let request = MarkRequest { disk: DiskId(1), incarnation: Incarnation(1), is_stopping: false };
-        assert_forbidden(managers().take_farewell(NodeId(3), request));
     }
 }
 

@@ -136,7 +136,15 @@ fn first_beat(id: u32) -> Heartbeat {
         counters: Default::default(),
         meters: Default::default(),
     };
-    Heartbeat { location, incarnation: 1.into(), version: 0, since: None, gone: Vec::new(), report }
+    Heartbeat {
+        location,
+        incarnation: 1.into(),
+        version: 0,
+        since: None,
+        gone: Vec::new(),
+        is_last: false,
+        report,
+    }
 }
 
 fn report_as_node(managers: &Managers, beat: &mut Heartbeat, placed: bool, uptime: Duration) {

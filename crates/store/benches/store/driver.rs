@@ -6,7 +6,6 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parvol_io::virt::VirtWitness;
 use parvol_io::{Buffer, Disk, DiskOp, Reactor, now};
 use parvol_store::{Event, Options, Store};
 use parvol_types::limits::MIB;
@@ -96,7 +95,7 @@ impl fmt::Display for Tally {
 
 pub struct Driver {
     reactor: Reactor,
-    store: Store<Counted, VirtWitness>,
+    store: Store<Counted>,
     rng: ChaCha8Rng,
     /// Payloads are cut from this at any byte, so they are incompressible and hardly ever equal.
     noise: Bytes,
@@ -108,9 +107,9 @@ pub struct Driver {
     log_offset: u64,
 }
 
-fn open_store(reactor: &mut Reactor, path: &Path, capacity: u64) -> Store<Counted, VirtWitness> {
+fn open_store(reactor: &mut Reactor, path: &Path, capacity: u64) -> Store<Counted> {
     let disk = Counted { disk: reactor.open_disk(path).unwrap(), ops: 0, written_bytes: 0 };
-    Store::open(disk, VirtWitness::default(), Options::new(capacity, rand::random())).unwrap().0
+    Store::open(disk, Options::new(capacity, rand::random())).unwrap().0
 }
 
 impl Driver {

@@ -50,8 +50,7 @@ impl HeaderReuse {
         }
     }
 
-    /// Recovery must find the header of every batch from `first_batch` on to keep the trust, even of one
-    /// whose entries the journal holds.
+    /// Recovery reads the header of every batch from `first_batch` on, so only earlier ones are free.
     pub fn committed(&mut self, first_batch: u64) {
         while let Some(&(_, run)) = self.waiting.front().filter(|(number, _)| *number < first_batch) {
             self.waiting.pop_front();

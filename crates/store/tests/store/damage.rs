@@ -61,18 +61,18 @@ fn a_damaged_entry_is_held_can_be_applied_and_is_mended_by_appending_it_again() 
 }
 
 #[test]
-fn a_bad_payload_that_the_journal_has_not_reached_is_damaged_if_witnessed_and_else_torn() {
-    for witnessed in [true, false] {
+fn a_bad_payload_is_damaged_if_the_journal_has_reached_it_and_else_torn() {
+    for is_in_journal in [true, false] {
         let (mut rig, first) = Rig::new(4 * MIB);
         let (id, bytes) = rig.append(PAGE);
         rig.until_appended(id);
-        rig.drive.flip_bit(rig.place_of(&bytes), 0);
-        if !witnessed {
-            rig.lose_power();
+        if is_in_journal {
+            rig.settle();
         }
+        rig.drive.flip_bit(rig.place_of(&bytes), 0);
         let found = rig.reopen();
-        assert_eq!(found.chunks[0].entries.first().map(|entry| entry.damaged), witnessed.then_some(true));
-        assert_eq!(found.trust == first.trust, witnessed);
+        assert_eq!(found.chunks[0].entries.first().map(|entry| entry.damaged), is_in_journal.then_some(true));
+        assert_ne!(found.trust, first.trust);
     }
 }
 
@@ -110,7 +110,7 @@ fn one_bad_copy_of_metadata_is_mended_when_the_store_opens() {
         for copy in copies {
             rig.drive.fail(Failure::BadSectors(copy..copy + SECTOR));
             let found = rig.reopen();
-            assert!(found.trust == first.trust && found.chunks[0].state == "first");
+            assert!(found.disk == first.disk && found.chunks[0].state == "first");
         }
     }
 }

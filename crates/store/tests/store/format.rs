@@ -78,7 +78,7 @@ fn a_format_over_a_store_leaves_nothing_of_it_live_even_if_power_is_lost() {
         rig.crash();
         rig.drive.lose_power_after(Some(operations));
         let options = Options { seed: 99, ..rig.options };
-        finished = Store::format(rig.drive.open(), rig.witness.clone(), options).is_ok();
+        finished = Store::format(rig.drive.open(), options).is_ok();
         rig.drive.lose_power_after(None);
         match rig.try_open() {
             Ok(found) if found.disk == old.disk => {

@@ -41,6 +41,6 @@ fn a_format_empties_both_ends_of_a_disk_that_was_used() {
     let mut image = Image::default();
     image.write(0, &vec![7; 50 * MIB as usize]);
     rig.drive.restore(&image);
-    Store::format(rig.drive.open(), rig.witness.clone(), rig.options).unwrap();
+    Store::format(rig.drive.open(), rig.options).unwrap();
     assert_only_superblocks_near_the_ends(&rig);
 }

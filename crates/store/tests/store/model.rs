@@ -93,7 +93,7 @@ struct Run {
     rig: Rig,
     rng: ChaCha8Rng,
     twin: Twin,
-    identity: (DiskId, TrustId),
+    disk: DiskId,
     trusts: BTreeSet<TrustId>,
     images: Vec<(Image, Twin)>,
     serial: u64,
@@ -152,7 +152,7 @@ impl Run {
             rig,
             rng,
             twin: Twin::default(),
-            identity: (disk, trust),
+            disk,
             trusts: [trust].into(),
             images: Vec::new(),
             serial: 0,
@@ -416,18 +416,16 @@ impl Run {
     }
 
     fn fault(&mut self) {
-        let (mut keeps_trust, mut damaged, mut older) = (Some(true), false, None);
-        self.rig.options.clean_mark = None;
+        let (mut damaged, mut older) = (false, None);
         self.reached.extend((self.rig.store().meters().index_reads > 10).then_some("leaves read again"));
         match self.rng.random_range(0..9) {
             0 => self.settle(),
             1 => {
                 self.rig.lose_power();
-                keeps_trust = Some(false);
             }
             2 => {
                 self.save(chunk(0));
-                self.rig.options.clean_mark = Some(self.rig.close());
+                self.rig.close();
                 self.twin.saved(self.saves.pop_back().unwrap().1);
                 self.rig.lose_power();
             }
@@ -437,11 +435,11 @@ impl Run {
                 self.rig.crash();
                 self.heal();
                 self.rig.drive.restore(&image);
-                (keeps_trust, older) = (None, Some(twin));
+                older = Some(twin);
             }
             4 | 5 => {
                 self.flip_bits();
-                (keeps_trust, damaged) = (None, true);
+                damaged = true;
             }
             6 => {
                 self.rig.drive.fail([Failure::Writes, Failure::Syncs].choose(&mut self.rng).unwrap().clone());
@@ -453,7 +451,6 @@ impl Run {
             _ => {}
         }
         self.rig.crash();
-        // The witness is kept, as if only the drive had lost its power, which must not cost the trust.
         while self.rng.random_bool(0.3) {
             self.rig.drive.lose_power_after(Some(self.rng.random_range(0..40)));
             match self.rig.try_open() {
@@ -463,7 +460,7 @@ impl Run {
             self.rig.drive.lose_power_after(None);
         }
         let recovered = self.rig.reopen();
-        self.judge(&recovered, keeps_trust, damaged, older);
+        self.judge(&recovered, damaged, older);
     }
 
     fn heal(&mut self) {
@@ -522,43 +519,34 @@ impl Run {
         }
     }
 
-    /// Under the old trust nothing may be missing, whatever was done. Under a new one, the disk must
-    /// still be as it was at some moment.
-    fn judge(
-        &mut self,
-        recovered: &Recovered,
-        keeps_trust: Option<bool>,
-        damaged: bool,
-        older: Option<Twin>,
-    ) {
-        assert_eq!(recovered.disk, self.identity.0);
-        let kept = recovered.trust == self.identity.1;
-        assert!(keeps_trust.is_none_or(|keeps| keeps == kept), "trust kept: {kept}");
-        assert!(kept || self.trusts.insert(recovered.trust), "an old trust came back");
-        self.identity.1 = recovered.trust;
+    /// Without damage, nothing that was reported may be missing. With it, the disk must still be as it was
+    /// at some moment.
+    fn judge(&mut self, recovered: &Recovered, damaged: bool, older: Option<Twin>) {
+        assert_eq!(recovered.disk, self.disk);
+        assert!(self.trusts.insert(recovered.trust), "an old trust came back");
         let is_merging = recovered.chunks.iter().any(|found| self.rig.store().is_merging(found.chunk));
         let (found, bad_entries) = self.read_back(recovered);
         let snapshots = || found.values().flat_map(|chunk| &chunk.snapshots);
         let bad_snapshots = snapshots().any(|(_, tags)| tags.contains(&DAMAGED));
         let bad_blocks = bad_snapshots || found.values().any(|chunk| chunk.tags.contains(&DAMAGED));
-        // An image may catch a batch half written that the witness later saw reported.
-        let caught = |entry| older.as_ref().is_some_and(|older| older.awaits(entry));
         assert!(
-            damaged || ((self.has_lost_pages || !bad_blocks) && bad_entries.iter().all(caught)),
+            damaged || ((self.has_lost_pages || !bad_blocks) && bad_entries.is_empty()),
             "damage without a cause"
         );
 
-        let twin = older.as_ref().filter(|_| !kept).unwrap_or(&self.twin);
+        let twin = older.as_ref().unwrap_or(&self.twin);
+        let whole = twin.explain(&found, false);
+        let is_whole = whole.is_some();
         let (chunks, lost) =
-            twin.explain(&found, damaged && !kept).expect("the store is in no state that it was in");
+            whole.or_else(|| twin.explain(&found, damaged)).expect("the store is in no state that it was in");
         if !damaged && older.is_none() {
             self.check_damage_is_old(&found, &chunks);
         }
         let cases = [
             (lost > 0, "ordered operations lost"),
-            (older.is_some() && !kept, "rollback noticed"),
-            (damaged && !kept, "damage cost the trust"),
-            (damaged && kept, "damage survived"),
+            (older.is_some(), "rolled back"),
+            (!is_whole, "damage lost what was reported"),
+            (damaged && is_whole, "damage survived"),
             (bad_blocks, "damaged blocks"),
             (!bad_entries.is_empty(), "damaged entries"),
             (self.rig.drive.size_bytes() > 4 * MIB + STORE_MARGIN_BYTES, "grown"),

@@ -3,7 +3,7 @@
 use parvol_store::{Fault, PLANTED};
 
 use crate::model::{LAYERS, LOST_PAGES, PLAIN, run};
-use crate::{index, layers, trust, writes};
+use crate::{index, layers, writes};
 
 macro_rules! caught {
     ($($name:ident: $fault:ident by $test:expr;)*) => {$(
@@ -22,7 +22,6 @@ caught! {
     journal_passes_payloads: JournalPassesPayloads by run(PLAIN);
     scattered_batch_unsynced: ScatteredBatchUnsynced by run(PLAIN);
     batch_for_unknown_chunk: BatchForUnknownChunk by run(PLAIN);
-    witness_ignores_batches: WitnessIgnoresBatches by trust::an_image_that_lacks_one_append_is_noticed();
     recovery_overwrites_headers: RecoveryOverwritesHeaders by writes::a_crash_during_recovery_finds_the_same_batches_again();
     waiting_read_sees_later_changes: WaitingReadSeesLaterChanges by index::a_read_that_waits_for_a_leaf_is_still_a_snapshot();
     no_recount: NoRecount by run(LOST_PAGES);

@@ -4,8 +4,8 @@ use std::ops;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
-use parvol_io::virt::{Drive, DriveConfig, VirtDisk, VirtWitness, World};
-use parvol_store::{CleanMark, Damage, Event, OpenError, Options, ReadId, Recovered, Store};
+use parvol_io::virt::{Drive, DriveConfig, VirtDisk, World};
+use parvol_store::{Damage, Event, OpenError, Options, ReadId, Recovered, Store};
 use parvol_types::limits::MIB;
 use parvol_types::{ChunkId, EntryId, Index, Range, Term, VolumeId};
 
@@ -48,10 +48,9 @@ pub fn payload(serial: u64, bytes: u64) -> Bytes {
 pub struct Rig {
     pub world: World,
     pub drive: Drive,
-    pub witness: VirtWitness,
     pub options: Options,
     pub events: Vec<Event>,
-    store: Option<Store<VirtDisk, VirtWitness>>,
+    store: Option<Store<VirtDisk>>,
     serial: u64,
 }
 
@@ -60,15 +59,7 @@ impl Rig {
         let world = World::new(seed);
         let options = Options { initial_bytes: 4 * MIB, ..Options::new(capacity_bytes, seed << 20) };
         let drive = world.drive(config);
-        Self {
-            world,
-            drive,
-            witness: VirtWitness::default(),
-            options,
-            events: Vec::new(),
-            store: None,
-            serial: 0,
-        }
+        Self { world, drive, options, events: Vec::new(), store: None, serial: 0 }
     }
 
     /// A new store in which [`CHUNK`] exists.
@@ -80,7 +71,7 @@ impl Rig {
         (rig, recovered)
     }
 
-    pub fn store(&mut self) -> &mut Store<VirtDisk, VirtWitness> {
+    pub fn store(&mut self) -> &mut Store<VirtDisk> {
         self.store.as_mut().expect("the store is open")
     }
 
@@ -92,17 +83,16 @@ impl Rig {
     pub fn lose_power(&mut self) {
         self.crash();
         self.drive.lose_power();
-        self.witness.clear();
     }
 
-    pub fn close(&mut self) -> CleanMark {
-        self.store.take().expect("the store is open").close().unwrap()
+    pub fn close(&mut self) {
+        self.store.take().expect("the store is open").stop().unwrap();
     }
 
     pub fn try_open(&mut self) -> Result<Recovered, OpenError> {
         self.crash();
         self.options.seed += 1;
-        let (store, recovered) = Store::open(self.drive.open(), self.witness.clone(), self.options)?;
+        let (store, recovered) = Store::open(self.drive.open(), self.options)?;
         self.store = Some(store);
         Ok(recovered)
     }

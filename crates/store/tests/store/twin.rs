@@ -103,13 +103,6 @@ impl Twin {
         }
     }
 
-    /// Whether an append of this entry has not been reported.
-    pub fn awaits(&self, &(chunk, id): &(ChunkId, EntryId)) -> bool {
-        let appends =
-            |step: &Step| step.chunk == chunk && matches!(step.op, Op::Append(other, _) if other == id);
-        self.steps.iter().any(|step| appends(step) && !step.appended)
-    }
-
     pub fn saved(&mut self, step: usize) {
         for step in self.steps.drain(..=step - self.steps_before) {
             change(&mut self.certain, step.chunk, &step.op);

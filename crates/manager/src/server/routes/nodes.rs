@@ -3,7 +3,7 @@
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query};
 use axum::{Extension, Json};
-use parvol_api::{Duty, Heartbeat, MarkRequest, NodeSeen, NodeView, Rejection, Reserve, Tag};
+use parvol_api::{Duty, Heartbeat, NodeSeen, NodeView, Rejection, Reserve, Tag};
 use parvol_types::NodeId;
 use parvol_types::limits::MAX_CONTROL_BYTES;
 use utoipa_axum::routes;
@@ -11,7 +11,6 @@ use utoipa_axum::routes;
 use super::{Active, Answer, Routes, garbled, json, pack, unpack};
 use crate::cluster::{Cluster, Topic};
 use crate::server::access::Caller;
-use crate::server::tenure::Denial;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -21,7 +20,6 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(set_reserve))
         .routes(routes!(trust))
         .routes(routes!(orders))
-        .routes(routes!(keep_farewell, take_farewell))
         .merge(Routes::new().routes(routes!(heartbeat)).layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES)))
 }
 
@@ -110,26 +108,4 @@ async fn orders(active: Active, Path(id): Path<NodeId>, Query(seen): Query<Tag>)
         let orders = active.0.read(|cluster, _| cluster.orders(id, since))?;
         Some((Tag { revision: orders.version.revision, ..tag }, orders))
     }))
-}
-
-/// Leave a node's mark at a clean shutdown
-#[utoipa::path(post, path = "/v1/nodes/{id}/farewell", tag = "internal", params(("id" = NodeId, Path)),
-    request_body(content_type = "application/octet-stream"),
-    responses((status = OK, content_type = "application/octet-stream")))]
-async fn keep_farewell(active: Active, Path(id): Path<NodeId>, body: Bytes) -> Answer {
-    let Some(farewell) = unpack(&body) else { return Ok(garbled()) };
-    let keep = move |cluster: &Cluster, _| Ok((cluster.keep_farewell(id, farewell)?, ()));
-    pack(active.block(move |tenure| tenure.edit(id, keep)).await?)
-}
-
-/// Take the mark back, which can be done once
-#[utoipa::path(delete, path = "/v1/nodes/{id}/farewell", tag = "internal", params(("id" = NodeId, Path), MarkRequest),
-    responses((status = OK, content_type = "application/octet-stream")))]
-async fn take_farewell(active: Active, Path(id): Path<NodeId>, Query(request): Query<MarkRequest>) -> Answer {
-    active.0.update(|cluster, now| cluster.check_knows_of_mark(now, id))?;
-    if !active.0.update(|cluster, now| cluster.may_answer_for_mark(now, id)) {
-        return Err(Denial::Unavailable("this manager is still hearing from the nodes".into()));
-    }
-    let take = move |cluster: &Cluster, _| cluster.hand_out_mark(id, request);
-    pack(active.block(move |tenure| tenure.edit(id, take)).await?)
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use parvol_api::remote::{CallError, Managers};
 use parvol_api::reporter::Reporter;
-use parvol_api::{HEARTBEAT, Heard, Tag};
+use parvol_api::{HEARTBEAT, Heard, Heartbeat, Tag};
 use parvol_types::NodeId;
 use parvol_types::control::{Inventory, NodeReport, Orders};
 use tracing::{info, warn};
@@ -21,6 +21,8 @@ use crate::roles::metrics;
 /// The least pause between two reports, in which changes gather.
 const PAUSE: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(200);
+/// How long each manager may hold up a shutdown.
+const LAST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the event loop is asked.
 pub enum Request {
@@ -69,6 +71,12 @@ pub fn send(managers: &Managers, reporter: &mut Reporter, report: NodeReport) ->
         Heard::Resend => managers.heartbeat(&reporter.complete(beat)),
         heard => Ok(heard),
     }
+}
+
+/// Tells the managers that the node has stopped, so that they need not wait to find out. Nothing depends on it.
+pub fn send_last(managers: &Managers, mut reporter: Reporter, report: NodeReport) {
+    let beat = Heartbeat { is_last: true, ..reporter.next(report) };
+    managers.with_timeout(LAST_TIMEOUT).heartbeat(&reporter.complete(beat)).ok();
 }
 
 /// Why a node that is told to wait does.

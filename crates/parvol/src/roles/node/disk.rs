@@ -1,12 +1,11 @@
-//! A node's disk: where its store is, whether it may be opened, and which witness is its own.
+//! A node's disk: where its store is, and whether it may be opened.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use parvol_io::virt::VirtWitness;
-use parvol_io::{AllocationError, DirectDisk, Disk, MappedWitness, OpenError, Reactor};
+use parvol_io::{AllocationError, DirectDisk, Disk, Reactor};
 use parvol_mount::signatures;
 use parvol_store::{Label, Options, Store, advice};
 use tracing::warn;
@@ -18,8 +17,6 @@ pub struct NodeDisk {
     pub path: PathBuf,
     pub disk: DirectDisk,
     pub options: Options,
-    /// Absent for the default.
-    witness_dir: Option<PathBuf>,
 }
 
 impl NodeDisk {
@@ -39,8 +36,7 @@ impl NodeDisk {
             options.capacity_bytes = options.capacity_bytes.min(disk.size_bytes());
         }
         options.check().with_context(|| format!("cannot use {}", path.display()))?;
-        let witness_dir = config.witness_dir.as_ref().map(|dir| base.join(dir));
-        Ok(Self { path, disk, options, witness_dir })
+        Ok(Self { path, disk, options })
     }
 
     /// The label of this node's store. A blank file is formatted first, and a device never is (C17).
@@ -92,54 +88,12 @@ impl NodeDisk {
 
     /// Makes an empty store. Without `overwrite`, every byte must be zero.
     pub fn format(&mut self, overwrite: bool) -> Result<Label> {
-        // An empty store has acknowledged nothing, so it needs no lasting witness.
-        let (disk, witness) = (&mut self.disk, VirtWitness::default());
+        let disk = &mut self.disk;
         let options = Options { seed: rand::random(), ..self.options };
-        let opened = if overwrite {
-            Store::format(disk, witness, options)
-        } else {
-            Store::open(disk, witness, options)
-        };
+        let opened = if overwrite { Store::format(disk, options) } else { Store::open(disk, options) };
         opened?.0.stop().map_err(|error| anyhow!(advice(&error)))?;
         Label::read(&mut self.disk)?.context("it does not keep what is written to it; replace it")
     }
-
-    /// Opens and locks the witness that every copy of this store shares.
-    pub fn witness(&self, label: &Label) -> Result<MappedWitness> {
-        MappedWitness::open_in(&self.witness_dir(label)?, &witness_name(label)).map_err(|error| match error {
-            OpenError::InUse(_) => running_elsewhere(label),
-            error => error.into(),
-        })
-    }
-
-    fn witness_dir(&self, label: &Label) -> Result<PathBuf, OpenError> {
-        self.witness_dir.clone().map_or_else(|| MappedWitness::default_directory(&witness_name(label)), Ok)
-    }
-
-    /// Fails if a node on this machine runs this store. The kernel does not know when two device names
-    /// are one disk, but they share a witness, which that node has locked.
-    pub fn check_unused(&self, label: &Label) -> Result<()> {
-        let witness = File::open(self.witness_dir(label)?.join(witness_name(label)));
-        if witness.is_ok_and(|file| file.try_lock().is_err()) {
-            Err(running_elsewhere(label))
-        } else {
-            Ok(())
-        }
-    }
-}
-
-fn running_elsewhere(label: &Label) -> anyhow::Error {
-    anyhow!(
-        "node {} is running on this machine with the same disk under another name, or with a copy of it; stop \
-         that process first",
-        label.node
-    )
-}
-
-/// The name comes from the superblock alone. If it depended on the path or the configuration, a copy
-/// that was left behind would keep a witness of its own that still matched it.
-fn witness_name(label: &Label) -> String {
-    format!("node-{}-{:016x}", label.node, label.disk.0)
 }
 
 /// The block device itself, or a file in the directory, which is made if it is missing.

@@ -12,6 +12,7 @@ use parvol_store::{Label, OpenError};
 use parvol_types::limits::MIB;
 use serde_json::json;
 
+use super::device_lock;
 use super::disk::NodeDisk;
 use crate::cli::Global;
 use crate::config::NodeConfig;
@@ -34,8 +35,8 @@ pub fn format(global: &Global, force: bool) -> Result<()> {
 
 fn check_and_format(mut disk: NodeDisk, force: bool) -> Result<Label> {
     let (path, is_device) = (disk.path.clone(), disk.disk.is_device());
-    if let Ok(Some(old)) = Label::read(&mut disk.disk) {
-        disk.check_unused(&old)?;
+    if is_device && let Ok(Some(old)) = Label::read(&mut disk.disk) {
+        device_lock::hold(&old)?;
     }
     if !force {
         if let Some(contents) = contents(&mut disk)? {

@@ -1,10 +1,10 @@
 //! `parvol node run`: the event loop of a storage node. It serves without a manager (C12), and
-//! starts without one unless it has left a [`mark`] with them.
+//! starts without one unless its address has changed.
 
 mod control;
+mod device_lock;
 mod disk;
 mod format;
-mod mark;
 mod retirement;
 mod start;
 
@@ -21,11 +21,10 @@ use parvol_manager::metrics::{NodeFigures, Page};
 use parvol_node::{Disobeyed, Node};
 use parvol_tls::{Callers, Role, Shield};
 use parvol_types::Incarnation;
-use tracing::{error, info, warn};
+use tracing::{error, info};
 
 use self::control::{Control, Request};
 pub use self::format::format;
-use self::mark::Mark;
 use super::metrics;
 use crate::cli::Global;
 use crate::config::{self, NodeConfig};
@@ -40,7 +39,7 @@ enum End {
     Duplicate(SocketAddr),
 }
 
-pub fn run(global: &Global, without_manager: bool, replace: bool, retired_dir: Option<&Path>) -> Result<()> {
+pub fn run(global: &Global, replace: bool, retired_dir: Option<&Path>) -> Result<()> {
     let (config, base) = global.load::<NodeConfig>()?;
     let credential = security::load_as(&Role::Node(config.id), base, config.credential.as_deref())?;
     global.check_exposure(config.listen, credential.as_ref())?;
@@ -64,31 +63,22 @@ pub fn run(global: &Global, without_manager: bool, replace: bool, retired_dir: O
 
     let go_on = || !requests.try_iter().any(|request| matches!(request, Request::Stop));
     let incarnation = Incarnation(rand::random());
-    let mark = Mark::new(config.id, incarnation, &managers);
-    let take_mark =
-        |disk| if without_manager { Ok(mark.ask(disk).ok().flatten()) } else { mark.take(disk, go_on) };
-    let (mut node, retirement) = start::open(&config, base, retired_dir, &mut reactor, take_mark)?;
+    let (mut node, retirement) = start::open(&config, base, retired_dir, &mut reactor)?;
     start::check_not_refused(&mut node, replace)?;
     let listening = reactor.net().listen_tcp(config.listen);
     listening.with_context(|| format!("cannot listen on {}", config.listen))?;
-    let mut reporter = Reporter::new(location, incarnation);
-    loop {
-        let needs_answer = node.may_be_clone() && !without_manager;
-        match start::register(&node, &managers, &mut reporter, needs_answer, go_on)? {
-            Some(Heard::Duplicate(address)) => return start::stop_duplicate(node, address),
-            Some(Heard::Superseded) => {}
-            _ => break,
-        }
-        warn!("another copy of this disk has run since this one did, so it must catch up before it votes");
-        start::distrust(node, &config, base, &mut reactor)?;
-        (node, _) = start::open(&config, base, retired_dir, &mut reactor, |_| Ok(None))?;
+    let mut reporter = Reporter::new(location.clone(), incarnation);
+    if let Some(Heard::Duplicate(address)) =
+        start::register(&node, &managers, &mut reporter, node.may_be_clone(), go_on)?
+    {
+        return start::stop_duplicate(node, address);
     }
     let (replicas, disk) = (node.report().replicas.len(), node.report().disk.0);
     info!(
         "node {} listens on {} and holds {replicas} replicas on disk {disk:016x}",
         config.id, config.listen
     );
-    let control = Control::start(managers, reporter, mailbox)?;
+    let control = Control::start(managers.clone(), reporter, mailbox)?;
 
     let failed = |error| retirement.note(&error);
     let shield = Shield::new(credential, None, Callers::Cluster);
@@ -97,7 +87,6 @@ pub fn run(global: &Global, without_manager: bool, replace: bool, retired_dir: O
         drop(reactor);
         return start::stop_duplicate(node, address);
     } else if let End::Replaced = end {
-        start::distrust(node, &config, base, &mut reactor)?;
         bail!(
             "another copy of this disk has taken over as node {}; run only one of them, and if you start this one \
              again it catches up before it votes",
@@ -106,7 +95,9 @@ pub fn run(global: &Global, without_manager: bool, replace: bool, retired_dir: O
     }
     // Peers fail over as soon as the sockets close.
     drop((reactor, requests, control));
-    mark.stop_and_leave(node).map_err(failed)?;
+    let report = node.report();
+    node.stop().map_err(failed)?;
+    control::send_last(&managers, Reporter::new(location, incarnation), report);
     info!("node {} has stopped", config.id);
     Ok(())
 }

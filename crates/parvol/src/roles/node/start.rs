@@ -8,14 +8,13 @@ use anyhow::{Context, Result, bail, ensure};
 use parvol_api::Heard;
 use parvol_api::remote::Managers;
 use parvol_api::reporter::Reporter;
-use parvol_io::{Reactor, now};
-use parvol_node::{CleanMark, Config, Node};
-use parvol_types::DiskId;
+use parvol_io::{Disk, Reactor, now};
+use parvol_node::{Config, Node};
 use tracing::warn;
 
-use super::control;
 use super::disk::NodeDisk;
 use super::retirement::Retirement;
+use super::{control, device_lock};
 use crate::config::{self, NodeConfig, Ordering};
 
 /// How long each manager may hold up a start. A node must start without them too (C12).
@@ -24,25 +23,22 @@ const RETRY: Duration = Duration::from_millis(200);
 const IF_REFUSED: &str =
     "empty it and give it another id, or stop the other process for good and start this one with --replace";
 
-/// Opens the node's store. `take_mark` is called if the managers may hold its clean-shutdown mark.
+/// Opens the node's store.
 pub fn open(
     config: &NodeConfig,
     base: &Path,
     retired_dir: Option<&Path>,
     reactor: &mut Reactor,
-    take_mark: impl FnOnce(DiskId) -> Result<Option<CleanMark>>,
 ) -> Result<(Node, Retirement)> {
     let mut disk = NodeDisk::claim(config, base, reactor)?;
     let cannot = format!("cannot use {}", disk.path.display());
     let label = disk.identify().context(cannot.clone())?;
-    let witness = disk.witness(&label).context(cannot.clone())?;
-    let retirement = Retirement::check(retired_dir, &label).context(cannot.clone())?;
-    // Before the mark is taken, which can be done only once.
-    disk.restore_allocation().context(cannot.clone())?;
-    if label.mark_issued {
-        disk.options.clean_mark = take_mark(label.disk)?;
+    if disk.disk.is_device() {
+        device_lock::hold(&label).context(cannot.clone())?;
     }
-    let node = Node::open(settings(config), disk.disk, witness, disk.options, now()).context(cannot)?;
+    let retirement = Retirement::check(retired_dir, &label).context(cannot.clone())?;
+    disk.restore_allocation().context(cannot.clone())?;
+    let node = Node::open(settings(config), disk.disk, disk.options, now()).context(cannot)?;
     let store_bytes = node.report().capacity_bytes;
     if store_bytes > config.capacity.0 {
         warn!(
@@ -52,15 +48,6 @@ pub fn open(
         );
     }
     Ok((node, retirement))
-}
-
-/// Stops a node whose witness is out of date, and makes sure that its next start catches up first.
-pub fn distrust(node: Node, config: &NodeConfig, base: &Path, reactor: &mut Reactor) -> Result<()> {
-    drop(node);
-    let mut disk = NodeDisk::claim(config, base, reactor)?;
-    let label = disk.identify()?;
-    disk.witness(&label)?.forget();
-    Ok(())
 }
 
 /// Sends the first heartbeat before the node serves, because only a manager can know that another copy

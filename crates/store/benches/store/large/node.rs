@@ -7,7 +7,6 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parvol_io::virt::VirtWitness;
 use parvol_store::{Event, Options, Store};
 use parvol_types::limits::{DISK_BACKLOG_BYTES, GIB, KIB};
 use parvol_types::{ChunkId, EntryId, Index, Range, Time, VolumeId};
@@ -90,7 +89,7 @@ impl fmt::Display for Tally {
 }
 
 pub struct Node {
-    pub store: Store<LargeDisk, VirtWitness>,
+    pub store: Store<LargeDisk>,
     /// How much of the chunks, from the first on, the pages are spread over.
     pub data_bytes: u64,
     disk: LargeDisk,
@@ -107,7 +106,7 @@ impl Node {
     pub fn open(hardware: Hardware, options: Options) -> (Self, Duration) {
         let open = if hardware.image.is_blank() { Store::format } else { Store::open };
         let (disk, start) = (LargeDisk(Rc::new(RefCell::new(hardware))), Instant::now());
-        let (mut store, found) = open(disk.clone(), VirtWitness::default(), options).unwrap();
+        let (mut store, found) = open(disk.clone(), options).unwrap();
         let took = start.elapsed();
         for found in &found.chunks {
             found.entries.iter().for_each(|entry| store.release(found.chunk, entry.id));

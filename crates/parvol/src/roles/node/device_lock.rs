@@ -1,0 +1,39 @@
+//! Keeps two processes on one machine from using one disk under two device names.
+//!
+//! The kernel's exclusive open does not know when two names are one disk, as with multipath. So the lock is
+//! named after the store. It is an abstract Unix socket, which needs no directory and ends with its process.
+
+use std::os::unix::net::UnixListener;
+
+use anyhow::{Result, ensure};
+use parvol_store::Label;
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::process::{geteuid, getpid};
+
+use crate::mailbox;
+
+const BACKLOG: i32 = 64;
+
+/// Takes the lock for the rest of this process's life. Any user could take the name, so only a holder that runs
+/// as this user or as root is respected.
+pub fn hold(label: &Label) -> Result<()> {
+    let name = format!("parvol-node-{}-{:016x}", label.node, label.disk.0);
+    let address = SocketAddrUnix::new_abstract_name(name.as_bytes())?;
+    let socket =
+        |flags| net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC | flags, None);
+    let lock = socket(SocketFlags::empty())?;
+    if net::bind(&lock, &address).is_ok() {
+        net::listen(&lock, BACKLOG)?;
+        mailbox::spawn("device lock", move || UnixListener::from(lock).incoming().for_each(drop))?;
+        return Ok(());
+    }
+    let probe = socket(SocketFlags::NONBLOCK)?;
+    let holder = net::connect(&probe, &address).and_then(|()| net::sockopt::socket_peercred(&probe));
+    ensure!(
+        !holder.is_ok_and(|it| it.pid != getpid() && (it.uid == geteuid() || it.uid.is_root())),
+        "node {} is running on this machine with the same disk under another name, or with a copy of it; stop that \
+         process first",
+        label.node
+    );
+    Ok(())
+}
