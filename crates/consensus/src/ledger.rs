@@ -59,6 +59,7 @@ pub struct Ledger {
     /// Its commands that have taken effect.
     pub done: Marks<Seq>,
     /// The same for the last earlier owner that did anything, so that it can be told the truth.
+    /// An owner whose successor has the same epoch number is recorded even if it did nothing.
     pub previous: Option<(Epoch, Marks<Seq>)>,
     /// The write across the upper border that awaits its decision.
     pub intent: Option<Intent>,
@@ -103,7 +104,7 @@ impl Ledger {
             }
             Action::Fence(epoch) => {
                 let done = std::mem::take(&mut self.done);
-                if done != Marks::default() {
+                if done != Marks::default() || epoch.number == self.epoch.number {
                     self.previous = Some((self.epoch, done));
                 }
                 self.epoch = *epoch;

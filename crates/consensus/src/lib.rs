@@ -20,7 +20,9 @@ mod marks;
 mod members;
 mod message;
 mod peer_copies;
+mod provenance;
 mod settings;
+mod vouch;
 
 pub use effect::{Admission, Asked, Demand, Effect, Links, Room, State, Timer};
 pub use entry::{Action, Entry};
@@ -30,8 +32,10 @@ pub use lineage::Lineage;
 pub use look_behind::LookBehind;
 pub use marks::Marks;
 pub use members::Members;
-pub use message::{Ack, Body, Canvass, Message, Notice, Round, Stage, Standing, Vote};
+pub use message::{Ack, Body, Canvass, Message, Notice, Reset, Round, Stage, Standing, Vote, Voter};
 pub use peer_copies::PeerCopies;
 #[cfg(feature = "planted-faults")]
 pub use planted::Fault;
+pub use provenance::Provenance;
 pub use settings::{Ordering, Settings};
+pub use vouch::{Expected, Identity, Receipts, Vouch};

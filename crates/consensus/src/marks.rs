@@ -44,6 +44,11 @@ impl<T: Copy + From<u64> + Into<u64>> Marks<T> {
         number.into().checked_sub(1).is_none_or(|bit| self.word(bit / 64) >> (bit % 64) & 1 == 1)
     }
 
+    /// Whether every member of `other` is one of this set.
+    pub fn includes(&self, other: &Self) -> bool {
+        other.next_not_in(self, 0.into()).is_none()
+    }
+
     /// Whether `number` is at most `span` past the prefix.
     pub fn reaches(&self, number: T, span: u64) -> bool {
         number.into() <= self.prefix().into() + span

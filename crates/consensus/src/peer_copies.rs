@@ -31,6 +31,14 @@ impl PeerCopies {
         self.through(peer) != before
     }
 
+    /// Lowers to `sure` each slot that is in doubt.
+    pub(crate) fn lower(&mut self, sure: Index, is_in_doubt: impl Fn(Index) -> bool) {
+        for (_, through) in self.0.iter_mut().filter(|(_, through)| *through > sure && is_in_doubt(*through))
+        {
+            *through = sure;
+        }
+    }
+
     pub(crate) fn retain(&mut self, is_member: impl Fn(ReplicaId) -> bool) {
         self.0.retain(|&(id, _)| is_member(id));
     }

@@ -39,6 +39,24 @@ pub enum Fault {
     CutShortWithoutOtherVoter,
     /// A leader forgets a term as soon as it has released that term's entries itself.
     ForgetNeededTerm,
+    /// A vouched candidate wins although it lacks a command that the owner was promised.
+    VouchWithoutAcked,
+    /// A vouched candidate wins on an earlier lineage than one that has answered the owner.
+    VouchWithoutHeard,
+    /// A vouch counts for a replica that holds a later owner's fence beyond a hole.
+    VouchDespiteLaterFence,
+    /// A vouched election takes the next term, which a voter may have forgotten.
+    VouchWithoutJump,
+    /// A vouch counts for two replicas of which the target has dropped one.
+    VouchOutsideTarget,
+    /// A replica joins a lineage that drops an entry which it has applied.
+    JoinDespiteDivergence,
+    /// A replica keeps no note of the blocks that an unfinished copy has brought.
+    ForgetCopiedBlocks,
+    /// A candidate believes the applied prefix of a voter that has diverged.
+    BelieveDivergedVoter,
+    /// A leader serves an owner although it lacks a command that the owner was promised.
+    ServeWithoutAcked,
 }
 
 #[cfg(feature = "planted-faults")]

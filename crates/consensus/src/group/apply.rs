@@ -54,7 +54,7 @@ impl Group {
     }
 }
 
-fn is_unblocked(entry: &Entry, applied: &Marks<Index>) -> bool {
+pub(super) fn is_unblocked(entry: &Entry, applied: &Marks<Index>) -> bool {
     let index = entry.id.index;
     entry.look_behind.horizon(index) <= applied.prefix()
         && entry.look_behind.overlaps(index).all(|earlier| applied.contains(earlier))

@@ -17,8 +17,24 @@ pub(super) struct Clearing {
     pub told: bool,
 }
 
+impl Progress {
+    /// Whether it is a suspect that only the word of every other voter can clear.
+    pub(super) fn awaits_all_voters(&self) -> bool {
+        self.suspect && self.incarnation != self.cleared_on_joining
+    }
+}
+
 impl Leader {
+    pub(super) fn clear_on_joining(&mut self, id: ReplicaId, incarnation: Incarnation) {
+        if let Some(peer) = self.follower(id) {
+            peer.cleared_on_joining = Some(incarnation);
+        }
+    }
+
     fn may_clear(&self, suspect: &Progress, clearing: Clearing) -> bool {
+        if !suspect.awaits_all_voters() {
+            return suspect.stage == Stage::Joined;
+        }
         let holds = |peer: &Progress, through| peer.stage == Stage::Joined && peer.stored.prefix() >= through;
         let unrivalled = if self.members.has_voter(suspect.id) {
             // Every voter must be asked. A candidate that is not among them stands on earlier

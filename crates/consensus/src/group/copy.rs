@@ -14,7 +14,8 @@ impl Group {
     pub fn begin_copy(&mut self, from: ReplicaId, term: Term, since: Index, through: Index) -> bool {
         let applied = self.log.applied.prefix();
         let is_news = applied < through || applied == through && self.is_incomplete();
-        if term != self.term || since > self.blocks_through() || !is_news {
+        let is_unchecked = self.stage() == Stage::Unaware && self.could_diverge();
+        if term != self.term || since > self.blocks_through() || !is_news || is_unchecked {
             return false;
         }
         let Some(follower) = self.hear_leader(from) else { return false };
@@ -69,6 +70,7 @@ impl Group {
             return false;
         }
         follower.owes_ack = true;
+        self.note_copied(checkpoint.index.max(checkpoint.ledger.last_write));
         (self.ledger, self.incomplete_after) = (checkpoint.ledger, incomplete_after);
         (self.log.applied, self.log.base) = (Marks::through(checkpoint.index), checkpoint.index);
         self.log.review();

@@ -2,6 +2,7 @@
 
 use parvol_types::{EntryId, ReplicaId};
 
+use super::divergence::successor;
 use super::{Group, Role, send};
 use crate::Body;
 
@@ -24,7 +25,7 @@ impl Group {
         self.log.review();
         // The review takes applied entries for stored, though some may still be on their way to disk.
         self.save(true);
-        self.incarnation.0 = self.incarnation.0.wrapping_add(1);
+        self.incarnation = successor(self.incarnation);
         match &mut self.role {
             Role::Follower(follower) => follower.owes_ack = true,
             // The next merge finds a sound copy, or proves that the entry can be dropped.

@@ -3,7 +3,7 @@
 use parvol_types::{Index, ReplicaId, Term};
 
 use super::{Group, Role, send};
-use crate::{Action, Body, Canvass, Links, Members, Standing, Vote};
+use crate::{Action, Body, Canvass, Links, Members, Standing, Vote, Voter};
 
 /// Timeouts enough for another replica to stand and withdraw, and for a third to stand.
 pub(super) const TURNS_OF_OTHERS: u8 = 5;
@@ -11,8 +11,8 @@ pub(super) const TURNS_OF_OTHERS: u8 = 5;
 /// A pre-vote under way.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Poll {
-    /// Who backs this replica, itself included, and whether each is suspect.
-    backers: Vec<(ReplicaId, bool)>,
+    /// Who backs this replica, itself included.
+    backers: Vec<(ReplicaId, Voter)>,
     highest_term: Term,
     /// Only a first poll insists on its rank, so a rival is not held up by one that cannot win.
     first: bool,
@@ -101,12 +101,9 @@ impl Group {
         let (standing, members) = self.standing();
         let stands = members.has_voter(self.me) && self.withdrawn == 0;
         let voters = if stands { members.voters.clone() } else { Vec::new() };
+        let backers = vec![(self.me, self.as_voter())];
         let Role::Follower(follower) = &mut self.role else { return };
-        let poll = Poll {
-            backers: vec![(self.me, self.suspect)],
-            highest_term: self.term,
-            first: follower.poll.is_none(),
-        };
+        let poll = Poll { backers, highest_term: self.term, first: follower.poll.is_none() };
         (follower.leader, follower.doubting, follower.copy) = (None, false, None);
         follower.poll = (!voters.is_empty()).then(|| Box::new(poll));
         for to in voters.into_iter().filter(|&id| id != self.me) {
@@ -136,7 +133,7 @@ impl Group {
         let (mine, members) = self.standing();
         let outranks = members.voters.iter().find(|&&id| id == self.me || id == from) == Some(&self.me);
         if self.would_elect(theirs) && !(theirs == mine && outranks && insists == Some(true)) {
-            self.send(from, Body::Backing { suspect: self.suspect });
+            self.send(from, Body::Backing(self.as_voter()));
         } else if insists.is_none() {
             self.start_poll();
         } else if members.has_voter(from) {
@@ -145,17 +142,18 @@ impl Group {
         }
     }
 
-    pub(super) fn on_backing(&mut self, from: ReplicaId, term: Term, suspect: bool) {
+    pub(super) fn on_backing(&mut self, from: ReplicaId, term: Term, voter: Voter) {
         let members = self.standing().1.clone();
         let Role::Follower(follower) = &mut self.role else { return };
         let Some(poll) = follower.poll.as_mut().filter(|_| members.has_voter(from)) else { return };
         poll.backers.retain(|&(id, _)| id != from);
-        poll.backers.push((from, suspect));
-        poll.backers.sort_unstable();
+        poll.backers.push((from, voter));
+        poll.backers.sort_unstable_by_key(|&(id, _)| id);
         poll.highest_term = poll.highest_term.max(term);
-        if is_enough(&members, |id| poll.backers.iter().find(|backer| backer.0 == id).map(|backer| backer.1))
-        {
-            let term = poll.highest_term.next();
+        let (term, backers) = (poll.highest_term.next(), poll.backers.clone());
+        if let Some((vouched, _)) = self.vouched_quorum(&members, backers.iter().copied()) {
+            self.campaign(term.max(vouched));
+        } else if is_enough(&members, |id| backers.iter().find(|it| it.0 == id).map(|it| it.1.suspect)) {
             self.campaign(term);
         }
     }
@@ -200,9 +198,9 @@ impl Group {
         let view = &self.log.accepted;
         Vote {
             incarnation,
-            suspect: self.suspect,
+            voter: self.as_voter(),
             lineage: view.lineage.term(),
-            applied: self.log.applied.prefix(),
+            applied: self.applied_provenance(),
             known: view.known.clone(),
             damaged: self.log.damaged_in(&view.lineage).collect(),
         }

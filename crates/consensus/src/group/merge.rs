@@ -8,7 +8,7 @@ use parvol_types::{EntryId, Index, ReplicaId, Term};
 use super::election::is_enough;
 use super::leadership::Leader;
 use super::{Group, Role, send};
-use crate::{Body, Canvass, Effect, Entry, Marks, Members, Vote};
+use crate::{Body, Canvass, Effect, Entry, Marks, Members, Provenance, Vote};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Candidate {
@@ -60,9 +60,15 @@ impl Group {
         }
     }
 
-    pub(super) fn on_vote(&mut self, from: ReplicaId, vote: Vote) {
+    pub(super) fn on_vote(&mut self, from: ReplicaId, mut vote: Vote) {
+        // A voter that has diverged has applied other entries in those slots.
+        if self.log.accepted.lineage.may_drop(vote.applied) && !planted!(self.settings, BelieveDivergedVoter)
+        {
+            vote.applied = Provenance::default();
+        }
         let known = &self.log.accepted.known;
-        let plausible = vote.applied <= known.prefix() || planted!(self.settings, SkipCheckpointed);
+        let plausible =
+            vote.applied.last.index <= known.prefix() || planted!(self.settings, SkipCheckpointed);
         if let Role::Candidate(candidate) = &mut self.role
             && vote.incarnation == self.incarnation
             && candidate.members.has_voter(from)
@@ -94,11 +100,17 @@ impl Group {
         if !candidate.canvassed {
             return self.canvass();
         }
-        let Some(verdict) = self.merge(candidate) else { return };
+        let Some((verdict, needs_vouch)) = self.decide(candidate) else { return };
+        let lineage = self.log.accepted.lineage.succeeded(self.term, verdict.end, &verdict.skipped);
+        if needs_vouch && !self.honours_vouch(&lineage) {
+            // Something was really forgotten, so the election needs the voter that remembers it.
+            self.vouch = None;
+            return;
+        }
         let skipped = verdict.skipped.len() as u64;
         self.effects.push(Effect::Elected { filled: candidate.filled, skipped });
 
-        self.accept(self.log.accepted.lineage.succeeded(self.term, verdict.end, &verdict.skipped));
+        self.accept(lineage);
         let members = self.counted(self.pending_members().last().unwrap_or(&self.ledger.members)).clone();
         self.role = Role::Leader(Box::new(Leader::new(
             self.me,
@@ -106,6 +118,7 @@ impl Group {
             verdict.end,
             Marks::through(verdict.applied),
         )));
+        self.lead_with_vouch();
     }
 
     fn canvass(&mut self) {
@@ -127,20 +140,41 @@ impl Group {
     }
 
     pub(super) fn has_votes(&self, candidate: &Candidate) -> bool {
-        let vote = |id| candidate.votes.get(&id).map(|vote| vote.suspect);
+        self.has_votes_without_vouch(candidate) || self.vouched_voters(candidate).is_some()
+    }
+
+    fn vouched_voters(&self, candidate: &Candidate) -> Option<Vec<ReplicaId>> {
+        let others = candidate.votes.iter().map(|(&id, vote)| (id, vote.voter));
+        let own = std::iter::once_with(|| (self.me, self.as_voter()));
+        let (term, named) = self.vouched_quorum(&candidate.members, others.chain(own))?;
+        (term <= self.term && named.contains(&self.me)).then_some(named)
+    }
+
+    fn has_votes_without_vouch(&self, candidate: &Candidate) -> bool {
+        let vote = |id| candidate.votes.get(&id).map(|vote| vote.voter.suspect);
         is_enough(&candidate.members, |id| if id == self.me { Some(self.suspect) } else { vote(id) })
     }
 
-    /// Decides every slot of the open term, or nothing while a vote or an entry is still needed.
-    fn merge(&self, candidate: &Candidate) -> Option<Verdict> {
-        if !self.has_votes(candidate) {
-            return None;
+    /// The verdict, and whether it rests on a vouch. There is none while a vote or an entry is still needed.
+    fn decide(&self, candidate: &Candidate) -> Option<(Verdict, bool)> {
+        if self.has_votes_without_vouch(candidate)
+            && let Some(verdict) = self.merge(candidate, &[])
+        {
+            return Some((verdict, false));
         }
+        Some((self.merge(candidate, &self.vouched_voters(candidate)?)?, true))
+    }
+
+    /// Decides every slot of the open term, and takes the word of the `vouched` voters even if they are suspect.
+    fn merge(&self, candidate: &Candidate, vouched: &[ReplicaId]) -> Option<Verdict> {
         let own = self.vote(self.incarnation);
         let votes: BTreeMap<ReplicaId, &Vote> =
             candidate.votes.iter().map(|(&id, vote)| (id, vote)).chain([(self.me, &own)]).collect();
-        let applied =
-            votes.values().map(|vote| vote.applied).filter(|&index| index <= own.known.prefix()).max()?;
+        let applied = votes
+            .values()
+            .map(|vote| vote.applied.last.index)
+            .filter(|&index| index <= own.known.prefix())
+            .max()?;
         let sealed = self.log.accepted.lineage.sealed().max(applied);
         // An earlier merge kept these. They cannot be dropped, so they wait for a sound copy.
         if own.damaged.iter().any(|id| applied < id.index && id.index <= sealed) {
@@ -155,7 +189,7 @@ impl Group {
         let mut verdict = Verdict { applied, end: sealed, skipped: Vec::new() };
         for index in (sealed.0 + 1..=last.0).map(Index) {
             let id = EntryId { index, term: own.lineage };
-            match self.fate(id, &votes, &candidate.members, &verdict.skipped) {
+            match self.fate(id, &votes, &candidate.members, vouched, &verdict.skipped) {
                 Fate::Keep => verdict.end = index,
                 Fate::Skip => verdict.skipped.push(index),
                 Fate::Unknown => return None,
@@ -169,6 +203,7 @@ impl Group {
         id: EntryId,
         votes: &BTreeMap<ReplicaId, &Vote>,
         members: &Members,
+        vouched: &[ReplicaId],
         skipped: &[Index],
     ) -> Fate {
         // An entry that waits for a no-op was never applied or answered, even if a majority has it.
@@ -189,7 +224,7 @@ impl Group {
         let has = |vote: &Vote| {
             vote.lineage == id.term
                 && vote.known.contains(id.index)
-                && !(planted!(self.settings, SkipCheckpointed) && id.index <= vote.applied)
+                && !(planted!(self.settings, SkipCheckpointed) && id.index <= vote.applied.last.index)
         };
         if !votes.values().any(|vote| has(vote)) {
             return Fate::Skip;
@@ -197,7 +232,11 @@ impl Group {
         // A sound copy is on its way, or there are only damaged ones. Damage is not absence, and
         // neither is the word of a suspect.
         let sound_elsewhere = votes.values().any(|vote| has(vote) && !vote.damaged.contains(&id));
-        let never_had = |voter| votes.get(&voter).is_some_and(|vote| !has(vote) && !vote.suspect);
+        let never_had = |voter| {
+            votes
+                .get(&voter)
+                .is_some_and(|vote| !has(vote) && (!vote.voter.suspect || vouched.contains(&voter)))
+        };
         if !sound_elsewhere && members.majority(never_had) { Fate::Skip } else { Fate::Unknown }
     }
 }

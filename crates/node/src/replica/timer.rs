@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use parvol_consensus::{Body, Group, Message, Timer};
+use parvol_consensus::{Body, Group, Message, Timer, Voter};
 use parvol_types::{ReplicaId, Term, Time};
 
 use crate::host::Host;
@@ -64,8 +64,8 @@ impl GroupTimer {
         let body = &message.body;
         match body {
             Body::Canvass(_) => self.rival_term = Some(message.term),
-            Body::Vote(vote) if vote.suspect => self.suspect_voter = Some(from),
-            Body::Vote(_) | Body::Backing { suspect: false } | Body::Stale => {
+            Body::Vote(vote) if vote.voter.suspect => self.suspect_voter = Some(from),
+            Body::Vote(_) | Body::Backing(Voter { suspect: false, .. }) | Body::Stale => {
                 self.suspect_voter.take_if(|voter| *voter == from);
             }
             _ => {}
@@ -81,7 +81,7 @@ impl GroupTimer {
     pub fn distrusts(&self, body: &Body) -> bool {
         match body {
             _ if self.suspect_voter.is_some() => false,
-            Body::Backing { .. } => self.has_just_stood_in_vain,
+            Body::Backing(_) => self.has_just_stood_in_vain,
             Body::Vote(_) => self.has_lacked_entries,
             _ => false,
         }

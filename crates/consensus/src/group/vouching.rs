@@ -1,0 +1,122 @@
+//! The replicas' side of an owner's [`Vouch`]: suspects that it names count in an election, if the merged log
+//! holds all that the owner was promised. The winner clears itself, and each of the others as it joins.
+
+use parvol_types::request::Refusal;
+use parvol_types::{Epoch, ReplicaId, Term};
+
+use super::{Group, Role};
+use crate::vouch::{covers, terms_of};
+use crate::{Expected, Identity, Lineage, Members, Voter, Vouch};
+
+impl Group {
+    /// What an owner needs to know to vouch for this replica.
+    pub fn identity(&self) -> Identity {
+        Identity { replica: self.me, incarnation: self.incarnation, term: self.term, suspect: self.suspect }
+    }
+
+    /// Takes an owner's vouch, and keeps it until an election has made use of it.
+    pub fn vouch(&mut self, vouch: Vouch) -> Result<(), Refusal> {
+        if !vouch.is_well_formed() {
+            return Err(Refusal::Invalid);
+        }
+        let is_superseded =
+            self.vouch.as_ref().is_some_and(|held| held.epoch == vouch.epoch && held.term > vouch.term);
+        if is_superseded || !self.is_vouched_for(&vouch, self.me, self.as_voter()) {
+            return Ok(());
+        }
+        if self.term < vouch.term && !matches!(self.role, Role::Follower(_)) {
+            self.step_down();
+        }
+        let term = if planted!(self.settings, VouchWithoutJump) { Term(0) } else { vouch.term };
+        self.vouch = Some(Box::new(Vouch { term, ..vouch }));
+        match self.leader() {
+            None => self.start_poll(),
+            Some(_) if self.is_leader() => self.lead_with_vouch(),
+            Some(_) => self.wake(),
+        }
+        Ok(())
+    }
+
+    /// Checks that this replica, if it serves, is a leader whose answers the owner can use. Call it before each
+    /// command, read or fence, and poll after a refusal.
+    pub fn check_owner(&mut self, epoch: Epoch, expected: &Expected) -> Result<(), Refusal> {
+        if epoch != self.ledger.epoch || !self.is_serving() {
+            return Ok(());
+        }
+        if self.term < expected.floor && !planted!(self.settings, VouchWithoutJump) {
+            if !terms_of(epoch).contains(&expected.floor) {
+                return Err(Refusal::Invalid);
+            }
+            self.campaign(expected.floor);
+            return Err(Refusal::Busy);
+        }
+        // It was deposed without hearing of it, or it was restored with its memory.
+        if !self.ledger.done.includes(&expected.acked) && !planted!(self.settings, ServeWithoutAcked) {
+            return Err(Refusal::NotLeader { leader: None });
+        }
+        Ok(())
+    }
+
+    pub(super) fn as_voter(&self) -> Voter {
+        Voter { incarnation: self.incarnation, suspect: self.suspect, latest_epoch: self.latest_epoch() }
+    }
+
+    /// A later owner's fence may be applied elsewhere even if it lies beyond a hole here, where a merge would drop it.
+    fn is_vouched_for(&self, vouch: &Vouch, id: ReplicaId, voter: Voter) -> bool {
+        vouch.replicas.contains(&(id, voter.incarnation))
+            && (voter.latest_epoch <= vouch.epoch || planted!(self.settings, VouchDespiteLaterFence))
+    }
+
+    /// The held vouch's term, and those of these voters that it names, if they are enough to elect.
+    pub(super) fn vouched_quorum(
+        &self,
+        members: &Members,
+        voters: impl Iterator<Item = (ReplicaId, Voter)>,
+    ) -> Option<(Term, Vec<ReplicaId>)> {
+        let vouch = self.vouch.as_deref()?;
+        let (named, voters): (Vec<_>, Vec<_>) =
+            voters.filter(|&(id, voter)| self.is_vouched_for(vouch, id, voter)).unzip();
+        // Otherwise anyone could take the group into the terms of an epoch that has yet to be issued.
+        let is_owner_known = voters.iter().any(|voter| voter.latest_epoch >= vouch.epoch);
+        let is_named = |id| named.contains(&id);
+        let is_in_target = covers(&vouch.target, is_named) || planted!(self.settings, VouchOutsideTarget);
+        (is_owner_known && members.majority(is_named) && is_in_target).then_some((vouch.term, named))
+    }
+
+    /// Whether a candidate that needs the vouch to win may lead with this lineage.
+    pub(super) fn honours_vouch(&self, merged: &Lineage) -> bool {
+        self.vouch.as_deref().is_some_and(|vouch| {
+            // An earlier lineage could bring back an entry that the owner has seen to be absent.
+            (self.log.accepted.lineage.term() >= vouch.heard || planted!(self.settings, VouchWithoutHeard))
+                && self.keeps_promises(vouch, merged)
+                && !self.has_merged_away_its_own(merged)
+        })
+    }
+
+    fn keeps_promises(&self, vouch: &Vouch, lineage: &Lineage) -> bool {
+        let mut ledger = self.ledger.clone();
+        for entry in self.log.after(self.log.applied.prefix()).filter(|entry| lineage.keeps(entry.id)) {
+            ledger.apply(entry);
+        }
+        // An earlier owner with the same number may have vouched in the same terms.
+        let shares_terms = ledger.previous.is_some_and(|(earlier, _)| earlier.number == vouch.epoch.number);
+        ledger.epoch == vouch.epoch
+            && (ledger.done.includes(&vouch.acked) || planted!(self.settings, VouchWithoutAcked))
+            && !shares_terms
+    }
+
+    /// The named replicas can have forgotten only terms before the vouch's. Once one has accepted this leader's
+    /// lineage, it refuses every candidate and leader of those terms, as if it had forgotten nothing.
+    pub(super) fn lead_with_vouch(&mut self) {
+        let Some(vouch) = self.vouch.take_if(|vouch| vouch.term <= self.term) else { return };
+        if self.keeps_promises(&vouch, &self.log.accepted.lineage)
+            && let Role::Leader(leader) = &mut self.role
+        {
+            let is_named = vouch.replicas.contains(&(self.me, self.incarnation));
+            vouch.replicas.into_iter().for_each(|(id, incarnation)| leader.clear_on_joining(id, incarnation));
+            if is_named {
+                self.trust();
+            }
+        }
+    }
+}
