@@ -38,4 +38,4 @@ pub use peer_copies::PeerCopies;
 pub use planted::Fault;
 pub use provenance::Provenance;
 pub use settings::{Ordering, Settings};
-pub use vouch::{Expected, Identity, Receipts, Vouch};
+pub use vouch::{ChunkStatus, Expected, Identity, Receipts, Vouch};

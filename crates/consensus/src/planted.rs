@@ -49,6 +49,8 @@ pub enum Fault {
     VouchWithoutJump,
     /// A vouch counts for two replicas of which the target has dropped one.
     VouchOutsideTarget,
+    /// A vouch counts although a target in between may have removed one of its replicas.
+    VouchForAnyGeneration,
     /// A replica joins a lineage that drops an entry which it has applied.
     JoinDespiteDivergence,
     /// A replica keeps no note of the blocks that an unfinished copy has brought.

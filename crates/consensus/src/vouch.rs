@@ -3,6 +3,7 @@
 //! This is the owner's side, and `group::vouching` is the replicas'. The owner knows every command that it was
 //! promised. It does not see every election, so it also picks a term above any that a replica may have forgotten.
 
+use parvol_types::control::Target;
 use parvol_types::limits::{MAX_COUNTER, MAX_MARKS_SPAN, REPLICAS};
 use parvol_types::{Epoch, Incarnation, ReplicaId, Seq, Term};
 use serde::{Deserialize, Serialize};
@@ -29,8 +30,8 @@ pub(crate) fn terms_of(epoch: Epoch) -> std::ops::Range<Term> {
 }
 
 /// Whether some replicas include a majority of a target's voters. Every later majority then includes one of them.
-pub(crate) fn covers(target: &[ReplicaId], includes: impl Fn(ReplicaId) -> bool) -> bool {
-    target.iter().filter(|&&id| includes(id)).count() > REPLICAS / 2
+pub(crate) fn covers(target: &Target, includes: impl Fn(ReplicaId) -> bool) -> bool {
+    target.voters.iter().filter(|&&id| includes(id)).count() > REPLICAS / 2
 }
 
 /// What a replica tells an owner that may vouch for it.
@@ -60,15 +61,18 @@ pub struct Vouch {
     /// The replicas that it is for.
     pub replicas: Vec<(ReplicaId, Incarnation)>,
     /// The voters that the same manager wanted the chunk to have.
-    pub target: Vec<ReplicaId>,
+    pub target: Target,
+    /// The latest generation of targets that the chunk itself has told the owner of.
+    pub generation: u64,
 }
 
 impl Vouch {
     pub(crate) fn is_well_formed(&self) -> bool {
+        let voters = &self.target.voters;
         terms_of(self.epoch).contains(&self.term)
             && self.replicas.len() <= MAX_NAMED
-            && self.target.len() == REPLICAS
-            && (1..REPLICAS).all(|at| !self.target[..at].contains(&self.target[at]))
+            && voters.len() == REPLICAS
+            && (1..REPLICAS).all(|at| !voters[..at].contains(&voters[at]))
     }
 }
 
@@ -81,11 +85,21 @@ pub struct Expected {
     pub acked: Marks<Seq>,
 }
 
+/// What a leader adds to the answer of a read, for an owner that cannot be sure of its own memory or its manager's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChunkStatus {
+    /// The owner's commands that are done.
+    pub done: Marks<Seq>,
+    /// The generation of the latest target that the leader knows.
+    pub generation: u64,
+}
+
 /// What an owner remembers of one chunk's answers within its epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Receipts {
     expected: Expected,
     heard: Term,
+    generation: u64,
     /// The replicas of the vouch that set the floor.
     named: Vec<(ReplicaId, Incarnation)>,
 }
@@ -116,19 +130,20 @@ impl Receipts {
         self.expected.acked.insert(seq);
     }
 
-    /// Notes the commands that a leader had done when it took a read whose answer was [accepted](Self::accept).
-    pub fn acknowledge_all(&mut self, done: &Marks<Seq>) {
-        self.expected.acked.extend(done);
+    /// Notes a leader's status when it took a read whose answer was [accepted](Self::accept).
+    pub fn acknowledge_all(&mut self, status: &ChunkStatus) {
+        self.expected.acked.extend(&status.done);
+        self.generation = self.generation.max(status.generation);
     }
 
     /// Makes a vouch for these replicas, and raises the floor to its term. There is none if the chunk has never
     /// answered, if a vouch would not help, or if the epoch's terms are used up.
     ///
     /// The caller has collected the identities, and *then* had a manager confirm the epoch and name the target, on a
-    /// connection that was already open when the chunk last answered a fence or told of all that it has done.
-    pub fn vouch(&mut self, epoch: Epoch, identities: &[Identity], target: &[ReplicaId]) -> Option<Vouch> {
+    /// connection that was already open when the chunk last gave its [status](ChunkStatus).
+    pub fn vouch(&mut self, epoch: Epoch, identities: &[Identity], target: &Target) -> Option<Vouch> {
         let mut identities = identities.to_vec();
-        identities.sort_by_key(|it| (!target.contains(&it.replica), it.replica));
+        identities.sort_by_key(|it| (!target.voters.contains(&it.replica), it.replica));
         identities.truncate(MAX_NAMED);
         let could_help = identities.iter().any(|it| it.suspect)
             && covers(target, |id| identities.iter().any(|it| it.replica == id));
@@ -142,7 +157,15 @@ impl Receipts {
         let highest = identities.iter().map(|it| it.term).fold(self.heard.max(floor), Term::max);
         let unheard = highest.max(terms_of(epoch).start).0.checked_add(UNHEARD_TERMS)?;
         let term = if is_repeat { floor } else { Term(unheard.checked_next_multiple_of(ERA_TERMS)?) };
-        let vouch = Vouch { epoch, acked, heard: self.heard, term, replicas, target: target.to_vec() };
+        let vouch = Vouch {
+            epoch,
+            acked,
+            heard: self.heard,
+            term,
+            replicas,
+            target: target.clone(),
+            generation: self.generation,
+        };
         if !vouch.is_well_formed() {
             return None;
         }

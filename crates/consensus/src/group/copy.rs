@@ -70,7 +70,7 @@ impl Group {
             return false;
         }
         follower.owes_ack = true;
-        self.note_copied(checkpoint.index.max(checkpoint.ledger.last_write));
+        self.note_copied(checkpoint.index);
         (self.ledger, self.incomplete_after) = (checkpoint.ledger, incomplete_after);
         (self.log.applied, self.log.base) = (Marks::through(checkpoint.index), checkpoint.index);
         self.log.review();

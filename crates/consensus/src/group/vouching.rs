@@ -1,17 +1,27 @@
 //! The replicas' side of an owner's [`Vouch`]: suspects that it names count in an election, if the merged log
 //! holds all that the owner was promised. The winner clears itself, and each of the others as it joins.
 
+use parvol_types::limits::REPLICAS;
 use parvol_types::request::Refusal;
 use parvol_types::{Epoch, ReplicaId, Term};
 
 use super::{Group, Role};
 use crate::vouch::{covers, terms_of};
-use crate::{Expected, Identity, Lineage, Members, Voter, Vouch};
+use crate::{ChunkStatus, Expected, Identity, Lineage, Members, Voter, Vouch};
 
 impl Group {
     /// What an owner needs to know to vouch for this replica.
     pub fn identity(&self) -> Identity {
         Identity { replica: self.me, incarnation: self.incarnation, term: self.term, suspect: self.suspect }
+    }
+
+    /// What an owner must have heard before it vouches. It counts only in the answer to a confirmed read or a fence.
+    pub fn status(&self) -> ChunkStatus {
+        let ordered = self.target.as_ref().map_or(0, |target| target.generation);
+        ChunkStatus {
+            done: self.ledger.done.clone(),
+            generation: self.latest_members().generation.max(ordered),
+        }
     }
 
     /// Takes an owner's vouch, and keeps it until an election has made use of it.
@@ -79,8 +89,22 @@ impl Group {
         // Otherwise anyone could take the group into the terms of an epoch that has yet to be issued.
         let is_owner_known = voters.iter().any(|voter| voter.latest_epoch >= vouch.epoch);
         let is_named = |id| named.contains(&id);
-        let is_in_target = covers(&vouch.target, is_named) || planted!(self.settings, VouchOutsideTarget);
+        let is_in_target = covers(&vouch.target, is_named) && self.has_no_other_target(vouch, members)
+            || planted!(self.settings, VouchOutsideTarget);
         (is_owner_known && members.majority(is_named) && is_in_target).then_some((vouch.term, named))
+    }
+
+    /// Whether the vouch's target is the only one that can have changed these members since. An earlier target may
+    /// have removed a voter that the manager then took back, and restored metadata may have forgotten a later one.
+    fn has_no_other_target(&self, vouch: &Vouch, members: &Members) -> bool {
+        let mut newcomers = members.voters[REPLICAS..].iter().chain(&members.learners);
+        let is_only_target = match vouch.target.generation.checked_sub(members.generation) {
+            Some(0) => members.learners.iter().all(|id| vouch.target.voters.contains(id)),
+            Some(1) => *members == self.ledger.members && newcomers.next().is_none(),
+            _ => false,
+        };
+        is_only_target && members.generation >= vouch.generation
+            || planted!(self.settings, VouchForAnyGeneration)
     }
 
     /// Whether a candidate that needs the vouch to win may lead with this lineage.

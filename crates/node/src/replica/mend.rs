@@ -169,14 +169,21 @@ impl Replica {
             let (read, stamp) = (host.store.read(self.chunk, range), host.store.max_stamp(self.chunk, range));
             return self.track(host, read, range.len, Purpose::Mend { to: from, mend: id, stamp });
         }
+        if self.mending.as_ref().is_none_or(|mending| mending.asked != Some(id)) {
+            return;
+        }
+        let is_admitted = matches!(*message, MendMessage::Data(_, source) if self.group.admit_repair(source));
+        self.store_payload(turn, &Payload::EMPTY);
+        let host = &mut *turn.host;
         let Some(mending) = self.mending.as_mut().filter(|mending| mending.asked == Some(id)) else { return };
         let range = mending.ranges[0];
         // A store that cannot read a page of its index reports unwritten blocks as damaged too, and
         // repair must not fill it with them.
         let parts = nonzero_parts(range, payload.bytes());
         match *message {
-            MendMessage::Data(stamp)
-                if stamp.0 <= MAX_COUNTER
+            MendMessage::Data(stamp, _)
+                if is_admitted
+                    && stamp.0 <= MAX_COUNTER
                     && payload.len() as u64 == range.len
                     && host
                         .store
@@ -214,7 +221,7 @@ impl Replica {
                 turn,
                 to,
                 Lane::Repair,
-                Talk::Mend(id, MendMessage::Data(stamp)),
+                Talk::Mend(id, MendMessage::Data(stamp, self.group.provenance())),
                 &Payload::new(bytes),
             ),
             None => self.send(turn, to, Lane::Control, Talk::Mend(id, MendMessage::Refused), &Payload::EMPTY),
