@@ -1,4 +1,4 @@
-//! Soaks the cluster in new seeds, or replays one.
+//! Soaks the cluster in new seeds, replays one, or prints the fingerprints of the first ones.
 
 use std::num::NonZero;
 use std::process::ExitCode;
@@ -39,18 +39,26 @@ enum Command {
         /// The seed.
         seed: u64,
     },
+    /// Prints a fingerprint of each of the first seeds. A refactoring must leave them all as they were.
+    Fingerprint {
+        /// How many seeds to play.
+        #[arg(long, default_value_t = 40)]
+        seeds: u64,
+        /// How many seeds to play at once. All cores are used otherwise.
+        #[arg(long)]
+        threads: Option<NonZero<usize>>,
+    },
 }
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Soak { seeds, from, threads, most_failures, short_of_space, partial_failures } => {
             let from = from.unwrap_or_else(|| rand::random_range(1..1_000_000) * 1_000_000);
-            let threads = threads.or(available_parallelism().ok()).map_or(1, NonZero::get);
             let is_wanted = |plan: &Plan| {
                 (!short_of_space || plan.is_short_of_space())
                     && (!partial_failures || plan.partial_failure.is_some())
             };
-            soak(from..from + seeds, threads, most_failures, is_wanted)
+            soak(from..from + seeds, or_all_cores(threads), most_failures, is_wanted)
         }
         Command::Replay { seed } => {
             let plan = Plan::draw(seed);
@@ -59,8 +67,19 @@ fn main() -> ExitCode {
             print_reached(&run.reached);
             run.result.inspect_err(|violation| println!("{violation}")).is_ok()
         }
+        Command::Fingerprint { seeds, threads } => {
+            let soak = parvol_sim::soak((0..seeds).map(Plan::draw), or_all_cores(threads), |_| true);
+            soak.passed.iter().for_each(|(seed, fingerprint)| println!("{seed:>6}  {fingerprint:016x}"));
+            soak.failed.iter().for_each(|failed| println!("{failed}"));
+            println!("   all  {:016x}", soak.passed.values().fold(0, |all, one| all ^ one));
+            soak.failed.is_empty()
+        }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn or_all_cores(threads: Option<NonZero<usize>>) -> usize {
+    threads.or(available_parallelism().ok()).map_or(1, NonZero::get)
 }
 
 fn soak(
@@ -72,7 +91,8 @@ fn soak(
     println!("playing seeds {seeds:?} on {threads} threads");
     let (began, mut told, mut shown) = (Instant::now(), Instant::now(), 0);
     let summary = |soak: &Soak| {
-        let (passed, failed, hours) = (soak.passed, soak.failed.len(), soak.simulated.as_secs_f64() / 3600.0);
+        let (passed, failed, hours) =
+            (soak.passed.len(), soak.failed.len(), soak.simulated.as_secs_f64() / 3600.0);
         println!(
             "{passed} seeds passed and {failed} failed: {hours:.1} virtual hours in {:.0?}",
             began.elapsed()

@@ -78,7 +78,8 @@ impl Simulation {
         self.world.now()
     }
 
-    /// Sums up who has made a step when. Equal for equal plans.
+    /// Sums up who has made a step when. Every message and disk operation draws its delay from the seed, so one
+    /// more or less changes it. Names of types and the text of log lines do not.
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint.finish()
     }

@@ -1,5 +1,6 @@
 //! Runs one plan, or many on several threads.
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::time::Duration;
@@ -45,8 +46,8 @@ impl fmt::Display for Failed {
 /// What many plans came to.
 #[derive(Debug, Default)]
 pub struct Soak {
-    /// How many broke no promise.
-    pub passed: u64,
+    /// The seeds that broke no promise, each with its [fingerprint](Simulation::fingerprint).
+    pub passed: BTreeMap<u64, u64>,
     /// The others.
     pub failed: Vec<Failed>,
     /// The virtual time of those that passed.
@@ -70,8 +71,9 @@ pub fn soak(
             let (plans, soak, goes_on) = &mut *lock();
             reached.into_iter().for_each(|(what, times)| *soak.reached.entry(what).or_default() += times);
             match result {
-                Ok((_, simulated)) => {
-                    (soak.passed, soak.simulated) = (soak.passed + 1, soak.simulated + simulated)
+                Ok((fingerprint, simulated)) => {
+                    soak.passed.insert(seed, fingerprint);
+                    soak.simulated += simulated;
                 }
                 Err(violation) => soak.failed.push(Failed(seed, violation)),
             }
