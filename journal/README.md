@@ -24,6 +24,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [stalled-writes.md](stalled-writes.md): cancelling writes that a full chunk refuses, so that reads and trims get past them.
 - [finding-the-leader.md](finding-the-leader.md): search with probes, and keep the payloads until the leader is known.
 - [lost-packets-at-the-gateway.md](lost-packets-at-the-gateway.md): a late log append is sent again on a spare connection.
+- [gateway-library.md](gateway-library.md): the gateway owns the volume and the loop, and lends the volume to a front end.
 - [mounting-a-volume.md](mounting-a-volume.md): from an NBD export to a file system, and databases on it.
 
 ## Speed

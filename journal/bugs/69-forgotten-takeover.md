@@ -13,4 +13,4 @@ A takeover gives up when no manager has answered it for a minute. Within that mi
 An attachment without `--force` fences nobody, and waits as before.
 
 ## Test
-`a_takeover_gives_up_when_no_manager_answers` in `parvol/src/roles/gateway.rs`, with a shorter patience. Without the fix, it waits until it is stopped.
+`a_takeover_gives_up_when_no_manager_answers` in `gateway/src/ownership.rs`, with a shorter patience. Without the fix, it waits until it is stopped.

@@ -7,6 +7,7 @@
 mod buffer;
 mod disk;
 mod linux;
+pub mod mailbox;
 mod net;
 mod slots;
 pub mod virt;
@@ -14,7 +15,7 @@ pub mod virt;
 pub use buffer::{ALIGN_BYTES, Buffer};
 pub use disk::{Completion, Disk, DiskOp, WITNESS_WORDS, Witness, is_out_of_space};
 pub use linux::{
-    AllocationError, DirectDisk, MappedWitness, OpenError, Polling, Reactor, Sockets, Waker,
+    AllocationError, DirectDisk, MappedWitness, OpenError, Polling, Reactor, Sockets, Waker, Watched,
     block_stop_signals, now,
 };
 pub use net::{Conn, Net, NetEvent, Remote};

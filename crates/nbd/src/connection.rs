@@ -29,7 +29,6 @@ const EXTENTS_REPLY_BYTES: u64 = 16 * MAX_EXTENTS as u64;
 #[derive(Debug)]
 pub(crate) struct Service {
     pub name: String,
-    pub volume: Volume,
     /// Whom each of the volume's requests is for.
     pub callers: BTreeMap<RequestId, (Conn, Command)>,
     pub order: Order,
@@ -101,10 +100,16 @@ impl Connection {
     }
 
     /// Takes messages while it can. Returns how many, and why no more.
-    pub fn serve(&mut self, now: Time, net: &mut impl Net, service: &mut Service) -> (usize, Pause) {
+    pub fn serve(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        volume: &mut Volume,
+        service: &mut Service,
+    ) -> (usize, Pause) {
         let mut taken = 0;
         loop {
-            match self.take(now, net, service) {
+            match self.take(now, net, volume, service) {
                 Ok(None) => taken += 1,
                 Ok(Some(Pause::Input)) if net.remote(self.conn) == Remote::Finished => {
                     self.phase = Phase::Closing
@@ -139,6 +144,7 @@ impl Connection {
         &mut self,
         now: Time,
         net: &mut impl Net,
+        volume: &mut Volume,
         service: &mut Service,
     ) -> Result<Option<Pause>, Violation> {
         let unsent_bytes = net.unsent_bytes(self.conn) as u64;
@@ -163,8 +169,8 @@ impl Connection {
                 inbox.advance(FLAGS_BYTES);
                 (self.terms.no_zeroes, self.phase) = (flags.no_zeroes, Phase::Options);
             }
-            Phase::Options => return self.take_option(net, service),
-            Phase::Commands => return self.take_command(now, net, service),
+            Phase::Options => return self.take_option(net, volume, service),
+            Phase::Commands => return self.take_command(now, net, volume, service),
             Phase::LongOption { bytes_left, .. } | Phase::LongWrite { bytes_left, .. } => {
                 let skipped = inbox.len().min(*bytes_left as usize);
                 inbox.advance(skipped);
@@ -175,7 +181,12 @@ impl Connection {
         Ok(None)
     }
 
-    fn take_option(&mut self, net: &mut impl Net, service: &mut Service) -> Result<Option<Pause>, Violation> {
+    fn take_option(
+        &mut self,
+        net: &mut impl Net,
+        volume: &mut Volume,
+        service: &mut Service,
+    ) -> Result<Option<Pause>, Violation> {
         let inbox = net.inbox(self.conn).expect("it is open");
         let Some(head) = parse::option_head(inbox)? else { return Ok(Some(Pause::Input)) };
         if u64::from(head.data_bytes) > NBD_OPTION_BYTES {
@@ -188,8 +199,8 @@ impl Connection {
         };
         let export = Export {
             name: &service.name,
-            size_bytes: service.volume.layout().size_bytes,
-            failure: service.volume.standing_failure(),
+            size_bytes: volume.layout().size_bytes,
+            failure: volume.standing_failure(),
         };
         let mut replies = Replies::to(head.code);
         let choice = parse::choice(head.code, &data);
@@ -225,6 +236,7 @@ impl Connection {
         &mut self,
         now: Time,
         net: &mut impl Net,
+        volume: &mut Volume,
         service: &mut Service,
     ) -> Result<Option<Pause>, Violation> {
         let inbox = net.inbox(self.conn).expect("it is open");
@@ -234,8 +246,8 @@ impl Connection {
             self.phase = Phase::LongWrite { command, bytes_left: command.data_bytes };
             return Ok(None);
         }
-        let refusing = service.shutting_down || service.volume.standing_failure().is_some();
-        if !refusing && !service.volume.has_room(command.data_bytes.into()) {
+        let refusing = service.shutting_down || volume.standing_failure().is_some();
+        if !refusing && !volume.has_room(command.data_bytes.into()) {
             return Ok(Some(Pause::Room));
         }
         if !service.order.admit(net, self.conn, command) {
@@ -250,7 +262,7 @@ impl Connection {
             return Ok(Some(Pause::Input));
         };
         let requests = self.requests;
-        self.obey(now, net, command, data, service);
+        self.obey(now, net, command, data, volume, service);
         service.order.finish(net, self.conn, (self.requests > requests).then(|| command.range()));
         Ok(None)
     }
@@ -266,7 +278,15 @@ impl Connection {
         Some(if data_bytes == 0 { Bytes::new() } else { inbox.split_to(data_bytes).freeze() })
     }
 
-    fn obey(&mut self, now: Time, net: &mut impl Net, command: Command, data: Bytes, service: &mut Service) {
+    fn obey(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        command: Command,
+        data: Bytes,
+        volume: &mut Volume,
+        service: &mut Service,
+    ) {
         let range = command.range();
         let request = match command.verb {
             Some(Verb::Disconnect) => {
@@ -275,7 +295,7 @@ impl Connection {
             }
             _ if service.shutting_down => return self.reply(net, &command, Err(Error::ShuttingDown)),
             Some(Verb::Flush) => {
-                let failure = service.volume.standing_failure();
+                let failure = volume.standing_failure();
                 return self.reply(
                     net,
                     &command,
@@ -295,7 +315,7 @@ impl Connection {
             Some(Verb::BlockStatus { .. }) if self.terms.block_status => Request::Extents(range),
             Some(Verb::BlockStatus { .. }) | None => return self.reply(net, &command, Err(Error::Unknown)),
         };
-        match service.volume.submit(now, request) {
+        match volume.submit(now, request) {
             Ok(id) => {
                 self.requests += 1;
                 self.owed_bytes += reply_bytes(&command);

@@ -1,16 +1,18 @@
 //! The NBD front end of a volume.
 //!
-//! [`Gateway`] serves one [`parvol_client::Volume`] to any number of NBD connections: fixed newstyle
+//! [`Server`] serves one [`parvol_client::Volume`] to any number of NBD connections: fixed newstyle
 //! negotiation, simple and structured replies, and read, write, flush, trim, write-zeroes and block
 //! status. Every write is durable when it is answered (C1), so flush and FUA have nothing to do, and
 //! all connections see one disk.
 
 mod connection;
-mod gateway;
+mod endpoint;
 mod handshake;
 mod order;
 pub mod parse;
 mod reply;
+mod server;
 mod usage;
 
-pub use gateway::Gateway;
+pub use endpoint::Endpoint;
+pub use server::Server;

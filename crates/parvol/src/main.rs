@@ -5,7 +5,6 @@ mod cli;
 mod config;
 mod dev;
 mod examples;
-mod mailbox;
 mod mount;
 mod output;
 mod process;

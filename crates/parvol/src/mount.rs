@@ -12,6 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use parvol_gateway::Event;
 use parvol_mount::{Device, DirtyLimit, Driver, Guard, Mount};
 use serde_json::json;
 use signal_hook::consts::SIGHUP;
@@ -20,7 +21,7 @@ use tracing::{error, info, warn};
 use crate::cli::{self, Global};
 use crate::output::report;
 use crate::process;
-use crate::roles::gateway::{self, Event};
+use crate::roles::gateway;
 
 /// How often the mount is looked at.
 const WATCH: Duration = Duration::from_millis(200);

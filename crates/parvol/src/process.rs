@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use parvol_io::mailbox::{self, Mailbox};
 use rustix::fs::Mode;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -37,6 +38,15 @@ pub fn prepare(global: &Global) -> Result<()> {
 pub fn stop_signals(supervised: bool) -> Result<Signals> {
     let interrupt = (!supervised).then_some(SIGINT);
     Ok(Signals::new([SIGTERM].into_iter().chain(interrupt))?)
+}
+
+/// Sends an event loop a message for each of these signals.
+pub fn forward<T: Send + 'static>(
+    mut signals: Signals,
+    to: Mailbox<T>,
+    message: fn() -> T,
+) -> io::Result<()> {
+    mailbox::spawn("signals", move || signals.forever().for_each(|_| _ = to.send(message())))
 }
 
 pub fn host_name() -> String {

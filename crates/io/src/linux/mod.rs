@@ -17,6 +17,7 @@ mod ring;
 mod signals;
 mod sockets;
 mod tcp;
+mod watch;
 mod witness;
 
 pub use allocation::AllocationError;
@@ -26,4 +27,5 @@ pub use polling::Polling;
 pub use reactor::{Reactor, Waker, now};
 pub use signals::block_stop_signals;
 pub use sockets::Sockets;
+pub use watch::Watched;
 pub use witness::MappedWitness;

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use rustix::time::ClockId;
 
 use super::polling::Poller;
 use super::ring::Ring;
-use super::{DirectDisk, OpenError, Polling, Sockets};
+use super::{DirectDisk, OpenError, Polling, Sockets, Watched};
 use crate::Net;
 
 /// The monotonic clock, the same in every thread.
@@ -78,6 +78,11 @@ impl Reactor {
         Ok(disk)
     }
 
+    /// Makes new input on a descriptor end [`Self::wait`]. The caller makes it non-blocking, and reads it.
+    pub fn watch<T: AsFd>(&mut self, source: T) -> io::Result<Watched<T>> {
+        self.sockets.watch(source)
+    }
+
     /// For other threads.
     pub fn waker(&self) -> Waker {
         self.waker.clone()
@@ -95,8 +100,8 @@ impl Reactor {
     }
 
     /// Sends and starts what is queued, bulk a ration at a time, until the net or a disk has something
-    /// to poll, the waker is used, or the deadline has passed. With a deadline that has passed, it
-    /// still takes in what has arrived.
+    /// to poll, a watched descriptor has new input, the waker is used, or the deadline has passed. With a
+    /// deadline that has passed, it still takes in what has arrived.
     pub fn wait(&mut self, deadline: Option<Time>) {
         self.send_and_write();
         let mut poll_until = None;

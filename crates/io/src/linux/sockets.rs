@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -22,6 +23,7 @@ use super::listener::Listener;
 use super::outbox::Outbox;
 use super::ration::Ration;
 use super::tcp::{self, Delivery, Peer};
+use super::watch::{Watched, Watches};
 use crate::{Conn, Net, NetEvent, Remote};
 
 /// A `Conn` is a serial number above the slot in the table. Serial 0 names what is not a connection.
@@ -61,9 +63,10 @@ impl Table {
 
 /// The real [`Net`], from [`Reactor::net`](super::Reactor::net).
 pub struct Sockets {
-    epoll: OwnedFd,
+    epoll: Rc<OwnedFd>,
     ready: Vec<Event>,
     listeners: Vec<Listener>,
+    watches: Watches,
     table: Table,
     serial: u64,
     /// How often epoll has reported input.
@@ -83,9 +86,10 @@ pub struct Sockets {
 impl Sockets {
     pub(super) fn new() -> io::Result<Self> {
         Ok(Self {
-            epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
+            epoll: Rc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?),
             ready: Vec::with_capacity(256),
             listeners: Vec::new(),
+            watches: Watches::default(),
             table: Table::default(),
             serial: 0,
             reports: 0,
@@ -138,6 +142,10 @@ impl Sockets {
         Ok(epoll::add(&self.epoll, source, EventData::new_u64(OUTSIDER), READABLE)?)
     }
 
+    pub(super) fn watch<T: AsFd>(&mut self, source: T) -> io::Result<Watched<T>> {
+        self.watches.add(&self.epoll, source)
+    }
+
     /// Waits for the kernel's news, for ever if `timeout` is `None`, and notes it for [`Self::turn`].
     pub(super) fn wait(&mut self, timeout: Option<Duration>) {
         if self.arrival_log.watched.is_empty() {
@@ -165,7 +173,10 @@ impl Sockets {
             if conn.0 == LISTENERS {
                 self.listeners.iter_mut().for_each(|listener| listener.ready = true);
             }
-            let Some(it) = self.table.get_mut(conn) else { continue };
+            let Some(it) = self.table.get_mut(conn) else {
+                self.watches.note(conn.0);
+                continue;
+            };
             it.hung_up |= flags.intersects(HUNG_UP);
             it.may_half_close &= !flags.intersects(EventFlags::HUP | EventFlags::ERR);
             if it.hung_up || flags.contains(EventFlags::IN) {
@@ -216,7 +227,7 @@ impl Sockets {
             }
             self.active.rotate_left(served);
         }
-        !self.events.is_empty()
+        self.watches.take_new_input() || !self.events.is_empty()
     }
 
     /// Closes dialled connections whose path has died. Pings on another connection may still get through,

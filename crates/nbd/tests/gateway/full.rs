@@ -71,5 +71,5 @@ fn a_close_is_noticed_behind_commands_that_there_is_no_room_for() {
     rig.pass(SECOND);
     rig.clients.close(gone);
     reads_the_first_sector_and_trims(&mut rig, other, 512);
-    rig.until(|rig| rig.gateway.clients() == 1 && rig.gateway.is_idle(&rig.gateway_net));
+    rig.until(|rig| rig.connections() == 1 && rig.gateway.is_idle(&rig.gateway_net));
 }

@@ -120,6 +120,6 @@ proptest! {
         rig.pass(Duration::from_secs(1));
         rig.prove_alive(bystander, 2 * CHUNK);
         rig.clients.close(vandal);
-        rig.until(|rig| rig.gateway.clients() == 1 && rig.gateway.is_idle(&rig.gateway_net));
+        rig.until(|rig| rig.connections() == 1 && rig.gateway.is_idle(&rig.gateway_net));
     }
 }

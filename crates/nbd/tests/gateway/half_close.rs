@@ -50,7 +50,7 @@ fn commands_that_wait_for_room_at_a_half_close_are_served() {
         let writes = (0..100).flat_map(|at| write(LIMIT + at, at * 512, 512, 7));
         half_close_behind_reads(&mut rig, conn, &writes.chain(goodbye).collect::<Vec<_>>());
         assert_eq!(later_errors(&mut rig, conn, 100), [0; 100]);
-        rig.until(|rig| rig.gateway.clients() == 1);
+        rig.until(|rig| rig.connections() == 1);
         (0..100).for_each(|at| rig.assert_holds(other, at * 512, 7));
     }
 }

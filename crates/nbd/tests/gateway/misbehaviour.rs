@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use parvol_gateway::FrontEnd;
 use parvol_io::Net;
 use parvol_types::Epoch;
 use parvol_types::limits::{
@@ -102,7 +103,7 @@ fn half_a_write_changes_nothing_and_blocks_nobody() {
     rig.pass(SECOND);
     rig.prove_alive(other, 0);
     rig.clients.close(half);
-    rig.until(|rig| rig.gateway.clients() == 1);
+    rig.until(|rig| rig.connections() == 1);
     rig.send(other, &command(0, READ, 3, 512, 512));
     assert_eq!((rig.reply(other), &rig.take(other, 512)[..]), ((3, 0), &[0; 512][..]));
 }
@@ -116,11 +117,11 @@ fn a_disconnect_waits_for_the_replies_and_a_vanished_clients_write_keeps_its_pla
     rig.send(rude, &write(1, 0, 512, 2));
     rig.clients.close(rude);
     rig.pass(SECOND);
-    assert_eq!(rig.gateway.clients(), 2);
+    assert_eq!(rig.connections(), 2);
     rig.script.leaders[0] = Some(NODES[0]);
     rig.prove_alive(other, 0);
     assert_eq!(rig.reply(polite), (1, 0));
-    rig.until(|rig| rig.gateway.clients() == 1);
+    rig.until(|rig| rig.connections() == 1);
 }
 
 #[test]
@@ -129,10 +130,10 @@ fn silent_strangers_are_limited_and_lose_their_places() {
     let client = rig.connect();
     (0..2 * NBD_STRANGERS).for_each(|_| _ = rig.dial());
     rig.pass(SECOND);
-    assert_eq!(rig.gateway.clients(), 1 + NBD_STRANGERS);
+    assert_eq!(rig.connections(), 1 + NBD_STRANGERS);
     let newcomer = rig.connect();
     rig.prove_alive(newcomer, 0);
-    rig.until(|rig| rig.gateway.clients() == 2);
+    rig.until(|rig| rig.connections() == 2);
     rig.prove_alive(client, 0);
     assert_eq!(rig.gateway.deadline(), None);
 }
@@ -144,7 +145,7 @@ fn a_full_gateway_turns_newcomers_away_and_keeps_its_clients() {
     let late = rig.dial();
     rig.send(late, &[&FLAGS[..], &option(GO, &[0; 6])].concat());
     rig.pass(SECOND);
-    assert_eq!(rig.gateway.clients(), NBD_CONNECTIONS);
+    assert_eq!(rig.connections(), NBD_CONNECTIONS);
     clients.into_iter().for_each(|client| rig.prove_alive(client, 0));
 }
 
@@ -171,7 +172,7 @@ fn shutting_down_answers_what_has_begun_and_refuses_the_rest() {
     rig.script.leaders[0] = None;
     rig.send(conn, &write(1, 0, 512, 1));
     rig.pass(SECOND);
-    rig.gateway.shut_down();
+    rig.gateway.front_end.shut_down();
     rig.send(conn, &write(2, CHUNK, 512, 1));
     assert_eq!(rig.reply(conn), (2, 108));
     assert!(!rig.gateway.is_idle(&rig.gateway_net));

@@ -366,6 +366,6 @@ fn known_issue_a_client_that_waits_at_its_limit_is_closed_once_others_have_used_
         let reads = (first..first + BATCH).flat_map(|at| command(0, READ, at, 2 * CHUNK + at * 1024, 512));
         rig.send(reader, &reads.collect::<Vec<_>>());
         rig.take(reader, BATCH as usize * (16 + 512));
-        assert_eq!(rig.gateway.clients(), 2, "the client that waits was closed");
+        assert_eq!(rig.connections(), 2, "the client that waits was closed");
     }
 }

@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use parvol_client::{Options, Volume};
+use parvol_gateway::{DataPath, FrontEnd};
 use parvol_io::virt::VirtNet;
 use parvol_io::{Conn, Net};
-use parvol_nbd::Gateway;
+use parvol_nbd::{Endpoint, Server};
 use parvol_types::Epoch;
 
 use crate::script::Script;
+
+const ADDRESS: &str = "10.0.1.1:10809";
 
 pub const READ: u16 = 0;
 pub const WRITE: u16 = 1;
@@ -35,7 +38,7 @@ pub fn write(cookie: u64, offset: u64, len: u32, fill: u8) -> Vec<u8> {
 
 pub struct Rig {
     pub script: Script,
-    pub gateway: Gateway,
+    pub gateway: DataPath<Server>,
     pub gateway_net: VirtNet,
     pub clients: VirtNet,
 }
@@ -50,11 +53,17 @@ impl Rig {
         let volume = Volume::attach(script.layout(chunks), Epoch::new(1), Options::default()).unwrap();
         let gateway_net = script.world.host([10, 0, 1, 1]).listen(10809);
         let clients = script.world.host([10, 0, 2, 1]).start();
-        Self { script, gateway: Gateway::new("disk", volume), gateway_net, clients }
+        let front_end = Server::new("disk", Endpoint::Tcp { address: ADDRESS.parse().unwrap(), tls: false });
+        Self { script, gateway: DataPath { volume, front_end }, gateway_net, clients }
+    }
+
+    /// How many connections the gateway has.
+    pub fn connections(&self) -> usize {
+        self.gateway.front_end.clients()
     }
 
     pub fn dial(&mut self) -> Conn {
-        self.clients.connect("10.0.1.1:10809".parse().unwrap())
+        self.clients.connect(ADDRESS.parse().unwrap())
     }
 
     /// A client in the transmission phase, with simple replies.

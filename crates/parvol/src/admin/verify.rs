@@ -8,6 +8,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use parvol_api::Tag;
 use parvol_api::remote::Managers;
 use parvol_client::{Finding, Verifier};
+use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, now};
 use parvol_tls::{Callers, Role, Shield};
 use parvol_types::control::Layout;
@@ -15,7 +16,6 @@ use parvol_types::{NodeId, ReplicaId};
 use serde_json::{Value, json};
 
 use super::Admin;
-use crate::mailbox::{self, Mailbox};
 use crate::output::{list, report};
 use crate::size::Size;
 

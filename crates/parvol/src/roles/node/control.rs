@@ -11,12 +11,10 @@ use anyhow::Result;
 use parvol_api::remote::{CallError, Managers};
 use parvol_api::reporter::Reporter;
 use parvol_api::{HEARTBEAT, Heard, Tag};
+use parvol_io::mailbox::{self, Mailbox};
 use parvol_types::NodeId;
 use parvol_types::control::{Inventory, NodeReport, Orders};
 use tracing::{info, warn};
-
-use crate::mailbox::{self, Mailbox};
-use crate::roles::metrics;
 
 /// The least pause between two reports, in which changes gather.
 const PAUSE: Duration = Duration::from_millis(5);
@@ -98,7 +96,8 @@ fn report(
                 return;
             }
             Ok(Heard::Wait(address)) => Some(CallError::TooEarly(may_be_running(address))),
-            Ok(Heard::SendInventory) => metrics::ask(mailbox, Request::Inventory)
+            Ok(Heard::SendInventory) => mailbox
+                .ask(Request::Inventory)
                 .and_then(|inventory| managers.send_inventory(reporter.location(), &inventory).err()),
             heard => heard.err(),
         };

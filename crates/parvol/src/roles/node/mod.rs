@@ -16,6 +16,7 @@ use std::sync::mpsc::Receiver;
 use anyhow::{Context, Result, bail};
 use parvol_api::reporter::Reporter;
 use parvol_api::{Heard, Location};
+use parvol_io::mailbox::Mailbox;
 use parvol_io::{Reactor, now};
 use parvol_manager::metrics::{NodeFigures, Page};
 use parvol_node::{Disobeyed, Node};
@@ -29,7 +30,6 @@ use self::mark::Mark;
 use super::metrics;
 use crate::cli::Global;
 use crate::config::{self, NodeConfig};
-use crate::mailbox::Mailbox;
 use crate::process::{self, PidFile};
 use crate::security;
 
@@ -52,12 +52,12 @@ pub fn run(global: &Global, without_manager: bool, replace: bool, retired_dir: O
     let managers = config::managers(config.managers.clone(), credential.clone())?;
     let mut reactor = Reactor::new().context("cannot start the event loop")?;
     let (mailbox, requests) = Mailbox::of(&reactor);
-    mailbox.forward(process::stop_signals(global.supervised)?, || Request::Stop)?;
+    process::forward(process::stop_signals(global.supervised)?, mailbox.clone(), || Request::Stop)?;
     let _pid_file = config.pid_file.as_ref().map(|path| PidFile::claim(&base.join(path))).transpose()?;
     if let Some(address) = config.metrics {
         let mailbox = mailbox.clone();
         metrics::export(global, address, credential.as_ref(), move || {
-            let report = metrics::ask(&mailbox, Request::Measure)?;
+            let report = mailbox.ask(Request::Measure)?;
             Some(Page { nodes: vec![NodeFigures::new(&report, &report.replicas)], ..Page::default() })
         })?;
     }

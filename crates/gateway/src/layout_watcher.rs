@@ -1,38 +1,26 @@
 //! A gateway's thread that listens to the managers, and keeps its credential and its grant fresh.
 
-use std::sync::mpsc::SyncSender;
 use std::thread;
 use std::time::Duration;
 
 use parvol_api::remote::{CallError, Managers};
-use parvol_api::{Attachment, GatewayReport, Owner, Tag};
-use parvol_tls::{Credential, Grant};
+use parvol_api::{Owner, Tag};
+use parvol_io::mailbox::Mailbox;
+use parvol_tls::Credential;
 use parvol_types::access::VolumeKey;
 
-use crate::mailbox::Mailbox;
+use crate::event_loop::Message;
 
 const RETRY: Duration = Duration::from_millis(250);
 
-/// What a gateway's event loop is told.
-pub enum News {
-    Layout(Box<Attachment>),
-    /// What to show on later connections.
-    Renewed(Credential, Box<Grant>),
-    Deleted,
-    Measure(SyncSender<GatewayReport>),
-    /// Check the health of the next chunk in turn, and of this one, which the manager cannot see.
-    CheckHealth(Option<u32>),
-    Stop,
-}
-
-pub struct Follower {
+pub(crate) struct LayoutWatcher {
     pub managers: Managers,
     pub volume: VolumeKey,
     pub owner: Owner,
-    pub mailbox: Mailbox<News>,
+    pub mailbox: Mailbox<Message>,
 }
 
-impl Follower {
+impl LayoutWatcher {
     /// Passes on each new layout and owner, until the event loop has gone.
     pub fn run(mut self) {
         let (mut seen, mut granted_in) = (Tag::default(), 0);
@@ -42,17 +30,17 @@ impl Follower {
             if (renewed.is_some() || granted_in != seen.tenure) && self.renew(renewed) {
                 granted_in = seen.tenure;
             }
-            let news = match self.managers.layout(self.volume.volume, seen) {
+            let message = match self.managers.layout(self.volume.volume, seen) {
                 Ok(None) => continue,
                 Ok(Some((tag, attachment))) => {
                     seen = tag;
                     if attachment.layout.cluster != self.volume.cluster {
                         continue;
                     }
-                    News::Layout(Box::new(attachment))
+                    Message::Layout(Box::new(attachment))
                 }
                 Err(CallError::NotFound(_)) if self.managers.cluster() == Ok(self.volume.cluster) => {
-                    self.mailbox.send(News::Deleted);
+                    self.mailbox.send(Message::Deleted);
                     return;
                 }
                 // The nodes store a new size within a few milliseconds.
@@ -65,7 +53,7 @@ impl Follower {
                     continue;
                 }
             };
-            if !self.mailbox.send(news) {
+            if !self.mailbox.send(message) {
                 return;
             }
         }
@@ -78,7 +66,7 @@ impl Follower {
             renewed.map_or_else(|| self.managers.clone(), |new| self.managers.with_credential(Some(new)));
         let Some(credential) = managers.credential() else { return true };
         let Ok(Some(grant)) = managers.renew_grant(self.volume.volume, &self.owner) else { return false };
-        self.mailbox.send(News::Renewed(credential.clone(), Box::new(grant)));
+        self.mailbox.send(Message::Renewed(credential.clone(), Box::new(grant)));
         self.managers = managers;
         if is_new {
             tracing::info!("the renewed credential is in use");

@@ -1,22 +1,23 @@
-//! A volume and its NBD clients, over one network.
+//! All the NBD clients of a gateway.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use parvol_client::{Completion, Volume};
-use parvol_io::{Conn, Net, NetEvent, Remote};
+use parvol_gateway::FrontEnd;
+use parvol_io::{Conn, Net, NetEvent, Reactor, Remote};
 use parvol_types::Time;
 use parvol_types::limits::{NBD_CONNECTIONS, NBD_STRANGERS};
 use tracing::warn;
 
+use crate::Endpoint;
 use crate::connection::{Connection, Pause, Service};
 use crate::order::{Order, RECHECK, Ticket};
 
-/// Serves a volume to every client that connects to the network's listeners.
-///
-/// Call [`step`](Self::step) when the network has news or the [`deadline`](Self::deadline) has come.
-/// The volume's [`state`](Volume::state) says when to start listening, and when it has been fenced.
+/// Serves a volume to every client that connects to its endpoint.
 #[derive(Debug)]
-pub struct Gateway {
+pub struct Server {
+    endpoint: Endpoint,
     service: Service,
     connections: BTreeMap<Conn, Connection>,
     /// The connections that may have a message to take.
@@ -27,95 +28,31 @@ pub struct Gateway {
     half_closed: BTreeSet<Conn>,
 }
 
-impl Gateway {
-    /// Exports `volume` under `name`, and as the default export.
-    pub fn new(name: impl Into<String>, volume: Volume) -> Self {
-        let service = Service {
-            name: name.into(),
-            volume,
-            callers: BTreeMap::new(),
-            order: Order::default(),
-            shutting_down: false,
-            is_full: false,
-        };
-        Self {
-            service,
-            connections: BTreeMap::new(),
-            waiting: Vec::new(),
-            next_turn: None,
-            half_closed: BTreeSet::new(),
-        }
+impl FrontEnd for Server {
+    fn check(&self) -> io::Result<()> {
+        self.endpoint.check()
     }
 
-    /// The volume.
-    pub fn volume(&self) -> &Volume {
-        &self.service.volume
+    fn requires_tls(&self) -> bool {
+        matches!(self.endpoint, Endpoint::Tcp { tls: true, .. })
     }
 
-    /// The volume, for passing on what the manager says. Requests belong to the NBD clients alone.
-    pub fn volume_mut(&mut self) -> &mut Volume {
-        &mut self.service.volume
+    fn open(&mut self, reactor: &mut Reactor) -> io::Result<String> {
+        self.endpoint.listen(reactor.net(), &self.service.name)
     }
 
-    /// How many NBD clients are connected.
-    pub fn clients(&self) -> usize {
-        self.connections.len()
-    }
-
-    /// Refuses all further commands. Those in progress are still answered.
-    pub fn shut_down(&mut self) {
-        self.service.shutting_down = true;
-    }
-
-    /// Whether no command is in progress and every reply has left, so that exiting loses nothing.
-    pub fn is_idle(&self, net: &impl Net) -> bool {
-        self.service.volume.is_idle() && self.connections.keys().all(|conn| net.unsent_bytes(*conn) == 0)
-    }
-
-    /// Takes all the network's news, does all that is due, and flushes.
-    pub fn step(&mut self, now: Time, net: &mut impl Net) {
+    fn handle(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume, event: NetEvent) -> bool {
         self.service.order.set_time(now);
-        while let Some(event) = net.poll() {
-            self.handle(now, net, event);
-        }
-        self.close_dawdlers(now, net);
-        self.service.order.update(net);
-        while let Some(conn) = self.service.order.reclaim() {
-            warn!(
-                "closing an NBD client's connection: too many requests of others have overtaken its commands"
-            );
-            self.close(net, conn);
-        }
-        self.serve_waiting(now, net);
-        self.close_half_closed_if_in_the_way(net);
-        loop {
-            self.service.volume.advance(now, net);
-            self.send_replies(net);
-            net.flush();
-            // What has just ended or left may have made room.
-            if !self.serve_waiting(now, net) {
-                break;
-            }
-        }
-    }
-
-    /// When the gateway next needs a step, if there is no news before then. `None` while it is idle.
-    pub fn deadline(&self) -> Option<Time> {
-        let handshakes = self.connections.values().filter_map(|connection| connection.handshake_by);
-        handshakes.chain(self.next_turn).chain(self.service.volume.deadline()).min()
-    }
-
-    fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
         match event {
             NetEvent::Accepted(conn) => {
                 if self.users() >= NBD_CONNECTIONS {
-                    self.close_half_closed(net);
+                    self.close_half_closed(net, volume);
                 }
                 // An honest client's handshake takes a moment, so the oldest is the least likely one.
                 let strangers = self.connections.len() - self.users();
                 let oldest = self.connections.iter().find(|(_, it)| it.handshake_by.is_some());
                 if let Some((&oldest, _)) = oldest.filter(|_| strangers >= NBD_STRANGERS) {
-                    self.close(net, oldest);
+                    self.close(net, volume, oldest);
                 }
                 let accepted = self.service.order.connect(net);
                 self.connections.insert(conn, Connection::greet(now, net, conn, accepted));
@@ -125,10 +62,73 @@ impl Gateway {
                 if !self.waiting.contains(&conn) {
                     self.waiting.push(conn);
                 }
-                self.serve_waiting(now, net);
+                self.serve_waiting(now, net, volume);
             }
-            NetEvent::Closed(conn) if self.connections.contains_key(&conn) => self.close(net, conn),
-            _ => self.service.volume.handle(now, net, event),
+            NetEvent::Closed(conn) if self.connections.contains_key(&conn) => self.close(net, volume, conn),
+            _ => return false,
+        }
+        true
+    }
+
+    fn advance(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) {
+        self.service.order.set_time(now);
+        self.close_dawdlers(now, net);
+        self.service.order.update(net);
+        while let Some(conn) = self.service.order.reclaim() {
+            warn!(
+                "closing an NBD client's connection: too many requests of others have overtaken its commands"
+            );
+            self.close(net, volume, conn);
+        }
+        self.serve_waiting(now, net, volume);
+        self.close_half_closed_if_in_the_way(net, volume);
+    }
+
+    fn complete(&mut self, net: &mut impl Net, Completion { id, result }: Completion) {
+        let (conn, command) = self.service.callers.remove(&id).expect("only clients make requests");
+        let connection = self.connections.get_mut(&conn).expect("a close abandons its requests");
+        connection.complete(net, &command, result);
+    }
+
+    fn resume(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) -> bool {
+        self.serve_waiting(now, net, volume)
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        let handshakes = self.connections.values().filter_map(|connection| connection.handshake_by);
+        handshakes.chain(self.next_turn).min()
+    }
+
+    fn clients(&self) -> usize {
+        self.connections.len()
+    }
+
+    fn shut_down(&mut self) {
+        self.service.shutting_down = true;
+    }
+
+    fn has_unsent_replies(&self, net: &impl Net) -> bool {
+        self.connections.keys().any(|conn| net.unsent_bytes(*conn) > 0)
+    }
+}
+
+impl Server {
+    /// Exports a volume under `name`, and as the default export.
+    pub fn new(name: impl Into<String>, endpoint: Endpoint) -> Self {
+        let service = Service {
+            name: name.into(),
+            callers: BTreeMap::new(),
+            order: Order::default(),
+            shutting_down: false,
+            is_full: false,
+        };
+        Self {
+            endpoint,
+            service,
+            connections: BTreeMap::new(),
+            waiting: Vec::new(),
+            next_turn: None,
+            half_closed: BTreeSet::new(),
         }
     }
 
@@ -138,7 +138,7 @@ impl Gateway {
     }
 
     /// Serves the waiting connections until none can go on. Returns whether any did.
-    fn serve_waiting(&mut self, now: Time, net: &mut impl Net) -> bool {
+    fn serve_waiting(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) -> bool {
         let mut any = false;
         self.service.order.recheck_blocked();
         loop {
@@ -148,7 +148,7 @@ impl Gateway {
             self.next_turn = None;
             let mut has_changed = false;
             for conn in waiting {
-                let has_progressed = self.serve(now, net, conn);
+                let has_progressed = self.serve(now, net, volume, conn);
                 let pause = self.connections.get(&conn).map(|connection| connection.last_pause);
                 let is_blocked = matches!(pause, Some(Pause::Room | Pause::Overlap));
                 has_changed |= has_progressed | (is_blocked && self.service.order.note_blocked(conn));
@@ -161,7 +161,7 @@ impl Gateway {
     }
 
     /// Returns whether a message was taken or the connection was closed.
-    fn serve(&mut self, now: Time, net: &mut impl Net, conn: Conn) -> bool {
+    fn serve(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume, conn: Conn) -> bool {
         let Some(connection) = self.connections.get(&conn) else { return false };
         self.service.is_full = connection.handshake_by.is_some() && self.users() >= NBD_CONNECTIONS;
         let connection = self.connections.get_mut(&conn).expect("it was just seen");
@@ -170,7 +170,7 @@ impl Gateway {
         let (taken, pause) = if remote == Remote::Gone && connection.last_pause == Pause::Room {
             (0, Pause::Closed)
         } else {
-            connection.serve(now, net, &mut self.service)
+            connection.serve(now, net, volume, &mut self.service)
         };
         match pause {
             Pause::Input => {}
@@ -186,35 +186,27 @@ impl Gateway {
             }
             // Its own stalled writes may be what leaves no room to read as far as the close.
             Pause::Room | Pause::Closed => {
-                self.close(net, conn);
+                self.close(net, volume, conn);
                 return true;
             }
         }
         taken > 0
     }
 
-    fn send_replies(&mut self, net: &mut impl Net) {
-        while let Some(Completion { id, result }) = self.service.volume.poll() {
-            let (conn, command) = self.service.callers.remove(&id).expect("only clients make requests");
-            let connection = self.connections.get_mut(&conn).expect("a close abandons its requests");
-            connection.complete(net, &command, result);
-        }
-    }
-
     /// A client that has half-closed its connection may await its replies or may be dead, and over TCP the two look alike. So it is
     /// served to the end, unless its requests may be what holds others up: a stalled write (C11), or the
     /// gateway's last room.
-    fn close_half_closed_if_in_the_way(&mut self, net: &mut impl Net) {
-        let (volume, half_closed) = (&mut self.service.volume, &self.half_closed);
+    fn close_half_closed_if_in_the_way(&mut self, net: &mut impl Net, volume: &mut Volume) {
+        let half_closed = &self.half_closed;
         let is_crowded = !volume.has_room(0) && self.waiting.iter().any(|conn| !half_closed.contains(conn));
         if volume.take_stall() || is_crowded {
-            self.close_half_closed(net);
+            self.close_half_closed(net, volume);
         }
     }
 
-    fn close_half_closed(&mut self, net: &mut impl Net) {
+    fn close_half_closed(&mut self, net: &mut impl Net, volume: &mut Volume) {
         while let Some(conn) = self.half_closed.pop_first() {
-            self.close(net, conn);
+            self.close(net, volume, conn);
         }
     }
 
@@ -230,9 +222,9 @@ impl Gateway {
     }
 
     /// Its changes go on without it, in their order, unless they stall: see [`Volume::abandon`].
-    fn close(&mut self, net: &mut impl Net, conn: Conn) {
+    fn close(&mut self, net: &mut impl Net, volume: &mut Volume, conn: Conn) {
         if self.connections.remove(&conn).is_some_and(|connection| connection.has_requests()) {
-            let Service { volume, callers, .. } = &mut self.service;
+            let callers = &mut self.service.callers;
             callers.iter().filter(|(_, caller)| caller.0 == conn).for_each(|(&id, _)| volume.abandon(id));
             callers.retain(|_, caller| caller.0 != conn);
         }

@@ -1,15 +1,15 @@
 //! How threads that may block speak to an event loop, which may not.
 
+use std::io;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 
-use anyhow::Result;
-use parvol_io::{Reactor, Waker};
-use signal_hook::iterator::Signals;
+use crate::{Reactor, Waker};
 
 /// Senders wait while this many messages are unread.
 const MESSAGES: usize = 4;
 
+/// The sending end of a bounded queue. Each message wakes the loop.
 pub struct Mailbox<T> {
     sender: SyncSender<T>,
     waker: Waker,
@@ -22,6 +22,7 @@ impl<T> Clone for Mailbox<T> {
 }
 
 impl<T: Send + 'static> Mailbox<T> {
+    /// The loop reads the receiver after each wait.
     pub fn of(reactor: &Reactor) -> (Self, Receiver<T>) {
         let (sender, receiver) = mpsc::sync_channel(MESSAGES);
         (Self { sender, waker: reactor.waker() }, receiver)
@@ -34,15 +35,16 @@ impl<T: Send + 'static> Mailbox<T> {
         sent
     }
 
-    /// Sends a message for each of these signals.
-    pub fn forward(&self, mut signals: Signals, message: fn() -> T) -> Result<()> {
-        let mailbox = self.clone();
-        spawn("signals", move || signals.forever().for_each(|_| _ = mailbox.send(message())))
+    /// Gives the loop's answer, or `None` once it has gone.
+    pub fn ask<A>(&self, question: fn(SyncSender<A>) -> T) -> Option<A> {
+        let (reply, answer) = mpsc::sync_channel(1);
+        self.send(question(reply));
+        answer.recv().ok()
     }
 }
 
 /// A thread that lasts as long as the process, or until it has nobody to tell.
-pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<()> {
+pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     thread::Builder::new().name(name.into()).spawn(work)?;
     Ok(())
 }

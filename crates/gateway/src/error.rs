@@ -1,0 +1,64 @@
+//! Why an attachment ends, other than by being told to stop.
+
+use std::io;
+use std::time::Duration;
+
+use parvol_api::remote::CallError;
+use parvol_client::LayoutError;
+use parvol_types::Epoch;
+
+/// Why a gateway could not attach its volume, or could not go on serving it.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The system refused a descriptor or a thread.
+    #[error("cannot start the event loop: {0}")]
+    Start(io::Error),
+    /// The front end has nowhere to serve the volume.
+    #[error(transparent)]
+    FrontEnd(io::Error),
+    /// The managers refused the attachment.
+    #[error(transparent)]
+    Refused(#[from] CallError),
+    /// A takeover waited this long for a manager.
+    #[error(
+        "no manager has answered for {0:?}, and the volume may have a new owner by now; when one answers, check who \
+         owns it and repeat the takeover"
+    )]
+    TakeoverExpired(Duration),
+    /// The manager's layout cannot be used.
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    /// The volume of this name no longer exists.
+    #[error("volume {0} has been deleted")]
+    Deleted(String),
+    /// The volume exists, but this attachment can no longer use it.
+    #[error(transparent)]
+    Lost(#[from] Loss),
+}
+
+/// Why every further request of an attachment fails.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Loss {
+    /// The volume has a later owner.
+    #[error(
+        "this attachment was fenced: {name} was taken over in epoch {by}, and `parvol volume show {name}` names its \
+         owner"
+    )]
+    Fenced {
+        /// The volume's name.
+        name: String,
+        /// The later owner's epoch.
+        by: Epoch,
+    },
+    /// A node refused a request as invalid, so the order of later ones cannot be kept.
+    #[error(
+        "chunk {chunk} of {name} refused a request as invalid; check that every node runs this version of parvol, and \
+         attach again"
+    )]
+    Broken {
+        /// The volume's name.
+        name: String,
+        /// The chunk that the request was for.
+        chunk: u32,
+    },
+}

@@ -1,0 +1,59 @@
+//! What a gateway needs of the protocol that its clients speak.
+
+use std::io;
+
+use parvol_client::{Completion, Volume};
+use parvol_io::{Net, NetEvent, Reactor};
+use parvol_types::Time;
+
+/// Turns what clients ask into requests of a [`Volume`], and its completions into replies.
+///
+/// It runs on the gateway's thread and must never block. Its clients may be on the gateway's network, or behind a
+/// descriptor of its own that it has given to [`Reactor::watch`]. It submits a request only if
+/// [`Volume::has_room`], and otherwise leaves its input unread.
+///
+/// Each step calls [`handle`](Self::handle) for every event and [`advance`](Self::advance) once. It then calls
+/// [`complete`](Self::complete) for every request that has ended and [`resume`](Self::resume), until that does nothing.
+pub trait FrontEnd {
+    /// Fails if [`open`](Self::open) is sure to. It is called before a takeover, which cannot be undone.
+    fn check(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Whether a client on the network must show, through TLS, a credential that names the volume.
+    fn requires_tls(&self) -> bool {
+        false
+    }
+
+    /// Starts to accept clients, once the volume is ready. Returns where they find it, such as a URI. The gateway
+    /// closes the network's listeners when it stops or loses the volume.
+    fn open(&mut self, reactor: &mut Reactor) -> io::Result<String>;
+
+    /// Returns whether the event was about one of its connections. The others go to the volume.
+    fn handle(&mut self, _now: Time, _net: &mut impl Net, _volume: &mut Volume, _event: NetEvent) -> bool {
+        false
+    }
+
+    /// Does what is due, and submits the requests that there is room for.
+    fn advance(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume);
+
+    /// Answers a request that it submitted and has not abandoned.
+    fn complete(&mut self, net: &mut impl Net, completion: Completion);
+
+    /// Submits the requests that completions or sent replies have made room for. Returns whether it did anything.
+    fn resume(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) -> bool;
+
+    /// When it next needs a step, if nothing happens before then.
+    fn deadline(&self) -> Option<Time> {
+        None
+    }
+
+    /// How many clients it has. A gateway that has lost its volume gives them errors until the last has left.
+    fn clients(&self) -> usize;
+
+    /// Refuses all further requests. Those in progress are still answered.
+    fn shut_down(&mut self);
+
+    /// Whether exiting now would lose a reply that is queued.
+    fn has_unsent_replies(&self, net: &impl Net) -> bool;
+}

@@ -1,0 +1,26 @@
+//! Attaches a volume and serves it through a [`FrontEnd`], such as NBD. Once attached, it needs no manager (C12).
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `gateway` | [`Gateway`]: one attachment from start to end, and the [`Handle`] that other threads use |
+//! | `ownership` | takes an epoch from the managers, and releases it |
+//! | `event_loop` | runs the data path on real sockets, between the messages of the other threads |
+//! | `data_path` | [`DataPath`]: a volume and its front end as one state machine, which is told the time |
+//! | `layout_watcher` | the thread that follows the layout and the owner, and renews the credential |
+//! | `reporter` | the thread that reports to the managers |
+//! | `stall_log` | names the chunks that keep the gateway waiting |
+
+mod data_path;
+mod error;
+mod event_loop;
+mod front_end;
+mod gateway;
+mod layout_watcher;
+mod ownership;
+mod reporter;
+mod stall_log;
+
+pub use data_path::DataPath;
+pub use error::{Error, Loss};
+pub use front_end::FrontEnd;
+pub use gateway::{Config, Event, Gateway, Handle};
