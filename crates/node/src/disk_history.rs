@@ -15,7 +15,7 @@ use parvol_types::{ChunkId, DiskId, NodeId, ReplicaId, TrustId};
 use parvol_wire::{DiskIdentity, Payload};
 use serde::{Deserialize, Serialize};
 
-use crate::host::Turn;
+use crate::context::Turn;
 use crate::replicas::Replicas;
 use crate::{Recognition, Talk};
 

@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parvol_io::Conn;
-use parvol_store::WriteQueue;
 use parvol_types::limits::{CLIENT_UNSENT_BYTES, NODE_CONNECTIONS, SMALL_WRITE_BYTES, STRANGERS};
 use parvol_types::request::Refusal;
 use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Time, TrustId, VolumeId};
-use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Payload, Request, Response};
+use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Request, Response};
 
 use crate::access::{self, Quotas};
+use crate::context::Turn;
 use crate::disk_history;
-use crate::host::Turn;
 use crate::peers::PeerChange;
 use crate::replica::Client;
 use crate::replicas::Replicas;
@@ -202,14 +201,17 @@ impl Calling {
                     let is_repair = matches!(frame.header, PeerMessage::Group { talk: Talk::Copy(..), .. });
                     let may_change = matches!(frame.header, PeerMessage::Group { .. });
                     if may_change && is_journal_behind(turn)
-                        || !disk_can_take(turn, &frame.payload, is_repair)
+                        || !turn.host.scheduler.admits(&turn.host.store, &frame.payload, is_repair)
                     {
-                        turn.host.note_behind();
+                        turn.host.health.note_behind(turn.host.now);
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
                     }
                     // This also holds a copy that is starting on an idle disk, so the node does not count as behind.
-                    if is_repair && !frame.payload.is_empty() && is_copy_queue_full(turn) {
+                    if is_repair
+                        && !frame.payload.is_empty()
+                        && turn.host.scheduler.is_resync_queue_full(&turn.host.store)
+                    {
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
                     }
@@ -222,9 +224,9 @@ impl Calling {
                     let needs_disk = frame.header.ask != Ask::Ping;
                     if !is_reading
                         || may_change && is_journal_behind(turn)
-                        || needs_disk && !disk_can_take(turn, &frame.payload, false)
+                        || needs_disk && !turn.host.scheduler.admits(&turn.host.store, &frame.payload, false)
                     {
-                        turn.host.note_behind();
+                        turn.host.health.note_behind(turn.host.now);
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
                     }
@@ -242,10 +244,6 @@ fn is_journal_behind(turn: &Turn) -> bool {
     turn.host.store.journal_backlog().is_half_full()
 }
 
-fn is_copy_queue_full(turn: &Turn) -> bool {
-    turn.host.store.queued_bytes(WriteQueue::Background) >= turn.host.disk_speed.copy_queue_bytes()
-}
-
 fn next_frame<H: serde::de::DeserializeOwned>(
     turn: &mut Turn,
     conn: Conn,
@@ -259,18 +257,6 @@ fn next_frame<H: serde::de::DeserializeOwned>(
         turn.net.set_class(conn, payload.class());
     }
     Ok(frame)
-}
-
-/// False while the disk is behind, or is growing to make room. A full one is no reason to wait here:
-/// that would hold up the trims and reads behind the frame.
-fn disk_can_take(turn: &Turn, payload: &Payload, is_repair: bool) -> bool {
-    let (bytes, store) = (payload.len() as u64, &turn.host.store);
-    let queue = match bytes {
-        0 => return true,
-        _ if is_repair => WriteQueue::Background,
-        _ => store.queue_for(payload.class(), bytes),
-    };
-    turn.host.backlog.admits(store, queue) && (store.has_room(bytes) || store.room_bytes() < bytes)
 }
 
 fn from_peer(

@@ -5,28 +5,28 @@
 //! serve what it already holds.
 //!
 //! A write comes in through `inbound`, is given to its group in `replica::requests`, and is written
-//! and sent on in `replica`. `peers` knows who is alive, once for all groups, and `space` and
-//! `credit` know who has room.
+//! and sent on in `replica`. `peers` knows who is alive, once for all groups, and `space`
+//! knows who has room.
 
 mod access;
-mod backlog;
 mod config;
-mod credit;
+mod context;
 mod detour;
 mod disk_history;
-mod disk_speed;
 mod duplicates;
-mod host;
+mod health;
 mod inbound;
 mod links;
 mod message;
+mod meters;
 mod node;
 mod orders;
 mod peers;
 mod replica;
 mod replicas;
+mod resync;
 mod saved;
-mod scrub;
+mod schedule;
 mod space;
 
 pub use config::Config;

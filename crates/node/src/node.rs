@@ -7,34 +7,29 @@ use std::time::Duration;
 use parvol_consensus::{Group, Recovered};
 use parvol_io::{Disk, Net, NetEvent, Witness};
 use parvol_store::{CleanMark, Event, RecoveredChunk, Ticket};
-use parvol_types::control::{Assignment, NodeCounters};
-use parvol_types::limits::{KIB, NODE_RETAIN_BYTES};
-use parvol_types::request::Refusal;
+use parvol_types::control::Assignment;
+use parvol_types::limits::NODE_RETAIN_BYTES;
 use parvol_types::{ChunkId, ClusterId, MetadataVersion, NodeId, Time};
 use parvol_wire::{Caller, Hello, Payload};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::backlog::Backlog;
+use crate::context::{NodeContext, Store, Turn};
 use crate::disk_history::{self, CopyGuard};
-use crate::host::{Host, Purpose, Store, Turn};
+use crate::health::NodeHealth;
 use crate::inbound::Inbound;
+use crate::meters::Meters;
 use crate::peers::Lane;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
+use crate::resync::ResyncPacer;
 use crate::saved::{self, SavedNode, SavedReplica};
-use crate::scrub::Scrub;
+use crate::schedule::{ReadPurpose, Scheduler, Scrub};
 use crate::space::spare_bytes;
 use crate::{Config, PeerMessage, StoreOptions};
 
 /// How soon after any work the node looks at its space and its report.
 const HOUSEKEEPING: Duration = Duration::from_millis(25);
-/// How often it tries again to send to a peer that is behind, or to read from a caller that it holds.
-const BACKLOG_RETRY: Duration = Duration::from_millis(1);
-/// With this much waiting for the disk, pages a second matter more than the wait of any one page.
-const STREAM_BYTES: u64 = 64 * KIB;
-/// How long after a log append or a read the node expects it to be under way, or another to come.
-const AWAITED_FOR: Duration = Duration::from_millis(100);
 
 /// Why a node did not start.
 #[derive(Debug, thiserror::Error)]
@@ -52,7 +47,7 @@ pub enum OpenError {
 
 /// A storage node.
 pub struct Node {
-    pub(crate) host: Host,
+    pub(crate) host: NodeContext,
     pub(crate) replicas: Replicas,
     /// Absent until a new disk first obeys orders.
     pub(crate) saved: Option<SavedNode>,
@@ -68,7 +63,6 @@ pub struct Node {
     inbound: Inbound,
     scrub: Scrub,
     housekeeping: Option<Time>,
-    retry: Option<Time>,
     was_full: bool,
 }
 
@@ -96,34 +90,21 @@ impl Node {
         }
         let disks = saved.as_ref().map(|saved| saved.disks.clone()).unwrap_or_default();
         let mut node = Self {
-            host: Host {
+            host: NodeContext {
                 config,
                 now,
                 rng,
                 store,
-                space: Default::default(),
-                backlog: Backlog::new(now),
-                disk_speed: Default::default(),
                 disk: found.disk,
                 trust: found.trust,
                 copy_guard: CopyGuard::new(disks, config.id, found.disk, found.trust),
                 peers: Default::default(),
-                counters: NodeCounters::default(),
-                started: now,
-                write_times: Default::default(),
-                read_times: Default::default(),
-                reads: Default::default(),
-                held_bytes: 0,
-                blocked: Default::default(),
-                without_quorum: Default::default(),
-                behind_until: Time::default(),
-                declines_lead_until: Time::default(),
-                declines_lead_for: Duration::ZERO,
-                reserving: Default::default(),
-                standby_bytes: Default::default(),
-                abandoned: Vec::new(),
-                pace: Default::default(),
-                last_awaited: Time::default(),
+                health: NodeHealth::new(config.disk_timeout),
+                scheduler: Scheduler::new(now),
+                space: Default::default(),
+                reservations: Default::default(),
+                resync_pacer: ResyncPacer::new(config.copy_bytes_per_second),
+                meters: Meters::new(now),
                 effects: Vec::new(),
             },
             replicas: Replicas::default(),
@@ -137,7 +118,6 @@ impl Node {
             inbound: Inbound::default(),
             scrub: Scrub::new(now + config.scrub_pause),
             housekeeping: None,
-            retry: None,
             was_full: false,
         };
         node.configure_peers();
@@ -155,7 +135,7 @@ impl Node {
             .iter()
             .map(|found| Some(Recovered { entry: saved::decode(&found.header)?, damaged: found.damaged }));
         let entries = entries.collect::<Option<Vec<_>>>()?;
-        self.host.counters.damage_found += entries.iter().filter(|found| found.damaged).count() as u64;
+        self.host.meters.counters.damage_found += entries.iter().filter(|found| found.damaged).count() as u64;
         self.replicas.insert(found.chunk, Replica::open(&mut self.host, found.chunk, saved, entries));
         Some(())
     }
@@ -187,10 +167,8 @@ impl Node {
             }
             on_store_event(turn, &mut self.replicas, &mut self.scrub, event)?;
         }
-        turn.host.disk_speed.measure(now, turn.host.store.written_bytes(), turn.host.store.disk_latency());
-        while let Some(client) = turn.host.abandoned.pop() {
-            client.answer(turn, Err(Refusal::NotLeader { leader: None }));
-        }
+        turn.host.scheduler.measure_speed(&turn.host.store, now);
+        self.replicas.answer_abandoned(turn);
         self.inbound.advance(turn, &mut self.replicas, cluster);
         while let Some(event) = turn.net.poll() {
             on_net_event(turn, &mut self.replicas, &mut self.inbound, cluster, event);
@@ -198,14 +176,15 @@ impl Node {
         if std::mem::take(&mut turn.host.copy_guard.is_unsaved)
             && let Some(saved) = &mut self.saved
         {
-            let Host { copy_guard, peers, store, .. } = &mut *turn.host;
+            let NodeContext { copy_guard, peers, store, .. } = &mut *turn.host;
             copy_guard.shrink(|node| peers.knows(node));
             saved.disks = copy_guard.history.clone();
             self.saving = Some(store.save_node(saved::encode(saved), true));
             copy_guard.is_saving = true;
             self.inbound.advance(turn, &mut self.replicas, cluster);
         }
-        let reservations = || self.replicas.reservations(&mut turn.host.reserving);
+        let reservations =
+            || turn.host.reservations.totals(|chunk| self.replicas.get(chunk).map(Replica::group));
         turn.host.peers.advance(turn.net, now, turn.host.config.peer_timeout, reservations);
         while let Some((peer, change)) = turn.host.peers.changed.pop() {
             self.replicas.touch_where(
@@ -213,10 +192,8 @@ impl Node {
                 |replica| replica.on_peer_changed(turn.host, peer, change),
             );
         }
-        if self.retry.take_if(|due| *due <= now).is_some() {
-            for chunk in std::mem::take(&mut turn.host.blocked) {
-                self.replicas.touch(chunk);
-            }
+        for chunk in turn.host.scheduler.take_due_retries(now).into_iter().flatten() {
+            self.replicas.touch(chunk);
         }
         self.scrub.advance(turn.host, &self.replicas);
         let worked = self.replicas.advance(turn, self.has_grown);
@@ -231,7 +208,7 @@ impl Node {
         turn.net.flush();
         turn.host.store.keep_free(turn.host.space.write_floor_bytes(&turn.host.store));
         turn.host.store.flush(now);
-        turn.host.backlog.measure(&turn.host.store, turn.host.counters.read_bytes, now);
+        turn.host.scheduler.measure_backlog(&turn.host.store, turn.host.meters.counters.read_bytes, now);
 
         let is_due = self.housekeeping.take_if(|due| *due <= now).is_some();
         if is_due {
@@ -240,15 +217,13 @@ impl Node {
         if worked && !is_due || self.needs_housekeeping() {
             self.housekeeping.get_or_insert(now + HOUSEKEEPING);
         }
-        if !self.host.blocked.is_empty() || self.inbound.is_holding() {
-            self.retry.get_or_insert(now + BACKLOG_RETRY);
-        }
+        self.host.scheduler.plan_retry(self.inbound.is_holding(), now);
         Ok(())
     }
 
     /// When to step again if nothing happens before.
     pub fn deadline(&self) -> Option<Time> {
-        let Self { host, replicas, inbound, scrub, housekeeping, retry, .. } = self;
+        let Self { host, replicas, inbound, scrub, housekeeping, .. } = self;
         [
             // The end of the journal's write wakes the loop.
             replicas.deadline().filter(|_| !host.store.journal_backlog().is_full()),
@@ -257,7 +232,7 @@ impl Node {
             inbound.deadline(),
             scrub.deadline(),
             *housekeeping,
-            *retry,
+            host.scheduler.deadline(),
         ]
         .into_iter()
         .flatten()
@@ -266,8 +241,7 @@ impl Node {
 
     /// Whether all its work is a queue of pages, so that the loop may take long turns.
     pub fn is_streaming(&self) -> bool {
-        self.host.store.backlog_bytes() >= STREAM_BYTES
-            && self.host.now - self.host.last_awaited >= AWAITED_FOR
+        self.host.scheduler.is_streaming(&self.host.store, self.host.now)
     }
 
     /// Whether a peer knows that another copy of this disk has run since this one did. That peer ignores
@@ -325,7 +299,7 @@ impl Node {
             self.replicas.review(|replica| changed |= replica.refresh_report(&turn.links(replica.chunk())));
         self.report_version += u64::from(changed);
 
-        let Host { space, store, peers, now, .. } = &mut self.host;
+        let NodeContext { space, store, peers, now, .. } = &mut self.host;
         // Doing this only when a peer goes down would miss a ping of its own that arrives later.
         space.forget_where(|peer| !peers.is_up(peer));
         for peer in space.overpromised(store, peers.count(), *now) {
@@ -397,12 +371,10 @@ fn on_store_event(
             }
         }
         Event::Read { id, result } => {
-            let reading = turn.host.reads.remove(&id).expect("every read is tracked");
-            turn.host.held_bytes -= reading.bytes;
-            turn.host.disk_speed.note_read(reading.bytes);
+            let reading = turn.host.scheduler.finish_read(id);
             match &reading.purpose {
-                Purpose::Entry { to, .. } => turn.host.peers.unreserve(to.node, reading.bytes),
-                Purpose::Scrub(range) => scrub.on_read(turn.host, *range),
+                ReadPurpose::Entry { to, .. } => turn.host.peers.unreserve(to.node, reading.bytes),
+                ReadPurpose::Scrub(range) => scrub.on_read(turn.host, *range),
                 _ => {}
             }
             if let Some(replica) =

@@ -6,7 +6,6 @@ use parvol_consensus::State;
 use parvol_types::ReplicaId;
 use parvol_types::control::{Assignment, Inventory, NodeReport, Orders};
 use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES};
-use parvol_types::meters::NodeMeters;
 
 use crate::Node;
 use crate::replica::Replica;
@@ -63,13 +62,13 @@ impl Node {
                 self.configure_peers();
             }
         }
-        self.host.space.is_reserve_released = orders.reserve_released;
+        self.host.space.set_reserve_released(orders.reserve_released);
         for (chunk, id) in orders.removals {
             if self.deferred.get(&chunk).is_some_and(|deferred| deferred.replica == id) {
                 self.deferred.remove(&chunk);
             }
             if self.replicas.get(chunk).is_some_and(|replica| replica.id() == id) {
-                self.replicas.remove(chunk).expect("it was just seen").destroy(&mut self.host);
+                self.replicas.destroy(&mut self.host, chunk);
                 self.report_version += 1;
             }
         }
@@ -181,13 +180,8 @@ impl Node {
             full: self.host.is_full(),
             replicas: self.replicas.iter().map(|replica| replica.report(&self.host)).collect(),
             reachable_peers: self.host.peers.reachable().collect(),
-            counters: self.host.counters,
-            meters: NodeMeters {
-                uptime: self.host.now - self.host.started,
-                writes: self.host.write_times.clone(),
-                reads: self.host.read_times.clone(),
-                store: self.host.store.meters(),
-            },
+            counters: self.host.meters.counters,
+            meters: self.host.meters.report(&self.host.store, self.host.now),
         }
     }
 }

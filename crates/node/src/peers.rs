@@ -21,8 +21,8 @@ use parvol_wire::{Hello, PathCheck, Payload};
 
 use self::fitness::Probation;
 use self::turns::Turns;
-use crate::credit::Credit;
 use crate::detour::Detour;
+use crate::space::Credit;
 use crate::{Condition, PeerMessage, Recognition, Talk};
 
 const BUSY_PING: Duration = Duration::from_millis(50);

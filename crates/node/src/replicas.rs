@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use parvol_types::{ChunkId, NodeId, Time};
+use parvol_types::request::Refusal;
+use parvol_types::{ChunkId, Time};
 
-use crate::host::Turn;
-use crate::replica::Replica;
+use crate::context::{NodeContext, Turn};
+use crate::replica::{Client, Replica};
 
 struct Slot {
     replica: Replica,
@@ -25,6 +26,8 @@ pub(crate) struct Replicas {
     unreviewed: Vec<ChunkId>,
     retained_bytes: u64,
     wakeups: BTreeSet<(Time, ChunkId)>,
+    /// Clients that waited for a replica that has been destroyed. They are answered in the next step.
+    abandoned: Vec<Client>,
 }
 
 impl Replicas {
@@ -42,10 +45,19 @@ impl Replicas {
         self.touch(chunk);
     }
 
-    pub fn remove(&mut self, chunk: ChunkId) -> Option<Replica> {
-        let slot = self.slots.remove(&chunk)?;
-        self.retained_bytes -= slot.retained_bytes;
-        Some(slot.replica)
+    /// Deletes a replica and its data.
+    pub fn destroy(&mut self, host: &mut NodeContext, chunk: ChunkId) {
+        if let Some(slot) = self.slots.remove(&chunk) {
+            self.retained_bytes -= slot.retained_bytes;
+            slot.replica.destroy(host, &mut self.abandoned);
+        }
+    }
+
+    /// Refuses the requests that waited for replicas that have been destroyed.
+    pub fn answer_abandoned(&mut self, turn: &mut Turn) {
+        while let Some(client) = self.abandoned.pop() {
+            client.answer(turn, Err(Refusal::NotLeader { leader: None }));
+        }
     }
 
     pub fn get(&self, chunk: ChunkId) -> Option<&Replica> {
@@ -83,22 +95,6 @@ impl Replicas {
             self.retained_bytes += slot.retained_bytes;
         }
         self.retained_bytes
-    }
-
-    /// The room that the leaders among `reserving` have reserved on each peer. Those that have none
-    /// are taken out of the set.
-    pub fn reservations(&self, reserving: &mut BTreeSet<ChunkId>) -> BTreeMap<NodeId, u64> {
-        let mut totals = BTreeMap::new();
-        reserving.retain(|&chunk| {
-            let reserved = self.get(chunk).into_iter().flat_map(|replica| replica.group().reservations());
-            let mut has_any = false;
-            for (node, bytes) in reserved.filter(|&(_, bytes)| bytes > 0) {
-                *totals.entry(node).or_default() += bytes;
-                has_any = true;
-            }
-            has_any
-        });
-        totals
     }
 
     /// The first replica from `chunk` on.

@@ -11,7 +11,7 @@ use parvol_types::{NodeId, ReplicaId, Time};
 use parvol_wire::Payload;
 
 use super::Replica;
-use crate::host::Turn;
+use crate::context::Turn;
 use crate::peers::Lane;
 use crate::{AssignmentMessage, Talk};
 

@@ -12,7 +12,7 @@ use parvol_wire::Payload;
 
 use super::Replica;
 use crate::Talk;
-use crate::host::{Host, Turn};
+use crate::context::{NodeContext, Turn};
 use crate::peers::Lane;
 
 /// A successor is awaited this long, and for a few writes of the leader's own disk on top.
@@ -45,7 +45,12 @@ impl Replica {
     }
 
     /// Returns whether the message is the successor's announcement, which the group must not see yet.
-    pub(super) fn take_announcement(&mut self, host: &Host, from: ReplicaId, message: &Message) -> bool {
+    pub(super) fn take_announcement(
+        &mut self,
+        host: &NodeContext,
+        from: ReplicaId,
+        message: &Message,
+    ) -> bool {
         let Some(successor) = self.successor.as_mut().filter(|it| it.id == from) else { return false };
         let until = || host.now + LEAST_WAIT + WRITES_AWAITED * host.disk_wait();
         matches!(message.body, Body::Stale)

@@ -17,8 +17,9 @@ use rand::Rng;
 
 use super::Replica;
 use super::blocks::{BLOCK_BYTES, nonzero_parts, slice_of};
-use crate::host::{Host, Purpose, Turn};
+use crate::context::{NodeContext, Turn};
 use crate::peers::Lane;
+use crate::schedule::ReadPurpose;
 use crate::{MendMessage, Talk};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -54,7 +55,7 @@ impl Mending {
 }
 
 impl Replica {
-    pub(super) fn mend(&mut self, host: &Host, damaged: &[Range]) {
+    pub(super) fn mend(&mut self, host: &NodeContext, damaged: &[Range]) {
         if self.mended_at.is_some_and(|mended_at| host.now - mended_at < RELAPSE_WITHIN) {
             self.give_way();
         }
@@ -74,7 +75,7 @@ impl Replica {
     }
 
     /// The group fetches an intent again by itself. No copy can end while this disk keeps losing it.
-    pub(super) fn note_damaged_intent(&mut self, host: &Host) {
+    pub(super) fn note_damaged_intent(&mut self, host: &NodeContext) {
         if self.mended_at.replace(host.now).is_some_and(|mended_at| host.now - mended_at < RELAPSE_WITHIN) {
             self.give_way();
         }
@@ -163,11 +164,14 @@ impl Replica {
         let host = &mut *turn.host;
         if let &MendMessage::Ask(range, through) = message {
             let is_fair = range.len <= REPAIR_PIECE_BYTES && range.is_sectors_within(self.chunk_bytes);
-            if !is_fair || self.group.blocks_through() < through || host.held_bytes >= 2 * NODE_HELD_BYTES {
+            if !is_fair
+                || self.group.blocks_through() < through
+                || host.scheduler.held_bytes() >= 2 * NODE_HELD_BYTES
+            {
                 return self.on_mend_read(turn, from, id, through, None);
             }
             let (read, stamp) = (host.store.read(self.chunk, range), host.store.max_stamp(self.chunk, range));
-            return self.track(host, read, range.len, Purpose::Mend { to: from, mend: id, stamp });
+            return self.track(host, read, range.len, ReadPurpose::Repair { to: from, request: id, stamp });
         }
         let Some(mending) = self.mending.as_mut().filter(|mending| mending.asked == Some(id)) else { return };
         let range = mending.ranges[0];
@@ -192,7 +196,7 @@ impl Replica {
                         stamp,
                     );
                 }
-                host.counters.damage_mended += 1;
+                host.meters.counters.damage_mended += 1;
                 self.mended_at = Some(host.now);
                 mending.pass_on();
                 self.note_own_change(range);

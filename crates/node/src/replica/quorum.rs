@@ -8,7 +8,7 @@ use std::time::Duration;
 use parvol_types::{ReplicaId, Time};
 
 use super::Replica;
-use crate::host::{Host, Turn};
+use crate::context::{NodeContext, Turn};
 
 /// The other peers get this long to elect a leader, and a few writes of this node's disk on top.
 const LEAST_WAIT: Duration = Duration::from_secs(3);
@@ -37,7 +37,7 @@ enum Attempt {
 }
 
 impl Attempt {
-    fn next(self, host: &Host, leader: Option<ReplicaId>) -> Self {
+    fn next(self, host: &NodeContext, leader: Option<ReplicaId>) -> Self {
         let (now, wait) = (host.now, LEAST_WAIT + WRITES_AWAITED * host.disk_wait());
         match (self, leader) {
             (_, Some(leader)) if !host.peers.is_stalled(leader.node) => Self::None,
@@ -51,7 +51,7 @@ impl Attempt {
 }
 
 impl Replica {
-    pub(super) fn note_quorum(&mut self, host: &mut Host) {
+    pub(super) fn note_quorum(&mut self, host: &mut NodeContext) {
         let quorum = &mut self.quorum;
         // Its own members are out of date if a newer one stands, and that one has a majority in reach.
         let voters = &self.group.ledger().members.voters;
@@ -62,11 +62,9 @@ impl Replica {
         let awaits_return = !has_quorum && self.group.peers().any(|peer| !host.peers.is_reachable(peer.node));
         quorum.attempt =
             if awaits_return { Attempt::None } else { quorum.attempt.next(host, self.group.leader()) };
-        if has_quorum && matches!(quorum.attempt, Attempt::None | Attempt::WithoutStalled(_)) {
-            host.without_quorum.remove(&self.chunk);
-        } else {
-            host.without_quorum.insert(self.chunk);
-        }
+        let can_do_without =
+            has_quorum && matches!(quorum.attempt, Attempt::None | Attempt::WithoutStalled(_));
+        host.health.set_needs_stalled_peers(self.chunk, !can_do_without);
     }
 
     pub fn trust(&mut self) {
@@ -85,7 +83,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn note_poller(&mut self, host: &Host, from: ReplicaId) {
+    pub(super) fn note_poller(&mut self, host: &NodeContext, from: ReplicaId) {
         self.quorum.last_poller = Some(from);
         // A sound peer has given up on the stalled leader too, so the two try again without it.
         if host.peers.is_up(from.node) && matches!(self.quorum.attempt, Attempt::FollowsStalled(_)) {

@@ -17,8 +17,9 @@ use parvol_wire::{Answer, Ask, Payload, Response};
 
 use super::Replica;
 use super::digest::digest_of;
-use crate::host::{Host, Purpose, Turn};
+use crate::context::{NodeContext, Turn};
 use crate::peers::Lane;
+use crate::schedule::ReadPurpose;
 
 /// How long a request waits for an election, a predecessor, room or a mend before it is refused.
 const PARK: Duration = Duration::from_millis(200);
@@ -89,7 +90,7 @@ pub(super) struct Requests {
 
 impl Replica {
     pub fn on_request(&mut self, turn: &mut Turn, client: Client, ask: Ask, payload: Payload) {
-        turn.host.pace.note_foreground(turn.host.now);
+        turn.host.resync_pacer.note_foreground(turn.host.now);
         self.serve(turn, Request { client, ask, payload });
     }
 
@@ -98,7 +99,7 @@ impl Replica {
         let parked = self.requests.parked.len();
         for _ in 0..parked {
             let request = self.requests.parked.pop_front().expect("they were counted");
-            turn.host.held_bytes -= request.held_bytes();
+            turn.host.scheduler.release(request.held_bytes());
             self.serve(turn, request);
         }
         self.requests.parked.len() < parked
@@ -128,7 +129,7 @@ impl Replica {
             Ok(Some((round, answer, blocks))) => {
                 let request = Request { payload: Payload::EMPTY, ..request };
                 let read = Read { request, round, answer, blocks };
-                turn.host.held_bytes += read.held_bytes();
+                turn.host.scheduler.hold(read.held_bytes());
                 self.requests.reads.push_back(read);
             }
             Err(refusal @ Refusal::NotLeader { leader }) => {
@@ -231,7 +232,7 @@ impl Replica {
             Admission::Answered(outcome) => return client.answer(turn, Ok(Answer::Outcome(outcome))),
             Admission::Pending => {}
             Admission::Appended(id) => {
-                turn.host.counters.write_bytes += payload.len() as u64;
+                turn.host.meters.counters.write_bytes += payload.len() as u64;
                 self.fresh.push((id, payload.clone()));
                 self.store_payload(turn, payload);
             }
@@ -239,16 +240,22 @@ impl Replica {
         self.requests.admitted.insert(asked, client);
     }
 
-    fn start_read(&mut self, host: &mut Host, epoch: Epoch, range: Range) -> Result<Started, Refusal> {
+    fn start_read(&mut self, host: &mut NodeContext, epoch: Epoch, range: Range) -> Result<Started, Refusal> {
         // A fenced owner must not be left waiting for damaged blocks, which may never be repaired.
         self.may_read(host, range).map_err(|refusal| self.group.fenced_read(epoch).unwrap_or(refusal))?;
         let round = self.group.read(epoch, range)?;
-        host.last_awaited = host.now;
+        host.scheduler.note_awaited(host.now);
         Ok((round, Answer::Data, Some(self.read_blocks(host, range))))
     }
 
-    fn start_extents(&mut self, host: &mut Host, epoch: Epoch, range: Range) -> Result<Started, Refusal> {
-        if self.requests.reads.len() >= REPLICA_REQUESTS || host.held_bytes >= NODE_HELD_BYTES / 2 {
+    fn start_extents(
+        &mut self,
+        host: &mut NodeContext,
+        epoch: Epoch,
+        range: Range,
+    ) -> Result<Started, Refusal> {
+        if self.requests.reads.len() >= REPLICA_REQUESTS || host.scheduler.held_bytes() >= NODE_HELD_BYTES / 2
+        {
             return Err(Refusal::Busy);
         }
         let round = self.group.read(epoch, range)?;
@@ -263,7 +270,7 @@ impl Replica {
     }
 
     /// A digest is this replica's own word, so it waits for no round.
-    fn start_digest(&mut self, host: &mut Host, range: Range) -> Result<Started, Refusal> {
+    fn start_digest(&mut self, host: &mut NodeContext, range: Range) -> Result<Started, Refusal> {
         self.may_read(host, range)?;
         let after = host.store.extents(self.chunk, Range::new(range.end(), self.chunk_bytes - range.end()));
         let answer = Answer::Digest {
@@ -276,17 +283,18 @@ impl Replica {
         Ok((Round::default(), answer, Some(self.read_blocks(host, range))))
     }
 
-    fn may_read(&self, host: &Host, range: Range) -> Result<(), Refusal> {
+    fn may_read(&self, host: &NodeContext, range: Range) -> Result<(), Refusal> {
         if range.len > MAX_REQUEST_BYTES || !range.is_sectors_within(self.chunk_bytes) {
             return Err(Refusal::Invalid);
         }
-        let crowded = self.requests.reads.len() >= REPLICA_REQUESTS || host.held_bytes >= NODE_HELD_BYTES;
+        let crowded =
+            self.requests.reads.len() >= REPLICA_REQUESTS || host.scheduler.held_bytes() >= NODE_HELD_BYTES;
         if crowded || self.is_mending_within(range) { Err(Refusal::Busy) } else { Ok(()) }
     }
 
-    fn read_blocks(&self, host: &mut Host, range: Range) -> ReadId {
+    fn read_blocks(&self, host: &mut NodeContext, range: Range) -> ReadId {
         let id = host.store.read(self.chunk, range);
-        self.track(host, id, range.len, Purpose::Client);
+        self.track(host, id, range.len, ReadPurpose::Client);
         id
     }
 }
@@ -300,9 +308,9 @@ impl Requests {
         if host.now < request.client.asked_at + PARK
             && self.parked.len() < REPLICA_REQUESTS
             // What waits must leave memory for reads, and writes that wait for disk space must leave some for trims.
-            && host.held_bytes < NODE_HELD_BYTES / 4 * if request.payload.is_empty() { 3 } else { 2 }
+            && host.scheduler.held_bytes() < NODE_HELD_BYTES / 4 * if request.payload.is_empty() { 3 } else { 2 }
         {
-            host.held_bytes += request.held_bytes();
+            host.scheduler.hold(request.held_bytes());
             self.parked.push_back(request);
         } else {
             request.client.answer(turn, Err(refusal));
@@ -313,10 +321,10 @@ impl Requests {
     /// places and memory for every other request.
     fn hold_or_refuse(&mut self, turn: &mut Turn, request: Request) {
         let host = &mut *turn.host;
-        let has_place =
-            self.parked.len() < REPLICA_REQUESTS / 4 * 3 && host.held_bytes < NODE_HELD_BYTES / 8 * 3;
+        let has_place = self.parked.len() < REPLICA_REQUESTS / 4 * 3
+            && host.scheduler.held_bytes() < NODE_HELD_BYTES / 8 * 3;
         if has_place || request.client.asked_at < host.now {
-            host.held_bytes += request.held_bytes();
+            host.scheduler.hold(request.held_bytes());
             self.parked.push_back(request);
         } else {
             request.client.answer(turn, Err(Refusal::Busy));
@@ -325,8 +333,7 @@ impl Requests {
 
     pub fn on_answer(&mut self, turn: &mut Turn, asked: Asked, outcome: Outcome) {
         if let Some(client) = self.admitted.remove(&asked) {
-            turn.host.counters.writes += 1;
-            turn.host.write_times.record(turn.host.now - client.asked_at);
+            turn.host.meters.record_write(turn.host.now - client.asked_at);
             client.answer(turn, Ok(Answer::Outcome(outcome)));
         }
     }
@@ -344,7 +351,7 @@ impl Requests {
         let Some(at) = self.reads.iter().position(|read| read.blocks == Some(id)) else { return };
         let Some(bytes) = bytes else {
             let read = self.reads.remove(at).expect("it was just seen");
-            turn.host.held_bytes -= read.held_bytes();
+            turn.host.scheduler.release(read.held_bytes());
             return self.park_or_refuse(turn, read.request, Refusal::Busy);
         };
         let read = &mut self.reads[at];
@@ -352,7 +359,7 @@ impl Requests {
         if let Answer::Digest { digest, .. } = &mut read.answer {
             *digest = digest_of(&bytes);
         } else {
-            turn.host.held_bytes += bytes.len() as u64;
+            turn.host.scheduler.hold(bytes.len() as u64);
             read.request.payload = Payload::new(bytes);
         }
         self.finish_read(turn, at);
@@ -362,7 +369,7 @@ impl Requests {
         if self.reads[at].blocks.is_some() || self.reads[at].round > self.confirmed {
             return false;
         }
-        turn.host.held_bytes -= self.reads[at].held_bytes();
+        turn.host.scheduler.release(self.reads[at].held_bytes());
         let Read { request: Request { client, payload, .. }, answer, .. } =
             self.reads.remove(at).expect("it was just seen");
         // Closing the inbox is not enough: a few bytes that were taken before can ask for gigabytes.
@@ -371,10 +378,9 @@ impl Requests {
             return true;
         }
         if answer == Answer::Data {
-            turn.host.counters.reads += 1;
-            turn.host.read_times.record(turn.host.now - client.asked_at);
+            turn.host.meters.record_read(turn.host.now - client.asked_at);
         }
-        turn.host.counters.read_bytes += payload.len() as u64;
+        turn.host.meters.counters.read_bytes += payload.len() as u64;
         parvol_wire::send_with(
             turn.net,
             client.conn,
@@ -391,7 +397,7 @@ impl Requests {
             client.answer(turn, Err(Refusal::NotLeader { leader }));
         }
         for read in std::mem::take(&mut self.reads) {
-            turn.host.held_bytes -= read.held_bytes();
+            turn.host.scheduler.release(read.held_bytes());
             self.park_or_refuse(turn, Request { payload: Payload::EMPTY, ..read.request }, Refusal::Busy);
         }
     }
@@ -400,14 +406,14 @@ impl Requests {
         (!self.parked.is_empty()).then(|| now + PARK_RETRY)
     }
 
-    pub fn abandon(self, host: &mut Host) {
-        host.abandoned.extend(self.admitted.into_values());
+    pub fn abandon(self, host: &mut NodeContext, abandoned: &mut Vec<Client>) {
+        abandoned.extend(self.admitted.into_values());
         let parked = self.parked.iter().map(|request| (request.client, request.held_bytes()));
         for (client, bytes) in
             parked.chain(self.reads.iter().map(|read| (read.request.client, read.held_bytes())))
         {
-            host.held_bytes -= bytes;
-            host.abandoned.push(client);
+            host.scheduler.release(bytes);
+            abandoned.push(client);
         }
     }
 

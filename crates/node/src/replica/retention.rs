@@ -10,7 +10,7 @@ use parvol_types::limits::{RESERVED_ENTRIES, space_for_entry};
 use parvol_types::request::{Op, Refusal};
 
 use super::Replica;
-use crate::host::{Host, Turn};
+use crate::context::{NodeContext, Turn};
 use crate::space::spare_bytes;
 
 impl Replica {
@@ -34,7 +34,7 @@ impl Replica {
             || !self.group.releases_as_it_applies() && turn.host.store.has_room_for_state()
     }
 
-    fn may_apply(&self, host: &mut Host, action: &Action) -> bool {
+    fn may_apply(&self, host: &mut NodeContext, action: &Action) -> bool {
         let Action::Command(_, Op::Zero(range)) = action else { return true };
         // The group refuses a malformed range.
         !range.is_sectors_within(self.chunk_bytes) || host.store.has_room_for_trim(self.chunk, *range)

@@ -8,7 +8,7 @@ use parvol_types::limits::REPLICAS;
 use parvol_types::{ChunkId, NodeId, ReplicaId, Term, Time};
 
 use super::Replica;
-use crate::host::{Host, Turn};
+use crate::context::{NodeContext, Turn};
 use crate::saved::MetadataCopy;
 
 /// A node must have been back, and a leader in office, this long before the leadership is evened out.
@@ -54,11 +54,11 @@ impl Steering {
         }
     }
 
-    pub fn wait_to_hand_over(&mut self, host: &mut Host) {
+    pub fn wait_to_hand_over(&mut self, host: &mut NodeContext) {
         self.hand_over_at = self.hand_over_at.max(host.jittered(HAND_OVER_AFTER));
     }
 
-    pub fn on_peer_changed(&mut self, host: &mut Host, node: NodeId) {
+    pub fn on_peer_changed(&mut self, host: &mut NodeContext, node: NodeId) {
         if self.preferred_leader.is_some_and(|preferred| preferred.node == node) {
             self.wait_to_hand_over(host);
         }
@@ -94,7 +94,7 @@ impl Replica {
 
     /// A gateway cannot use the leader. This replica may be unfit to take over, so it also checks the path to
     /// the leader: if that fails, it helps to elect another.
-    pub(super) fn volunteer(&mut self, host: &mut Host) {
+    pub(super) fn volunteer(&mut self, host: &mut NodeContext) {
         self.steering.hand_over_at = host.now + VOLUNTEER_STAYS;
         if let Some(leader) = self.group.leader().filter(|&leader| leader != self.id()) {
             host.peers.check_path(leader.node, host.now);
@@ -103,16 +103,16 @@ impl Replica {
     }
 
     /// The replica that should lead instead of this one.
-    fn better_leader(&self, host: &Host) -> Option<ReplicaId> {
+    fn better_leader(&self, host: &NodeContext) -> Option<ReplicaId> {
         self.steering.preferred_leader.filter(|&other| other != self.id() && host.peers.is_up(other.node))
     }
 
-    fn successor(&self, host: &Host) -> Option<ReplicaId> {
+    fn successor(&self, host: &NodeContext) -> Option<ReplicaId> {
         self.better_leader(host).filter(|_| self.group.is_serving())
     }
 
     /// Whether the group's first election is still another's to start.
-    pub(super) fn stands_back(&self, host: &Host) -> bool {
+    pub(super) fn stands_back(&self, host: &NodeContext) -> bool {
         self.group.term() == Term(0)
             && host.now < self.steering.head_start_ends
             && self.better_leader(host).is_some()
@@ -143,7 +143,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn steering_deadline(&self, host: &Host) -> Option<Time> {
+    pub(super) fn steering_deadline(&self, host: &NodeContext) -> Option<Time> {
         self.successor(host).map(|_| self.steering.hand_over_at)
     }
 
@@ -163,7 +163,7 @@ impl Replica {
         std::mem::replace(old, new) != *old
     }
 
-    pub fn report(&self, host: &Host) -> ReplicaReport {
+    pub fn report(&self, host: &NodeContext) -> ReplicaReport {
         let mut report = self.steering.report.clone();
         report.data_bytes = host.store.data_bytes(self.chunk);
         if let Some(leading) = &mut report.leading {

@@ -21,7 +21,7 @@ use parvol_wire::Payload;
 
 use super::Replica;
 use super::blocks::BLOCK_BYTES;
-use crate::host::Host;
+use crate::context::NodeContext;
 
 /// Writes are slowed after this many passes that were not a quarter smaller than the one before.
 const SETBACKS_TO_THROTTLE: u32 = 2;
@@ -124,7 +124,7 @@ impl Throttle {
         }
     }
 
-    fn suspend_if_due(&mut self, host: &Host) {
+    fn suspend_if_due(&mut self, host: &NodeContext) {
         let (now, node) = (host.now, self.to.node);
         if let State::On { until, .. } = self.state
             && (until <= now || !host.peers.is_up(node) || host.peers.is_full(node))
@@ -223,7 +223,7 @@ impl Throttles {
 
 impl Replica {
     /// Counts what followers have stored from the log. The parked writes must be tried next, in their order.
-    pub(super) fn advance_throttles(&mut self, host: &Host) {
+    pub(super) fn advance_throttles(&mut self, host: &NodeContext) {
         let (group, copies) = (&self.group, &self.copies);
         self.throttles.is_holding = false;
         self.throttles.followers.retain_mut(|throttle| {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parvol_consensus::{Body, Group, Message, Timer};
 use parvol_types::{ReplicaId, Term, Time};
 
-use crate::host::Host;
+use crate::context::NodeContext;
 
 const LEAD: Duration = Duration::from_millis(50);
 const REST: Duration = Duration::from_millis(500);
@@ -115,7 +115,7 @@ impl GroupTimer {
     }
 
     /// Keeps the timer running if it is for the same thing, and returns when it runs out.
-    pub fn set(&mut self, host: &mut Host, wanted: Option<Timer>, term: Term) -> Option<Time> {
+    pub fn set(&mut self, host: &mut NodeContext, wanted: Option<Timer>, term: Term) -> Option<Time> {
         if matches!(wanted, None | Some(Timer::Lead | Timer::Rest)) {
             (self.failures, self.unanswered_candidacies, self.save_time) = (0, 0, Duration::ZERO);
             (self.shortened_waits, self.suspect_voter) = (0, None);

@@ -11,7 +11,7 @@ use parvol_types::{Index, NodeId, ReplicaId, Time};
 
 use super::Replica;
 use crate::DiskLoad;
-use crate::host::{Host, Turn};
+use crate::context::{NodeContext, Turn};
 
 const PERIOD: Duration = Duration::from_secs(1);
 const RECONNECT_AFTER_PERIODS: u32 = 4;
@@ -53,7 +53,7 @@ impl Replica {
             *periods = 0;
             tracing::warn!(chunk = %self.chunk, "giving up the lead, since nothing commits");
             self.group.resign();
-            turn.host.note_resignation();
+            turn.host.health.note_resignation(turn.host.now);
         }
     }
 
@@ -76,7 +76,7 @@ impl Replica {
     }
 
     /// Whether a successor would wait just as long: for a voter's copy, for room, or for a busy peer.
-    fn has_reason_to_wait(&self, host: &Host) -> bool {
+    fn has_reason_to_wait(&self, host: &NodeContext) -> bool {
         let peers = &host.peers;
         let has_path = |node| peers.is_reachable(node) && !peers.is_path_down(node);
         let mut copied = self.copies.iter().map(|copy| copy.to);
@@ -93,7 +93,7 @@ impl Replica {
     /// A leader takes writes no faster than its own disk does, although they commit without it. The followers
     /// store the same writes, so if they are mostly idle, their disks are several times as fast.
     fn hand_over_if_overloaded(&mut self, turn: &mut Turn) {
-        if turn.host.backlog.load() == DiskLoad::Overloaded {
+        if turn.host.scheduler.disk_load() == DiskLoad::Overloaded {
             let mut successors: Vec<ReplicaId> =
                 self.group.report(&turn.links(self.chunk)).map_or(Vec::new(), |report| report.in_sync);
             successors.retain(|&voter| voter != self.id());

@@ -1,14 +1,15 @@
-//! Reads every written block in the background, so that damage is found while other copies are sound.
+//! Reads every written block in the background, so that damage is found while other replicas are sound.
 
 use std::time::Duration;
 
 use parvol_types::limits::REPAIR_PIECE_BYTES;
 use parvol_types::{ChunkId, Range, Time};
 
-use crate::host::{Host, Purpose, Reading};
+use super::{PendingRead, ReadPurpose};
+use crate::context::NodeContext;
 use crate::replicas::Replicas;
 
-/// The rest after a step that found nothing to read, or while a mend is under way.
+/// The rest after a step that found nothing to read, or while a block repair is under way.
 const BREATH: Duration = Duration::from_millis(2);
 
 pub(crate) struct Scrub {
@@ -27,7 +28,7 @@ impl Scrub {
         self.due
     }
 
-    pub fn advance(&mut self, host: &mut Host, replicas: &Replicas) {
+    pub fn advance(&mut self, host: &mut NodeContext, replicas: &Replicas) {
         if self.due.is_none_or(|due| host.now < due) {
             return;
         }
@@ -51,13 +52,13 @@ impl Scrub {
             (Some(first), _) => {
                 let range = Range::new(first.offset, REPAIR_PIECE_BYTES.min(rest.end() - first.offset));
                 let id = host.store.read(chunk, range);
-                host.track(
+                host.scheduler.track_read(
                     id,
-                    Reading {
+                    PendingRead {
                         chunk,
                         replica: replica.id(),
                         bytes: range.len,
-                        purpose: Purpose::Scrub(range),
+                        purpose: ReadPurpose::Scrub(range),
                     },
                 );
                 self.due = None;
@@ -67,8 +68,8 @@ impl Scrub {
         }
     }
 
-    /// The replica mends what was damaged. If it cannot, the next pass tries again.
-    pub fn on_read(&mut self, host: &Host, range: Range) {
+    /// The replica repairs what was damaged. If it cannot, the next pass tries again.
+    pub fn on_read(&mut self, host: &NodeContext, range: Range) {
         self.offset = range.end();
         self.due = Some(
             host.now

@@ -1,6 +1,6 @@
-//! How much copies may have waiting for this node's disk.
+//! How much resyncs may have waiting for this node's disk.
 //!
-//! It is what the disk has lately read and written for anyone in a fraction of a second. So a copy starts small,
+//! It is what the disk has lately read and written for anyone in a fraction of a second. So a resync starts small,
 //! grows while the disk keeps up, and keeps its share of a fast disk whose queue others have made long.
 //! A disk with a high latency is measured over a longer period, since a short queue would not make it answer sooner.
 
@@ -41,7 +41,7 @@ impl DiskSpeed {
         }
     }
 
-    pub fn copy_queue_bytes(&self) -> u64 {
+    pub fn resync_queue_bytes(&self) -> u64 {
         self.last_period_bytes.max(self.this_period_bytes).max(LEAST_BYTES)
     }
 }

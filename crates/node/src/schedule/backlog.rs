@@ -10,7 +10,7 @@ use parvol_store::WriteQueue;
 use parvol_types::Time;
 use parvol_types::limits::{DISK_BACKLOG_BYTES, KIB, MIB, QUEUE_SHARE_BYTES};
 
-use crate::host::Store;
+use crate::context::Store;
 use crate::message::DiskLoad;
 
 /// The limit is what the disk writes in this time.

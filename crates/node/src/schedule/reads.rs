@@ -1,0 +1,45 @@
+//! The store's reads in flight, and what each is for.
+
+use parvol_consensus::Message;
+use parvol_types::{ChunkId, EntryId, Index, Range, ReplicaId};
+
+use crate::Piece;
+
+pub(crate) struct PendingRead {
+    pub chunk: ChunkId,
+    /// The replica that asked. It may have been destroyed, or replaced by another, when the read ends.
+    pub replica: ReplicaId,
+    pub bytes: u64,
+    pub purpose: ReadPurpose,
+}
+
+pub(crate) enum ReadPurpose {
+    Client,
+    /// The payload of the entry in a message that waits to be sent.
+    Entry {
+        to: ReplicaId,
+        message: Message,
+    },
+    /// Blocks that a pass of a resync will send.
+    Piece {
+        pass: u64,
+        piece: Piece,
+    },
+    /// Blocks that a paused pass will describe, to ask whether they would fit.
+    Probe {
+        pass: u64,
+        piece: Piece,
+    },
+    /// The payload of the intent that goes with a pass's checkpoint.
+    Intent {
+        pass: u64,
+        entry: EntryId,
+    },
+    /// Blocks that another replica has asked for, to repair its own.
+    Repair {
+        to: ReplicaId,
+        request: u64,
+        stamp: Index,
+    },
+    Scrub(Range),
+}
