@@ -13,7 +13,7 @@ use crate::{Heartbeat, Location};
 const SIZE_PRECISION: u64 = 32;
 
 /// Turns one run's reports into heartbeats.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Reporter {
     location: Location,
     incarnation: Incarnation,

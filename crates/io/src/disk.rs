@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::Buffer;
 
 /// Work for a disk. Offsets, lengths and addresses are aligned to [`Disk::sector_bytes`].
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum DiskOp {
     /// Fills the buffer.
     Read {
@@ -68,6 +68,15 @@ pub struct Completion {
     pub token: u64,
     /// The buffer, for a read. A short transfer is an error.
     pub result: io::Result<Option<Buffer>>,
+}
+
+impl Clone for Completion {
+    fn clone(&self) -> Self {
+        let copy = |error: &io::Error| {
+            error.raw_os_error().map_or_else(|| error.kind().into(), io::Error::from_raw_os_error)
+        };
+        Self { token: self.token, result: self.result.as_ref().cloned().map_err(copy) }
+    }
 }
 
 /// One file or device. Operations in flight complete in any order.

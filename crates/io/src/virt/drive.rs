@@ -62,6 +62,7 @@ pub struct DriveCounts {
     pub losses: u64,
 }
 
+#[derive(Clone)]
 struct Flying {
     token: u64,
     op: DiskOp,
@@ -89,6 +90,13 @@ struct State {
     can_allocate: bool,
     failures: Vec<Failure>,
     counts: DriveCounts,
+}
+
+/// A drive's part of a snapshot of a running machine: its contents, and the operations under way.
+pub struct SuspendedDrive {
+    medium: Medium,
+    flying: BTreeMap<(Time, u64), Flying>,
+    done: VecDeque<Completion>,
 }
 
 /// The hardware. Clones are the same drive.
@@ -154,6 +162,24 @@ impl Drive {
     pub fn restore(&self, image: &Image) {
         self.lose_power();
         self.0.borrow_mut().medium = Medium::holding(image.clone());
+    }
+
+    /// Takes the drive's part of a snapshot of the running machine. The drive goes on.
+    pub fn suspend(&self) -> SuspendedDrive {
+        let state = self.0.borrow();
+        SuspendedDrive {
+            medium: state.medium.clone(),
+            flying: state.flying.clone(),
+            done: state.done.clone(),
+        }
+    }
+
+    /// Sets the drive back, and gives the handle of the process that was using it then.
+    pub fn resume(&self, suspended: &SuspendedDrive) -> VirtDisk {
+        let (disk, SuspendedDrive { medium, flying, done }) = (self.open(), suspended);
+        let state = &mut *self.0.borrow_mut();
+        (state.medium, state.flying, state.done) = (medium.clone(), flying.clone(), done.clone());
+        disk
     }
 
     /// Silently replaces bytes.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use rand::seq::IndexedRandom;
 
-use super::network::{End, Network, Pid};
+use super::network::{End, Network, Pid, SuspendedNet};
 use crate::net::{InputSpan, list_arrivals};
 use crate::{Conn, Net, NetEvent, Remote};
 
@@ -41,6 +41,23 @@ impl Host {
 
     fn process(&self, port: Option<u16>) -> VirtNet {
         let pid = self.network.borrow_mut().start(self.ip, port);
+        self.handle(pid)
+    }
+
+    /// Sets the machine back to a snapshot, and gives the handle of the process that ran then. As with TCP,
+    /// a connection goes on if no byte has passed on it since. Any other is silent in both directions until
+    /// one end closes it, and the other end is then reset when it sends.
+    pub fn resume(&self, suspended: &SuspendedNet) -> VirtNet {
+        self.network.borrow_mut().resume(suspended);
+        self.handle(suspended.pid)
+    }
+
+    /// Whether some connection that the snapshot's process had dialled, and been answered on, would go on.
+    pub fn has_intact_call(&self, suspended: &SuspendedNet) -> bool {
+        self.network.borrow().has_intact_call(suspended)
+    }
+
+    fn handle(&self, pid: Pid) -> VirtNet {
         VirtNet { pid, network: self.network.clone(), lent: None, arrival_window: Duration::ZERO }
     }
 
@@ -166,6 +183,17 @@ impl VirtNet {
     pub fn has_news(&mut self) -> bool {
         self.give_back();
         self.network.borrow().processes.get(&self.pid).is_some_and(|process| !process.events.is_empty())
+    }
+
+    /// Takes the process's part of a snapshot of the running machine. Its connections go on.
+    pub fn suspend(&mut self) -> SuspendedNet {
+        self.give_back();
+        self.network.borrow().suspend(self.pid)
+    }
+
+    /// How many bytes have ever reached the inbox of an open connection.
+    pub fn received_bytes(&self, conn: Conn) -> Option<u64> {
+        self.with(conn, |end| end.received_bytes())
     }
 
     /// Shuts a connection down for sending. Its socket must have room for all that is queued.

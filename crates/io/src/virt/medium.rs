@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use super::Image;
 
 /// A write that reads see but the durable image does not hold yet.
+#[derive(Clone)]
 struct Cached {
     number: u64,
     offset: u64,
@@ -23,7 +24,7 @@ impl Cached {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Medium {
     durable: Image,
     cache: Vec<Cached>,

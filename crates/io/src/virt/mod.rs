@@ -27,6 +27,7 @@ mod host;
 mod image;
 mod medium;
 mod network;
+mod replay;
 mod witness;
 
 use std::cell::{Cell, RefCell};
@@ -34,14 +35,15 @@ use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use drive::{Drive, DriveConfig, DriveCounts, Failure, VirtDisk};
+pub use drive::{Drive, DriveConfig, DriveCounts, Failure, SuspendedDrive, VirtDisk};
 pub use host::{Host, VirtNet};
 pub use image::Image;
-pub use network::NetConfig;
 use network::Network;
+pub use network::{NetConfig, SuspendedNet};
 use parvol_types::Time;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+pub use replay::{Inputs, Recorded, Recording};
 pub use witness::VirtWitness;
 
 type Clock = Rc<Cell<Time>>;

@@ -37,12 +37,14 @@ impl Default for NetConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Pid(u64);
 
+#[derive(Clone)]
 pub(super) struct Process {
     pub ip: IpAddr,
     port: Option<u16>,
     pub events: VecDeque<NetEvent>,
 }
 
+#[derive(Clone)]
 enum Packet {
     Open,
     Data(Bytes),
@@ -60,6 +62,7 @@ enum Phase {
     Ended,
 }
 
+#[derive(Clone)]
 pub(super) struct End {
     pub ip: IpAddr,
     pub peer_ip: IpAddr,
@@ -79,6 +82,10 @@ pub(super) struct End {
     arrived: BytesMut,
     /// How many bytes have ever been added to `arrived`.
     pub arrived_bytes: u64,
+    /// How many of its own bytes have reached the peer's socket.
+    delivered_bytes: u64,
+    /// One end was set back, so their sequence numbers disagree and each ignores the other's packets.
+    is_out_of_sequence: bool,
     /// When the first and the last did that `Net::arrivals` has not counted.
     pub uncounted: Option<(Time, Time)>,
     pub inbox: BytesMut,
@@ -106,6 +113,8 @@ impl End {
             loses_large_packets: false,
             arrived: BytesMut::new(),
             arrived_bytes: 0,
+            delivered_bytes: 0,
+            is_out_of_sequence: false,
             uncounted: None,
             inbox: BytesMut::new(),
             lent_bytes: 0,
@@ -129,6 +138,24 @@ impl End {
         self.arrived_bytes - (self.arrived.len() + self.inbox.len()) as u64
     }
 
+    /// How many bytes have ever reached the inbox.
+    pub fn received_bytes(&self) -> u64 {
+        self.arrived_bytes - self.arrived.len() as u64
+    }
+
+    fn is_in_sequence_with(&self, peer: &Self) -> bool {
+        !(self.is_out_of_sequence || peer.is_out_of_sequence || self.is_dialling())
+            && (self.delivered_bytes, self.arrived_bytes) == (peer.arrived_bytes, peer.delivered_bytes)
+    }
+
+    fn is_dialling(&self) -> bool {
+        matches!(self.wire.front(), Some((_, Packet::Open)))
+    }
+
+    fn wire_bytes(&self) -> usize {
+        self.wire.iter().map(|(_, it)| if let Packet::Data(bytes) = it { bytes.len() } else { 0 }).sum()
+    }
+
     fn receivable_bytes(&self) -> usize {
         let room = self.expected_bytes.max(INBOX_BYTES).saturating_sub(self.lent_bytes + self.inbox.len());
         room.min(self.arrived.len())
@@ -137,6 +164,13 @@ impl End {
 
 fn peer(conn: Conn) -> Conn {
     Conn(conn.0 ^ 1)
+}
+
+/// A process's part of a snapshot of a running machine: its sockets, and the news that it had yet to poll.
+pub struct SuspendedNet {
+    pub(super) pid: Pid,
+    process: Process,
+    ends: BTreeMap<Conn, End>,
 }
 
 pub(super) struct Network {
@@ -217,9 +251,50 @@ impl Network {
         self.powerless.insert(ip);
     }
 
+    pub fn suspend(&self, pid: Pid) -> SuspendedNet {
+        let conns = self.conns(|end| end.owner == Some(pid));
+        let ends = conns.into_iter().map(|conn| (conn, self.ends[&conn].clone())).collect();
+        SuspendedNet { pid, process: self.processes[&pid].clone(), ends }
+    }
+
+    /// Replaces all that runs on a host by a snapshot. Nothing is sent to say so.
+    pub fn resume(&mut self, suspended: &SuspendedNet) {
+        self.lose_power(suspended.process.ip);
+        self.powerless.remove(&suspended.process.ip);
+        self.processes.insert(suspended.pid, suspended.process.clone());
+        for (&conn, end) in &suspended.ends {
+            let (mut end, was_dialling) = (end.clone(), end.is_dialling());
+            if let Some(peer) = self.ends.get_mut(&peer(conn)) {
+                end.is_out_of_sequence = !end.is_in_sequence_with(peer);
+                peer.is_out_of_sequence = end.is_out_of_sequence;
+                end.window_bytes = end.wire_bytes() + peer.arrived.len();
+                peer.window_bytes = peer.wire_bytes() + end.arrived.len();
+            }
+            self.ends.insert(conn, end);
+            self.touched.extend([conn, peer(conn)]);
+            self.agenda.insert((self.clock.get(), conn));
+            // The handshake fails, since the listener must not be given one `Conn` twice.
+            if was_dialling {
+                self.end(conn);
+            }
+        }
+        self.retransmit();
+    }
+
+    /// Whether a snapshot has a connection that it dialled, that has answered, and that would still work.
+    pub fn has_intact_call(&self, suspended: &SuspendedNet) -> bool {
+        suspended.ends.iter().any(|(&conn, end)| {
+            let is_intact = |peer: &End| {
+                peer.owner.is_some() && peer.phase == Phase::Open && end.is_in_sequence_with(peer)
+            };
+            end.server.ip() != end.ip
+                && end.arrived_bytes > 0
+                && self.ends.get(&peer(conn)).is_some_and(is_intact)
+        })
+    }
+
     pub fn abort_handshakes(&mut self, ip: IpAddr) {
-        let is_dialling = |end: &End| matches!(end.wire.front(), Some((_, Packet::Open)));
-        self.ends.retain(|_, end| !(end.ip == ip && end.owner.is_none() && is_dialling(end)));
+        self.ends.retain(|_, end| !(end.ip == ip && end.owner.is_none() && end.is_dialling()));
     }
 
     pub fn conns(&self, wanted: impl Fn(&End) -> bool) -> Vec<Conn> {
@@ -392,6 +467,15 @@ impl Network {
             {
                 return;
             }
+            if end.is_out_of_sequence {
+                // Only a socket that has been closed answers, with a reset.
+                let is_open = |end: &End| end.owner.is_some() && end.phase == Phase::Open;
+                if !is_open(end) || !self.ends.get(&peer(conn)).is_some_and(is_open) {
+                    self.end(conn);
+                    self.agenda.insert((self.clock.get(), peer(conn)));
+                }
+                return;
+            }
             let server = end.server;
             match self.ends.get_mut(&conn).and_then(|end| end.wire.pop_front()).expect("seen").1 {
                 Packet::Open => match self.listener(peer_ip, server.port()) {
@@ -407,6 +491,7 @@ impl Network {
                         peer.arrived_bytes += bytes.len() as u64;
                         let now = self.clock.get();
                         peer.uncounted.get_or_insert((now, now)).1 = now;
+                        self.ends.get_mut(&conn).expect("seen").delivered_bytes += bytes.len() as u64;
                     }
                     _ => self.end(conn),
                 },
