@@ -272,7 +272,7 @@ pub enum VolumeCommand {
         /// Even if it is attached
         #[arg(long)]
         force: bool,
-        /// Do not ask at a terminal
+        /// Do not ask first; without a terminal, nothing is deleted unless this is given
         #[arg(long, short)]
         yes: bool,
     },

@@ -68,7 +68,7 @@ fn unequal_nodes_fill_to_three_quarters_through_the_chunks_of_the_smallest() {
         cluster.run("volume create db --size 6G --chunk-size 64M");
         let is_skewed = stalling() >= 9;
         if !is_skewed {
-            cluster.run("volume delete db");
+            cluster.run("volume delete db --yes");
         }
         is_skewed
     });

@@ -35,8 +35,8 @@ fn a_volume_is_made_grown_listed_and_deleted() {
     assert!(cluster.fail("volume resize db --size 1G").contains("can only grow"));
     assert!(cluster.run("volume list").contains("2010G"));
 
-    assert!(cluster.fail("volume delete db").contains("is attached by process"));
-    cluster.run("volume delete db --force");
+    assert!(cluster.fail("volume delete db --yes").contains("is attached by process"));
+    cluster.run("volume delete db --force --yes");
     let mut gateway = attachment.process;
     assert!(!gateway.wait().success() && gateway.log().contains("has been deleted"));
     assert_eq!(cluster.json("volume list"), json!([]));
@@ -94,7 +94,7 @@ fn a_takeover_that_is_abandoned_does_not_leave_the_volume_without_an_owner() {
     wait_until("it waits", || successor.process.log().contains("waits for chunks"));
     successor.process.stop();
     assert!(cluster.json("volume show db")["owner"].is_string(), "the old owner has not been fenced");
-    assert!(cluster.fail("volume delete db").contains("is attached by"));
+    assert!(cluster.fail("volume delete db --yes").contains("is attached by"));
 }
 
 #[test]

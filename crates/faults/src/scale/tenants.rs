@@ -67,7 +67,7 @@ impl Tenant {
         self.load.stop()?;
         self.gateway.signal(Signal::TERM)?;
         self.gateway.wait()?;
-        admin::run(&format!("volume delete {}", self.name)).map(drop)
+        admin::run(&format!("volume delete {} --yes", self.name)).map(drop)
     }
 }
 

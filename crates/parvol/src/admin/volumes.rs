@@ -29,14 +29,18 @@ impl Admin {
     }
 
     pub fn delete(&self, name: &str, force: bool, yes: bool) -> Result<()> {
-        if !yes && io::stdin().is_terminal() && io::stderr().is_terminal() {
+        if yes {
+            self.managers.delete(name, force)?;
+        } else {
+            ensure!(
+                io::stdin().is_terminal() && io::stderr().is_terminal(),
+                "nothing was deleted, since there is no terminal to ask at; add --yes to delete {name} and all its data"
+            );
             let volume = self.managers.volume(name)?;
             eprint!("Delete {} and all its data? [y/N] ", outline(&volume));
             let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
             ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was deleted");
             self.managers.delete_exactly(name, volume.summary.id, force)?;
-        } else {
-            self.managers.delete(name, force)?;
         }
         report(self.json, &json!({ "name": name, "deleted": true }), |_| format!("Deleted {name}."))
     }

@@ -210,7 +210,7 @@ fn a_manager_keeps_each_role_to_its_own_business() {
     assert_eq!(managers().renew_grant(mine, &nobody), Ok(None), "only the owner's grant is renewed");
     assert_eq!(managers().layout(mine, Tag::default()).unwrap().unwrap().1.grant, None);
 
-    cluster.run("volume delete mine --force");
+    cluster.run("volume delete mine --force --yes");
     cluster.run("volume create mine --size 64M");
     assert_forbidden(cluster.take(&client, "mine"));
 }

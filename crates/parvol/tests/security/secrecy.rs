@@ -36,7 +36,7 @@ fn deleted_data_is_never_read_through_a_new_volume() {
     let mut old = cluster.attach("disk", "");
     qemu_io(&old.uri, &["write -P 0x5e 0 96M"]);
     old.process.stop();
-    cluster.run("volume delete disk");
+    cluster.run("volume delete disk --yes");
     wait_until("its space is free", || cluster.json("status")["used_bytes"].as_u64().unwrap() < BYTES as u64);
 
     cluster.run("volume create disk --size 96M --chunk-size 64M");

@@ -136,7 +136,7 @@ fn no_name_reaches_a_terminal_unescaped() {
     let owner = Owner { name: "\x1b[2Jowner\nhealth ok".into(), token: 1 };
     managers.attach("db", &Attach { owner, force: false }).unwrap();
 
-    let mut shown = vec![cluster.fail("volume delete db"), cluster.fail("attach db --socket never")];
+    let mut shown = vec![cluster.fail("volume delete db --yes"), cluster.fail("attach db --socket never")];
     shown.extend(["volume list", "volume show db", "node list"].map(|command| cluster.run(command)));
     // A change of leaders alone can make the health unknown, before the owner is missed.
     cluster.wait_for_status("the owner is missed", |status| status["problems"].to_string().contains("owner"));

@@ -16,7 +16,7 @@ fn at_terminal(cluster: &Cluster, arguments: &str) -> Command {
 }
 
 #[test]
-fn deleting_asks_at_a_terminal_and_nowhere_else() {
+fn deleting_asks_at_a_terminal_and_needs_yes_elsewhere() {
     let cluster = Cluster::start("");
     let answer = |name: &str, answer: &str| {
         fs::write(cluster.path("answer"), answer).unwrap();
@@ -29,7 +29,14 @@ fn deleting_asks_at_a_terminal_and_nowhere_else() {
         cluster.run(&format!("volume create {name} --size 64M"));
     }
     assert!(!answer("kept", "\n") && answer("confirmed", "y\n"));
-    cluster.run("volume delete scripted");
+    for arguments in ["", "--force", "--json"] {
+        assert!(cluster.fail(&format!("volume delete kept {arguments}")).contains("--yes"));
+    }
+    for redirection in ["</dev/null", "2>/dev/null"] {
+        let mut command = at_terminal(&cluster, &format!("volume delete kept {redirection}"));
+        assert!(!command.output().unwrap().status.success(), "{redirection}");
+    }
+    cluster.run("volume delete scripted --yes");
     let volumes = cluster.json("volume list");
     assert!(volumes[0]["name"] == "kept" && volumes[1].is_null(), "{volumes}");
 }
