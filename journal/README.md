@@ -204,3 +204,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [131](bugs/131-simulator-waits-for-a-volume.md): The simulator could wait for ever to create a volume.
 - [132](bugs/132-split-vote-after-a-pause.md): A split vote left a paused leader's chunk without a leader for up to two seconds.
 - [133](bugs/133-last-twentieth-of-a-node.md): A replica stays behind on a full node although another node has room for it. **Open.**
+- [165](bugs/165-delete-without-a-terminal.md): `volume delete` asked nothing when there was no terminal.

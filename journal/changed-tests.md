@@ -477,3 +477,7 @@ made a lasting refusal a failure where it was a hang. A run in which the drains 
 
 *Second independent review, of the narrowed change: the old simulator was wrong, and the new one is as strict.* It ends drains only while no volume exists and fewer than three nodes serve,
 so no data or request is affected. The old loop checked nothing there and could only hang. No check or excuse has changed, and a lasting refusal now fails the run.
+
+## Deleting a volume without a terminal (bug 165)
+`deleting_asks_at_a_terminal_and_nowhere_else` required the bug: it deleted a volume from a script without `--yes`. Its successor keeps its other checks, and requires a refusal.
+Every other test that deletes a volume, and `make scale`, now passes `--yes`.
