@@ -24,6 +24,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [stalled-writes.md](stalled-writes.md): cancelling writes that a full chunk refuses, so that reads and trims get past them.
 - [finding-the-leader.md](finding-the-leader.md): search with probes, and keep the payloads until the leader is known.
 - [lost-packets-at-the-gateway.md](lost-packets-at-the-gateway.md): a late log append is sent again on a spare connection.
+- [gateway-library.md](gateway-library.md): the gateway owns the volume and the loop, and lends the volume to a front end.
 - [mounting-a-volume.md](mounting-a-volume.md): from an NBD export to a file system, and databases on it.
 
 ## Speed
@@ -203,3 +204,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [131](bugs/131-simulator-waits-for-a-volume.md): The simulator could wait for ever to create a volume.
 - [132](bugs/132-split-vote-after-a-pause.md): A split vote left a paused leader's chunk without a leader for up to two seconds.
 - [133](bugs/133-last-twentieth-of-a-node.md): A replica stays behind on a full node although another node has room for it. **Open.**
+- [165](bugs/165-delete-without-a-terminal.md): `volume delete` asked nothing when there was no terminal.

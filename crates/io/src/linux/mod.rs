@@ -17,6 +17,7 @@ mod ring;
 mod signals;
 mod sockets;
 mod tcp;
+mod watch;
 
 pub use allocation::AllocationError;
 pub use direct::DirectDisk;
@@ -25,3 +26,4 @@ pub use polling::Polling;
 pub use reactor::{Reactor, Waker, now};
 pub use signals::block_stop_signals;
 pub use sockets::Sockets;
+pub use watch::Watched;

@@ -27,20 +27,22 @@ mod host;
 mod image;
 mod medium;
 mod network;
+mod replay;
 
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use drive::{Drive, DriveConfig, DriveCounts, Failure, VirtDisk};
+pub use drive::{Drive, DriveConfig, DriveCounts, Failure, SuspendedDrive, VirtDisk};
 pub use host::{Host, VirtNet};
 pub use image::Image;
-pub use network::NetConfig;
 use network::Network;
+pub use network::{NetConfig, SuspendedNet};
 use parvol_types::Time;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+pub use replay::{Inputs, Recorded, Recording};
 
 type Clock = Rc<Cell<Time>>;
 
