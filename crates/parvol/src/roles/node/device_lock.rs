@@ -6,11 +6,10 @@
 use std::os::unix::net::UnixListener;
 
 use anyhow::{Result, ensure};
+use parvol_io::mailbox;
 use parvol_store::Label;
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::process::{geteuid, getpid};
-
-use crate::mailbox;
 
 const BACKLOG: i32 = 64;
 
