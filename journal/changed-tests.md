@@ -481,3 +481,5 @@ so no data or request is affected. The old loop checked nothing there and could 
 ## Deleting a volume without a terminal (bug 165)
 `deleting_asks_at_a_terminal_and_nowhere_else` required the bug: it deleted a volume from a script without `--yes`. Its successor keeps its other checks, and requires a refusal.
 Every other test that deletes a volume, and `make scale`, now passes `--yes`.
+## Three log lines that the simulator's seeds must reach
+`sim/tests/seeds.rs` names them by their text. They now say "resync" for "copy" and "repaired" for "mended". The same three places must be reached.

@@ -16,7 +16,7 @@ its log, and refused the rest, as it should. The leader now logs when a follower
 
 ## Fix
 After two passes that did not shrink by a quarter, the leader admits the chunk's writes at half the rate at which the follower stores data, until the follower has
-caught up with the log too (`node/src/replica/throttle.rs`). Writes wait before they have a slot, in their order of arrival. Reads and fences do not wait.
+caught up with the log too (`node/src/resync/throttle.rs`). Writes wait before they have a slot, in their order of arrival. Reads and fences do not wait.
 Urgent writes and trims pass the others while they take no more than half of what is admitted.
 
 The leader does not wait for a follower that is down, full, hung, or slower than an eighth of the writes or than 2 MiB/s (C7). If eight passes in a row do not shrink,

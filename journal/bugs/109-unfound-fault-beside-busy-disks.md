@@ -7,7 +7,7 @@ A test for [bug 99](99-suspect-leader-that-cannot-copy.md). A leader's links to 
 chunk's writes saturate the followers' disks. A write of 1 MiB waits for as long as both last. A wrong MTU on Ethernet does not do this, since it fails the check.
 
 ## Cause
-A leader that commits nothing does not resign while a peer is busy (`has_reason_to_wait` in `node/src/replica/watchdog.rs`). A busy follower stops reading payloads
+A leader that commits nothing does not resign while a peer is busy (`has_reason_to_wait` in `node/src/health/watchdog.rs`). A busy follower stops reading payloads
 from its sockets, and to the sender that looks the same as a link that loses them.
 
 ## Fix

@@ -8,7 +8,7 @@ operation, and the third needed a copy. Before that fix, four chunks served with
 The slow leader needed more than 8 s to start serving. The watchdog counted every voter that answered pings as able to take over, so the leader resigned and lost its work.
 
 ## Fix
-A leader whose own disk is behind counts only the voters that its group relies on, unless it is suspect (`node/src/replica/watchdog.rs`).
+A leader whose own disk is behind counts only the voters that its group relies on, unless it is suspect (`node/src/health/watchdog.rs`).
 Those include the stalled ones if it has no majority otherwise, so a leader whose own links are at fault still gives way.
 
 ## Test

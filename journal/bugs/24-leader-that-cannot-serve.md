@@ -14,7 +14,7 @@ Health was judged by small pings on a connection that was already open, and by t
   (`wire/src/path_check.rs`). The event loop echoes at once, so a busy node passes. After a failure two nodes treat each other
   as stalled, and a gateway asks a follower whose path passes to lead.
 - **Any other cause.** Connections on which nothing moves are replaced, and a leader that commits nothing for 8 s resigns
-  (`node/src/replica/watchdog.rs`), unless a follower is busy or full. So does a leader that keeps finding its intent damaged.
+  (`node/src/health/watchdog.rs`), unless a follower is busy or full. So does a leader that keeps finding its intent damaged.
 - **Handing back.** The preferred leader must pass a path check, and must have been up for a time that doubles with each
   relapse. A gateway that asked for another leader repeats that until the old one passes its check.
   No check can vouch for a leader that resigned, so that one waits a minute, and twice as long each time.

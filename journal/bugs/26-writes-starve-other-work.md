@@ -10,7 +10,7 @@ and 64 for log appends. The kind with the highest limit kept the total above the
 number took all room on a connection to a slow follower.
 
 ## Fix
-- Each of the store's four queues may hold 1 MiB whatever the total (`node/src/backlog.rs`). Each has its own writes in flight,
+- Each of the store's four queues may hold 1 MiB whatever the total (`node/src/schedule/backlog.rs`). Each has its own writes in flight,
   so that is a share of the disk. Reads waited only behind pages on their connection.
 - Groups take turns once a connection's queue is half full (`node/src/peers/turns.rs`).
 - A leader whose disk is saturated and very slow hands over to a follower whose disk is mostly idle, and is not handed back to

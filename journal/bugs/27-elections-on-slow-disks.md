@@ -9,7 +9,7 @@ A term's save waited behind up to 64 MiB of payload, and the candidate's save an
 4.5 s. Also, a node whose disk was idle took any peer that was saving for stalled, and gave up on it.
 
 ## Fix
-- The backlog is limited to what the disk writes in 0.4 s (`node/src/backlog.rs`).
+- The backlog is limited to what the disk writes in 0.4 s (`node/src/schedule/backlog.rs`).
 - No election timer runs during the replica's own save. The wait for votes starts from the time that this save took, and doubles
   with each candidacy that gets none (`node/src/replica/timer.rs`).
 - A peer's disk is judged against the node's own usual speed, and a stalled peer counts if there is no majority without it ([24](24-leader-that-cannot-serve.md)).

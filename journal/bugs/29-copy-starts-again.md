@@ -7,7 +7,7 @@ A node that paused for 0.6 s in every 5 never caught up with 1 GiB.
 Any change of a peer's health fails the pass, since messages may have been lost, and the next pass was planned from scratch.
 
 ## Fix
-The leader keeps the blocks that were not acknowledged, and adds those that change (`node/src/replica/resume.rs`). The next pass sends
+The leader keeps the blocks that were not acknowledged, and adds those that change (`node/src/resync/resume.rs`). The next pass sends
 only those, if the follower confirms that it still has the rest. Between passes a follower applies its log and mends damage, and either
 can put older data over a block that it was sent. So it lists those ranges, and they are sent again.
 

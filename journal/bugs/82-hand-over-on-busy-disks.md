@@ -10,7 +10,7 @@ entries that the successor lacked. Or it learnt of the new term from the answer 
 
 ## Fix
 The successor says at once that it stands. The leader then admits nothing and keeps its term until it is asked for its vote, for at most 3 s and four of its own writes,
-and no longer than the successor is up (`node/src/replica/hand_over.rs`). A mute successor says nothing, and is [passed over](25a-hand-over-to-a-mute-follower.md) as before.
+and no longer than the successor is up (`node/src/health/transfer.rs`). A mute successor says nothing, and is [passed over](25a-hand-over-to-a-mute-follower.md) as before.
 The protocol is unchanged: the node only sends one more `Stale`, drops some, and delays a timeout.
 
 ## Test

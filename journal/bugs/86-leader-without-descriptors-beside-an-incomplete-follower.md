@@ -8,7 +8,7 @@ The leader served with a full, incomplete follower, on connections that were alr
 and the incomplete one, which cannot be handed the lead, stayed with it. New gateways could not connect.
 
 ## Fix
-A follower that a gateway asks to lead also checks its own path to the leader (`node/src/replica/steering.rs`). If that fails, it helps to elect the
+A follower that a gateway asks to lead also checks its own path to the leader (`node/src/health/preferred_leader.rs`). If that fails, it helps to elect the
 third voter. A leader that is only busy or full passes the check.
 
 ## Test

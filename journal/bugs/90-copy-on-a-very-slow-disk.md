@@ -13,10 +13,10 @@ A pass of a copy kept 2 MiB in flight whatever the disk's speed, which is 16 s o
 2. The follower's disk counts as stalled before the pieces are acknowledged. That ends the pass, and the next one sends the same pieces.
 
 ## Fix
-- A node lets copies queue only what its disk has lately read and written, for anyone, in 0.4 s (`node/src/disk_speed.rs`). That limits the leader's reads, including
+- A node lets copies queue only what its disk has lately read and written, for anyone, in 0.4 s (`node/src/schedule/disk_speed.rs`). That limits the leader's reads, including
   those of failed passes, and the pieces that a follower takes from its socket.
 - The window starts at 64 KiB, grows with each piece that is acknowledged within a second of its sending, and shrinks with each that is not
-  (`node/src/replica/copy_window.rs`). It starts again after a failed pass.
+  (`node/src/resync/window.rs`). It starts again after a failed pass.
 - Pieces shrink with both, so that neither disk counts as stalled because of one piece.
 
 This may cost speed. A copy takes five round trips to reach its full window.

@@ -12,7 +12,7 @@ The slow candidate ignored their polls meanwhile, and waited twice as long each 
 
 ## Fix
 A suspect no longer counts itself, and a leader no longer counts a suspect follower. A follower cannot tell which peers are suspect, so it goes by the outcome
-(`node/src/replica/quorum.rs`). After 3 s and two writes of its own disk without a leader, it listens to stalled peers too. If it then follows one, it tries
+(`node/src/health/quorum.rs`). After 3 s and two writes of its own disk without a leader, it listens to stalled peers too. If it then follows one, it tries
 again without it as soon as a sound peer polls, or after twice that time.
 
 ## Test

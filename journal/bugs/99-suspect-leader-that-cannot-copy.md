@@ -11,7 +11,7 @@ The watchdog made a leader resign only if it had entries that it could not apply
 
 ## Fix
 The watchdog now covers any leader that does not serve, has entries that it cannot apply, or has no majority that takes its log. A voter that is behind or stalled
-counts as able to do without it, and so does a silent one if the leader serves nothing (`node/src/replica/watchdog.rs`). The leader stays while a copy to a voter
+counts as able to do without it, and so does a silent one if the leader serves nothing (`node/src/health/watchdog.rs`). The leader stays while a copy to a voter
 moves or waits for room, and while a peer is busy. A busy peer is no reason for a suspect that lacks a path to a voter.
 
 A leader with a slow disk is more careful ([bug 118](118-slow-leader-gives-way-to-a-stalled-voter.md)). Over a very slow link a copy may not end, with or

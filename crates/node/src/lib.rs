@@ -9,6 +9,7 @@
 //! knows who has room.
 
 mod access;
+mod blocks;
 mod config;
 mod context;
 mod detour;

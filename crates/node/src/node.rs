@@ -25,7 +25,7 @@ use crate::replicas::Replicas;
 use crate::resync::ResyncPacer;
 use crate::saved::{self, SavedNode, SavedReplica};
 use crate::schedule::{ReadPurpose, Scheduler, Scrub};
-use crate::space::spare_bytes;
+use crate::space::{allowance, spare_bytes};
 use crate::{Config, PeerMessage, StoreOptions};
 
 /// How soon after any work the node looks at its space and its report.
@@ -318,8 +318,8 @@ impl Node {
             let greatest = self
                 .replicas
                 .iter()
-                .filter(|replica| replica.can_compact())
-                .max_by_key(|replica| replica.retained_bytes())
+                .filter(|replica| replica.group().can_compact())
+                .max_by_key(|replica| allowance::retained_bytes(replica.group()))
                 .map(Replica::chunk);
             self.replicas.touch_where(|replica| Some(replica.chunk()) == greatest, Replica::compact);
         }

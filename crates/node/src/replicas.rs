@@ -7,6 +7,7 @@ use parvol_types::{ChunkId, Time};
 
 use crate::context::{NodeContext, Turn};
 use crate::replica::{Client, Replica};
+use crate::space::allowance;
 
 struct Slot {
     replica: Replica,
@@ -91,7 +92,8 @@ impl Replicas {
             let Some(slot) = self.slots.get_mut(&chunk) else { continue };
             look(&mut slot.replica);
             self.retained_bytes -= slot.retained_bytes;
-            (slot.is_unreviewed, slot.retained_bytes) = (false, slot.replica.retained_bytes());
+            (slot.is_unreviewed, slot.retained_bytes) =
+                (false, allowance::retained_bytes(slot.replica.group()));
             self.retained_bytes += slot.retained_bytes;
         }
         self.retained_bytes

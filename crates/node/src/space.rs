@@ -5,7 +5,10 @@
 //! | [`Space`] | this node's free space, and what it has promised to peers | node |
 //! | [`Reservations`] | which leaders here count on room on peers | node |
 //! | [`Credit`] | the room that a peer has set aside for the leaders here | peer |
+//!
+//! [`allowance`] bounds the entries that ask for no room.
 
+pub(crate) mod allowance;
 mod credit;
 mod local;
 mod reservations;

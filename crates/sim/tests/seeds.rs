@@ -35,7 +35,7 @@ const MUST_REACH: &[&str] = &[
     "takeovers with a full majority",
     "outages with a full minority",
     "checks with a full file system",
-    "logged: cutting a copy short, since the chunk cannot wait for it",
+    "logged: cutting a resync short, since the chunk cannot wait for it",
     "power was lost during a start",
     "outages that were outlasted",
     "metadata lost",
@@ -49,10 +49,10 @@ const MUST_REACH: &[&str] = &[
     "logged: an earlier owner's border write is aborted",
     "logged: cancelling a stalled write that nobody waits for",
     "logged: cancelling a stalled write that a trim covers",
-    "logged: a copy failed, and will start again",
+    "logged: a resync failed, and will start again",
     "logged: a node retired its disk",
     "logged: a store was too damaged to open",
-    "logged: giving up the lead, since damage here is not being mended",
+    "logged: giving up the lead, since damage here is not being repaired",
 ];
 
 fn threads() -> usize {

@@ -10,7 +10,8 @@ use parvol_types::request::{Command, Op, Refusal};
 use parvol_types::{NodeId, ReplicaId, Time};
 use parvol_wire::Payload;
 
-use super::Replica;
+use super::ReplicaInfo;
+use super::spec::ReplicaSpec;
 use crate::context::Turn;
 use crate::peers::Lane;
 use crate::{AssignmentMessage, Talk};
@@ -21,91 +22,112 @@ const ASK_SIZE_EVERY: Duration = Duration::from_millis(100);
 const CONFIRMED_FOR: Duration = Duration::from_secs(10);
 
 /// What other members have said. It is not saved, since they can be asked again.
-#[derive(Default)]
-pub(super) struct FromPeers {
+pub(super) struct AssignmentCheck {
+    replica: ReplicaInfo,
     volume_bytes: u64,
     ask_size_at: Time,
     /// Nodes that hold the chunk, and until when that is believed.
     holders: Vec<(NodeId, Time)>,
 }
 
-impl Replica {
+impl AssignmentCheck {
+    pub fn new(replica: ReplicaInfo) -> Self {
+        Self { replica, volume_bytes: 0, ask_size_at: Time::default(), holders: Vec::new() }
+    }
+
     /// Refuses a command that reaches outside the volume. That is never final, because the volume may have grown.
-    pub(super) fn check_within_volume(&mut self, turn: &mut Turn, command: &Command) -> Result<(), Refusal> {
+    pub fn check_within_volume(
+        &mut self,
+        turn: &mut Turn,
+        spec: &ReplicaSpec,
+        group: &Group,
+        command: &Command,
+    ) -> Result<(), Refusal> {
+        let ReplicaInfo { chunk, chunk_bytes, .. } = self.replica;
         let end = match command.op {
             // Only the next chunk can decide an intent, so it must exist.
-            Op::Prepare(..) => self.chunk_bytes + 1,
+            Op::Prepare(..) => chunk_bytes + 1,
             op => op.range().map_or(0, |range| range.end()),
         };
-        let start = u64::from(self.chunk.index) * self.chunk_bytes;
-        if end <= self.volume_bytes().saturating_sub(start) || !is_for_admission(&self.group, command) {
+        let start = u64::from(chunk.index) * chunk_bytes;
+        if end <= self.volume_bytes(spec).saturating_sub(start) || !is_for_admission(group, command) {
             return Ok(());
         }
-        if turn.host.now >= self.from_peers.ask_size_at {
-            self.from_peers.ask_size_at = turn.host.now + ASK_SIZE_EVERY;
-            self.ask_members(turn, AssignmentMessage::AskSize);
+        if turn.host.now >= self.ask_size_at {
+            self.ask_size_at = turn.host.now + ASK_SIZE_EVERY;
+            self.ask(turn, members(spec, group), AssignmentMessage::AskSize);
         }
         Err(Refusal::Busy)
     }
 
     /// Whether a message is from a node that holds this chunk. No other is heard, since even one that changes
     /// nothing can be answered with data.
-    pub(super) fn check_sender(&mut self, turn: &mut Turn, node: NodeId, talk: &Talk) -> bool {
+    pub fn check_sender(
+        &self,
+        turn: &mut Turn,
+        spec: &ReplicaSpec,
+        group: &Group,
+        node: NodeId,
+        talk: &Talk,
+    ) -> bool {
         let now = turn.host.now;
-        let is_holder = self.members().any(|member| member.node == node)
-            || self.from_peers.holders.iter().any(|&(holder, until)| holder == node && now < until);
+        let is_holder = members(spec, group).any(|member| member.node == node)
+            || self.holders.iter().any(|&(holder, until)| holder == node && now < until);
         // Asking about the sender of a question could go round in a circle.
         if !is_holder && !matches!(talk, Talk::Assignment(_)) {
-            self.ask_members(turn, AssignmentMessage::AskHolder(node));
+            self.ask(turn, members(spec, group), AssignmentMessage::AskHolder(node));
         }
         is_holder
     }
 
-    pub(super) fn on_assignment_message(
+    pub fn on_message(
         &mut self,
         turn: &mut Turn,
+        spec: &ReplicaSpec,
+        group: &Group,
         from: ReplicaId,
         message: AssignmentMessage,
     ) {
         let now = turn.host.now;
         match message {
-            AssignmentMessage::AskSize => self.tell(turn, from, AssignmentMessage::Size(self.volume_bytes())),
-            AssignmentMessage::Size(bytes) => self.from_peers.volume_bytes = self.volume_bytes().max(bytes),
-            AssignmentMessage::AskHolder(node) if self.members().any(|member| member.node == node) => {
+            AssignmentMessage::AskSize => {
+                self.tell(turn, from, AssignmentMessage::Size(self.volume_bytes(spec)))
+            }
+            AssignmentMessage::Size(bytes) => self.volume_bytes = self.volume_bytes(spec).max(bytes),
+            AssignmentMessage::AskHolder(node) if members(spec, group).any(|member| member.node == node) => {
                 self.tell(turn, from, AssignmentMessage::Holder(node));
             }
             AssignmentMessage::AskHolder(_) => {}
             AssignmentMessage::Holder(node) if turn.host.peers.knows(node) => {
-                self.from_peers.holders.retain(|&(holder, until)| holder != node && now < until);
-                self.from_peers.holders.push((node, now + CONFIRMED_FOR));
+                self.holders.retain(|&(holder, until)| holder != node && now < until);
+                self.holders.push((node, now + CONFIRMED_FOR));
             }
             AssignmentMessage::Holder(_) => {}
         }
     }
 
-    fn volume_bytes(&self) -> u64 {
-        self.metadata().volume_bytes.max(self.from_peers.volume_bytes)
+    fn volume_bytes(&self, spec: &ReplicaSpec) -> u64 {
+        spec.metadata().volume_bytes.max(self.volume_bytes)
     }
 
-    /// The other replicas that its last assignment or its log names, and its leader. Some come more than once.
-    ///
-    /// A voter's log may be any number of moves behind, so only the assignment is sure to name every other voter.
-    fn members(&self) -> impl Iterator<Item = ReplicaId> {
-        let assigned = self.metadata().members.iter().copied().filter(|&member| member != self.id());
-        assigned.chain(self.group.peers())
-    }
-
-    fn ask_members(&self, turn: &mut Turn, question: AssignmentMessage) {
-        let mut members: Vec<_> =
-            self.members().filter(|member| turn.host.peers.is_up(member.node)).collect();
+    fn ask(&self, turn: &mut Turn, members: impl Iterator<Item = ReplicaId>, question: AssignmentMessage) {
+        let mut members: Vec<_> = members.filter(|member| turn.host.peers.is_up(member.node)).collect();
         members.sort_unstable();
         members.dedup();
         members.into_iter().for_each(|member| self.tell(turn, member, question));
     }
 
     fn tell(&self, turn: &mut Turn, to: ReplicaId, message: AssignmentMessage) {
-        self.send(turn, to, Lane::Control, Talk::Assignment(message), &Payload::EMPTY);
+        self.replica.send(turn, to, Lane::Control, Talk::Assignment(message), &Payload::EMPTY);
     }
+}
+
+/// The other replicas that the last assignment or the log names, and the leader. Some come more than once.
+///
+/// A voter's log may be any number of moves behind, so only the assignment is sure to name every other voter.
+fn members(spec: &ReplicaSpec, group: &Group) -> impl Iterator<Item = ReplicaId> {
+    let assigned = spec.metadata().members.iter().copied().filter(|&member| member != group.id());
+    assigned.chain(group.peers())
 }
 
 /// False if the group is sure to refuse the command, and has a better reason to give.

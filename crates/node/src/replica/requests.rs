@@ -20,6 +20,7 @@ use super::digest::digest_of;
 use crate::context::{NodeContext, Turn};
 use crate::peers::Lane;
 use crate::schedule::ReadPurpose;
+use crate::space::allowance;
 
 /// How long a request waits for an election, a predecessor, room or a mend before it is refused.
 const PARK: Duration = Duration::from_millis(200);
@@ -108,7 +109,7 @@ impl Replica {
     /// Answers a request, starts on it, or parks it.
     fn serve(&mut self, turn: &mut Turn, request: Request) {
         let Request { client, ref ask, ref payload, .. } = request;
-        if matches!(ask, Ask::Command(command) if self.throttles.hold_back(turn.host.now, command.op, payload))
+        if matches!(ask, Ask::Command(command) if self.resync_sender.throttle().hold_back(turn.host.now, command.op, payload))
         {
             return self.requests.hold_or_refuse(turn, request);
         }
@@ -134,7 +135,7 @@ impl Replica {
             }
             Err(refusal @ Refusal::NotLeader { leader }) => {
                 // A gateway comes to a follower when it has lost the leader. So may the group have.
-                if !self.stands_back(turn.host) {
+                if !self.preferred_leader.has_head_start(turn.host, &self.group) {
                     self.group.wake();
                 }
                 // Waiting is of use only if an election can be held here.
@@ -145,7 +146,9 @@ impl Replica {
                 }
             }
             // It may follow a write that is held. After a refusal, the gateway would delay the log as well.
-            Err(Refusal::Busy) if matches!(ask, Ask::Command(_)) && self.throttles.is_holding() => {
+            Err(Refusal::Busy)
+                if matches!(ask, Ask::Command(_)) && self.resync_sender.throttle().is_holding() =>
+            {
                 self.requests.hold_or_refuse(turn, request)
             }
             Err(Refusal::Busy) => self.requests.park_or_refuse(turn, request, Refusal::Busy),
@@ -162,7 +165,7 @@ impl Replica {
         if turn.host.now >= self.requests.may_volunteer_at {
             let doublings = (self.group.recalled_terms() / TERMS_PER_DOUBLING).min(20);
             self.requests.may_volunteer_at = turn.host.now + VOLUNTEER_EVERY * (1 << doublings);
-            self.volunteer(turn.host);
+            self.preferred_leader.volunteer(turn.host, &mut self.group);
         }
         Refusal::Busy
     }
@@ -187,12 +190,17 @@ impl Replica {
         {
             return Err(Refusal::Busy);
         }
-        self.check_within_volume(turn, command)?;
-        self.check_entry_allowance(turn, &Action::Command(command.seq, command.op))?;
+        self.assignment.check_within_volume(turn, &self.spec, &self.group, command)?;
+        allowance::check_next_entry(
+            turn,
+            &self.info(),
+            &mut self.group,
+            &Action::Command(command.seq, command.op),
+        )?;
         let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
         self.note_standby_bytes(turn.host);
         if let Admission::Appended(id) = admission {
-            self.throttles.note_admitted(turn.host.now, id.index, command.op, payload);
+            self.resync_sender.throttle().note_admitted(turn.host.now, id.index, command.op, payload);
         }
         if admission == Admission::Pending && Lane::for_payload(payload) == Lane::Urgent {
             self.repeat(turn, command);
@@ -204,7 +212,7 @@ impl Replica {
     fn fence(&mut self, turn: &mut Turn, client: Client, epoch: Epoch) -> Result<(), Refusal> {
         if self.group.is_serving() && epoch > self.group.latest_epoch() {
             self.requests.waiting_fence = (epoch, turn.host.now + FENCE_PRIORITY);
-            self.check_entry_allowance(turn, &Action::Fence(epoch))?;
+            allowance::check_next_entry(turn, &self.info(), &mut self.group, &Action::Fence(epoch))?;
         }
         let admission = self.group.fence(epoch)?;
         self.admit(turn, client, Asked::Fence(epoch), admission, &Payload::EMPTY);
@@ -289,13 +297,11 @@ impl Replica {
         }
         let crowded =
             self.requests.reads.len() >= REPLICA_REQUESTS || host.scheduler.held_bytes() >= NODE_HELD_BYTES;
-        if crowded || self.is_mending_within(range) { Err(Refusal::Busy) } else { Ok(()) }
+        if crowded || self.repair.overlaps(range) { Err(Refusal::Busy) } else { Ok(()) }
     }
 
     fn read_blocks(&self, host: &mut NodeContext, range: Range) -> ReadId {
-        let id = host.store.read(self.chunk, range);
-        self.track(host, id, range.len, ReadPurpose::Client);
-        id
+        self.info().read_blocks(host, range, ReadPurpose::Client)
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parvol_types::limits::REPAIR_PIECE_BYTES;
 use parvol_types::{ChunkId, Range, Time};
 
-use super::{PendingRead, ReadPurpose};
+use super::ReadPurpose;
 use crate::context::NodeContext;
 use crate::replicas::Replicas;
 
@@ -42,25 +42,16 @@ impl Scrub {
             self.offset = 0;
         }
         self.due = Some(host.now + BREATH);
-        if replica.is_mending() {
+        if replica.is_repairing() {
             return;
         }
 
-        let rest = Range::new(self.offset, replica.chunk_bytes().saturating_sub(self.offset));
+        let rest = Range::new(self.offset, replica.info().chunk_bytes.saturating_sub(self.offset));
         let walk = host.store.extents(chunk, rest);
         match (walk.found.first(), walk.resume) {
             (Some(first), _) => {
                 let range = Range::new(first.offset, REPAIR_PIECE_BYTES.min(rest.end() - first.offset));
-                let id = host.store.read(chunk, range);
-                host.scheduler.track_read(
-                    id,
-                    PendingRead {
-                        chunk,
-                        replica: replica.id(),
-                        bytes: range.len,
-                        purpose: ReadPurpose::Scrub(range),
-                    },
-                );
+                replica.info().read_blocks(host, range, ReadPurpose::Scrub(range));
                 self.due = None;
             }
             (None, Some(resume)) => self.offset = resume,

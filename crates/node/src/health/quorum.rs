@@ -5,17 +5,18 @@
 
 use std::time::Duration;
 
-use parvol_types::{ReplicaId, Time};
+use parvol_consensus::Group;
+use parvol_types::{ChunkId, ReplicaId, Time};
 
-use super::Replica;
 use crate::context::{NodeContext, Turn};
+use crate::replica::ReplicaInfo;
 
 /// The other peers get this long to elect a leader, and a few writes of this node's disk on top.
 const LEAST_WAIT: Duration = Duration::from_secs(3);
 const WRITES_AWAITED: u32 = 2;
 
 #[derive(Default)]
-pub(super) struct Quorum {
+pub(crate) struct QuorumWatch {
     /// The replica that last asked for a pre-vote.
     last_poller: Option<ReplicaId>,
     attempt: Attempt,
@@ -50,44 +51,43 @@ impl Attempt {
     }
 }
 
-impl Replica {
-    pub(super) fn note_quorum(&mut self, host: &mut NodeContext) {
-        let quorum = &mut self.quorum;
+impl QuorumWatch {
+    /// Tells the node whether the group now needs its stalled peers.
+    pub fn update(&mut self, host: &mut NodeContext, chunk: ChunkId, group: &Group) {
         // Its own members are out of date if a newer one stands, and that one has a majority in reach.
-        let voters = &self.group.ledger().members.voters;
+        let voters = &group.ledger().members.voters;
         let is_newer = |id: ReplicaId| voters.iter().all(|voter| voter.serial < id.serial);
-        let has_newer_voter = quorum.last_poller.is_some_and(|id| is_newer(id) && host.peers.is_up(id.node));
-        let has_quorum = has_newer_voter || self.group.has_quorum(|node| host.peers.is_up(node));
+        let has_newer_voter = self.last_poller.is_some_and(|id| is_newer(id) && host.peers.is_up(id.node));
+        let has_quorum = has_newer_voter || group.has_quorum(|node| host.peers.is_up(node));
         // The attempt goes on while a slow peer is stalled now and then, but one that was absent gets a new one.
-        let awaits_return = !has_quorum && self.group.peers().any(|peer| !host.peers.is_reachable(peer.node));
-        quorum.attempt =
-            if awaits_return { Attempt::None } else { quorum.attempt.next(host, self.group.leader()) };
-        let can_do_without =
-            has_quorum && matches!(quorum.attempt, Attempt::None | Attempt::WithoutStalled(_));
-        host.health.set_needs_stalled_peers(self.chunk, !can_do_without);
+        let awaits_return = !has_quorum && group.peers().any(|peer| !host.peers.is_reachable(peer.node));
+        self.attempt = if awaits_return { Attempt::None } else { self.attempt.next(host, group.leader()) };
+        let can_do_without = has_quorum && matches!(self.attempt, Attempt::None | Attempt::WithoutStalled(_));
+        host.health.set_needs_stalled_peers(chunk, !can_do_without);
     }
 
-    pub fn trust(&mut self) {
-        if self.group.is_suspect() {
+    /// The operator has vouched for this replica.
+    pub fn trust(&mut self, group: &mut Group) {
+        if group.is_suspect() {
             // It now counts, so the attempt that failed for want of its vote may succeed.
-            (self.quorum.is_newly_trusted, self.quorum.attempt) = (true, Attempt::None);
+            (self.is_newly_trusted, self.attempt) = (true, Attempt::None);
         }
-        self.group.trust();
+        group.trust();
     }
 
     /// A candidate may be in a long wait for a hung voter, whom it no longer needs. The message only states the
-    /// term, and makes it [ask again](super::timer::GroupTimer::note_message) soon.
-    pub(super) fn announce_trust(&mut self, turn: &mut Turn) {
-        if std::mem::take(&mut self.quorum.is_newly_trusted) {
-            self.group.peers().for_each(|peer| self.announce_term(turn, peer));
+    /// term, and makes it ask again soon.
+    pub fn announce_trust(&mut self, turn: &mut Turn, replica: &ReplicaInfo, group: &Group) {
+        if std::mem::take(&mut self.is_newly_trusted) {
+            group.peers().for_each(|peer| replica.announce_term(turn, peer, group.term()));
         }
     }
 
-    pub(super) fn note_poller(&mut self, host: &NodeContext, from: ReplicaId) {
-        self.quorum.last_poller = Some(from);
+    pub fn note_poller(&mut self, host: &NodeContext, from: ReplicaId) {
+        self.last_poller = Some(from);
         // A sound peer has given up on the stalled leader too, so the two try again without it.
-        if host.peers.is_up(from.node) && matches!(self.quorum.attempt, Attempt::FollowsStalled(_)) {
-            self.quorum.attempt = Attempt::None;
+        if host.peers.is_up(from.node) && matches!(self.attempt, Attempt::FollowsStalled(_)) {
+            self.attempt = Attempt::None;
         }
     }
 }

@@ -6,51 +6,40 @@
 
 use std::time::Duration;
 
-use parvol_consensus::{Body, Message};
+use parvol_consensus::{Body, Group, Message};
 use parvol_types::{NodeId, ReplicaId, Term, Time};
-use parvol_wire::Payload;
 
-use super::Replica;
-use crate::Talk;
-use crate::context::{NodeContext, Turn};
-use crate::peers::Lane;
+use crate::context::NodeContext;
 
 /// A successor is awaited this long, and for a few writes of the leader's own disk on top.
 const LEAST_WAIT: Duration = Duration::from_secs(3);
 const WRITES_AWAITED: u32 = 4;
 
+#[derive(Default)]
+pub(crate) struct LeaderTransfer {
+    successor: Option<Successor>,
+}
+
 /// The follower that a leader has told to take over.
-pub(super) struct Successor {
+struct Successor {
     id: ReplicaId,
     told_in: Term,
     /// Present once it has said that it stands.
     awaited_until: Option<Time>,
 }
 
-impl Successor {
-    pub fn new(id: ReplicaId, told_in: Term) -> Self {
-        Self { id, told_in, awaited_until: None }
+impl LeaderTransfer {
+    /// The leader of this term has told a follower to take over.
+    pub fn begin(&mut self, successor: ReplicaId, term: Term) {
+        self.successor = Some(Successor { id: successor, told_in: term, awaited_until: None });
     }
 
-    pub fn is_on(&self, node: NodeId) -> bool {
-        self.id.node == node
-    }
-}
-
-impl Replica {
-    /// Says what the group would say to any message of an earlier term's leader.
-    pub(super) fn announce_term(&self, turn: &mut Turn, to: ReplicaId) {
-        let stale = Message { term: self.group.term(), body: Body::Stale };
-        self.send(turn, to, Lane::Control, Talk::Consensus(stale), &Payload::EMPTY);
+    pub fn on_peer_changed(&mut self, node: NodeId) {
+        self.successor.take_if(|successor| successor.id.node == node);
     }
 
     /// Returns whether the message is the successor's announcement, which the group must not see yet.
-    pub(super) fn take_announcement(
-        &mut self,
-        host: &NodeContext,
-        from: ReplicaId,
-        message: &Message,
-    ) -> bool {
+    pub fn take_announcement(&mut self, host: &NodeContext, from: ReplicaId, message: &Message) -> bool {
         let Some(successor) = self.successor.as_mut().filter(|it| it.id == from) else { return false };
         let until = || host.now + LEAST_WAIT + WRITES_AWAITED * host.disk_wait();
         matches!(message.body, Body::Stale)
@@ -59,8 +48,8 @@ impl Replica {
     }
 
     /// Whether the leader's timeouts must wait, since they would end the transfer.
-    pub(super) fn awaits_successor(&self, now: Time) -> bool {
-        let successor = self.successor.as_ref().filter(|it| it.told_in == self.group.term());
-        self.group.is_leader() && successor.and_then(|it| it.awaited_until).is_some_and(|until| now < until)
+    pub fn awaits_successor(&self, group: &Group, now: Time) -> bool {
+        let successor = self.successor.as_ref().filter(|it| it.told_in == group.term());
+        group.is_leader() && successor.and_then(|it| it.awaited_until).is_some_and(|until| now < until)
     }
 }

@@ -1,14 +1,14 @@
-//! A chunk's 4 KiB blocks, as copies and repair move them.
+//! A chunk's 4 KiB blocks, as resync and block repair move them.
 
 use bytes::Bytes;
 use parvol_types::Range;
 use parvol_types::limits::SECTOR_BYTES;
 
-pub(super) const BLOCK_BYTES: u64 = 4096;
+pub(crate) const BLOCK_BYTES: u64 = 4096;
 
 /// The parts of a range that are not zeroes, given its bytes. Parts with less than a block between them
 /// are joined, since a store gives each part whole blocks.
-pub(super) fn nonzero_parts(range: Range, bytes: &[u8]) -> Vec<Range> {
+pub(crate) fn nonzero_parts(range: Range, bytes: &[u8]) -> Vec<Range> {
     let mut parts: Vec<Range> = Vec::new();
     let sectors = (range.offset..).step_by(SECTOR_BYTES as usize).zip(bytes.chunks(SECTOR_BYTES as usize));
     for (offset, _) in sectors.filter(|(_, sector)| **sector != [0; SECTOR_BYTES as usize]) {
@@ -21,20 +21,20 @@ pub(super) fn nonzero_parts(range: Range, bytes: &[u8]) -> Vec<Range> {
 }
 
 /// The bytes of a part of a range, given those of the range.
-pub(super) fn slice_of(bytes: &Bytes, range: Range, part: Range) -> Bytes {
+pub(crate) fn slice_of(bytes: &Bytes, range: Range, part: Range) -> Bytes {
     bytes.slice((part.offset - range.offset) as usize..(part.end() - range.offset) as usize)
 }
 
 /// One bit for each block, up to the last that was ever in the set.
 #[derive(Clone, Default)]
-pub(super) struct Blocks {
+pub(crate) struct BlockSet {
     words: Vec<u64>,
     /// No word before this one has a bit set.
     first_word: usize,
     count: u64,
 }
 
-impl Blocks {
+impl BlockSet {
     pub fn bytes(&self) -> u64 {
         self.count * BLOCK_BYTES
     }

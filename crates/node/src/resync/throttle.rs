@@ -1,6 +1,6 @@
 //! Slows a chunk's writes while a follower cannot catch up with them.
 //!
-//! Each pass of a copy sends what was written during the one before. Once passes have failed to shrink, the leader
+//! Each pass of a resync sends what was written during the one before. Once passes have failed to shrink, the leader
 //! admits writes at half the rate at which the follower stores pieces, and afterwards entries, until it has caught up.
 //! So each pass is at most half of the last. A write that must wait is parked before it has a slot, as if it had
 //! arrived later, so order is not affected. Reads and fences never wait here.
@@ -14,18 +14,18 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use parvol_consensus::Group;
 use parvol_types::limits::{MIB, REPAIR_PIECE_BYTES, URGENT_WRITE_BYTES};
 use parvol_types::request::Op;
 use parvol_types::{Index, Range, ReplicaId, Time, TrafficClass};
 use parvol_wire::Payload;
 
-use super::Replica;
-use super::blocks::BLOCK_BYTES;
-use crate::context::NodeContext;
+use crate::blocks::BLOCK_BYTES;
+use crate::peers::Peers;
 
 /// Writes are slowed after this many passes that were not a quarter smaller than the one before.
 const SETBACKS_TO_THROTTLE: u32 = 2;
-/// After this many of them in a row, the copy no longer counts as making progress.
+/// After this many of them in a row, the resync no longer counts as making progress.
 const SETBACKS_TO_GIVE_UP: u32 = 8;
 /// A follower is very slow if it stores less than this, or less than this fraction of what was being written.
 const LEAST_BYTES_PER_SECOND: u64 = 2 * MIB;
@@ -42,15 +42,15 @@ const BURST_BYTES: i64 = 2 * MIB as i64;
 /// A follower that has stored nothing for this long starts afresh.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
-/// One throttle for each follower that has been sent a copy, and has not caught up since.
+/// One throttle for each follower that has been sent a resync, and has not caught up since.
 #[derive(Default)]
-pub(super) struct Throttles {
-    followers: Vec<Throttle>,
+pub(crate) struct WriteThrottle {
+    followers: Vec<FollowerThrottle>,
     /// Whether a write waits. Later ones then wait behind it, so that none starves.
     is_holding: bool,
 }
 
-struct Throttle {
+struct FollowerThrottle {
     to: ReplicaId,
     pass_bytes: u64,
     setbacks: u32,
@@ -70,7 +70,7 @@ enum State {
     On { until: Time, least_bytes_per_second: u64, credit_bytes: i64, passing_bytes: i64, last_write: Time },
 }
 
-/// What a copy has to send for an operation. A trim is sent without data, but for its edges.
+/// What a resync has to send for an operation. A trim is sent without data, but for its edges.
 fn cost_bytes(op: Op) -> u64 {
     match op {
         Op::Write(range) | Op::Prepare(_, range) | Op::Decide(_, range) => {
@@ -86,7 +86,7 @@ fn is_urgent(payload: &Payload) -> bool {
         || payload.class() == TrafficClass::Urgent && payload.len() as u64 <= URGENT_WRITE_BYTES
 }
 
-impl Throttle {
+impl FollowerThrottle {
     fn new(to: ReplicaId, now: Time) -> Self {
         Self {
             to,
@@ -124,10 +124,10 @@ impl Throttle {
         }
     }
 
-    fn suspend_if_due(&mut self, host: &NodeContext) {
-        let (now, node) = (host.now, self.to.node);
+    fn suspend_if_due(&mut self, peers: &Peers, now: Time) {
+        let node = self.to.node;
         if let State::On { until, .. } = self.state
-            && (until <= now || !host.peers.is_up(node) || host.peers.is_full(node))
+            && (until <= now || !peers.is_up(node) || peers.is_full(node))
         {
             self.state = State::Off { since: now, written_bytes: 0, until: now + self.next_suspension };
             self.next_suspension = (2 * self.next_suspension).min(LONGEST_SUSPENSION);
@@ -146,11 +146,11 @@ impl Throttle {
     }
 }
 
-impl Throttles {
+impl WriteThrottle {
     /// A pass begins to send this much. One that resumes another need only be smaller than that was.
-    pub fn note_pass(&mut self, now: Time, to: ReplicaId, bytes: u64, is_resumed: bool) {
+    pub(super) fn note_pass(&mut self, now: Time, to: ReplicaId, bytes: u64, is_resumed: bool) {
         if self.of(to).is_none() {
-            self.followers.push(Throttle::new(to, now));
+            self.followers.push(FollowerThrottle::new(to, now));
         }
         let throttle = self.of(to).expect("it was just made");
         let before = std::mem::replace(&mut throttle.pass_bytes, bytes);
@@ -162,14 +162,14 @@ impl Throttles {
     }
 
     /// The follower has stored a piece.
-    pub fn note_piece(&mut self, now: Time, to: ReplicaId, range: Range) {
+    pub(super) fn note_piece(&mut self, now: Time, to: ReplicaId, range: Range) {
         if let Some(throttle) = self.of(to).filter(|_| range.len > 0) {
             throttle.note_progress(now, range.len.min(REPAIR_PIECE_BYTES));
         }
     }
 
     /// A pass has its checkpoint at this slot, so the writes through it will be counted as pieces.
-    pub fn note_checkpoint(&mut self, to: ReplicaId, index: Index) {
+    pub(super) fn note_checkpoint(&mut self, to: ReplicaId, index: Index) {
         if let Some(throttle) = self.of(to) {
             throttle.take_through(index);
         }
@@ -199,7 +199,7 @@ impl Throttles {
             return false;
         }
         let is_used_up =
-            |throttle: &Throttle| matches!(throttle.state, State::On { passing_bytes: ..=0, .. });
+            |throttle: &FollowerThrottle| matches!(throttle.state, State::On { passing_bytes: ..=0, .. });
         if is_urgent(payload) && !self.followers.iter().any(is_used_up) {
             return false;
         }
@@ -211,32 +211,34 @@ impl Throttles {
         self.is_holding
     }
 
-    /// Whether a follower is so slow that its copy will not end under this load.
-    pub fn is_outrun(&self, to: ReplicaId) -> bool {
+    /// Whether a follower is so slow that its resync will not end under this load.
+    pub(super) fn is_outrun(&self, to: ReplicaId) -> bool {
         self.followers.iter().any(|it| it.to == to && it.setbacks_in_a_row >= SETBACKS_TO_GIVE_UP)
     }
 
-    fn of(&mut self, to: ReplicaId) -> Option<&mut Throttle> {
-        self.followers.iter_mut().find(|throttle| throttle.to == to)
-    }
-}
-
-impl Replica {
-    /// Counts what followers have stored from the log. The parked writes must be tried next, in their order.
-    pub(super) fn advance_throttles(&mut self, host: &NodeContext) {
-        let (group, copies) = (&self.group, &self.copies);
-        self.throttles.is_holding = false;
-        self.throttles.followers.retain_mut(|throttle| {
+    /// Counts what followers have stored from the log, and forgets those that have caught up.
+    pub(super) fn advance(
+        &mut self,
+        peers: &Peers,
+        group: &Group,
+        is_resyncing: impl Fn(ReplicaId) -> bool,
+        now: Time,
+    ) {
+        self.is_holding = false;
+        self.followers.retain_mut(|throttle| {
             let Some(stored) = group.stored_by(throttle.to) else { return false };
-            throttle.suspend_if_due(host);
+            throttle.suspend_if_due(peers, now);
             let bytes = throttle.take_through(stored);
             if bytes > 0 {
-                throttle.note_progress(host.now, bytes);
+                throttle.note_progress(now, bytes);
             }
             throttle.take_through(Index(group.held_slots().start.0 - 1));
-            let is_copying = copies.iter().any(|copy| copy.to == throttle.to && !copy.is_finished());
-            (is_copying || stored < group.applied().prefix())
-                && host.now - throttle.last_progress < FORGET_AFTER
+            (is_resyncing(throttle.to) || stored < group.applied().prefix())
+                && now - throttle.last_progress < FORGET_AFTER
         });
+    }
+
+    fn of(&mut self, to: ReplicaId) -> Option<&mut FollowerThrottle> {
+        self.followers.iter_mut().find(|throttle| throttle.to == to)
     }
 }

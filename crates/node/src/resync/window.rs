@@ -1,4 +1,4 @@
-//! How much of a copy may be unacknowledged. It follows what the follower takes in a second.
+//! How much of a resync may be unacknowledged. It follows what the follower takes in a second.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,7 +11,7 @@ const LATE_AFTER: Duration = Duration::from_secs(1);
 const LEAST_BYTES: u64 = 64 * KIB;
 
 #[derive(Default)]
-pub(super) struct CopyWindow {
+pub(super) struct SendWindow {
     /// How far it has grown beyond the least.
     extra_bytes: u64,
     /// When each unanswered piece was sent. They are answered in that order.
@@ -19,13 +19,13 @@ pub(super) struct CopyWindow {
     first_sent_at: Option<Time>,
 }
 
-impl CopyWindow {
+impl SendWindow {
     pub fn bytes(&self) -> u64 {
         LEAST_BYTES + self.extra_bytes
     }
 
     /// Whether it has only just begun to grow. Its pieces are then so short that they also pass a link that loses
-    /// long messages, so they do not show that the copy makes progress.
+    /// long messages, so they do not show that the resync makes progress.
     pub fn is_opening(&self, now: Time) -> bool {
         self.bytes() < COPY_WINDOW_BYTES && self.first_sent_at.is_none_or(|first| now - first < LATE_AFTER)
     }

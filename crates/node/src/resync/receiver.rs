@@ -1,0 +1,211 @@
+//! The follower's side of a resync.
+
+use parvol_consensus::{Checkpoint, Group};
+use parvol_types::limits::MAX_COUNTER;
+use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
+use parvol_wire::Payload;
+
+use super::resume::ReceivedRecord;
+use super::{STALLED_AFTER, sink};
+use crate::context::{NodeContext, Turn};
+use crate::peers::Lane;
+use crate::replica::ReplicaInfo;
+use crate::{CopyMessage, Piece, Talk};
+
+/// The pass that a leader's message is about.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct IncomingPass {
+    pub from: ReplicaId,
+    pub id: u64,
+}
+
+/// Each `on_` method for a message returns the answer. The caller carries out the group's effects, and then
+/// gives the answer to [`Self::reply`].
+pub(crate) struct ResyncReceiver {
+    replica: ReplicaInfo,
+    /// The pass that this replica last agreed to, and when it gives up on it.
+    current: Option<(IncomingPass, Time)>,
+    record: Option<ReceivedRecord>,
+}
+
+impl ResyncReceiver {
+    pub fn new(replica: ReplicaInfo) -> Self {
+        Self { replica, current: None, record: None }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.current.is_some()
+    }
+
+    pub fn on_begin(
+        &mut self,
+        group: &mut Group,
+        pass: IncomingPass,
+        (term, through): (Term, Index),
+        resumes: Option<u64>,
+        now: Time,
+    ) -> CopyMessage {
+        let since = group.blocks_through();
+        if !group.begin_copy(pass.from, term, since, through) {
+            return CopyMessage::Refused;
+        }
+        self.current = Some((pass, now + STALLED_AFTER));
+        // A record that is resumed stays, since this answer may be lost.
+        let overwritten = self.record.as_ref().and_then(|record| record.resume(pass.from, resumes?));
+        if overwritten.is_none() {
+            self.record = Some(ReceivedRecord::new(pass.from, pass.id));
+        }
+        CopyMessage::Ready(since, overwritten)
+    }
+
+    /// Calls `on_change` with each range whose blocks it changes.
+    pub fn on_trim(
+        &mut self,
+        host: &mut NodeContext,
+        group: &Group,
+        pass: IncomingPass,
+        ranges: &[(Range, Index)],
+        mut on_change: impl FnMut(Range),
+    ) -> CopyMessage {
+        let fits = |(range, stamp): &(Range, Index)| {
+            range.is_sectors_within(self.replica.chunk_bytes) && stamp.0 <= MAX_COUNTER
+        };
+        if !ranges.iter().all(fits) || !self.expects(group, pass, host.now) {
+            return CopyMessage::Refused;
+        }
+        for &(range, stamp) in ranges {
+            if sink::trim(host, self.replica.chunk, range, stamp) {
+                on_change(range);
+            }
+        }
+        CopyMessage::Got(Range::default(), 0)
+    }
+
+    pub fn on_probe(
+        &mut self,
+        host: &mut NodeContext,
+        group: &Group,
+        pass: IncomingPass,
+        piece: &Piece,
+    ) -> CopyMessage {
+        let ReplicaInfo { chunk, chunk_bytes, .. } = self.replica;
+        if !sink::is_well_formed(piece, chunk_bytes) || !self.expects(group, pass, host.now) {
+            CopyMessage::Refused
+        } else if sink::has_room_for(host, chunk, piece) {
+            CopyMessage::Got(Range::default(), 0)
+        } else if sink::may_fit_soon(&mut host.store, chunk, piece) {
+            CopyMessage::NoRoom(piece.range, 0)
+        } else {
+            CopyMessage::NoRoom(Range::default(), 0)
+        }
+    }
+
+    /// Calls `on_change` with the piece's range before it changes any block.
+    pub fn on_piece(
+        &mut self,
+        host: &mut NodeContext,
+        group: &Group,
+        pass: IncomingPass,
+        piece: &Piece,
+        payload: &Payload,
+        on_change: impl FnOnce(Range),
+    ) -> CopyMessage {
+        let (ReplicaInfo { chunk, chunk_bytes, .. }, bytes) = (self.replica, payload.len() as u64);
+        if !self.expects(group, pass, host.now)
+            || !sink::is_well_formed(piece, chunk_bytes)
+            || piece.written_bytes() != bytes
+        {
+            return CopyMessage::Refused;
+        }
+        if sink::has_room_for(host, chunk, piece) {
+            on_change(piece.range);
+            if sink::install(&mut host.store, chunk, piece, payload) {
+                return CopyMessage::Got(piece.range, bytes);
+            }
+        }
+        CopyMessage::NoRoom(piece.range, bytes)
+    }
+
+    /// The group's effects then need the intent's payload, which has `intent_bytes`.
+    pub fn on_end(
+        &mut self,
+        host: &NodeContext,
+        group: &mut Group,
+        pass: IncomingPass,
+        checkpoint: Checkpoint,
+        intent_bytes: u64,
+    ) -> CopyMessage {
+        let intent = checkpoint.ledger.intent;
+        if !self.expects(group, pass, host.now) || intent.map_or(0, |intent| intent.range.len) != intent_bytes
+        {
+            return CopyMessage::Refused;
+        }
+        let is_held = intent.is_some_and(|intent| group.holds_sound(intent.entry));
+        if !is_held && !host.store.has_room(intent_bytes) {
+            CopyMessage::NoRoom(Range::default(), intent_bytes)
+        } else if group.finish_copy(checkpoint) {
+            CopyMessage::Done
+        } else {
+            CopyMessage::Refused
+        }
+    }
+
+    pub fn on_cut_short(
+        &mut self,
+        group: &mut Group,
+        pass: IncomingPass,
+        checkpoint: Checkpoint,
+        held_twice_through: Index,
+        now: Time,
+    ) -> CopyMessage {
+        let is_taken = self.expects(group, pass, now) && group.cut_copy_short(checkpoint, held_twice_through);
+        if is_taken { CopyMessage::Done } else { CopyMessage::Refused }
+    }
+
+    /// Whether the pass may go on. Hearing of it puts off its timeout.
+    fn expects(&mut self, group: &Group, pass: IncomingPass, now: Time) -> bool {
+        let Some((_, expires)) = self.current.as_mut().filter(|(current, _)| *current == pass) else {
+            return false;
+        };
+        *expires = now + STALLED_AFTER;
+        group.is_receiving_copy()
+    }
+
+    /// Sends an answer. `Done` and `Refused` end the pass.
+    pub fn reply(&mut self, turn: &mut Turn, group: &mut Group, pass: IncomingPass, reply: CopyMessage) {
+        self.record.take_if(|_| reply == CopyMessage::Done);
+        let is_over = matches!(reply, CopyMessage::Done | CopyMessage::Refused);
+        if self.current.take_if(|(current, _)| is_over && current.id == pass.id).is_some() {
+            group.abandon_copy();
+        }
+        self.replica.send(turn, pass.from, Lane::Control, Talk::Copy(pass.id, reply), &Payload::EMPTY);
+    }
+
+    /// An entry or a block repair has changed this replica's blocks.
+    pub fn note_own_change(&mut self, range: Range) {
+        self.record.take_if(|record| !record.note_overwritten(self.replica.clip(range)));
+    }
+
+    /// Messages to a node may have been lost. If its leader sends the pass, it would wait long for those answers.
+    pub fn on_peer_disrupted(&mut self, host: &NodeContext, node: NodeId) {
+        if let Some((pass, expires)) = &mut self.current
+            && pass.from.node == node
+            && host.is_up_for(self.replica.chunk, node)
+        {
+            *expires = host.now;
+        }
+    }
+
+    /// Gives up a pass whose time has run out. Returns whether it did, since the group then applies again.
+    pub fn expire(&mut self, turn: &mut Turn, group: &mut Group) -> bool {
+        let Some((pass, _)) = self.current.filter(|&(_, expires)| expires <= turn.host.now) else {
+            return false;
+        };
+        self.reply(turn, group, pass, CopyMessage::Refused);
+        true
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.current.map(|(_, expires)| expires)
+    }
+}
