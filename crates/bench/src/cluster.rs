@@ -5,8 +5,8 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
-use parvol_testbed::{Dev, Process, run, wait_until};
+use anyhow::Result;
+use parvol_testbed::{Dev, Process, run, usage, wait_until};
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 
@@ -83,7 +83,7 @@ impl Cluster {
 
     /// In seconds. An error if a process has died, since two nodes would flatter the figures.
     pub fn cpu(&self) -> Result<Cpu> {
-        let nodes = (1..=3).map(|node| cpu_seconds(self.dev.pid(node)?));
+        let nodes = (1..=3).map(|node| cpu_seconds(self.dev.node_pid(node)?));
         Ok(Cpu { nodes: nodes.sum::<Result<_>>()?, gateway: Some(cpu_seconds(self.gateway.pid())?) })
     }
 
@@ -91,7 +91,7 @@ impl Cluster {
     /// measure for every version of parvol. It leaves out what a file system adds.
     pub fn written_bytes(&self) -> Option<f64> {
         let of_node = |node| {
-            let counters = fs::read_to_string(format!("/proc/{}/io", self.dev.pid(node).ok()?)).ok()?;
+            let counters = fs::read_to_string(format!("/proc/{}/io", self.dev.node_pid(node).ok()?)).ok()?;
             counters.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse::<f64>().ok()
         };
         Some((1..=3).map(of_node).sum::<Option<f64>>()? / 3.0)
@@ -111,7 +111,7 @@ impl Cluster {
     }
 
     pub fn stop_node(&self, node: u32) -> Result<()> {
-        let pid = self.dev.pid(node)?;
+        let pid = self.dev.node_pid(node)?;
         self.signal(node, Signal::TERM)?;
         wait_until("the node has stopped", || Ok(cpu_seconds(pid).is_err()))
     }
@@ -150,10 +150,5 @@ pid_file = "node-{node}.pid"
 
 /// The processor time that a process has used, polling included.
 pub fn cpu_seconds(pid: Pid) -> Result<f64> {
-    let stat =
-        fs::read_to_string(format!("/proc/{pid}/stat")).with_context(|| format!("process {pid} is gone"))?;
-    let fields: Vec<_> = stat.rsplit_once(") ").map_or("", |(_, rest)| rest).split(' ').collect();
-    ensure!(fields.len() > 12 && fields[0] != "Z", "process {pid} has died");
-    let ticks = fields[11].parse::<f64>()? + fields[12].parse::<f64>()?;
-    Ok(ticks / rustix::param::clock_ticks_per_second() as f64)
+    Ok(usage::cpu_time(pid)?.as_secs_f64())
 }

@@ -115,7 +115,7 @@ impl Contents {
 
     /// Reads it all back from what `reader` prints, given all the writes since the last check.
     pub fn check(&mut self, reader: &mut Command, issued: &Issued) -> Result<()> {
-        let (_copier, stream) = Process::read_from(reader)?;
+        let (_copier, _, stream) = Process::piped(reader)?;
         self.check_stream(BufReader::with_capacity(1 << 20, stream), issued)
     }
 

@@ -2,13 +2,13 @@
 //! transactions, locks and reads included; this shows how long a commit takes beside them.
 
 use std::io::{BufRead, BufReader, Write};
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use parvol_testbed::wait_until;
+use parvol_testbed::{Process, wait_until};
 
 use crate::database::Database;
 
@@ -16,15 +16,14 @@ use crate::database::Database;
 pub const CLIENT: u32 = 1000;
 
 pub struct Probe {
-    shell: Child,
+    shell: Process,
     commits: Receiver<Duration>,
 }
 
 impl Probe {
     pub fn start(database: &Database, round: u32) -> Result<Self> {
-        let mut shell = database.engine.shell(&database.home);
-        let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
-        let (mut input, output) = shell.stdin.take().zip(shell.stdout.take()).expect("both are piped");
+        let (shell, mut input, output) =
+            Process::piped(database.engine.shell(&database.home).stderr(Stdio::null()))?;
         let (tell, commits) = mpsc::channel();
         thread::spawn(move || {
             let mut answers = BufReader::new(output).lines().map_while(Result::ok);
@@ -47,7 +46,7 @@ impl Probe {
         let mut waits: Vec<_> = self.commits.try_iter().collect();
         let wanted = waits.len() + more;
         wait_until("commits go on", || {
-            ensure!(self.shell.try_wait()?.is_none(), "a commit failed");
+            ensure!(self.shell.is_running(), "a commit failed");
             waits.extend(self.commits.try_iter());
             Ok(waits.len() >= wanted)
         })?;
@@ -56,15 +55,8 @@ impl Probe {
 
     /// The last ones, after the server has died.
     pub fn finish(mut self) -> Result<Vec<Duration>> {
-        wait_until("the probe ends", || Ok(self.shell.try_wait()?.is_some()))?;
+        self.shell.wait()?;
         Ok(self.commits.iter().collect())
-    }
-}
-
-impl Drop for Probe {
-    fn drop(&mut self) {
-        self.shell.kill().ok();
-        self.shell.wait().ok();
     }
 }
 

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 
 use crate::history::{Request, Verb};
 use crate::lab::network::{Host, Loss, Share};
-use crate::lab::process::Process;
+use crate::lab::process::start_on;
 use crate::lab::{admin, pass, wait_for};
 use crate::rig::{Rig, VOLUME};
 
@@ -135,7 +135,7 @@ impl Fault {
                 if self == Self::KillGatewayTwice {
                     let command =
                         format!("attach {VOLUME} --config client.toml --socket doomed.sock --force");
-                    let _doomed = Process::start(rig.gateway_host(), &command)?;
+                    let _doomed = start_on(rig.gateway_host(), &command)?;
                     pass(Duration::from_millis(rng.random_range(0..50)))?;
                 }
                 rig.attach().and(cure(Rig::wait_until_attached))
@@ -233,7 +233,7 @@ fn fail_disk(rig: &mut Rig, node: u32) -> Result<Cure> {
     let process = rig.cluster.disown(node)?;
     rig.cluster.disk(node).fail()?;
     cure(move |rig| {
-        ensure!(!process.output()?.contains("panicked"), "C10: node {node} panicked over a failed disk");
+        ensure!(!process.output().contains("panicked"), "C10: node {node} panicked over a failed disk");
         drop(process);
         rig.cluster.disk(node).revive()?;
         rig.cluster.start_node(node)
@@ -285,7 +285,7 @@ fn take_over(rig: &mut Rig, reconnect: Cure) -> Result<Cure> {
         reconnect(rig)?;
         let status = old.wait().context("C6: the old owner did not learn that it was fenced")?;
         ensure!(
-            status.code() == Some(1) && old.output()?.contains("fenced"),
+            status.code() == Some(1) && old.output().contains("fenced"),
             "C6: the old owner did not say it was fenced"
         );
         ensure!(rig.load.totals().refused > refused, "C6: the old owner did not tell its client");

@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use crate::history::{History, Request, Verb};
 use crate::lab::cluster::{Cluster, Plan};
 use crate::lab::network::Host;
-use crate::lab::process::Process;
+use crate::lab::process::{Process, start_on};
 use crate::lab::{admin, pass, wait_for};
 use crate::load::{FLAT_OUT, Load, Mix, Tickets, Workload};
 use crate::{Address, MIB, PAGE, Tally, check};
@@ -110,7 +110,7 @@ impl Rig {
         let timeout = self.shape.io_timeout.map(|time| format!("--io-timeout {}ms", time.as_millis()));
         let options =
             format!("--config client.toml --socket {host}.sock --force {}", timeout.unwrap_or_default());
-        Ok(self.gateway.replace(Process::start(host, &format!("attach {VOLUME} {options}"))?))
+        Ok(self.gateway.replace(start_on(host, &format!("attach {VOLUME} {options}"))?))
     }
 
     pub fn is_attached(&mut self) -> Result<bool> {

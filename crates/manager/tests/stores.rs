@@ -5,7 +5,6 @@ mod other_managers;
 mod world;
 
 use std::net::TcpListener;
-use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -16,10 +15,11 @@ use parvol_api::{Attach, Attachment, Create, Farewell, Heartbeat, MarkRequest, O
 use parvol_manager::cluster::Policy;
 use parvol_manager::metadata::{Embedded, Entry, Etcd, Op, Store, StoreError, Transaction};
 use parvol_manager::server::Server;
+use parvol_testbed::ports::free_port;
+use parvol_testbed::wait_within;
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, NODE_REPLICAS, TRANSACTION_BYTES, TRANSACTION_OPS};
 use parvol_types::{DiskId, Incarnation, NodeId};
 use tempfile::TempDir;
-use tokio::net::TcpSocket;
 
 /// The records of one decision, and the head.
 const STEPS: usize = TRANSACTION_OPS + 1;
@@ -56,46 +56,22 @@ fn with_embedded(test: fn(Arc<dyn Store>)) {
 }
 
 fn with_etcd(test: fn(Arc<dyn Store>)) {
-    struct Running(Child);
-    impl Drop for Running {
-        fn drop(&mut self) {
-            self.0.kill().and_then(|()| self.0.wait()).unwrap();
-        }
-    }
-    let dir = TempDir::new().unwrap();
-    let ports = [(); 3].map(|()| reserve_port());
-    let [dead, clients, peers] =
-        ports.each_ref().map(|port| format!("http://{}", port.local_addr().unwrap()));
-    let mut command = Command::new("etcd");
-    command.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
-    command.args(["--listen-peer-urls", &peers, "--data-dir"]).arg(dir.path().join("etcd"));
-    let _etcd = Running(command.stderr(Stdio::null()).spawn().expect("Debian's etcd-server is installed"));
-    let store = Etcd::new(&[dead, clients], "/test", None);
+    let etcd = parvol_testbed::Etcd::start(1);
+    let dead = format!("http://127.0.0.1:{}", free_port());
+    let store = Etcd::new(&[dead, etcd.urls()], "/test", None);
     wait_until(|| store.get("anything").is_ok());
     test(Arc::new(store));
 }
 
 #[track_caller]
 fn wait_until(condition: impl Fn() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(start.elapsed() < PATIENCE, "gave up waiting");
-        thread::sleep(Duration::from_millis(20));
-    }
+    wait_within(PATIENCE, "the condition holds", || Ok(condition())).unwrap();
 }
 
 fn listen() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     (listener, address)
-}
-
-/// Keeps the kernel from giving a port to another test. It does not listen, so etcd, which allows reuse too, can.
-fn reserve_port() -> TcpSocket {
-    let socket = TcpSocket::new_v4().unwrap();
-    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    socket.set_reuseaddr(true).unwrap();
-    socket
 }
 
 fn start(store: Arc<dyn Store>) -> (Server, String) {

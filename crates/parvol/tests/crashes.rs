@@ -7,7 +7,7 @@ use clients::Load;
 use harness::{Attachment, Cluster, Signal};
 
 fn loaded() -> (Cluster, Attachment, Load) {
-    let cluster = Cluster::start("");
+    let cluster = Cluster::start_on_disk("");
     cluster.run("volume create disk --size 384M --chunk-size 64M");
     let disk = cluster.attach("disk", "");
     let load = Load::start(&cluster, &disk);

@@ -1,6 +1,7 @@
 //! `parvol dev`, started and looked after as a user would.
 
 use std::fs::{self, File};
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -14,23 +15,19 @@ use crate::{Process, run};
 /// It reads every byte of three replicas.
 const VERIFY_LIMIT: Duration = Duration::from_secs(3600);
 
-/// A running cluster. Dropping it stops it.
-pub struct Dev {
+/// The directory of a cluster, which may be stopped. Its processes have names such as `node-1` and `manager`.
+pub struct DevDir {
     binary: PathBuf,
     dir: PathBuf,
-    scratch: PathBuf,
-    _process: Process,
 }
 
-impl Dev {
-    /// Its data goes in `dir`. Witnesses and logs go in `scratch`, which must be in memory.
-    pub fn start(binary: PathBuf, arguments: &str, dir: PathBuf, scratch: &Path) -> Result<Self> {
-        let mut command = Command::new(&binary);
-        command.arg("dev").args(arguments.split_whitespace());
-        command.arg("--dir").arg(&dir).arg("--witness-dir").arg(scratch.join("witnesses"));
-        let mut process = Process::start(&mut command, &scratch.join("dev.log"))?.with_grace();
-        process.await_that("the cluster is ready", |_| dir.join("client.toml").exists())?;
-        Ok(Self { binary, dir, scratch: scratch.to_owned(), _process: process })
+/// [`Process::spawn`] or [`Process::start`].
+type Spawn = fn(&mut Command, &Path) -> Result<Process>;
+
+impl DevDir {
+    /// Starts nothing.
+    pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
+        Self { binary: binary.into(), dir: dir.into() }
     }
 
     /// One of the files that it keeps.
@@ -45,6 +42,57 @@ impl Dev {
         command
     }
 
+    /// Runs `parvol dev` with these further arguments, and waits until the cluster is ready.
+    pub fn start_all(&self, spawn: Spawn, arguments: &str, log: &Path) -> Result<Process> {
+        let client = self.path("client.toml");
+        fs::remove_file(&client).ok();
+        let mut command = self.command(&format!("dev {arguments} --dir"));
+        let mut process = spawn(command.arg(&self.dir), log)?;
+        process.await_that("the cluster is ready", |_| client.exists())?;
+        Ok(process)
+    }
+
+    /// Starts one process again, as an operator would, and waits until it runs.
+    pub fn start_one(&self, spawn: Spawn, name: &str, log: &Path) -> Result<Process> {
+        let role = name.split('-').next().unwrap_or(name);
+        let mut command = self.command(&format!("{role} run --config"));
+        let mut process = spawn(command.arg(self.path(&format!("{name}.toml"))), log)?;
+        process.await_that(&format!("{name} runs"), |it| self.pid(name) == Some(it.pid()))?;
+        Ok(process)
+    }
+
+    /// A process, while it lives. It holds a lock on its pid file.
+    pub fn pid(&self, name: &str) -> Option<Pid> {
+        let path = self.path(&format!("{name}.pid"));
+        File::open(&path).ok()?.try_lock_shared().err()?;
+        Pid::from_raw(fs::read_to_string(path).ok()?.trim().parse().ok()?)
+    }
+}
+
+/// A benchmark's running cluster. Dropping it stops it.
+pub struct Dev {
+    dir: DevDir,
+    scratch: PathBuf,
+    _process: Process,
+}
+
+impl Deref for Dev {
+    type Target = DevDir;
+
+    fn deref(&self) -> &DevDir {
+        &self.dir
+    }
+}
+
+impl Dev {
+    /// Its data goes in `dir`. Witnesses and logs go in `scratch`, which must be in memory.
+    pub fn start(binary: PathBuf, arguments: &str, dir: PathBuf, scratch: &Path) -> Result<Self> {
+        let dir = DevDir::new(binary, dir);
+        let arguments = &format!("{arguments} --witness-dir {}", scratch.join("witnesses").display());
+        let process = dir.start_all(Process::start, arguments, &scratch.join("dev.log"))?.with_grace();
+        Ok(Self { dir, scratch: scratch.to_owned(), _process: process })
+    }
+
     /// Runs a command that must succeed, and gives its report.
     pub fn ask(&self, arguments: &str) -> Result<Value> {
         Ok(serde_json::from_str(&run(self.command(arguments).args(["--json", "--log=error"]))?)?)
@@ -56,23 +104,18 @@ impl Dev {
         Process::start(&mut command, &self.scratch.join("verify.log"))?.finish_within(VERIFY_LIMIT).map(drop)
     }
 
-    /// A node's process, while it lives. It holds a lock on its pid file.
-    pub fn pid(&self, node: u32) -> Result<Pid> {
-        let path = self.path(&format!("node-{node}.pid"));
-        File::open(&path)?.try_lock_shared().err().with_context(|| format!("node {node} is not running"))?;
-        Pid::from_raw(fs::read_to_string(path)?.trim().parse()?).context("a bad pid file")
+    /// An error if the node has died.
+    pub fn node_pid(&self, node: u32) -> Result<Pid> {
+        self.pid(&format!("node-{node}")).with_context(|| format!("node {node} is not running"))
     }
 
     /// An error if the node has died.
     pub fn signal(&self, node: u32, signal: Signal) -> Result<()> {
-        Ok(kill_process(self.pid(node)?, signal)?)
+        Ok(kill_process(self.node_pid(node)?, signal)?)
     }
 
     /// Starts a node again, and waits until it runs.
     pub fn restart(&self, node: u32, log: &Path) -> Result<Process> {
-        let mut command = self.command("node run --config");
-        let mut process = Process::start(command.arg(self.path(&format!("node-{node}.toml"))), log)?;
-        process.await_that("the node runs", |it| self.pid(node).is_ok_and(|pid| pid == it.pid()))?;
-        Ok(process)
+        self.start_one(Process::start, &format!("node-{node}"), log)
     }
 }

@@ -1,11 +1,20 @@
-//! Child processes and a local cluster that do not outlive a run, however it ends.
+//! Child processes, a local cluster and an etcd that do not outlive a run, however it ends.
 //!
-//! It knows parvol only by its command line, so any build of it can be measured.
+//! It knows parvol only by its command line, so it can test or measure any build of it.
 
 mod dev;
+mod etcd;
+pub mod ports;
 mod process;
+pub mod usage;
 mod wait;
 
-pub use dev::Dev;
+pub use dev::{Dev, DevDir};
+pub use etcd::{Etcd, EtcdConfig};
 pub use process::{Process, run, tail};
-pub use wait::{catch_signals, pass, wait_until, wait_within};
+pub use wait::{TEST_TIMEOUT, catch_signals, interrupt, pass, wait_until, wait_within};
+
+/// A new directory in memory. Its path is short enough for Unix sockets, and no other test's syncs can stall it.
+pub fn memory_dir(purpose: &str) -> std::io::Result<tempfile::TempDir> {
+    tempfile::Builder::new().prefix(&format!("parvol-{purpose}-")).tempdir_in("/dev/shm")
+}

@@ -3,14 +3,14 @@
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, ChildStdout, Command, Stdio};
+use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::wait::{LIMIT, POLL, wait_until, wait_within};
+use crate::wait::{POLL, STEP_TIMEOUT, TEST_TIMEOUT, wait_within};
 
 const GRACE: Duration = Duration::from_secs(30);
 
@@ -20,32 +20,63 @@ pub fn run(command: &mut Command) -> Result<String> {
     Process::start(command, log.path())?.finish()
 }
 
-/// Dropping it kills it and its children.
+/// Dropping it kills it.
 pub struct Process {
     child: Child,
     name: String,
     log: Option<PathBuf>,
+    /// How much of the log earlier processes wrote.
+    inherited_bytes: usize,
+    /// Of each wait for it.
+    timeout: Duration,
+    kills_children: bool,
     has_grace: bool,
 }
 
 impl Process {
-    /// All that it prints goes to `log`. Ctrl-C does not reach it, so things end in their order.
+    /// Starts a test's process. All that it prints is added to `log`.
+    pub fn spawn(command: &mut Command, log: &Path) -> Result<Self> {
+        let file = File::options().create(true).append(true).open(log)?;
+        let inherited_bytes = file.metadata()?.len() as usize;
+        let mut process = Self::new(command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file))?;
+        process.name += &format!(" ({})", log.file_name().unwrap_or_default().display());
+        (process.log, process.inherited_bytes) = (Some(log.to_owned()), inherited_bytes);
+        Ok(process)
+    }
+
+    /// The same for a benchmark's. Ctrl-C does not reach it, so things end in their order, and killing it kills
+    /// its children too.
     pub fn start(command: &mut Command, log: &Path) -> Result<Self> {
-        let file = File::create(log)?;
-        Self::spawn(command.stdout(file.try_clone()?).stderr(file), Some(log.to_owned()))
+        File::create(log)?;
+        Self::detached(command, |command| Self::spawn(command, log))
     }
 
-    /// For a program whose output is data.
-    pub fn read_from(command: &mut Command) -> Result<(Self, ChildStdout)> {
-        let mut process = Self::spawn(command.stdout(Stdio::piped()), None)?;
-        let stdout = process.child.stdout.take().expect("it was piped");
-        Ok((process, stdout))
+    /// Starts a benchmark's process whose input and output are data.
+    pub fn piped(command: &mut Command) -> Result<(Self, ChildStdin, ChildStdout)> {
+        let mut process = Self::detached(command.stdin(Stdio::piped()).stdout(Stdio::piped()), Self::new)?;
+        let (input, output) =
+            process.child.stdin.take().zip(process.child.stdout.take()).expect("both are piped");
+        Ok((process, input, output))
     }
 
-    fn spawn(command: &mut Command, log: Option<PathBuf>) -> Result<Self> {
+    fn detached(command: &mut Command, spawn: impl FnOnce(&mut Command) -> Result<Self>) -> Result<Self> {
+        let mut process = spawn(command.process_group(0))?;
+        (process.timeout, process.kills_children) = (STEP_TIMEOUT, true);
+        Ok(process)
+    }
+
+    fn new(command: &mut Command) -> Result<Self> {
         let name = command.get_program().display().to_string();
-        let child = command.process_group(0).stdin(Stdio::null()).spawn();
-        Ok(Self { child: child.with_context(|| format!("cannot run {name}"))?, name, log, has_grace: false })
+        let child = command.spawn().with_context(|| format!("cannot run {name}"))?;
+        Ok(Self {
+            child,
+            name,
+            log: None,
+            inherited_bytes: 0,
+            timeout: TEST_TIMEOUT,
+            kills_children: false,
+            has_grace: false,
+        })
     }
 
     /// When it is dropped, it is first asked to stop.
@@ -59,10 +90,27 @@ impl Process {
         Pid::from_child(&self.child)
     }
 
-    /// All that it has printed.
+    /// Its whole log, with what earlier processes wrote there.
     pub fn log(&self) -> String {
-        let bytes = self.log.as_ref().and_then(|log| fs::read(log).ok());
-        String::from_utf8_lossy(&bytes.unwrap_or_default()).into_owned()
+        self.log_from(0)
+    }
+
+    /// All that it has printed itself.
+    pub fn output(&self) -> String {
+        self.log_from(self.inherited_bytes)
+    }
+
+    fn log_from(&self, offset: usize) -> String {
+        let bytes = self.log.as_ref().and_then(|log| fs::read(log).ok()).unwrap_or_default();
+        String::from_utf8_lossy(bytes.get(offset..).unwrap_or_default()).into_owned()
+    }
+
+    /// Does nothing if it has ended.
+    pub fn signal(&mut self, signal: Signal) -> Result<()> {
+        if self.is_running() {
+            kill_process(self.pid(), signal)?;
+        }
+        Ok(())
     }
 
     /// Whether it has not ended.
@@ -72,33 +120,37 @@ impl Process {
 
     /// An error, with its last words, if it has ended.
     pub fn ensure_running(&mut self) -> Result<()> {
-        ensure!(self.is_running(), "{} has ended:\n{}", self.name, tail(&self.log()));
-        Ok(())
+        let Some(status) = self.child.try_wait()? else { return Ok(()) };
+        let output = self.output();
+        // A backtrace would bury the message of a panic.
+        let last_words = output.split("stack backtrace:").next().unwrap_or_default();
+        bail!("{} ended by itself ({status}):\n{}", self.name, tail(last_words))
     }
 
     /// Waits for something that it has to be running for.
     pub fn await_that(&mut self, what: &str, mut condition: impl FnMut(&Self) -> bool) -> Result<()> {
-        wait_until(what, || Ok(condition(self) || self.ensure_running().map(|()| false)?))
+        wait_within(self.timeout, what, || Ok(condition(self) || self.ensure_running().map(|()| false)?))
     }
 
     /// Waits until it has ended, in whatever way.
-    pub fn wait(&mut self) -> Result<()> {
-        wait_until(&format!("{} ends", self.name), || Ok(!self.is_running()))
+    pub fn wait(&mut self) -> Result<ExitStatus> {
+        wait_within(self.timeout, &format!("{} ends", self.name), || Ok(!self.is_running()))?;
+        Ok(self.child.wait()?)
     }
 
     /// Waits until it has succeeded, and gives what it printed.
     pub fn finish(&mut self) -> Result<String> {
-        self.finish_within(LIMIT)
-    }
-
-    /// The same for work whose length is known.
-    pub fn finish_within(&mut self, limit: Duration) -> Result<String> {
-        wait_within(limit, &format!("{} ends", self.name), || Ok(!self.is_running()))?;
-        let (status, log) = (self.child.wait()?, self.log());
+        let (status, log) = (self.wait()?, self.output());
         // A report in JSON would bury the complaint before it.
         let complaint = log.split("\n{").next().unwrap_or_default();
         ensure!(status.success(), "{} ended with {status}:\n{}", self.name, tail(complaint));
         Ok(log)
+    }
+
+    /// The same for work whose length is known.
+    pub fn finish_within(&mut self, timeout: Duration) -> Result<String> {
+        self.timeout = timeout;
+        self.finish()
     }
 
     /// Asks it to stop, which it must do cleanly.
@@ -108,11 +160,16 @@ impl Process {
         self.finish()
     }
 
-    /// Ends it and its children without giving any of them a chance to tidy up.
+    /// Ends it without giving it a chance to tidy up.
     pub fn kill(&mut self) {
-        if !self.is_running() {
-            return;
+        if self.kills_children && self.is_running() {
+            self.kill_with_children();
         }
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+
+    fn kill_with_children(&self) {
         // Stopped, it neither makes more children nor frees the ids of those that it has.
         let parent = self.pid();
         kill_process(parent, Signal::STOP).ok();
@@ -122,7 +179,6 @@ impl Process {
         let family: Vec<_> = children.chain([parent]).collect();
         family.iter().for_each(|&member| _ = kill_process(member, Signal::KILL));
         family.iter().for_each(|&member| await_state(member, "Z"));
-        self.child.wait().ok();
     }
 }
 

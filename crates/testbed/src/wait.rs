@@ -9,8 +9,10 @@ use anyhow::{Context, Result, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 pub const POLL: Duration = Duration::from_millis(20);
-/// Far longer than any step takes. It only turns a hang into a failure.
-pub const LIMIT: Duration = Duration::from_secs(300);
+/// How long a test waits for anything that is promised to happen by itself. It only turns a hang into a failure.
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(90);
+/// The same for a step of a benchmark, such as filling a database.
+pub const STEP_TIMEOUT: Duration = Duration::from_secs(300);
 
 static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
@@ -22,27 +24,34 @@ pub fn catch_signals() -> Result<()> {
     Ok(())
 }
 
+/// Makes every wait fail from now on, so that the run unwinds.
+pub fn interrupt() {
+    INTERRUPTED.store(true, Ordering::Relaxed);
+}
+
 /// Waits for something that should take seconds.
 pub fn wait_until(what: &str, condition: impl FnMut() -> Result<bool>) -> Result<()> {
-    wait_within(LIMIT, what, condition)
+    wait_within(STEP_TIMEOUT, what, condition)
 }
 
 /// Waits for something that has a limit of its own.
 pub fn wait_within(limit: Duration, what: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
     let start = Instant::now();
     while !condition().with_context(|| format!("waiting until {what}"))? {
-        ensure!(start.elapsed() < limit, "gave up waiting until {what}");
-        pass(POLL)?;
+        ensure!(start.elapsed() < limit, "waited {limit:?} in vain until {what}");
+        pass((start.elapsed() / 10).clamp(Duration::from_millis(1), POLL))?;
     }
     Ok(())
 }
 
-/// Lets a load run.
+/// Lets time pass, unless the run is interrupted.
 pub fn pass(time: Duration) -> Result<()> {
-    let start = Instant::now();
-    while start.elapsed() < time {
+    let end = Instant::now() + time;
+    loop {
         ensure!(!INTERRUPTED.load(Ordering::Relaxed), "interrupted");
-        thread::sleep(POLL);
+        match end.checked_duration_since(Instant::now()) {
+            Some(left) => thread::sleep(left.min(POLL)),
+            None => return Ok(()),
+        }
     }
-    Ok(())
 }

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use super::control::Control;
 use super::disk::Disk;
 use super::network::{Host, Network};
-use super::process::{Process, shell};
+use super::process::{Process, shell, start_on};
 use super::throttle::{Limits, Throttle};
 use super::{admin, wait_for};
 
@@ -108,8 +108,7 @@ impl Cluster {
     }
 
     pub fn start_node(&mut self, id: u32) -> Result<()> {
-        let process =
-            Process::start(Host::Node(id), &format!("node run --config node-{id}.toml --insecure"))?;
+        let process = start_on(Host::Node(id), &format!("node run --config node-{id}.toml --insecure"))?;
         self.nodes.insert(id, process);
         Ok(())
     }
@@ -127,7 +126,7 @@ impl Cluster {
 
     /// Limits a running node's use of its disk.
     pub fn throttle(&mut self, id: u32, limits: Limits) -> Result<Throttle> {
-        Throttle::new(self.node(id)?.id(), self.disk(id).device()?, limits)
+        Throttle::new(self.node(id)?.pid(), self.disk(id).device()?, limits)
     }
 
     /// Hands over a node that is no longer expected to live.

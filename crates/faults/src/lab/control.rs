@@ -5,15 +5,15 @@ use std::fs;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
+use parvol_testbed::EtcdConfig;
 use rustix::process::Signal;
 
 use super::cluster::Plan;
-use super::etcd::Etcd;
 use super::network::Host;
-use super::process::Process;
+use super::process::{Process, spawn, start_on};
 
 pub struct Control {
-    etcd: Option<Etcd>,
+    etcd: Option<EtcdConfig>,
     /// The processes of each host that should be running.
     running: BTreeMap<usize, Vec<Process>>,
 }
@@ -21,9 +21,11 @@ pub struct Control {
 impl Control {
     /// Writes the managers' files, and starts nothing.
     pub fn configure(plan: &Plan) -> Result<Self> {
-        let etcd = plan.etcd.then(|| Etcd([0, 1, 2].map(|place| (Host::Manager(place).ip(), 2379))));
+        let etcd = plan
+            .etcd
+            .then(|| EtcdConfig::new([0, 1, 2].map(|place| (Host::Manager(place).ip(), 2379)), "disks"));
         let control = Self { etcd, running: BTreeMap::new() };
-        let store = control.etcd.as_ref().map_or("metadata = 'manager.redb'\n".into(), Etcd::setting);
+        let store = control.etcd.as_ref().map_or("metadata = 'manager.redb'\n".into(), EtcdConfig::setting);
         let wait = plan.repair_wait.map(|wait| format!("repair_wait = '{}ms'", wait.as_millis()));
         let settings = plan.credential("manager")? + &store + &wait.unwrap_or_default();
         for host in control.hosts() {
@@ -42,14 +44,10 @@ impl Control {
 
     pub fn start(&mut self, place: usize) -> Result<()> {
         let host = Host::Manager(place);
-        let mut processes =
-            vec![Process::start(host, &format!("manager run --config {host}.toml --insecure"))?];
+        let mut processes = vec![start_on(host, &format!("manager run --config {host}.toml --insecure"))?];
         if let Some(etcd) = &self.etcd {
-            processes.push(Process::spawn(
-                &format!("etcd-{place}"),
-                host.enter().arg("etcd"),
-                &etcd.arguments(place),
-            )?);
+            processes
+                .push(spawn(&format!("etcd-{place}"), etcd.add_arguments(place, host.enter().arg("etcd")))?);
         }
         self.running.insert(place, processes);
         Ok(())

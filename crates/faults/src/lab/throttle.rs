@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Context, Result};
+use rustix::process::Pid;
 
 /// In bytes a second. No request ends at this rate within any test.
 pub const HUNG: Option<u64> = Some(2);
@@ -24,7 +25,7 @@ pub struct Throttle {
 
 impl Throttle {
     /// `device` is its major and minor number, as `7:0`.
-    pub fn new(pid: u32, device: String, limits: Limits) -> Result<Self> {
+    pub fn new(pid: Pid, device: String, limits: Limits) -> Result<Self> {
         // Control groups are shared by the whole machine, and a sandbox's directory has a name of its own.
         let sandbox = env::current_dir()?.file_name().context("the sandbox has no name")?.to_owned();
         let group = root().join(format!("parvol-faults-{}-{pid}", sandbox.display()));

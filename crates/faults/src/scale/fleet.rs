@@ -5,10 +5,10 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use parvol_testbed::EtcdConfig;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 
-use crate::lab::etcd::Etcd;
-use crate::lab::process::{Process, shell};
+use crate::lab::process::{Process, shell, spawn, start_here};
 use crate::lab::{admin, wait_for};
 
 /// 600 nodes make racks of 20.
@@ -59,9 +59,8 @@ impl Fleet {
     pub fn power_on(&mut self) -> Result<()> {
         for member in 0..3 {
             let (name, manager) = (format!("etcd-{member}"), format!("manager-{member}"));
-            self.etcd.push(Process::spawn(&name, &mut Command::new("etcd"), &etcd().arguments(member))?);
-            self.managers
-                .push(Process::start_here(&manager, &format!("manager run --config {manager}.toml"))?);
+            self.etcd.push(spawn(&name, etcd().add_arguments(member, &mut Command::new("etcd")))?);
+            self.managers.push(start_here(&manager, &format!("manager run --config {manager}.toml"))?);
         }
         (1..=self.size).try_for_each(|id| self.start_node(id))
     }
@@ -77,7 +76,7 @@ impl Fleet {
     }
 
     pub fn start_node(&mut self, id: u32) -> Result<()> {
-        let node = Process::start_here(&format!("node-{id}"), &format!("node run --config node-{id}.toml"))?;
+        let node = start_here(&format!("node-{id}"), &format!("node run --config node-{id}.toml"))?;
         self.nodes.insert(id, node);
         Ok(())
     }
@@ -116,6 +115,6 @@ impl Drop for Fleet {
     }
 }
 
-fn etcd() -> Etcd {
-    Etcd([2379, 2381, 2383].map(|port| (LOOPBACK.into(), port)))
+fn etcd() -> EtcdConfig {
+    EtcdConfig::new([2379, 2381, 2383].map(|port| (LOOPBACK.into(), port)), "disks")
 }

@@ -15,11 +15,11 @@ use std::path::Path;
 use std::thread;
 
 use anyhow::{Result, ensure};
+use parvol_testbed::usage;
 
 pub use self::curves::curves;
 pub use self::readings::{Readings, table};
 pub use self::trial::measure;
-use crate::lab::process::kibibytes;
 
 /// What a node needs, with its share of the gateways and their sockets. Its 400 replicas reserve 50 MiB of its
 /// store, and the file grows to three times what is used.
@@ -35,7 +35,7 @@ pub fn fit(sizes: &[u32], dir: &Path) -> Result<Vec<u32>> {
     let share = |mib: u64, each| mib.saturating_sub(CONTROL_MIB) / each;
     let limits = [
         (share((disk.f_bavail * disk.f_frsize) >> 20, NODE_DISK_MIB), "free disk space"),
-        (share(kibibytes("/proc/meminfo", "MemAvailable:")? >> 10, NODE_MEMORY_MIB), "free memory"),
+        (share(usage::kibibytes("/proc/meminfo", "MemAvailable:")? >> 10, NODE_MEMORY_MIB), "free memory"),
         (thread::available_parallelism()?.get() as u64 * NODES_PER_CORE, "cores"),
     ];
     let (most, scarcest) = limits.into_iter().min().expect("there are three");

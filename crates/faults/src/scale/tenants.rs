@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use rustix::process::Signal;
 
 use crate::history::{History, Moment, Request, Verb};
-use crate::lab::process::Process;
+use crate::lab::process::{Process, start_here};
 use crate::lab::{admin, wait_for};
 use crate::load::{Load, Mix, Tickets, Workload};
 use crate::{MIB, PAGE, Tally, check};
@@ -31,7 +31,7 @@ impl Tenant {
         let name = format!("db-{number}");
         admin::run(&format!("volume create {name} --size {}G", CHUNKS * 10))?;
         let attach = format!("attach {name} --config client.toml --socket {name}.sock");
-        let mut gateway = Process::start_here(&name, &attach)?;
+        let mut gateway = start_here(&name, &attach)?;
         let address = format!("nbd+unix:///{name}?socket={name}.sock").parse()?;
         let workload = Workload { mix: Mix::Skewed, chunk: CHUNK, reach: REACH, seed: number.into() };
         let load = Load::start(vec![address], workload, &history(&name))?;

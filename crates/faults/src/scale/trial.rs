@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use parvol_testbed::usage;
 use rustix::process::Signal;
 
 use super::fleet::Fleet;
@@ -203,7 +204,8 @@ impl Trial {
 
 /// The CPU time that each process of each set uses in a while, and how long that was.
 fn watch<const N: usize>(sets: [Vec<&Process>; N]) -> Result<([Vec<Duration>; N], Duration)> {
-    let read = || sets.iter().flatten().map(|process| process.cpu_time()).collect::<Result<Vec<_>>>();
+    let read =
+        || sets.iter().flatten().map(|process| usage::cpu_time(process.pid())).collect::<Result<Vec<_>>>();
     let (began, before) = (Instant::now(), read()?);
     pass(WATCH)?;
     let mut used = read()?.into_iter().zip(before).map(|(after, before)| after - before);
@@ -211,7 +213,9 @@ fn watch<const N: usize>(sets: [Vec<&Process>; N]) -> Result<([Vec<Duration>; N]
 }
 
 fn largest_mib<'a>(processes: impl IntoIterator<Item = &'a Process>) -> Result<f64> {
-    processes.into_iter().try_fold(0.0, |most: f64, it| Ok(most.max(it.resident_kib()? as f64 / 1024.0)))
+    processes
+        .into_iter()
+        .try_fold(0.0, |most: f64, it| Ok(most.max(usage::resident_kib(it.pid())? as f64 / 1024.0)))
 }
 
 fn millis(time: Duration) -> f64 {

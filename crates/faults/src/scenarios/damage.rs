@@ -9,7 +9,7 @@ use super::{STALL, lasting_leaders, replicas};
 use crate::history::{Moment, Verb};
 use crate::lab::cluster::Plan;
 use crate::lab::network::Host;
-use crate::lab::process::Process;
+use crate::lab::process::start_on;
 use crate::lab::{admin, wait_for};
 use crate::load::{Load, Tickets};
 use crate::rig::{Rig, Shape};
@@ -78,7 +78,7 @@ pub fn failed_disk() -> Result<Tally> {
         let mut node = rig.cluster.disown(1)?;
         rig.amid_surge(|rig| rig.cluster.disk(1).fail())?;
         ensure!(
-            node.wait()?.code() == Some(1) && node.output()?.contains("disk"),
+            node.wait()?.code() == Some(1) && node.output().contains("disk"),
             "C10: the node did not say why"
         );
         rig.expect_service()?;
@@ -106,7 +106,7 @@ pub fn full_file_system() -> Result<Tally> {
 
 fn fill_spare_volume(rig: &Rig) -> Result<()> {
     admin::run("volume create spare --size 64M --chunk-size 64M")?;
-    let _gateway = Process::start(Host::Gateway(0), "attach spare --config client.toml --socket spare.sock")?;
+    let _gateway = start_on(Host::Gateway(0), "attach spare --config client.toml --socket spare.sock")?;
     let address = "nbd+unix:///spare?socket=spare.sock".parse()?;
     let load = Load::start(vec![address], rig.shape.workload, Path::new("spare.jsonl"))?;
     wait_for("the spare volume is attached", || Ok(load.totals().owners > 0))?;

@@ -76,7 +76,7 @@ pub fn takeover_waits() -> Result<Tally> {
         rig.amid_surge(|rig| rig.cluster.kill(&[1, 2]))?;
         let mut old = rig.attach()?.context("there was no owner")?;
         wait_for("the takeover names its chunks", || {
-            Ok(rig.gateway()?.output()?.contains("0,1,2,3,4,5,6,7"))
+            Ok(rig.gateway()?.output().contains("0,1,2,3,4,5,6,7"))
         })?;
         ensure!(!rig.is_attached()?, "C6: a takeover returned although no chunk had a majority");
         rig.cluster.start_node(1)?;

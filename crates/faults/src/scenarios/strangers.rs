@@ -6,6 +6,7 @@ use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 
 use anyhow::{Result, ensure};
+use parvol_testbed::usage;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -28,9 +29,9 @@ pub fn strangers() -> Result<Tally> {
         misconfigure()?;
         rig.expect_service()?;
         ensure!(rig.load.totals().failed == 0, "C15: a proper client was disturbed");
-        let mut peaks = vec![rig.gateway()?.peak_memory_kib()?];
+        let mut peaks = vec![usage::peak_memory_kib(rig.gateway()?.pid())?];
         for process in rig.cluster.processes() {
-            peaks.push(process.peak_memory_kib()?);
+            peaks.push(usage::peak_memory_kib(process.pid())?);
         }
         ensure!(peaks.iter().all(|&peak| peak < MEMORY_KIB), "C15: memory peaked at {peaks:?} KiB");
         Ok(())

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use crate::harness::{Attachment, Cluster, Process, Signal, qemu_io, succeed, try_qemu_io, wait_until};
 
 fn with_data() -> (Cluster, Attachment) {
-    let cluster = Cluster::start("");
+    let cluster = Cluster::start_on_disk("");
     cluster.run("volume create db --size 64M --chunk-size 64M");
     let attachment = cluster.attach("db", "");
     qemu_io(&attachment.uri, &["write -P 1 0 64k"]);
@@ -147,7 +147,7 @@ fn assert_the_copy_is_refused_for_good(cluster: &mut Cluster) {
 
 #[test]
 fn a_blank_disk_that_was_refused_a_nodes_id_stays_refused() {
-    let mut cluster = Cluster::start("");
+    let mut cluster = Cluster::start_on_disk("");
     cluster.reconfigure("node-2", "node-2-copy", &[("data", "blank".into()), another_address(&cluster)]);
     assert_the_copy_is_refused_for_good(&mut cluster);
 }

@@ -66,7 +66,7 @@ pub fn format(cluster: &Cluster, name: &str, flags: &str) {
 
 /// A cluster whose node 3 has stopped, so that it can be given other disks.
 pub fn without_node_3() -> Cluster {
-    let cluster = Cluster::start("");
+    let cluster = Cluster::start_on_disk("");
     cluster.signal("node-3", Signal::KILL);
     cluster
 }
@@ -98,7 +98,7 @@ fn a_device_that_holds_anything_is_formatted_only_by_force_and_keeps_no_signatur
 
 #[test]
 fn a_node_serves_from_a_device_once_it_is_formatted_and_a_forced_format_empties_it() {
-    let mut cluster = Cluster::start("");
+    let mut cluster = Cluster::start_on_disk("");
     cluster.run("volume create db --size 256M --chunk-size 256M");
     let attachment = cluster.attach("db", "");
     qemu_io(&attachment.uri, &["write -P 1 0 80M"]);

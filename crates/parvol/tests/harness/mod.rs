@@ -3,38 +3,29 @@
 
 #![allow(dead_code, unused_imports, reason = "each test file uses a part")]
 
-mod etcd;
-pub mod ports;
-
-use std::fs::{self, File};
+use std::fs;
 use std::net::SocketAddr;
+use std::ops::{Deref, DerefMut};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::process::{Command, ExitStatus, Output};
 use std::thread;
-use std::time::{Duration, Instant};
 
+pub use parvol_testbed::ports::{self, free_port};
+use parvol_testbed::{DevDir, memory_dir, wait_within};
+pub use parvol_testbed::{Etcd, TEST_TIMEOUT as LIMIT};
 pub use rustix::process::Signal;
-use rustix::process::{Pid, kill_process};
+use rustix::process::kill_process;
 use serde_json::Value;
 use tempfile::TempDir;
 
-pub use self::etcd::Etcd;
-pub use self::ports::free_port;
-
 pub const PARVOL: &str = env!("CARGO_BIN_EXE_parvol");
-/// Far longer than anything takes. It only turns a hang into a failure.
-pub const LIMIT: Duration = Duration::from_secs(90);
 
 /// Waits for a condition.
 #[track_caller]
 pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(start.elapsed() < LIMIT, "gave up waiting until {what}");
-        thread::sleep(Duration::from_millis(20));
-    }
+    wait_within(LIMIT, what, || Ok(condition())).unwrap();
 }
 
 /// Runs a program that must succeed, and gives what it printed.
@@ -72,56 +63,42 @@ fn qemu_io_command(uri: &str, commands: &[&str]) -> Command {
     command
 }
 
-/// A process that is killed when this is dropped.
-pub struct Process {
-    child: Child,
-    log: PathBuf,
-}
+/// The testbed's process, with a panic in place of each error.
+pub struct Process(parvol_testbed::Process);
 
 impl Process {
-    /// Its output is added to `log`.
+    #[track_caller]
     pub fn spawn(command: &mut Command, log: PathBuf) -> Self {
-        let file = File::options().create(true).append(true).open(&log).unwrap();
-        command.stdin(Stdio::null()).stdout(file.try_clone().unwrap()).stderr(file);
-        Self { child: command.spawn().unwrap_or_else(|error| panic!("{command:?}: {error}")), log }
+        Self(parvol_testbed::Process::spawn(command, &log).unwrap())
     }
 
+    #[track_caller]
     pub fn signal(&mut self, signal: Signal) {
-        if self.is_running() {
-            kill_process(Pid::from_child(&self.child), signal).unwrap();
-        }
-    }
-
-    pub fn pid(&self) -> Pid {
-        Pid::from_child(&self.child)
-    }
-
-    pub fn is_running(&mut self) -> bool {
-        self.child.try_wait().unwrap().is_none()
+        self.0.signal(signal).unwrap();
     }
 
     #[track_caller]
     pub fn wait(&mut self) -> ExitStatus {
-        wait_until("the process ends", || !self.is_running());
-        self.child.wait().unwrap()
+        self.0.wait().unwrap()
     }
 
-    /// Asks it to stop, which it must do cleanly.
     #[track_caller]
     pub fn stop(&mut self) {
-        self.signal(Signal::TERM);
-        assert!(self.wait().success(), "it did not stop cleanly:\n{}", self.log());
-    }
-
-    pub fn log(&self) -> String {
-        String::from_utf8_lossy(&fs::read(&self.log).unwrap()).into_owned()
+        self.0.stop(Signal::TERM).unwrap();
     }
 }
 
-impl Drop for Process {
-    fn drop(&mut self) {
-        self.child.kill().ok();
-        self.child.wait().ok();
+impl Deref for Process {
+    type Target = parvol_testbed::Process;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl DerefMut for Process {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
     }
 }
 
@@ -148,6 +125,7 @@ impl Attachment {
 }
 
 pub struct Cluster {
+    dev_dir: DevDir,
     dev: Option<Process>,
     restarted: Vec<Process>,
     /// `parvol dev` holds its ports only during its first run.
@@ -157,14 +135,30 @@ pub struct Cluster {
     memory: TempDir,
 }
 
+impl Deref for Cluster {
+    type Target = DevDir;
+
+    fn deref(&self) -> &DevDir {
+        &self.dev_dir
+    }
+}
+
 impl Cluster {
-    /// Starts `parvol dev` with these further arguments, and waits until it is ready.
+    /// Starts `parvol dev` with these further arguments and its stores in memory, and waits until it is ready.
     pub fn start(arguments: &str) -> Self {
+        Self::start_in(memory_dir("cluster").unwrap(), arguments)
+    }
+
+    /// The same on a real file system, for a test whose subject is the disk.
+    pub fn start_on_disk(arguments: &str) -> Self {
         // Not in /tmp, which may be in memory.
-        let dir =
-            tempfile::Builder::new().prefix("cluster-").tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let memory = tempfile::Builder::new().prefix("parvol-test-").tempdir_in("/dev/shm").unwrap();
-        let mut cluster = Self { dev: None, restarted: Vec::new(), kept_ports: Vec::new(), dir, memory };
+        Self::start_in(TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap(), arguments)
+    }
+
+    fn start_in(dir: TempDir, arguments: &str) -> Self {
+        let (dev_dir, memory) = (DevDir::new(PARVOL, dir.path()), memory_dir("test").unwrap());
+        let mut cluster =
+            Self { dev_dir, dev: None, restarted: Vec::new(), kept_ports: Vec::new(), dir, memory };
         cluster.start_again(arguments);
         cluster
     }
@@ -193,16 +187,10 @@ impl Cluster {
 
     /// Runs `parvol dev` on the same directory, after [`Self::stop`] or [`Self::kill_all`].
     pub fn start_again(&mut self, arguments: &str) {
-        let client = self.path("client.toml");
-        fs::remove_file(&client).ok();
-        let mut command = self.command(&format!("dev {arguments}"));
-        command.arg("--witness-dir").arg(self.memory.path().join("witnesses"));
-        let dev = Process::spawn(command.arg("--dir").arg(self.dir.path()), self.path("dev.log"));
-        let dev = self.dev.insert(dev);
-        wait_until("the cluster is ready", || {
-            assert!(dev.is_running(), "parvol dev ended:\n{}", dev.log());
-            client.exists()
-        });
+        let arguments =
+            &format!("{arguments} --witness-dir {}", self.memory.path().join("witnesses").display());
+        let dev = self.start_all(parvol_testbed::Process::spawn, arguments, &self.path("dev.log"));
+        self.dev = Some(Process(dev.unwrap()));
     }
 
     /// Stops the cluster as an operator would.
@@ -235,17 +223,6 @@ impl Cluster {
             config.get("listen")?.as_str()?.parse().ok()
         };
         self.files("toml").iter().filter_map(address).collect()
-    }
-
-    pub fn path(&self, name: &str) -> PathBuf {
-        self.dir.path().join(name)
-    }
-
-    /// `parvol` with these arguments, split at spaces, aimed at this cluster.
-    pub fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(PARVOL);
-        command.args(arguments.split_whitespace()).env("PARVOL_CONFIG", self.path("client.toml"));
-        command
     }
 
     /// Runs a command that must succeed, and gives what it printed.
@@ -309,13 +286,6 @@ impl Cluster {
         Attachment { process, uri: format!("nbd+unix:///{volume}?socket={}", socket.display()), socket }
     }
 
-    /// The process of `node-ID` or `manager`, while it lives. It holds a lock on its pid file.
-    pub fn pid(&self, name: &str) -> Option<Pid> {
-        let path = self.path(&format!("{name}.pid"));
-        File::open(&path).ok()?.try_lock_shared().err()?;
-        Pid::from_raw(fs::read_to_string(path).ok()?.trim().parse().ok()?)
-    }
-
     /// Signals `node-ID` or `manager`. After a signal that ends it, waits until it has gone.
     #[track_caller]
     pub fn signal(&self, name: &str, signal: Signal) {
@@ -327,17 +297,9 @@ impl Cluster {
 
     /// Starts `node-ID` or `manager` again, as an operator would.
     pub fn restart(&mut self, name: &str) {
-        let role = name.split('-').next().unwrap();
-        let mut command = self.command(&format!("{role} run --config"));
-        let mut process = Process::spawn(
-            command.arg(self.path(&format!("{name}.toml"))),
-            self.path(&format!("{name}.log")),
-        );
-        wait_until("the process has started", || {
-            assert!(process.is_running(), "{name} ended:\n{}", process.log());
-            self.pid(name) == Some(Pid::from_child(&process.child))
-        });
-        self.restarted.push(process);
+        let process =
+            self.start_one(parvol_testbed::Process::spawn, name, &self.path(&format!("{name}.log")));
+        self.restarted.push(Process(process.unwrap()));
     }
 
     /// Does to a stopped node's witness what restarting its machine would.

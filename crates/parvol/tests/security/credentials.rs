@@ -89,7 +89,7 @@ fn a_gateway_drops_the_clients_of_an_authority_that_was_replaced_and_still_relea
     let ([old, new], [_, new_key]) = (files("ca-cert.pem"), files("ca-key.pem"));
     fs::write(home.join("ca-key.pem"), new_key).unwrap();
     for (round, trusted) in (1..).zip([format!("{new}{old}"), new]) {
-        assert!(clients.iter_mut().all(Process::is_running));
+        assert!(clients.iter_mut().all(|client| client.is_running()));
         fs::write(home.join("ca-cert.pem"), trusted).unwrap();
         for holder in ["admin", "manager", "node 1", "node 2", "node 3"] {
             cluster.issue(&holder.replace(' ', "-"), holder);
@@ -105,7 +105,7 @@ fn a_gateway_drops_the_clients_of_an_authority_that_was_replaced_and_still_relea
         clients.push(reader(&cluster, address, &format!("user-{round}")));
     }
     assert!(clients[0].wait().success());
-    assert!(clients[1..].iter_mut().all(Process::is_running));
+    assert!(clients[1..].iter_mut().all(|client| client.is_running()));
 
     gateway.stop();
     assert!(cluster.json("volume show disk")["owner"].is_null(), "{}", gateway.log());
