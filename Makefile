@@ -2,6 +2,9 @@
 
 FAULT_TOOLS = e2fsprogs etcd-server iproute2 mount nftables util-linux xfsprogs
 RELEASE = cargo build --release --locked --package parvol
+# Every test uses this one build. A planted fault does nothing until a test switches it on.
+TESTED = --workspace --features planted-faults --locked
+export PATH := $(CURDIR)/target/tools/bin:$(PATH)
 SEEDS ?= 10000
 
 .NOTPARALLEL:
@@ -20,21 +23,29 @@ run: ## A local cluster of three nodes with a volume attached, until Ctrl-C
 	exec target/release/parvol dev --dir target/demo --attach demo
 
 ##@ Test it
-.PHONY: test lint planted crates short-faults
+.PHONY: test check lint crates short-faults need-test-tools
 
-test: lint planted crates short-faults ## The four below
+test: lint crates short-faults ## Everything: the last three below
 
-lint: ## Formatting and clippy
+check: lint need-test-tools ## For each commit: lint, and all but the longest tests           ARGS="a_test_name"
+	cargo nextest run $(TESTED) --profile check $(ARGS)
+
+lint: ## Formatting and clippy, with planted faults and as it ships
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
-	cargo clippy --package parvol-store --package parvol-model --package parvol-sim --all-targets --features planted-faults --locked -- -D warnings
+	cargo clippy $(TESTED) --all-targets -- -D warnings
+	cargo clippy --workspace --locked --all-targets -- -D warnings
 
-planted: ## Known mistakes in the store and the protocol, which their tests must catch
-	cargo test --package parvol-store --features planted-faults --test store --locked planted::
-	cargo test --package parvol-model --features planted-faults --test planted --locked -- --nocapture --test-threads 1
-	cargo test --package parvol-sim --features planted-faults --test seeds --test scenarios --locked -- --nocapture caught
+crates: need-test-tools ## Every crate's tests, with real clients, a guest kernel, a browser and PostgreSQL
+	cargo nextest run $(TESTED) $(ARGS)
+	cargo test $(TESTED) --doc --quiet
 
-crates: ## Every crate's tests, with real clients, a guest kernel, a browser and PostgreSQL
+short-faults: ## The brief part of `make faults`
+	scripts/need $(FAULT_TOOLS)
+	cargo test $(TESTED) --no-run --quiet
+	target/debug/parvol-faults run --short
+
+need-test-tools:
+	scripts/need-nextest
 	scripts/need curl etcd-server fio libnbd-bin python3-libnbd qemu-utils
 	scripts/need binutils bsdutils busybox-static e2fsprogs mount qemu-system-x86
 	scripts/need btrfs-progs fdisk iproute2 util-linux xfsprogs
@@ -42,13 +53,6 @@ crates: ## Every crate's tests, with real clients, a guest kernel, a browser and
 	scripts/unpack prometheus prometheus
 	scripts/unpack guest linux-image-cloud-amd64 nbd-client
 	scripts/unpack postgresql postgresql postgresql-client
-	cargo test --workspace --locked
-
-# It builds as `crates` does, so that nothing is compiled twice.
-short-faults: ## The brief part of `make faults`
-	scripts/need $(FAULT_TOOLS)
-	cargo test --workspace --locked --no-run --quiet
-	target/debug/parvol-faults run --short
 
 ##@ Break it at length
 .PHONY: faults faults-databases audit soak prove
@@ -112,6 +116,6 @@ need-databases:
 	$(RELEASE) --package parvol-databases
 
 # Rust links with the C compiler, and the TLS library has parts in C.
-run lint planted crates short-faults faults audit soak prove bench failover scale need-databases: need-compiler
+run lint need-test-tools short-faults faults audit soak prove bench failover scale need-databases: need-compiler
 need-compiler:
 	scripts/need gcc libc6-dev

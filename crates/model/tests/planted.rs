@@ -1,5 +1,5 @@
 //! Shows that the checks can fail: each known mistake is planted, and a search must find a run in
-//! which it breaks a promise. `make planted` runs this.
+//! which it breaks a promise.
 
 use parvol_consensus::Fault;
 use parvol_model::search::quick;

@@ -78,7 +78,7 @@ fn a_seed_replays_exactly_on_any_thread() {
     assert!(here.windows(2).all(|pair| pair[0].result != pair[1].result));
 }
 
-/// `make planted` runs the tests with "caught" in their names. The other mistakes need rarer interleavings
+/// The other mistakes need rarer interleavings
 /// than seeds find, and are left to `parvol-model`.
 #[cfg(feature = "planted-faults")]
 #[test]

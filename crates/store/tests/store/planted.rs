@@ -1,4 +1,4 @@
-//! Each known mistake must fail a test that passes without it. `make planted` runs these.
+//! Each known mistake must fail a test that passes without it.
 
 use parvol_store::{Fault, PLANTED};
 
