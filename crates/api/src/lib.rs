@@ -41,7 +41,7 @@ pub const CUT_OFF: &str = "parvol-cut-off";
 /// A header of requests and responses, which holds [`VERSION`].
 pub const VERSION_HEADER: &str = "parvol-version";
 /// The version of everything in this module, and of the orders and reports that it carries.
-pub const VERSION: &str = "3";
+pub const VERSION: &str = "4";
 
 /// What a caller is told of a manager of another version.
 pub fn other_version(manager: &str) -> String {
@@ -67,7 +67,7 @@ pub struct Location {
 
 /// A name that a node or a gateway chose is escaped as it is decoded, so no view, log or error can show
 /// it raw. The decision that stores it then refuses one that is too long.
-pub fn escaped<'de, D: Deserializer<'de>>(decoder: D) -> Result<String, D::Error> {
+fn escaped<'de, D: Deserializer<'de>>(decoder: D) -> Result<String, D::Error> {
     String::deserialize(decoder).map(|name| escape(&name))
 }
 

@@ -21,6 +21,7 @@ mod members;
 mod message;
 mod peer_copies;
 mod settings;
+mod v3;
 
 pub use effect::{Admission, Asked, Demand, Effect, Links, Room, State, Timer};
 pub use entry::{Action, Entry};
@@ -35,3 +36,4 @@ pub use peer_copies::PeerCopies;
 #[cfg(feature = "planted-faults")]
 pub use planted::Fault;
 pub use settings::{Ordering, Settings};
+pub use v3::V3;

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 /// The leader compares the ranges once and sends the result, in eight bytes whatever the window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LookBehind {
-    depth: u16,
+    pub(crate) depth: u16,
     /// Distances back from the entry. Zero is unused.
-    overlaps: [u16; 3],
+    pub(crate) overlaps: [u16; 3],
 }
 
 impl LookBehind {

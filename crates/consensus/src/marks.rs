@@ -14,9 +14,9 @@ type Words = SmallVec<[u64; 2]>;
 #[derive(Clone, PartialEq, Eq, Hash, Serialize)]
 pub struct Marks<T> {
     /// Bit `n - 1` stands for `n`. This many words of ones come before `words`.
-    full: u64,
+    pub(crate) full: u64,
     /// Never starts with a full word or ends with an empty one, so equal sets are equal values.
-    words: Words,
+    pub(crate) words: Words,
     #[serde(skip)]
     of: PhantomData<T>,
 }
@@ -90,6 +90,12 @@ impl<T: Copy + From<u64> + Into<u64>> Marks<T> {
         })
     }
 
+    /// From fields that were received or stored, unless they are out of bounds.
+    pub(crate) fn checked(full: u64, words: Vec<u64>) -> Option<Self> {
+        (full <= MAX_COUNTER / 64 && words.len() as u64 <= MAX_MARKS_SPAN / 64 + 1)
+            .then(|| Self::tidied(full, words.into()))
+    }
+
     fn tidied(full: u64, words: Words) -> Self {
         let mut marks = Self { full, words, of: PhantomData };
         marks.tidy();
@@ -136,10 +142,7 @@ impl<T> Default for Marks<T> {
 impl<'de, T: Copy + From<u64> + Into<u64>> Deserialize<'de> for Marks<T> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let (full, words) = <(u64, Vec<u64>)>::deserialize(from)?;
-        if full > MAX_COUNTER / 64 || words.len() as u64 > MAX_MARKS_SPAN / 64 + 1 {
-            return Err(de::Error::custom("a set of marks is out of bounds"));
-        }
-        Ok(Self::tidied(full, words.into()))
+        Self::checked(full, words).ok_or_else(|| de::Error::custom("a set of marks is out of bounds"))
     }
 }
 

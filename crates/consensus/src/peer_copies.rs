@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// It outlasts terms and restarts, because a new leader may never hear from a voter that has failed.
 /// Such a leader needs to know whether that voter holds what a full follower is about to discard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct PeerCopies(Vec<(ReplicaId, Index)>);
+pub struct PeerCopies(pub(crate) Vec<(ReplicaId, Index)>);
 
 impl PeerCopies {
     /// Slot 0 if nothing is known.

@@ -13,15 +13,14 @@ use parvol_io::Conn;
 use parvol_types::limits::{NODE_TRUST_IDS, PEER_TRUST_IDS};
 use parvol_types::{ChunkId, DiskId, NodeId, ReplicaId, TrustId};
 use parvol_wire::{DiskIdentity, Payload};
-use serde::{Deserialize, Serialize};
 
 use crate::context::Turn;
 use crate::replicas::Replicas;
 use crate::{Recognition, Talk};
 
 /// The trust ids under which each node has run, this one included, oldest first. It is stored.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct DiskHistory(BTreeMap<NodeId, Vec<(DiskId, TrustId)>>);
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct DiskHistory(pub BTreeMap<NodeId, Vec<(DiskId, TrustId)>>);
 
 impl DiskHistory {
     /// What a node says of its disk when it calls. The present trust id must have been added.

@@ -1,13 +1,14 @@
-//! What the node keeps in the store beside payloads: a version byte, then postcard.
+//! What the node keeps in the store beside payloads: a version byte, then the layout in [`v3`].
+
+mod v3;
 
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use parvol_consensus::State;
+use parvol_consensus::{State, V3};
 use parvol_types::control::NodeAddress;
+use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use crate::disk_history::DiskHistory;
 
@@ -17,7 +18,7 @@ const VERSION: u8 = 3;
 pub(crate) const REFUSED: &[u8] = &[u8::MAX];
 
 /// All that a node needs to start without a manager.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct SavedNode {
     pub id: NodeId,
     pub cluster: ClusterId,
@@ -32,7 +33,7 @@ pub(crate) struct SavedNode {
 
 /// What a replica keeps of its last assignment, to serve without a manager and so that the metadata can be
 /// checked and rebuilt.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct MetadataCopy {
     pub volume_bytes: u64,
     pub record: Vec<u8>,
@@ -40,7 +41,7 @@ pub(crate) struct MetadataCopy {
     pub members: Vec<ReplicaId>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(crate) struct SavedReplica {
     pub id: ReplicaId,
     pub chunk_bytes: u64,
@@ -51,12 +52,10 @@ pub(crate) struct SavedReplica {
     pub metadata: MetadataCopy,
 }
 
-pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    let mut bytes = Vec::with_capacity(64);
-    bytes.push(VERSION);
-    postcard::to_extend(value, bytes).expect("saved state is plain data").into()
+pub(crate) fn encode(value: &impl Codec<V3>) -> Bytes {
+    encode_after(&[VERSION], value).into()
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+pub(crate) fn decode<T: Codec<V3>>(bytes: &[u8]) -> Option<T> {
+    decode_all(bytes.strip_prefix(&[VERSION])?)
 }

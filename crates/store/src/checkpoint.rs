@@ -7,7 +7,6 @@
 use parvol_io::Disk;
 use parvol_types::Time;
 use parvol_types::limits::JOURNAL_BACKLOG_BYTES;
-use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Purpose};
 use crate::journal::Journal;
@@ -29,7 +28,7 @@ const SLICE_BYTES: u64 = 2 << 10;
 const MOST_GROWTH_PAGES: u64 = 8192;
 
 /// Comes with each slice, so that a node that keeps crashing still finishes its sweep.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Progress {
     pub start: Link,
     pub cursor: Cursor,

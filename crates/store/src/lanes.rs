@@ -232,7 +232,8 @@ impl Lanes {
         if header_follows {
             batch.header = Some(cursor.take(1));
         }
-        encode(&(position, &*entry), &mut batch.body);
+        encode(&position, &mut batch.body);
+        encode(&*entry, &mut batch.body);
         batch.entries.push((entry.chunk, entry.id));
         batch.last = position;
         true

@@ -4,7 +4,6 @@ use std::ops;
 
 use parvol_types::limits::{MAX_CHUNK_BYTES, MIN_STORE_BYTES, SECTOR_BYTES};
 use parvol_types::{Index, Range};
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::checksum::{Checksum, Key, Role};
@@ -60,7 +59,7 @@ pub fn push_joined(ranges: &mut Vec<Range>, range: Range) {
 }
 
 /// Consecutive blocks of the disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Run {
     pub start: u32,
     pub len: u32,
@@ -107,7 +106,7 @@ impl Run {
 
 /// Up to 16 KiB of one payload. The checksum lives with the pointer and not with the bytes, so a lost
 /// or misdirected write cannot vouch for itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Piece {
     pub block: u32,
     pub sectors: u8,
@@ -148,7 +147,7 @@ impl Piece {
 
 /// Sectors of a chunk that are all or part of one piece. It keeps the whole piece from being reused,
 /// since only the whole can be checked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
     pub start: u32,
     /// At most that of a piece, or of a leaf for a zero extent.

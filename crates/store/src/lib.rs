@@ -56,6 +56,7 @@ mod superblock;
 mod sweep;
 mod trims;
 mod trust;
+mod v5;
 mod waits;
 
 use std::io;
@@ -64,7 +65,6 @@ use bytes::Bytes;
 use parvol_types::{ChunkId, DiskId, EntryId, Index, NodeId, Range, TrustId, limits};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
 
 pub use lanes::WriteQueue;
 #[cfg(feature = "planted-faults")]
@@ -129,7 +129,7 @@ pub struct Label {
 }
 
 /// Proof of exactly what a disk held when it was closed. Opening the disk voids it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CleanMark(pub [u64; 2]);
 
 /// What [`Store::open`] found. All of it is durable.
@@ -232,7 +232,7 @@ pub struct Change {
 }
 
 /// Names a snapshot among those of its chunk. The owner chooses it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SnapshotId(pub u64);
 
 /// A frozen layer of a chunk.

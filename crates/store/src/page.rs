@@ -1,6 +1,5 @@
 //! One block of the journal. The pages form a chain, and each is written to two places.
 
-use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -23,7 +22,7 @@ struct Header {
 }
 
 /// Where a page is, and all that it must say to be that page and no older or misplaced one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Link {
     pub number: u64,
     pub blocks: [u32; 2],

@@ -4,20 +4,21 @@
 //! nothing and arrive at a part of the truth. A checkpoint merely repeats the rest.
 
 use bytes::Bytes;
+use parvol_types::format::Codec;
 use parvol_types::{ChunkId, EntryId, Index, TrustId};
-use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Progress;
 use crate::index::{LEAF_SECTORS, LayerId, LeafKey, Parent, SavedLeaf};
 use crate::layout::{CHUNK_SECTORS, Extents, Pieces, Run, Span};
 use crate::space::{Counts, WORD_BLOCKS};
+use crate::v5::V5;
 
 /// Numbers the records of a disk, from 1, in the order issued.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position(pub u64);
 
 /// An entry and the place of its payload.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Entry {
     pub chunk: ChunkId,
     pub id: EntryId,
@@ -32,8 +33,8 @@ impl Entry {
     }
 }
 
-/// The order of the variants is part of the format.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// One change to the store. [`crate::v5`] has its bytes.
+#[derive(Clone, Debug)]
 pub enum Record {
     Save {
         chunk: Option<(ChunkId, LayerId)>,
@@ -90,14 +91,14 @@ pub enum Record {
 }
 
 /// How often the leaves' pages refer to each of a range of blocks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct References {
     /// The first block, divided by 64.
-    first_word: u32,
+    pub first_word: u32,
     /// A bit for each block that is referred to at all.
-    bits: Bytes,
+    pub bits: Bytes,
     /// The blocks with more than one reference, and their counts.
-    shared: Vec<(u32, u32)>,
+    pub shared: Vec<(u32, u32)>,
 }
 
 impl References {
@@ -165,7 +166,7 @@ impl Record {
 }
 
 /// Begins each commit. Only the last one on the disk matters.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Summary {
     pub session: u64,
     pub heir_of: Option<u64>,
@@ -183,13 +184,11 @@ pub struct Summary {
 }
 
 /// Adds the encoding of `value` to `bytes`.
-pub fn encode(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect("a vector takes any encoding");
+pub fn encode(value: &impl Codec<V5>, bytes: &mut Vec<u8>) {
+    value.encode(bytes);
 }
 
 /// Decodes a value from the front of `bytes`, and moves past it.
-pub fn decode<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
-    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
-    *bytes = rest;
-    Some(value)
+pub fn decode<T: Codec<V5>>(bytes: &mut &[u8]) -> Option<T> {
+    T::decode(bytes)
 }

@@ -23,7 +23,7 @@ use crate::replay::{Replayed, replay};
 use crate::salvage::{Salvage, bad_pieces, salvage};
 use crate::space::{Growth, Space};
 use crate::state::State;
-use crate::superblock::{Copies, Superblock};
+use crate::superblock::{Copies, Superblock, VERSION};
 use crate::trust::{self, Identity, Mark};
 use crate::{OpenError, Options, Recovered, RecoveredChunk, RecoveredEntry, Store};
 
@@ -195,6 +195,7 @@ fn format(
 ) -> Result<Found, OpenError> {
     erase(blocks, device)?;
     let superblock = Superblock {
+        version: VERSION,
         disk: DiskId(random.random()),
         secret: options.secret,
         start: FIRST_PAGE,

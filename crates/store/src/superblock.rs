@@ -22,8 +22,12 @@ use crate::{Label, OpenError};
 pub const COPIES: [u64; 2] = [0, 4 * MIB - BLOCK_BYTES];
 const _: () = assert!(COPIES[1] < HEAD_BYTES);
 const MAGIC: [u8; 8] = *b"parvolst";
-/// It also covers the states that a node keeps here, since a store must be refused before it is opened.
-const VERSION: u32 = 5;
+/// The version that is written. It also covers the states that a node keeps here, since a store must be refused
+/// before it is opened.
+pub const VERSION: u32 = 6;
+/// The oldest version that is read. Opening it raises both copies to [`VERSION`] before anything new is written,
+/// and an older program refuses a store if either copy is too new for it.
+pub const OLDEST_VERSION: u32 = 5;
 /// No disk lives to count this far, and what is below it cannot overflow.
 pub const MAX_COUNT: u64 = 1 << 62;
 
@@ -47,6 +51,7 @@ struct Fields {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Superblock {
+    pub version: u32,
     pub disk: DiskId,
     /// The key of all other checksums. It is never shown outside.
     pub secret: [u8; 16],
@@ -88,7 +93,7 @@ impl Copies {
     /// The copy to recover from, as an open store has it.
     pub fn newest(&self) -> Option<Superblock> {
         let newest = self.0.iter().flatten().max_by_key(|copy| copy.start.number)?;
-        Some(Superblock { mark_issued: false, ..*newest })
+        Some(Superblock { version: VERSION, mark_issued: false, ..*newest })
     }
 
     pub fn label(&self) -> Option<Label> {
@@ -110,7 +115,7 @@ impl Superblock {
         let fields = Fields {
             checksum: U32::ZERO,
             magic: MAGIC,
-            version: VERSION.into(),
+            version: self.version.into(),
             disk: self.disk.0.into(),
             secret: self.secret,
             whole_at: self.whole_at.0.into(),
@@ -131,8 +136,9 @@ impl Superblock {
         if fields.magic != MAGIC || fields.checksum != crc32_iscsi(&block[4..]) {
             return Ok(None);
         }
-        if fields.version != VERSION {
-            return Err(OpenError::Version(fields.version.get()));
+        let version = fields.version.get();
+        if !(OLDEST_VERSION..=VERSION).contains(&version) {
+            return Err(OpenError::Version(version));
         }
         let start = Link {
             number: fields.number.get(),
@@ -140,6 +146,7 @@ impl Superblock {
             previous: fields.previous,
         };
         Ok((start.number < MAX_COUNT).then(|| Self {
+            version,
             disk: DiskId(fields.disk.get()),
             secret: fields.secret,
             start,

@@ -3,7 +3,6 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use parvol_types::{ChunkId, EntryId, Index};
-use serde::{Deserialize, Serialize};
 
 use crate::index::{LayerId, LeafKey};
 use crate::layout::CHUNK_SECTORS;
@@ -11,7 +10,7 @@ use crate::record::{Entry, Record, References};
 use crate::state::State;
 
 /// What a sweep will repeat next. The order of the variants is part of the format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cursor {
     Node,
     ChunkAfter(Option<ChunkId>),

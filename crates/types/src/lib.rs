@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod control;
+pub mod format;
 mod histogram;
 mod ids;
 pub mod limits;

@@ -6,6 +6,7 @@
 mod balance;
 mod cells;
 mod claims;
+pub(crate) mod format;
 mod gateways;
 mod glance;
 mod groups;

@@ -3,14 +3,15 @@
 use parvol_api::{Duty, Farewell, Location, Owner, Reserve};
 use parvol_types::control::{Founding, NodeReport, Target};
 use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
+use parvol_types::text::escape;
 use parvol_types::{ChunkId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, TrustId, VolumeId};
-use serde::{Deserialize, Serialize};
 
+use super::format;
 use super::recovery::NO_TRUST;
 use super::timelines::Timeline;
 
 /// One step of a decision. A decision's changes are stored together or not at all.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
     /// A node is new or different.
     Node(NodeId, NodeRecord),
@@ -31,7 +32,7 @@ pub enum Change {
 }
 
 /// A node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NodeRecord {
     pub(super) location: Location,
     pub(super) cell: u32,
@@ -98,10 +99,8 @@ impl NodeRecord {
 }
 
 /// A volume, without its chunks.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VolumeRecord {
-    /// Recovery reads it from the nodes.
-    #[serde(deserialize_with = "parvol_api::escaped")]
     pub(super) name: String,
     pub(super) size_bytes: u64,
     pub(super) chunk_bytes: u64,
@@ -115,9 +114,16 @@ pub struct VolumeRecord {
     pub(super) token: u64,
     /// The metadata's revision when it was made. Of two volumes with one name, the later one has it.
     pub(super) created: u64,
+    /// The size that it was made with, if it has grown. A repeat of the request that made it is compared with this.
+    pub(super) grown_from_bytes: Option<u64>,
 }
 
 impl VolumeRecord {
+    /// The size that it was made with.
+    pub(super) fn first_size_bytes(&self) -> u64 {
+        self.grown_from_bytes.unwrap_or(self.size_bytes)
+    }
+
     /// Takes on the latest of these epochs that replicas have seen, if it is later than the record's.
     pub(super) fn with_epochs(self, epochs: impl Iterator<Item = Epoch>) -> Self {
         let Some(epoch) = epochs.filter(|it| *it > self.epoch && it.number <= MAX_COUNTER).max() else {
@@ -129,7 +135,7 @@ impl VolumeRecord {
 }
 
 /// A replica, and the disk that it was given to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Member {
     pub replica: ReplicaId,
     /// On any other disk this member would have forgotten its promises, so no other is told of it.
@@ -138,7 +144,7 @@ pub(super) struct Member {
 }
 
 /// A chunk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRecord {
     pub(super) founding: Founding,
     pub(super) generation: u64,
@@ -155,40 +161,60 @@ pub struct ChunkRecord {
 }
 
 /// What a node stores of its own record, for a recovery.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct NodeCopy {
     pub cell: u32,
     pub duty: Duty,
 }
 
 /// What a node stores with each replica, for a recovery.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct ChunkCopy {
     pub volume: VolumeRecord,
     pub chunk: ChunkRecord,
 }
 
+/// Begins each copy on a node: a zero, and the version.
+const COPY_PREFIX: [u8; 2] = [0, format::CURRENT];
+
+/// The version of a copy on a node, and the bytes after it. Version 3 has no prefix, and cannot be mistaken for
+/// one: a [`ChunkCopy`] begins with the length of a name, and a [`NodeCopy`] that begins with 0 goes on with 0 to 2.
+pub(super) fn split_copy(bytes: &[u8]) -> (u8, &[u8]) {
+    match *bytes {
+        [0, version @ 4..=u8::MAX, ref body @ ..] => (version, body),
+        _ => (3, bytes),
+    }
+}
+
+fn decode_copy<T: format::Record>(bytes: &[u8]) -> Option<T> {
+    let (version, body) = split_copy(bytes);
+    format::decode(version, body)
+}
+
 impl NodeCopy {
     pub fn encode(&NodeRecord { cell, duty, .. }: &NodeRecord) -> Vec<u8> {
-        postcard::to_stdvec(&Self { cell, duty }).expect("records serialise")
+        format::encode(&COPY_PREFIX, &Self { cell, duty })
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
+        decode_copy(bytes)
     }
 }
 
 impl ChunkCopy {
     pub fn encode(volume: &VolumeRecord, chunk: &ChunkRecord) -> Vec<u8> {
-        postcard::to_stdvec(&(volume, chunk)).expect("records serialise")
+        format::encode(&COPY_PREFIX, &Self { volume: volume.clone(), chunk: chunk.clone() })
     }
 
+    /// The bytes come from a node, so they are checked, and the names in them are escaped.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok().filter(|Self { volume, chunk }| {
-            (MIN_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&volume.chunk_bytes)
-                && volume.size_bytes > 0
-                && chunk.target.len() == REPLICAS
-        })
+        let Self { mut volume, chunk } = decode_copy(bytes)?;
+        volume.name = escape(&volume.name);
+        volume.owner.iter_mut().for_each(|owner| owner.name = escape(&owner.name));
+        let is_valid = (MIN_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&volume.chunk_bytes)
+            && volume.size_bytes > 0
+            && chunk.target.len() == REPLICAS;
+        is_valid.then_some(Self { volume, chunk })
     }
 }
 

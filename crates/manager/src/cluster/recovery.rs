@@ -13,9 +13,9 @@ use parvol_types::limits::{MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, REPLICAS, TRANSACT
 use parvol_types::{ChunkId, ClusterId, DiskId, NodeId, ReplicaId, Time, TimelineId, TrustId, VolumeId};
 use serde::Serialize;
 
-use super::records::{ChunkCopy, Member, NodeCopy};
+use super::records::{ChunkCopy, Member, NodeCopy, split_copy};
 use super::timelines::Timeline;
-use super::{Change, ChunkRecord, Cluster, NodeRecord, VolumeRecord};
+use super::{Change, ChunkRecord, Cluster, NodeRecord, VolumeRecord, format};
 
 /// How far the first revision is above the highest that a node reported. No silent node is further ahead.
 const REVISION_GAP: u64 = 1 << 32;
@@ -91,6 +91,16 @@ impl Survey {
     pub fn foreign_node(&self, old: &Cluster) -> Option<NodeId> {
         let (_, Inventory { report, .. }) = self.members().next()?;
         (report.cluster != Some(old.id) && !old.is_empty()).then_some(report.node)
+    }
+
+    /// A node that holds a record in a later format than this program reads, and that format. A rebuild would
+    /// take the record for missing.
+    pub fn later_format(&self) -> Option<(NodeId, u8)> {
+        self.members().find_map(|(_, Inventory { report, record, replicas, .. })| {
+            let records = replicas.iter().map(|replica| &replica.record).chain([record]);
+            let latest = records.map(|record| split_copy(record).0).max()?;
+            (latest > format::CURRENT).then_some((report.node, latest))
+        })
     }
 
     /// Whether this metadata already has all that the nodes know.

@@ -4,10 +4,9 @@
 //! from a backup therefore repeats revisions, but never in the same timeline.
 
 use parvol_types::{MetadataVersion, TimelineId};
-use serde::{Deserialize, Serialize};
 
 /// The start of a timeline. It ends where the next one starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timeline {
     pub(super) id: TimelineId,
     pub(crate) first_revision: u64,

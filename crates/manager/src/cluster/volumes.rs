@@ -38,6 +38,7 @@ impl Cluster {
             owner: None,
             token,
             created: self.revision,
+            grown_from_bytes: None,
         };
         self.grow(now, self.next_volume_id(), record, 0)
     }
@@ -57,7 +58,9 @@ impl Cluster {
             return Err(Rejection::Shrinks(volume.record.size_bytes));
         }
         self.check_confirmed(id)?;
-        self.grow(now, id, VolumeRecord { size_bytes, ..volume.record.clone() }, volume.chunks.len() as u32)
+        let grown_from_bytes = Some(volume.record.first_size_bytes()).filter(|&first| first < size_bytes);
+        let record = VolumeRecord { size_bytes, grown_from_bytes, ..volume.record.clone() };
+        self.grow(now, id, record, volume.chunks.len() as u32)
     }
 
     /// Deletes a volume. Nodes destroy its replicas as they report them.

@@ -12,6 +12,7 @@ use parvol_types::limits::{TRANSACTION_BYTES, TRANSACTION_OPS};
 pub use self::embedded::Embedded;
 pub use self::etcd::Etcd;
 pub use self::schema::check_version;
+use crate::cluster::format::{CURRENT, OLDEST};
 
 /// The store could not be used. If a transaction was under way, it may or may not take effect.
 #[derive(Debug, thiserror::Error)]
@@ -24,14 +25,12 @@ pub enum StoreError {
     Damaged(String),
     /// It is sound, and in a format that this version cannot use.
     #[error(
-        "the metadata was written by another version of parvol (format {found}, not {expected}), and there is no \
-         upgrade; nothing was changed, so run that version"
+        "the metadata was written by another version of parvol (format {found}, and this one reads {OLDEST} to \
+         {CURRENT}); nothing was changed, so run the version that wrote it"
     )]
     OtherVersion {
         /// The metadata's format.
         found: u8,
-        /// This version's.
-        expected: u8,
     },
 }
 

@@ -13,45 +13,69 @@
 //! state/volume/VOLUME/2/INDEX       a chunk that has changed since
 //! ```
 //! In key order, everything under `state/` follows what it refers to, so loading is applying.
+//!
+//! Each value keeps the format in which it was last written, so nothing is migrated. A manager writes `seat` before
+//! anything else and `head` with every decision, and an older program refuses the metadata when it sees either.
 
-use parvol_types::VolumeId;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use parvol_types::{ClusterId, TimelineId, VolumeId};
 
 use super::{Entry, Op, Store, StoreError};
 use crate::cluster::Change;
+use crate::cluster::format::{self, CURRENT, OLDEST, Record};
 
 pub const SEAT: &str = "seat";
 pub const CHALLENGE: &str = "challenge";
 pub const STATE: &str = "state/";
 pub const HEAD: &str = "head";
 
-const FORMAT: u8 = 3;
 /// Up to this format, the checksum left out the format byte.
 const LAST_UNCOVERED_FORMAT: u8 = 2;
 
-pub fn put(key: String, value: &impl Serialize) -> Op {
-    let body = postcard::to_stdvec(value).expect("records serialise");
-    let value = [&[FORMAT][..], &checksum(FORMAT, &key, &body), &body].concat();
+/// The value of [`SEAT`].
+#[derive(Clone, Debug)]
+pub struct Holder {
+    pub cluster: ClusterId,
+    pub address: String,
+    pub timeline: TimelineId,
+}
+
+/// The value of [`HEAD`].
+#[derive(Clone, Debug)]
+pub struct Head {
+    pub cluster: ClusterId,
+    /// Counts decisions. It is not the store's own revision, which starts again in a new store.
+    pub revision: u64,
+    /// The exclusive or of every record's checksum.
+    pub digest: u64,
+}
+
+pub fn put(key: String, value: &impl Record) -> Op {
+    let body = format::encode(&[], value);
+    let value = [&[CURRENT][..], &checksum(CURRENT, &key, &body), &body].concat();
     Op::Put(key, value)
 }
 
-pub fn decode<T: DeserializeOwned>(entry: &Entry) -> Result<T, StoreError> {
-    let damaged = |how: &str| StoreError::damaged(format_args!("{:?} {how}", entry.key));
+pub fn decode<T: Record>(entry: &Entry) -> Result<T, StoreError> {
+    let (version, body) = verify(entry)?;
+    format::decode(version, body)
+        .ok_or_else(|| StoreError::damaged(format_args!("{:?} is unreadable", entry.key)))
+}
+
+/// Gives a value's format and body, if its checksum is right and this program reads that format.
+fn verify(entry: &Entry) -> Result<(u8, &[u8]), StoreError> {
     match entry.value.split_first_chunk::<5>() {
         Some((&[format, ref sum @ ..], body)) if *sum == checksum(format, &entry.key, body) => match format {
-            FORMAT => postcard::from_bytes(body).map_err(|_| damaged("is unreadable")),
-            found => Err(StoreError::OtherVersion { found, expected: FORMAT }),
+            OLDEST..=CURRENT => Ok((format, body)),
+            found => Err(StoreError::OtherVersion { found }),
         },
-        _ => Err(damaged("fails its checksum")),
+        _ => Err(StoreError::damaged(format_args!("{:?} fails its checksum", entry.key))),
     }
 }
 
-/// Fails if the store holds sound metadata of another version, which nothing may overwrite.
+/// Fails if the store holds sound metadata in a format that this program cannot read, which nothing may overwrite.
 pub fn check_version(store: &dyn Store) -> Result<(), StoreError> {
     for key in [SEAT, HEAD] {
-        if let Some(Err(error @ StoreError::OtherVersion { .. })) = store.get(key)?.as_ref().map(decode::<()>)
-        {
+        if let Some(Err(error @ StoreError::OtherVersion { .. })) = store.get(key)?.as_ref().map(verify) {
             return Err(error);
         }
     }

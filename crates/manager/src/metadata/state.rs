@@ -4,20 +4,10 @@
 use std::collections::BTreeMap;
 
 use parvol_types::ClusterId;
-use serde::{Deserialize, Serialize};
 
-use super::schema::{self, HEAD, STATE};
+use super::schema::{self, HEAD, Head, STATE};
 use super::{Entry, Op, Store, StoreError, Transaction};
 use crate::cluster::Change;
-
-#[derive(Serialize, Deserialize)]
-struct Head {
-    cluster: ClusterId,
-    /// Counts decisions. It is not the store's own revision, which starts again in a new store.
-    revision: u64,
-    /// The exclusive or of every record's checksum.
-    digest: u64,
-}
 
 /// What is in the store, as last read or written.
 pub struct Stored {

@@ -58,6 +58,12 @@ pub enum RecoveryError {
          that node's `managers`, or give this manager another `metadata` or `etcd_prefix`"
     )]
     OtherCluster(NodeId),
+    /// A later version of the manager wrote the copies that a node holds.
+    #[error(
+        "node {0} holds records that a later version of parvol wrote (format {1}); nothing was changed, so run the \
+         recovery with that version"
+    )]
+    LaterFormat(NodeId, u8),
     /// There was nothing to rebuild it from.
     #[error(
         "no node of any cluster reported, so nothing was changed; start the nodes, and check that their \
@@ -109,13 +115,19 @@ impl Recovery {
             return Err(RecoveryError::ManagerRunning);
         }
         let scan = old.map(Scan::read).transpose()?;
-        let mut sound = scan.zip(holder).and_then(|(scan, (id, _))| {
-            let (stored, changes) = scan.check(id).ok()?;
-            let mut cluster = Cluster::new(id, Policy::default(), Time::default());
-            cluster.apply(stored.revision(), changes);
-            Some(OldMetadata { store: old?, seat, stored, cluster })
-        });
+        let mut sound = match scan.zip(holder).map(|(scan, (id, _))| (id, scan.check(id))) {
+            Some((id, Ok((stored, changes)))) => {
+                let mut cluster = Cluster::new(id, Policy::default(), Time::default());
+                cluster.apply(stored.revision(), changes);
+                old.map(|store| OldMetadata { store, seat, stored, cluster })
+            }
+            Some((_, Err(StoreError::Damaged(_)))) | None => None,
+            Some((_, Err(error))) => return Err(error.into()),
+        };
         let survey = survey(listener, credential, wait, sound.as_mut())?;
+        if let Some((node, format)) = survey.later_format() {
+            return Err(RecoveryError::LaterFormat(node, format));
+        }
         let old = sound.map(|sound| sound.cluster);
         match old.as_ref().and_then(|old| survey.foreign_node(old)) {
             Some(node) => Err(RecoveryError::OtherCluster(node)),

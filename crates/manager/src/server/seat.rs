@@ -11,22 +11,14 @@ use std::time::Duration;
 use parvol_api::remote::Managers;
 use parvol_tls::Credential;
 use parvol_types::{ClusterId, TimelineId};
-use serde::{Deserialize, Serialize};
 
-use crate::metadata::schema::{self, CHALLENGE, HEAD, SEAT, STATE};
+use crate::metadata::schema::{self, CHALLENGE, HEAD, Holder, SEAT, STATE};
 use crate::metadata::{Op, Store, StoreError, Transaction};
 
 /// How often the active manager looks for a challenge, and a standby for the active manager.
 pub const VIGIL: Duration = Duration::from_millis(250);
 /// How long the active manager has to answer a challenge.
 const GRACE: Duration = Duration::from_millis(1250);
-
-#[derive(Serialize, Deserialize)]
-struct Holder {
-    cluster: ClusterId,
-    address: String,
-    timeline: TimelineId,
-}
 
 /// The right to decide, until someone else takes it.
 #[derive(Clone, Copy, Debug)]

@@ -55,7 +55,7 @@ impl Packed {
 }
 
 /// The sums of some extents' [`Extent::share_bytes`] and [`Extent::waste`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Occupancy {
     pub data_bytes: u32,
     pub waste_sectors: u32,

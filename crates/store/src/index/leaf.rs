@@ -7,7 +7,6 @@
 use std::num::NonZeroU64;
 
 use parvol_types::{Index, Time};
-use serde::{Deserialize, Serialize};
 
 use super::extents::{LEAF_SECTORS, LeafExtents, Occupancy};
 use crate::layout::{Extent, Piece, Pieces, Run, Span};
@@ -15,14 +14,14 @@ use crate::layout::{Extent, Piece, Pieces, Run, Span};
 /// A leaf with this many changes is written, which keeps the journal short.
 const MOST_CHANGES: usize = 256;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum LeafChange {
     Put(Extent),
     Zero(Span),
 }
 
 /// Where a leaf's page is, and what is needed to read it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct LeafPage {
     /// Those of both copies, one copy after the other.
     pub pieces: Pieces,
@@ -43,7 +42,7 @@ impl LeafPage {
 }
 
 /// All that the journal says of a leaf.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct SavedLeaf {
     pub page: Option<LeafPage>,
     pub changes: Vec<LeafChange>,

@@ -18,10 +18,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_types::Index;
-use serde::{Deserialize, Serialize};
 
 use self::cache::Cache;
-pub use self::extents::{LEAF_SECTORS, LOST_PAGES, LeafExtents};
+pub use self::extents::{LEAF_SECTORS, LOST_PAGES, LeafExtents, Occupancy};
 pub use self::layer::Layer;
 use self::layer::leaf_start;
 pub use self::leaf::{Leaf, LeafChange, LeafPage, SavedLeaf};
@@ -42,10 +41,10 @@ const PARENT_BYTES: u64 = 32;
 const LEAVES_SETTLED_AT_ONCE: usize = 2;
 
 /// Names a layer by the position of the record that made it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LayerId(pub u64);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LeafKey {
     pub layer: LayerId,
     /// The leaf's first sector in the chunk.

@@ -3,14 +3,12 @@
 //! A chunk's *chain* is its top layer, which takes all changes, and then each layer's parent. A sector
 //! reads as the first extent in the chain that maps it. Every layer but the top is frozen.
 
-use serde::{Deserialize, Serialize};
-
 use super::{BlockIndex, LayerId, LeafKey};
 use crate::SnapshotId;
 use crate::layout::{Extent, Extents};
 
 /// The frozen layer below another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Parent {
     /// Lower than its child's, so a chain has no cycle.
     pub layer: LayerId,

@@ -1,0 +1,76 @@
+//! The layout of what a group has its host store, in version 3 of the node's state: its state and its entries.
+//!
+//! It is frozen: see [`parvol_types::format`]. Messages are encoded by serde, and may change without it.
+
+use parvol_types::format::Codec;
+use parvol_types::request::{BorderId, Decision, Op};
+use parvol_types::{EntryId, Epoch, Index, Range, ReplicaId, Seq, Term, layout};
+
+use crate::{
+    Action, Checkpoint, Entry, Intent, Ledger, Lineage, LookBehind, Marks, Members, PeerCopies, State,
+};
+
+/// Version 3 of what a node stores beside payloads.
+pub struct V3;
+
+layout!([V3] {
+    struct Entry { id: EntryId, look_behind: LookBehind, action: Action };
+    struct LookBehind { depth: u16, overlaps: [u16; 3] };
+    enum Action {
+        0 => Command(seq: Seq, op: Op),
+        1 => Fence(epoch: Epoch),
+        2 => Members(members: Box<Members>),
+    };
+    enum Op {
+        0 => Write(range: Range),
+        1 => Zero(range: Range),
+        2 => Prepare(id: BorderId, range: Range),
+        3 => Decide(id: BorderId, range: Range),
+        4 => Abort(id: BorderId),
+        5 => Resolve(id: BorderId, decision: Decision),
+        6 => Cancel(range: Range),
+    };
+    struct Range { offset: u64, len: u64 };
+    struct BorderId { epoch: Epoch, seq: Seq };
+    enum Decision { 0 => Commit, 1 => Abort };
+    struct Members { index: Index, generation: u64, voters: Vec<ReplicaId>, learners: Vec<ReplicaId> };
+
+    struct State {
+        term: Term,
+        suspect: bool,
+        lineage: Lineage,
+        base: Index,
+        checkpoint: Checkpoint,
+        incomplete_after: Option<Index>,
+        peer_copies: PeerCopies,
+    };
+    struct Lineage { terms: Vec<(Term, Index)>, skipped: Vec<Index> };
+    struct Checkpoint { index: Index, ledger: Ledger };
+    struct Ledger {
+        epoch: Epoch,
+        done: Marks<Seq>,
+        previous: Option<(Epoch, Marks<Seq>)>,
+        intent: Option<Intent>,
+        decision: Option<(BorderId, Decision)>,
+        last_write: Index,
+        members: Members,
+    };
+    struct Intent { border: BorderId, range: Range, entry: EntryId };
+    struct PeerCopies { 0: Vec<(ReplicaId, Index)> };
+});
+
+/// The number of leading words that are all ones, and the words after them.
+impl Codec<V3> for Marks<Seq> {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        Codec::<V3>::encode(&self.full, bytes);
+        Codec::<V3>::encode(&self.words, bytes);
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let (full, words): (u64, Vec<u64>) = Codec::<V3>::decode(bytes)?;
+        Self::checked(full, words)
+    }
+}
+
+#[cfg(test)]
+mod tests;
