@@ -55,6 +55,7 @@ mod store;
 mod superblock;
 mod sweep;
 mod trims;
+mod v5;
 mod waits;
 
 use std::io;
@@ -63,7 +64,6 @@ use bytes::Bytes;
 use parvol_types::{ChunkId, DiskId, EntryId, Index, NodeId, Range, TrustId, limits};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
 
 pub use lanes::WriteQueue;
 #[cfg(feature = "planted-faults")]
@@ -221,7 +221,7 @@ pub struct Change {
 }
 
 /// Names a snapshot among those of its chunk. The owner chooses it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SnapshotId(pub u64);
 
 /// A frozen layer of a chunk.
