@@ -153,7 +153,7 @@ class Cluster:
         name, disk = f"node-{node}", self.disks[node]
         settings = dict(id=node, listen=f"{ip(node)}:{NODE_PORT}", managers=self.addresses, data=str(disk.data))
         settings |= dict(capacity=f"{self.plan.capacity_mib}M", host=f"host-{node}", witness_dir=f"/run/memory-{node}")
-        config = self.configure(name, name, **settings | self.settings[node])
+        config = self.configure(name, name, allow_volatile_store=True, **settings | self.settings[node])
         limited = "sh", "-c", f'echo $$ > {disk.cgroup}/cgroup.procs; exec "$@"', "sh"
         self.nodes[node] = self.spawn(name, node, *limited, self.binary, "node", "run", "--config", config, *self.insecure)
 

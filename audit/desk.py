@@ -180,7 +180,7 @@ class Desk(SmallCluster):
         self.refused(f"attach db --listen 0.0.0.0:{free_port()}", "--insecure")
         listen = f'listen = "0.0.0.0:{free_port()}"\nadvertise = "127.0.0.1:1"\n'
         (self.dir / "m.toml").write_text(listen + 'metadata = "m"')
-        (self.dir / "n.toml").write_text(listen + 'id = 9\nmanagers = ["127.0.0.1:1"]\ndata = "n"\ncapacity = "1G"')
+        (self.dir / "n.toml").write_text(listen + 'id = 9\nmanagers = ["127.0.0.1:1"]\ndata = "n"\nallow_volatile_store = true\ncapacity = "1G"')
         self.refused("manager run --config m.toml", "--insecure")
         self.refused("node run --config n.toml", "--insecure")
 
@@ -213,7 +213,7 @@ class Desk(SmallCluster):
             "attach x --socket s",
         ):
             self.refused(words)
-        node = f'id = 9\nlisten = "127.0.0.1:{free_port()}"\nmanagers = ["127.0.0.1:1"]\ndata = "n"\nwitness_dir = "{self.memory}"\n'
+        node = f'id = 9\nlisten = "127.0.0.1:{free_port()}"\nmanagers = ["127.0.0.1:1"]\ndata = "n"\nallow_volatile_store = true\nwitness_dir = "{self.memory}"\n'
         noise = random.Random(1).randbytes(8 << 20)
         (self.dir / "n").mkdir()
         (self.dir / "n/store").write_bytes(noise)

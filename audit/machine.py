@@ -1,5 +1,6 @@
 """What one machine can do to its own processes, disk and clock. All its memory is in files."""
 
+import json
 import os
 import random
 import shutil
@@ -26,7 +27,7 @@ class Machine:
 
     def configure(self, name, **settings):
         path = self.logs / f"{name}.toml"
-        path.write_text("".join(f"{key} = {value!r}\n" for key, value in settings.items()))
+        path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
         return path
 
     def spawn(self, name, *command, **environment):
@@ -80,6 +81,7 @@ class Machine:
             listen=f"{self.host}:{NODE_PORT}",
             managers=self.managers,
             data=str(self.store.parent),
+            allow_volatile_store=True,
             capacity="512M",
             host=f"host-{number}",
             witness_dir=str(self.memory),

@@ -33,6 +33,7 @@ class Recipes(SmallCluster):
 
     def node_file(self, number, data, host, managers='managers = ["127.0.0.1:1"]'):
         settings = f'id = {number}\nlisten = "127.0.0.1:{free_port()}"\n{managers}\ndata = "{data}"\nhost = "{host}"\n'
+        settings += "allow_volatile_store = true\n"
         (self.dir / f"n{number}.toml").write_text(f'{settings}capacity = "256M"\nwitness_dir = "{self.memory}"')
         return f"--config n{number}.toml"
 

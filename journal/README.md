@@ -205,3 +205,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [132](bugs/132-split-vote-after-a-pause.md): A split vote left a paused leader's chunk without a leader for up to two seconds.
 - [133](bugs/133-last-twentieth-of-a-node.md): A replica stays behind on a full node although another node has room for it. **Open.**
 - [165](bugs/165-delete-without-a-terminal.md): `volume delete` asked nothing when there was no terminal.
+- [175](bugs/175-api-ignored-parts-of-a-request.md): The API said yes to requests of which it ignored a part.
+- [176](bugs/176-token-with-other-contents.md): A token that was repeated with other contents was answered as a repeat.
+- [177](bugs/177-store-in-memory.md): A store in memory acknowledged writes as durable.

@@ -483,3 +483,9 @@ so no data or request is affected. The old loop checked nothing there and could 
 Every other test that deletes a volume, and `make scale`, now passes `--yes`.
 ## Three log lines that the simulator's seeds must reach
 `sim/tests/seeds.rs` names them by their text. They now say "resync" for "copy" and "repaired" for "mended". The same three places must be reached.
+
+## Tokens and stores in memory (bugs 176 and 177)
+- `manager/tests/volumes.rs` gave owners with different names one token, which is now refused. Each name has its own. No assertion has changed.
+- `a_filling_cluster_warns_and_then_its_stalled_volume_is_unavailable` required no warnings and then at least three. It now leaves out the warning that the stores are in memory, and requires none and then exactly three.
+- `tmpfs_works_and_admits_that_it_is_not_durable` asks `volatile_backing`, which has replaced `DirectDisk::is_durable`.
+- The node configurations of `faults`, `scale`, `bench`, the audit and the recipes set `allow_volatile_store`.

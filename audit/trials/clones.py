@@ -15,7 +15,7 @@ def start_clone(t, node):
     c = t.cluster
     settings = dict(id=node, listen=f"{ip(HOST)}:{NODE_PORT}", managers=c.addresses, data=str(Path("clone").resolve()))
     settings |= dict(capacity=f"{t.plan.capacity_mib}M", host="host-of-the-clone", witness_dir="/run/memory-clone")
-    config = c.configure("clone", f"node-{node}", **settings)
+    config = c.configure("clone", f"node-{node}", allow_volatile_store=True, **settings)
     clone = c.spawn("clone", HOST, c.binary, "node", "run", "--config", config, *c.insecure)
     clone.may_end = True
     return clone

@@ -149,6 +149,7 @@ pub fn check_name(name: &str) -> Result<(), Rejection> {
 
 /// Makes a volume.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Create {
     /// Its name.
     pub name: String,
@@ -156,12 +157,13 @@ pub struct Create {
     pub size: u64,
     /// The size of its chunks in bytes.
     pub chunk_size: u64,
-    /// Drawn at random, so that a repeat of this request is recognised.
+    /// Drawn at random, so that a repeat of this request is recognised. It is refused with any other contents.
     pub token: u64,
 }
 
 /// Grows a volume.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Resize {
     /// Its new size in bytes.
     pub size: u64,
@@ -177,6 +179,7 @@ pub struct Delete {
 
 /// Makes a gateway the owner of a volume.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Attach {
     /// The gateway.
     pub owner: Owner,
@@ -186,11 +189,13 @@ pub struct Attach {
 
 /// A gateway.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Owner {
     /// How an operator would find it. Control characters in it are replaced with their escapes.
     #[serde(deserialize_with = "escaped")]
     pub name: String,
-    /// Drawn at random, so that a repeat of its request is recognised.
+    /// Drawn at random, so that a repeat of its request is recognised. While it owns a volume, it is refused
+    /// with any other name or volume.
     pub token: u64,
 }
 
@@ -222,6 +227,7 @@ pub struct Edition {
 
 /// Gives up a volume. It does nothing if the volume has had a later owner.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Release {
     /// The owner's epoch.
     pub epoch: Epoch,
@@ -356,6 +362,8 @@ pub struct NodeView {
     pub full: bool,
     /// Whether it has used enough of its space for a warning.
     pub nearly_full: bool,
+    /// Whether it last reported that its store is in memory, and so not durable.
+    pub volatile: bool,
     /// What it has done since it started.
     pub counters: NodeCounters,
     /// Changes with every command to it, and with its disk or its trust id. See [`NodeSeen`].

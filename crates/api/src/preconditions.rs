@@ -22,7 +22,7 @@ pub struct VolumeIdentity {
 pub struct VolumeSeen {
     /// Refuse if the name is another volume's.
     pub id: Option<u64>,
-    /// Refuse an attachment if the volume has another epoch.
+    /// Refuse if the volume has another epoch.
     pub epoch: Option<u64>,
 }
 

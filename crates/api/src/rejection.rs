@@ -43,6 +43,8 @@ pub enum Rejection {
     NameTaken(String),
     #[error("a request with this token made a volume that has since been deleted; send a new token")]
     TokenUsed,
+    #[error("this token was used by a request with other contents, so nothing was changed; send a new token")]
+    TokenReused,
     #[error(
         "the volume was attached again while this request was on its way; `parvol volume list` names its owner"
     )]

@@ -137,6 +137,7 @@ fn put_on_device(node: u32, capacity: u64, binary: &Path, data: &Path, scratch: 
 listen = "{listen}"
 managers = []
 data = {path:?}
+allow_volatile_store = true
 capacity = "{capacity}"
 host = "node-{node}"
 witness_dir = {witnesses:?}

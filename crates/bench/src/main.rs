@@ -92,7 +92,6 @@ fn bench(options: &Options) -> Result<()> {
 
 /// Whether what is written there is durable.
 fn check_directory(options: &Options) -> Result<bool> {
-    const TMPFS: u64 = 0x0102_1994;
     let found = rustix::fs::statfs(&options.dir)?;
     let free = found.f_bavail * found.f_bsize as u64;
     let needed = disk_bytes(options);
@@ -103,7 +102,7 @@ fn check_directory(options: &Options) -> Result<bool> {
         free >> 30,
         (needed + needed / 16).div_ceil(1 << 30)
     );
-    Ok(found.f_type as u64 != TMPFS)
+    Ok(parvol_io::volatile_backing(&options.dir).is_none())
 }
 
 /// The most that the targets take at one time.

@@ -243,7 +243,7 @@ impl fmt::Display for Report {
         if !self.durable {
             writeln!(
                 f,
-                "! The directory is on tmpfs: NOTHING WAS DURABLE. This shows only what the software adds."
+                "! The directory is in memory: NOTHING WAS DURABLE. This shows only what the software adds."
             )?;
         }
         write!(f, "After each run that wrote to a volume, every block was read back and held its last write.")

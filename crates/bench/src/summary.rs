@@ -136,7 +136,7 @@ impl From<&Report> for Summary {
         let targets = report.targets();
         let workloads: BTreeSet<_> = report.runs.iter().map(|run| run.workload).collect();
         let lines_of = |&workload| targets.iter().filter_map(move |it| Line::of(report, workload, it));
-        let place = if report.durable { "" } else { "; on tmpfs: NOT DURABLE" };
+        let place = if report.durable { "" } else { "; in memory: NOT DURABLE" };
         Self {
             settings: format!("{}{place}", report.settings),
             lines: workloads.iter().flat_map(lines_of).collect(),

@@ -75,7 +75,10 @@ fn a_file_keeps_what_is_written() {
 
 #[test]
 fn tmpfs_works_and_admits_that_it_is_not_durable() {
-    assert!(!more_writes_than_the_ring_holds_come_back(&in_memory().path().join("log")).is_durable());
+    let directory = in_memory();
+    let path = directory.path().join("log");
+    more_writes_than_the_ring_holds_come_back(&path);
+    assert_eq!(parvol_io::volatile_backing(&path), Some("tmpfs"));
 }
 
 #[test]

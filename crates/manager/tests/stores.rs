@@ -2,6 +2,7 @@
 
 mod late_requests;
 mod other_managers;
+mod strict_requests;
 mod world;
 
 use std::net::TcpListener;

@@ -12,7 +12,8 @@ use parvol_types::{ChunkId, Epoch, NodeId, TimelineId, VolumeId};
 use world::World;
 
 fn attach(world: &mut World, owner: &str, force: bool) -> Result<Epoch, Rejection> {
-    let request = Attach { owner: Owner { name: owner.into(), token: 1 }, force };
+    let token = owner.bytes().map(u64::from).sum();
+    let request = Attach { owner: Owner { name: owner.into(), token }, force };
     world.decide(|cluster, _| cluster.attach("db", &request))?;
     Ok(world.cluster.attachment(world.now, world.cluster.lookup("db")?)?.epoch)
 }

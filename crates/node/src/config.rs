@@ -14,6 +14,8 @@ pub struct Config {
     pub id: NodeId,
     /// The address that it gives the managers, if it can ever have another.
     pub address: Option<SocketAddr>,
+    /// Whether its store is in memory. It only reports that.
+    pub is_volatile: bool,
     /// The settings of every group, but for the chunk's size.
     pub group: Settings,
     /// A peer that leaves a ping unanswered this long is taken to be down.
@@ -36,6 +38,7 @@ impl Config {
         Self {
             id,
             address: None,
+            is_volatile: false,
             group: Settings::new(DEFAULT_CHUNK_BYTES, ordering),
             peer_timeout: Duration::from_millis(350),
             disk_timeout: Duration::from_millis(650),

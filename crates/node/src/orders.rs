@@ -173,6 +173,7 @@ impl Node {
             trust: self.host.trust,
             version: self.durable_version,
             is_saving_orders: self.saving.is_some(),
+            is_volatile: self.host.config.is_volatile,
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,
             room_bytes: self.host.space.writable_bytes(&self.host.store),

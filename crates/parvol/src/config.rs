@@ -39,6 +39,9 @@ pub struct NodeConfig {
     pub credential: Option<PathBuf>,
     /// A directory for all of its data, or a block device.
     pub data: PathBuf,
+    /// Whether `data` may be in memory, where nothing is durable.
+    #[serde(default)]
+    pub allow_volatile_store: bool,
     pub capacity: Size,
     /// The size of a new store. As it grows, it keeps at least a quarter of this free.
     pub initial_size: Option<Size>,

@@ -129,6 +129,8 @@ pub struct NodeReport {
     pub version: MetadataVersion,
     /// Whether it has obeyed orders of a later version, which a crash would still make it forget.
     pub is_saving_orders: bool,
+    /// Whether its store is in memory, so that nothing on it survives a restart of its machine.
+    pub is_volatile: bool,
     /// The most that its store may grow to.
     pub capacity_bytes: u64,
     /// How much of that cannot be reused.

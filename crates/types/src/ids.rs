@@ -81,6 +81,7 @@ counters!(Term, Index, Seq);
 /// metadata repeats a number, and any two epochs are ordered. The default precedes every owner's.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Epoch {
     /// Counts the volume's attachments, from 1.
     pub number: u64,

@@ -21,7 +21,7 @@ pub fn draw(results: &Results, path: &Path) -> Result<()> {
 
     let page = SVGBackend::new(path, (1080, 640)).into_drawing_area();
     page.fill(&WHITE)?;
-    let place = if results.durable { "" } else { " (on tmpfs: not durable)" };
+    let place = if results.durable { "" } else { " (in memory: not durable)" };
     let body = page.titled(&format!("The p99 wait of a log append under steady{place}"), (FONT, 22))?;
     let conditions: BTreeSet<_> = cases.iter().map(|case| case.condition).collect();
     for (panel, condition) in body.split_evenly((2, 3)).iter().zip(conditions) {

@@ -168,7 +168,7 @@ impl fmt::Display for Results {
                 .try_for_each(|&goal| writeln!(f, "{}", self.verdict(case, goal)))?;
         }
         if !self.durable {
-            writeln!(f, "! The directory is on tmpfs: NOTHING WAS DURABLE.")?;
+            writeln!(f, "! The directory is in memory: NOTHING WAS DURABLE.")?;
         }
         write!(f, "After each run, every block was read back and held its last write.")
     }

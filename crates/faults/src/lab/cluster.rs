@@ -83,7 +83,8 @@ impl Cluster {
             let disk = Disk::make(id, plan.breakable_disks.then_some(plan.capacity_mib * 5 / 4 + 64))?;
             let (host, rack) = (Host::Node(id), (id - 1) % plan.racks.unwrap_or(plan.nodes) + 1);
             let settings = format!(
-                "id = {id}\nlisten = '{}'\n{managers}data = '{}'\ncapacity = '{}M'\nhost = '{host}'\n\
+                "allow_volatile_store = true\n\
+                 id = {id}\nlisten = '{}'\n{managers}data = '{}'\ncapacity = '{}M'\nhost = '{host}'\n\
                  rack = 'rack-{rack}'\nwitness_dir = '{}'\n{}",
                 host.address(),
                 disk.data(),

@@ -39,7 +39,8 @@ impl Fleet {
         fs::write("client.toml", &managers)?;
         for id in 1..=size {
             let settings = format!(
-                "id = {id}\nlisten = '{LOOPBACK}:{}'\n{managers}data = 'disks/{id}'\ncapacity = '4T'\n\
+                "allow_volatile_store = true\n\
+                 id = {id}\nlisten = '{LOOPBACK}:{}'\n{managers}data = 'disks/{id}'\ncapacity = '4T'\n\
                  initial_size = '8M'\nhost = 'host-{id}'\nrack = 'rack-{}'\nwitness_dir = 'memory/witnesses'\n",
                 10_000 + id,
                 id % RACKS

@@ -11,8 +11,9 @@ use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
 use super::OpenError;
 use super::allocation::{self, AllocationError};
-use super::lock::{is_in_memory, open_exclusive};
+use super::lock::open_exclusive;
 use super::ring::Ring;
+use super::volatile::memory_file_system;
 use crate::{ALIGN_BYTES, Completion, Disk, DiskOp};
 
 /// A real disk, from [`Reactor::open_disk`](super::Reactor::open_disk). Dropping it waits for what
@@ -20,7 +21,6 @@ use crate::{ALIGN_BYTES, Completion, Disk, DiskOp};
 pub struct DirectDisk {
     pub(super) ring: Rc<RefCell<Ring>>,
     sector_bytes: u64,
-    in_memory: bool,
     is_device: bool,
 }
 
@@ -28,7 +28,8 @@ impl DirectDisk {
     pub(super) fn open(path: &Path) -> Result<Self, OpenError> {
         let directory = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
         let is_device = path.metadata().is_ok_and(|it| it.file_type().is_block_device());
-        let in_memory = !is_device && is_in_memory(if path.exists() { path } else { directory });
+        let in_memory =
+            !is_device && memory_file_system(if path.exists() { path } else { directory }).is_some();
         let flags = match (is_device, in_memory) {
             // On a device, this refuses one that is mounted.
             (true, _) => OFlags::DIRECT | OFlags::EXCL,
@@ -37,7 +38,6 @@ impl DirectDisk {
         };
         let mut file = open_exclusive(path, flags | OFlags::NOCTTY)?;
         let sector_bytes = if in_memory {
-            tracing::warn!("{} is on tmpfs: NOTHING WRITTEN THERE IS DURABLE", path.display());
             512
         } else {
             direct_alignment(&file).ok_or_else(|| OpenError::NoDirectIo(path.to_owned()))?
@@ -49,7 +49,7 @@ impl DirectDisk {
         }
         let size_bytes = file.seek(SeekFrom::End(0)).map_err(OpenError::at(path))?;
         let ring = Ring::new(file, size_bytes, in_memory).map_err(OpenError::NoIoUring)?;
-        Ok(Self { ring: Rc::new(RefCell::new(ring)), sector_bytes, in_memory, is_device })
+        Ok(Self { ring: Rc::new(RefCell::new(ring)), sector_bytes, is_device })
     }
 
     /// Blocks to allocate whatever a copy has left out of the file or shares with another.
@@ -65,11 +65,6 @@ impl DirectDisk {
     /// Empties a file. Nothing may be in flight.
     pub fn truncate(&mut self) -> std::io::Result<()> {
         self.ring.borrow_mut().truncate()
-    }
-
-    /// False on tmpfs, which is only for measuring the software.
-    pub fn is_durable(&self) -> bool {
-        !self.in_memory
     }
 }
 

@@ -17,6 +17,7 @@ mod ring;
 mod signals;
 mod sockets;
 mod tcp;
+mod volatile;
 mod watch;
 mod witness;
 
@@ -27,5 +28,6 @@ pub use polling::Polling;
 pub use reactor::{Reactor, Waker, now};
 pub use signals::block_stop_signals;
 pub use sockets::Sockets;
+pub use volatile::volatile_backing;
 pub use watch::Watched;
 pub use witness::MappedWitness;

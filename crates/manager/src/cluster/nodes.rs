@@ -71,6 +71,11 @@ impl Hearing {
 }
 
 impl Node {
+    /// Whether it last reported that its store is in memory.
+    pub fn is_volatile(&self) -> bool {
+        self.heard.as_ref().is_some_and(|heard| heard.report.is_volatile)
+    }
+
     pub fn new(record: NodeRecord, changed: u64) -> Self {
         let (chunks, peers, targeted, stuck, claims, misfits) = Default::default();
         Self { record, changed, chunks, peers, targeted, preferred: 0, heard: None, stuck, claims, misfits }

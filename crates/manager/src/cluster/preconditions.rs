@@ -25,18 +25,22 @@ impl Cluster {
         Ok(VolumeIdentity { id, epoch: self.with_reported_owner(id).epoch.number })
     }
 
-    /// Fails if the name is no longer that of the volume which the sender saw.
+    /// Fails if the name is no longer that of the volume which the sender saw, or the volume has been attached since.
     pub fn check_same_volume(&self, name: &str, seen: VolumeSeen) -> Result<(), Rejection> {
-        let id = self.lookup(name)?;
-        if seen.id.is_none_or(|seen| seen == id.0) { Ok(()) } else { Err(Rejection::VolumeGone) }
+        let present = self.identify(name)?;
+        if seen.id.is_some_and(|id| id != present.id.0) {
+            Err(Rejection::VolumeGone)
+        } else if seen.epoch.is_some_and(|epoch| epoch != present.epoch) {
+            Err(Rejection::EpochChanged)
+        } else {
+            Ok(())
+        }
     }
 
-    /// Fails if the volume has had an attachment since the sender looked, other than the sender's own.
+    /// The same for an attachment. The sender's own does not count, so that it can repeat its request.
     pub fn check_same_epoch(&self, name: &str, seen: VolumeSeen, sender: &Owner) -> Result<(), Rejection> {
-        self.check_same_volume(name, seen)?;
-        let record = self.with_reported_owner(self.lookup(name)?);
-        let is_same = seen.epoch.is_none_or(|seen| seen == record.epoch.number);
-        if is_same || record.owner.as_ref() == Some(sender) { Ok(()) } else { Err(Rejection::EpochChanged) }
+        let is_repeat = self.with_reported_owner(self.lookup(name)?).owner.as_ref() == Some(sender);
+        self.check_same_volume(name, VolumeSeen { epoch: seen.epoch.filter(|_| !is_repeat), ..seen })
     }
 
     /// [`Self::delete`], of the volume that the sender saw. A repeat succeeds and changes nothing.

@@ -54,7 +54,7 @@ impl Cluster {
             copy_bytes_left: findings.copy_bytes_left,
             repair: None,
             problems,
-            warnings: self.space_warnings(now),
+            warnings: self.durability_warning().into_iter().chain(self.space_warnings(now)).collect(),
         };
         self.add_metadata_problem(now, &mut status);
         status
@@ -241,6 +241,20 @@ impl Cluster {
         } else {
             format!("{down}; its {replicas} will be rebuilt elsewhere in {}.", roughly(wait))
         }
+    }
+
+    fn durability_warning(&self) -> Option<String> {
+        let volatile = self.nodes.iter().filter(|(_, node)| !node.is_removed() && node.is_volatile());
+        let volatile: Vec<_> = volatile.map(|(&id, _)| id).collect();
+        let nodes = match volatile.len() {
+            0 => return None,
+            1..=REPLICAS => name_nodes(&volatile),
+            count => format!("node {} and {} more", volatile[0], count - 1),
+        };
+        Some(format!(
+            "Writes are not durable on {nodes}: a store in memory is lost when its machine stops. For data that \
+             matters, set `data` to a disk."
+        ))
     }
 
     /// The fullest nodes first. One that is full already is a problem instead.

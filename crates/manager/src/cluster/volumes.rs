@@ -21,9 +21,12 @@ impl Cluster {
         let Create { name, size, chunk_size, token } = request.clone();
         if self.deleted.values().any(|&used| used == token) {
             return Err(Rejection::TokenUsed);
-        } else if let Some(id) = self.names.get(&name) {
-            let repeated = self.volumes[id].record.token == token;
-            return if repeated { Ok(Vec::new()) } else { Err(Rejection::NameTaken(name)) };
+        } else if let Some(made) = self.made_with(token, &name) {
+            let is_repeat =
+                (&made.name, made.first_size_bytes(), made.chunk_bytes) == (&name, size, chunk_size);
+            return if is_repeat { Ok(Vec::new()) } else { Err(Rejection::TokenReused) };
+        } else if self.names.contains_key(&name) {
+            return Err(Rejection::NameTaken(name));
         }
         check_name(&name)?;
         if !(MIN_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&chunk_size) || !chunk_size.is_multiple_of(MIB) {
@@ -41,6 +44,12 @@ impl Cluster {
             grown_from_bytes: None,
         };
         self.grow(now, self.next_volume_id(), record, 0)
+    }
+
+    /// The volume that a request with this token made. 0.1.0 let several share one, so `name` is preferred.
+    fn made_with(&self, token: u64, name: &str) -> Option<&VolumeRecord> {
+        let records = self.volumes.values().map(|volume| &volume.record);
+        records.filter(|record| record.token == token).max_by_key(|record| record.name == name)
     }
 
     /// The id of the next volume. Ids are counted from the timeline's, which is random.
@@ -83,6 +92,7 @@ impl Cluster {
         if request.owner.name.len() > 2 * MAX_NAME_BYTES {
             return Err(Rejection::BadOwner);
         }
+        self.check_owner_token(id, &request.owner)?;
         self.check_confirmed(id)?;
         match &record.owner {
             Some(owner) if *owner == request.owner => Ok(Vec::new()),
@@ -98,9 +108,22 @@ impl Cluster {
     }
 
     /// The volume's epoch, if it is still this owner's.
-    pub fn epoch_of(&self, id: VolumeId, owner: &Owner) -> Option<Epoch> {
-        let record = &self.volumes.get(&id)?.record;
-        (record.owner.as_ref() == Some(owner)).then_some(record.epoch)
+    pub fn epoch_of(&self, id: VolumeId, owner: &Owner) -> Result<Option<Epoch>, Rejection> {
+        self.check_owner_token(id, owner)?;
+        let record = self.volumes.get(&id).map(|volume| &volume.record);
+        Ok(record.filter(|record| record.owner.as_ref() == Some(owner)).map(|record| record.epoch))
+    }
+
+    /// Fails if the token is that of a present owner, but not of this volume under this name.
+    fn check_owner_token(&self, id: VolumeId, sender: &Owner) -> Result<(), Rejection> {
+        let owners =
+            self.volumes.iter().filter_map(|(&id, volume)| Some((id, volume.record.owner.as_ref()?)));
+        let holders: Vec<_> = owners.filter(|(_, owner)| owner.token == sender.token).collect();
+        if holders.is_empty() || holders.contains(&(id, sender)) {
+            Ok(())
+        } else {
+            Err(Rejection::TokenReused)
+        }
     }
 
     /// The epoch of the volume's latest owner.

@@ -8,6 +8,7 @@ mod holders;
 mod recovery;
 mod routes;
 mod seat;
+mod strictness;
 mod tenure;
 mod version;
 mod watch;

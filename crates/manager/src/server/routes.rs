@@ -28,6 +28,7 @@ use super::Manager;
 use super::access::{Caller, keep_out_web_pages, keep_to_roles};
 use super::checksum;
 use super::holders::{Holder, take_turns};
+use super::strictness::refuse_undeclared;
 use super::tenure::{Denial, Tenure, deposed, lock};
 use super::version::refuse_other_versions;
 use crate::cluster::{Change, Cluster, Topic};
@@ -59,9 +60,11 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
     let (router, mut description) =
         own.merge(sights::routes()).merge(volumes::routes()).merge(nodes::routes()).split_for_parts();
     describe_failures(&mut description);
+    let paths = Arc::new(description.paths.clone());
     let description = description.to_pretty_json().expect("it serialises");
     router
         .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
+        .route_layer(middleware::from_fn_with_state(paths, refuse_undeclared))
         .route_layer(middleware::from_fn(checksum::check_and_add))
         .route_layer(middleware::from_fn(keep_to_roles))
         .layer(DefaultBodyLimit::max(MAX_API_REQUEST_BYTES))
@@ -83,9 +86,10 @@ async fn mark_if_cut_off(State(manager): State<Arc<Manager>>, mut response: Resp
 fn describe_failures(description: &mut openapi::OpenApi) {
     let failure = ResponseBuilder::new()
         .description(
-            "403: not for this credential. 404: no such volume or node. 409: refused. 412: it has changed \
-             since it was read. 421: this manager may have another cluster's metadata. 425: ask again shortly. 503: ask another manager. A request that cannot be parsed gets \
-             another 4xx, in plain text.",
+            "400: an unknown parameter, or a body where none is taken. \
+             403: not for this credential. 404: no such volume or node. 409: refused. 412: it has changed \
+             since it was read. 421: this manager may have another cluster's metadata. 425: ask again shortly. 503: ask another manager. A request that cannot be parsed, \
+             or whose body has an unknown field, gets another 4xx, in plain text.",
         )
         .content("application/json", Content::new(Some(Ref::from_schema_name("Failure"))))
         .build();
@@ -185,7 +189,8 @@ pub(super) fn pack(value: impl Serialize) -> Answer {
 }
 
 pub(super) fn unpack<T: DeserializeOwned>(body: &[u8]) -> Option<T> {
-    postcard::from_bytes(body).ok()
+    let (value, rest) = postcard::take_from_bytes(body).ok()?;
+    rest.is_empty().then_some(value)
 }
 
 pub(super) fn garbled() -> Response {

@@ -119,6 +119,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
         is_saving_orders: false,
+        is_volatile: false,
         counters: NodeCounters::default(),
         meters: Default::default(),
     };

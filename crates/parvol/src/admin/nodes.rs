@@ -16,14 +16,18 @@ use crate::size::Size;
 /// After this long without progress, the cluster's problems are shown.
 const STUCK: Duration = Duration::from_secs(15);
 
-/// A node's state, and whether it is short of space.
+/// A node's state, and whether it is short of space or not durable.
 pub fn state(node: &NodeView) -> String {
     let space = match (node.full, node.nearly_full) {
         (true, _) => ", full",
         (false, true) => ", nearly full",
         (false, false) => "",
     };
-    word(node.state) + space + if node.reserve == Reserve::Released { ", reserve released" } else { "" }
+    let volatile = if node.volatile { ", in memory" } else { "" };
+    word(node.state)
+        + space
+        + if node.reserve == Reserve::Released { ", reserve released" } else { "" }
+        + volatile
 }
 
 impl Admin {

@@ -72,6 +72,7 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
             managers: Vec::new(),
             credential: None,
             data: node_name(id).into(),
+            allow_volatile_store: true,
             capacity: nodes.first().map_or(NODE_CAPACITY, |first| first.capacity),
             host: Some(node_name(id)),
             rack: None,
@@ -109,6 +110,7 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
         config::write(&dir.join(format!("{name}.toml")), &manager)?;
     }
     for ((position, name), mut node) in (0..).zip(&layout.nodes).zip(nodes) {
+        node.allow_volatile_store = true;
         node.managers.clone_from(&layout.manager_addresses);
         node.credential = credentials.ensure(name, Role::Node(node.id))?;
         node.capacity = options.node_capacity.unwrap_or(node.capacity);

@@ -5,6 +5,7 @@ mod copies;
 mod devices;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod memory;
 mod space_and_failure;
 
 use std::fs;

@@ -153,6 +153,7 @@ fn only_a_node_speaks_as_that_node() {
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
         is_saving_orders: false,
+        is_volatile: false,
         counters: Default::default(),
         meters: Default::default(),
     };

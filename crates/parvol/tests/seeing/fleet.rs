@@ -133,6 +133,7 @@ fn first_beat(id: u32) -> Heartbeat {
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
         is_saving_orders: false,
+        is_volatile: false,
         counters: Default::default(),
         meters: Default::default(),
     };

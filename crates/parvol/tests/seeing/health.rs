@@ -55,9 +55,18 @@ fn a_filling_cluster_warns_and_then_its_stalled_volume_is_unavailable() {
         |status: &Value| status["used_bytes"].as_f64().unwrap() / status["capacity_bytes"].as_f64().unwrap();
     qemu_io(&disk.uri, &["write 0 256M"]);
     cluster.wait_for_status("half is used", |status| used(status) >= 0.5);
-    assert_eq!(cluster.json("status")["warnings"], serde_json::json!([]));
+    // A cluster in memory has one more, which says so.
+    let warnings = |status: &Value| {
+        status["warnings"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|it| !it.to_string().contains("not durable"))
+            .count()
+    };
+    assert_eq!(warnings(&cluster.json("status")), 0);
     qemu_io(&disk.uri, &["write 256M 144M"]);
-    cluster.wait_for_status("each node warns", |status| status["warnings"][2].is_string());
+    cluster.wait_for_status("each node warns", |status| warnings(status) == 3);
     wait_for_health(&cluster, "ok");
     assert!(cluster.run("status").contains("Warning: Node 1 has used"));
     assert!(cluster.run("node list").contains("up, nearly full"));

@@ -31,7 +31,7 @@ const plots = [
 
 let volumes = [];
 
-function showFigures({ status, history }) {
+function showFigures({ status, history, nodes: rows }) {
   const { nodes, chunks } = status;
   const { writes } = history.at(-1) ?? { writes: { per_second: 0, bytes_per_second: 0 } };
   const counted = (counts, ...kinds) =>
@@ -44,7 +44,8 @@ function showFigures({ status, history }) {
     ["Chunks in sync", whole(chunks.total - chunks.degraded - chunks.leaderless - chunks.unknown),
       ailing || "all of them", ailing && status.health],
     ["Volumes", whole(status.volumes), `${volumes.filter(row => row.volume.owner).length} attached`],
-    ["Space used", bytes(status.used_bytes), `of ${bytes(status.capacity_bytes)}`, status.warnings.length && "warning"],
+    ["Space used", bytes(status.used_bytes), `of ${bytes(status.capacity_bytes)}`,
+      rows.some(row => row.node.nearly_full) && "warning"],
   ];
   byId("figures").replaceChildren(...figures.map(([name, value, note, tone]) =>
     make("div", `card ${tone || ""}`, make("div", "faint", name), make("strong", "", value), make("div", "faint", note))));

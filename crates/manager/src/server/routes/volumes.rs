@@ -164,7 +164,7 @@ async fn renew_grant(
 ) -> Answer {
     let key = VolumeKey { cluster: active.0.seat.cluster, volume };
     caller.check_volume(key.cluster, volume)?;
-    let epoch = active.0.read(|cluster, _| cluster.epoch_of(volume, &owner));
+    let epoch = active.0.read(|cluster, _| cluster.epoch_of(volume, &owner))?;
     json(epoch.and_then(|epoch| grant(&manager, &caller, key, epoch)))
 }
 

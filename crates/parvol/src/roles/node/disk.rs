@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parvol_io::virt::VirtWitness;
-use parvol_io::{AllocationError, DirectDisk, Disk, MappedWitness, OpenError, Reactor};
+use parvol_io::{AllocationError, DirectDisk, Disk, MappedWitness, OpenError, Reactor, volatile_backing};
 use parvol_mount::signatures;
 use parvol_store::{Label, Options, Store, advice};
 use tracing::warn;
@@ -16,6 +16,8 @@ use crate::config::NodeConfig;
 /// The block device, or the file in the data directory, held by this process alone.
 pub struct NodeDisk {
     pub path: PathBuf,
+    /// Whether it is in memory.
+    pub is_volatile: bool,
     pub disk: DirectDisk,
     pub options: Options,
     /// Absent for the default.
@@ -26,7 +28,10 @@ impl NodeDisk {
     /// Writes nothing to a device or a file that exists. A missing directory is made, with an empty file.
     pub fn claim(config: &NodeConfig, base: &Path, reactor: &mut Reactor) -> Result<Self> {
         let data = base.join(&config.data);
-        let path = store_path(&data).with_context(|| format!("cannot use {}", data.display()))?;
+        let cannot = || format!("cannot use {}", data.display());
+        let is_device = is_device(&data).with_context(cannot)?;
+        let is_volatile = check_volatility(&data, config.allow_volatile_store).with_context(cannot)?;
+        let path = if is_device { data.clone() } else { store_file(&data).with_context(cannot)? };
         let disk = reactor.open_disk(&path)?;
         let mut options = Options {
             node: config.id,
@@ -40,7 +45,7 @@ impl NodeDisk {
         }
         options.check().with_context(|| format!("cannot use {}", path.display()))?;
         let witness_dir = config.witness_dir.as_ref().map(|dir| base.join(dir));
-        Ok(Self { path, disk, options, witness_dir })
+        Ok(Self { path, is_volatile, disk, options, witness_dir })
     }
 
     /// The label of this node's store. A blank file is formatted first, and a device never is (C17).
@@ -142,16 +147,32 @@ fn witness_name(label: &Label) -> String {
     format!("node-{}-{:016x}", label.node, label.disk.0)
 }
 
-/// The block device itself, or a file in the directory, which is made if it is missing.
-fn store_path(data: &Path) -> Result<PathBuf> {
+/// Whether `data` is a block device. Fails unless it is one, or is a directory or could become one.
+fn is_device(data: &Path) -> Result<bool> {
     match fs::metadata(data) {
-        Ok(found) if found.file_type().is_block_device() => return Ok(data.to_owned()),
+        Ok(found) if found.file_type().is_block_device() => return Ok(true),
         Ok(found) => ensure!(found.is_dir(), "it is not a directory or a block device; correct `data`"),
         Err(_) => ensure!(
             !data.starts_with("/dev") || data.starts_with("/dev/shm"),
             "there is no such device; attach it, or correct `data`"
         ),
     }
+    Ok(false)
+}
+
+/// Whether `data` is in memory. Fails if so, unless that is allowed: an acknowledged write must be durable (C1).
+fn check_volatility(data: &Path, is_allowed: bool) -> Result<bool> {
+    let Some(backing) = volatile_backing(data) else { return Ok(false) };
+    ensure!(
+        is_allowed,
+        "it is in memory ({backing}), so acknowledged writes would be lost when this machine stops; set `data` to a \
+         disk, or set `allow_volatile_store = true` if the data does not matter"
+    );
+    Ok(true)
+}
+
+/// The store's file in the directory `data`, which is made if it is missing.
+fn store_file(data: &Path) -> Result<PathBuf> {
     let missing = data.ancestors().take_while(|dir| !dir.as_os_str().is_empty() && !dir.exists()).count();
     fs::create_dir_all(data)?;
     let data = data.canonicalize()?;

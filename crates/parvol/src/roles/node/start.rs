@@ -33,6 +33,7 @@ pub fn open(
     take_mark: impl FnOnce(DiskId) -> Result<Option<CleanMark>>,
 ) -> Result<(Node, Retirement)> {
     let mut disk = NodeDisk::claim(config, base, reactor)?;
+    let settings = Config { is_volatile: disk.is_volatile, ..settings(config) };
     let cannot = format!("cannot use {}", disk.path.display());
     let label = disk.identify().context(cannot.clone())?;
     let witness = disk.witness(&label).context(cannot.clone())?;
@@ -42,7 +43,7 @@ pub fn open(
     if label.mark_issued {
         disk.options.clean_mark = take_mark(label.disk)?;
     }
-    let node = Node::open(settings(config), disk.disk, witness, disk.options, now()).context(cannot)?;
+    let node = Node::open(settings, disk.disk, witness, disk.options, now()).context(cannot)?;
     let store_bytes = node.report().capacity_bytes;
     if store_bytes > config.capacity.0 {
         warn!(
@@ -50,6 +51,9 @@ pub fn open(
              drain the node and format it again",
             config.capacity.0
         );
+    }
+    if settings.is_volatile {
+        warn!("{} is in memory: NOTHING WRITTEN THERE IS DURABLE", disk.path.display());
     }
     Ok((node, retirement))
 }
