@@ -87,6 +87,8 @@ pub enum Rejection {
     NoSuchNode(NodeId),
     #[error("node {0} is not reporting; start it and try again")]
     NodeDown(NodeId),
+    #[error("node {0} reaches none of its peers; start one of them or mend the network, and try again")]
+    NodeIsolated(NodeId),
     #[error("node {0} changed while this request was on its way; check `parvol node list`, and try again")]
     NodeChanged(NodeId),
     #[error(

@@ -6,6 +6,18 @@ use std::time::Duration;
 use parvol_consensus::{Ordering, Settings};
 use parvol_types::NodeId;
 use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MIB, REPLICA_METADATA_BYTES};
+use serde::{Deserialize, Serialize};
+
+/// Stands for the name of a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HostId([u8; 8]);
+
+impl HostId {
+    /// The same on every node that is given this name.
+    pub fn of(name: &str) -> Self {
+        Self(*blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
+    }
+}
 
 /// What an operator chooses for a node. The times decide how soon it reacts, never what is true.
 #[derive(Clone, Copy, Debug)]
@@ -16,6 +28,8 @@ pub struct Config {
     pub address: Option<SocketAddr>,
     /// Whether its store is in memory. It only reports that.
     pub is_volatile: bool,
+    /// Its machine, if another node may share that.
+    pub host: Option<HostId>,
     /// The settings of every group, but for the chunk's size.
     pub group: Settings,
     /// A peer that leaves a ping unanswered this long is taken to be down.
@@ -38,6 +52,7 @@ impl Config {
         Self {
             id,
             address: None,
+            host: None,
             is_volatile: false,
             group: Settings::new(DEFAULT_CHUNK_BYTES, ordering),
             peer_timeout: Duration::from_millis(350),

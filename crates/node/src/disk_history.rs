@@ -56,7 +56,7 @@ impl DiskHistory {
         self.0.values().map(Vec::len).sum::<usize>() > NODE_TRUST_IDS
     }
 
-    fn is_latest(&self, node: NodeId, disk: DiskId, trust: TrustId) -> bool {
+    pub fn is_latest(&self, node: NodeId, disk: DiskId, trust: TrustId) -> bool {
         self.trust_ids(node, disk).next_back() == Some(trust)
     }
 
@@ -86,22 +86,36 @@ pub(crate) struct CopyGuard {
 
 impl CopyGuard {
     /// `history` is what node `me` has stored, and the rest is what its store has found.
-    pub fn new(mut history: DiskHistory, me: NodeId, disk: DiskId, trust: TrustId) -> Self {
-        let is_unsaved = !history.is_latest(me, disk, trust);
-        history.add(me, &DiskIdentity { disk, trust, ..DiskIdentity::default() });
-        Self { history, me, is_unsaved, ..Self::default() }
+    pub fn new(history: DiskHistory, me: NodeId, disk: DiskId, trust: TrustId) -> Self {
+        let mut guard = Self { history, me, ..Self::default() };
+        guard.begin_run(disk, trust);
+        guard
+    }
+
+    /// This node has drawn a new trust id.
+    pub fn begin_run(&mut self, disk: DiskId, trust: TrustId) {
+        self.history.add(self.me, &DiskIdentity { disk, trust, ..DiskIdentity::default() });
+        self.is_unsaved = true;
+        self.delayed.clear();
     }
 
     /// Takes in a caller's hello. False if the connection must be closed: it was accepted before one that
     /// has named another trust id, so it may be from a process that has since ended.
-    pub fn admit(&mut self, conn: Conn, node: NodeId, identity: &DiskIdentity) -> bool {
+    /// `replaces` is the trust id that the same connection has named before, if any.
+    pub fn admit(
+        &mut self,
+        conn: Conn,
+        node: NodeId,
+        identity: &DiskIdentity,
+        replaces: Option<TrustId>,
+    ) -> bool {
         let DiskIdentity { disk, trust, .. } = *identity;
         if node == self.me || self.history.is_superseded(node, disk, trust) {
             return true;
         }
         let later_call = self.latest_calls.get(&node).filter(|call| call.0 == disk && call.1 > conn).copied();
         if !self.history.is_latest(node, disk, trust) {
-            if later_call.is_some() {
+            if later_call.is_some() && !replaces.is_some_and(|it| self.history.is_latest(node, disk, it)) {
                 return false;
             }
             self.history.add(node, identity);

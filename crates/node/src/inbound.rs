@@ -7,12 +7,11 @@ use parvol_io::Conn;
 use parvol_types::limits::{CLIENT_UNSENT_BYTES, NODE_CONNECTIONS, SMALL_WRITE_BYTES, STRANGERS};
 use parvol_types::request::Refusal;
 use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Time, TrustId, VolumeId};
-use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Request, Response};
+use parvol_wire::{Answer, Ask, Caller, DiskIdentity, Frame, FrameError, Request, Response};
 
 use crate::access::{self, Quotas};
-use crate::context::Turn;
+use crate::context::{NodeContext, Turn};
 use crate::disk_history;
-use crate::peers::PeerChange;
 use crate::replica::Client;
 use crate::replicas::Replicas;
 use crate::{Grant, PeerMessage, Recognition, Talk};
@@ -79,10 +78,9 @@ impl Inbound {
         self.held.remove(&conn);
         self.strangers.remove(&conn);
         self.quotas.leave(conn);
-        if let Some(Calling::Peer((node, ..), _)) = self.connections.remove(&conn)
-            && (turn.host.peers.is_up(node) || turn.host.peers.is_stalled(node))
-        {
-            turn.host.peers.changed.push((node, PeerChange::Disrupted));
+        if let Some(Calling::Peer((node, ..), _)) = self.connections.remove(&conn) {
+            turn.host.peers.continuity.on_closed(conn, node);
+            turn.host.peers.note_lost_messages(node);
         }
     }
 
@@ -123,6 +121,9 @@ impl Inbound {
     /// Goes on with held connections. What frees them, a finished write or a drained socket, also
     /// wakes the loop.
     pub fn advance(&mut self, turn: &mut Turn, replicas: &mut Replicas, cluster: Option<ClusterId>) {
+        for conn in turn.host.peers.continuity.take_expired(turn.host.now) {
+            self.close(turn, conn);
+        }
         let mut queue: Vec<_> = self.held.iter().map(|(&conn, &since)| (since, conn)).collect();
         queue.sort_unstable();
         for (_, conn) in queue {
@@ -174,17 +175,9 @@ impl Calling {
                     *self = match hello.from {
                         Caller::Client { volume } => Self::Client(volume, None),
                         Caller::Node { node, disk } => {
-                            // Taking it for the latest copy would stop the one that the managers have accepted.
-                            if disk.address.is_some_and(|it| turn.host.peers.is_elsewhere(node, it))
-                                && turn.host.copy_guard.history.is_restored(node, &disk)
-                            {
-                                return Err(Offence::LeftBehind);
-                            }
-                            if !turn.host.copy_guard.admit(conn, node, &disk) {
-                                return Err(Offence::Overtaken);
-                            }
-                            turn.host.peers.on_hello(node, turn.host.now);
-                            Self::Peer((node, disk.disk, disk.trust), None)
+                            let caller = admit(turn, conn, node, &disk, None)?;
+                            turn.host.peers.on_hello(conn, node, turn.host.now);
+                            Self::Peer(caller, None)
                         }
                     };
                     return Ok(Flow::Introduced(hello.from));
@@ -195,6 +188,7 @@ impl Calling {
                     let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
                     if frame.header == PeerMessage::Echo {
                         parvol_wire::send_with(turn.net, conn, &frame.header, &frame.payload);
+                        turn.host.peers.continuity.on_closed(conn, caller.0);
                         *self = Self::Echoed;
                         return Ok(Flow::Drained);
                     }
@@ -215,7 +209,7 @@ impl Calling {
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
                     }
-                    from_peer(turn, replicas, conn, *caller, frame)?;
+                    from_peer(turn, replicas, conn, caller, frame)?;
                 }
                 Self::Client(volume, held) => {
                     let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
@@ -236,6 +230,27 @@ impl Calling {
             }
             had_turn = true;
         }
+    }
+}
+
+/// Takes in what a peer says of its disk. `replaces` is the trust id that it has named on this connection before.
+fn admit(
+    turn: &mut Turn,
+    conn: Conn,
+    node: NodeId,
+    disk: &DiskIdentity,
+    replaces: Option<TrustId>,
+) -> Result<(NodeId, DiskId, TrustId), Offence> {
+    let NodeContext { peers, copy_guard, .. } = &mut *turn.host;
+    // Taking it for the latest copy would stop the one that the managers have accepted.
+    if disk.address.is_some_and(|it| peers.is_elsewhere(node, it))
+        && copy_guard.history.is_restored(node, disk)
+    {
+        Err(Offence::LeftBehind)
+    } else if copy_guard.admit(conn, node, disk, replaces) {
+        Ok((node, disk.disk, disk.trust))
+    } else {
+        Err(Offence::Overtaken)
     }
 }
 
@@ -263,17 +278,21 @@ fn from_peer(
     turn: &mut Turn,
     replicas: &mut Replicas,
     conn: Conn,
-    (node, disk, trust): (NodeId, DiskId, TrustId),
+    caller: &mut (NodeId, DiskId, TrustId),
     frame: Frame<PeerMessage>,
 ) -> Result<(), Offence> {
+    let (node, disk, trust) = *caller;
     let recognition = turn.host.copy_guard.recognise(node, disk, trust);
     let is_old_copy = recognition == Recognition::Superseded;
     match frame.header {
-        PeerMessage::Ping(_) if turn.net.unsent_bytes(conn) as u64 > SMALL_WRITE_BYTES => {
+        PeerMessage::Ping(_) | PeerMessage::Prove
+            if turn.net.unsent_bytes(conn) as u64 > SMALL_WRITE_BYTES =>
+        {
             return Err(Offence::Deaf);
         }
         PeerMessage::Ping(claim) => {
             let host = &mut *turn.host;
+            host.peers.continuity.on_ping(conn, node, host.now);
             let grant = if host.peers.knows(node) && !is_old_copy {
                 host.space.grant(&host.store, node, claim, host.peers.count(), host.now)
             } else {
@@ -281,6 +300,7 @@ fn from_peer(
             };
             let pong = PeerMessage::Pong {
                 node: host.config.id,
+                host: host.config.host,
                 condition: host.condition(node),
                 grant,
                 recognition,
@@ -288,8 +308,17 @@ fn from_peer(
             parvol_wire::send(turn.net, conn, &pong);
         }
         PeerMessage::RecallCredit => turn.host.peers.ping_now(node, turn.host.now),
-        PeerMessage::Pong { .. } | PeerMessage::Echo => return Err(FrameError::Malformed.into()),
-        PeerMessage::Group { .. } if is_old_copy => {}
+        PeerMessage::Prove => turn.host.peers.continuity.on_asked_to_prove(turn.net, conn),
+        PeerMessage::Reopened(identity) => {
+            if !is_old_copy || turn.host.copy_guard.history.is_latest(node, disk, identity.trust) {
+                *caller = admit(turn, conn, node, &identity, Some(trust))?;
+                turn.host.peers.note_lost_messages(node);
+            }
+        }
+        PeerMessage::Pong { .. } | PeerMessage::Proved | PeerMessage::Echo => {
+            return Err(FrameError::Malformed.into());
+        }
+        PeerMessage::Group { .. } if is_old_copy || !turn.host.peers.continuity.admits(conn) => {}
         PeerMessage::Group { chunk, from, to, talk } => {
             let from = ReplicaId { node, serial: from };
             disk_history::deliver(turn, replicas, chunk, (from, to), talk, frame.payload);

@@ -12,6 +12,7 @@ mod access;
 mod blocks;
 mod config;
 mod context;
+mod continuity;
 mod detour;
 mod disk_history;
 mod duplicates;
@@ -23,6 +24,7 @@ mod meters;
 mod node;
 mod orders;
 mod peers;
+mod reopen;
 mod replica;
 mod replicas;
 mod resync;
@@ -30,7 +32,7 @@ mod saved;
 mod schedule;
 mod space;
 
-pub use config::Config;
+pub use config::{Config, HostId};
 pub use message::{
     AssignmentMessage, Claim, Condition, CopyMessage, DiskLoad, Grant, MendMessage, PeerMessage, Piece,
     Recognition, Talk,

@@ -9,7 +9,7 @@ use parvol_io::{Disk, Net, NetEvent};
 use parvol_store::{Event, RecoveredChunk, Ticket};
 use parvol_types::control::Assignment;
 use parvol_types::limits::NODE_RETAIN_BYTES;
-use parvol_types::{ChunkId, ClusterId, MetadataVersion, NodeId, Time};
+use parvol_types::{ChunkId, ClusterId, MetadataVersion, NodeId, Time, TrustId};
 use parvol_wire::{Caller, Hello, Payload};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -19,7 +19,8 @@ use crate::disk_history::{self, CopyGuard};
 use crate::health::NodeHealth;
 use crate::inbound::Inbound;
 use crate::meters::Meters;
-use crate::peers::Lane;
+use crate::peers::{Lane, Peers};
+use crate::reopen::Activity;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::resync::ResyncPacer;
@@ -60,6 +61,7 @@ pub struct Node {
     pub(crate) report_version: u64,
     /// Replicas that the node has been told to hold, and has no room to make yet.
     pub(crate) deferred: BTreeMap<ChunkId, Assignment>,
+    activity: Activity,
     inbound: Inbound,
     scrub: Scrub,
     housekeeping: Option<Time>,
@@ -97,7 +99,7 @@ impl Node {
                 disk: found.disk,
                 trust: found.trust,
                 copy_guard: CopyGuard::new(disks, config.id, found.disk, found.trust),
-                peers: Default::default(),
+                peers: Peers::new(&config),
                 health: NodeHealth::new(config.disk_timeout),
                 scheduler: Scheduler::new(now),
                 space: Default::default(),
@@ -114,6 +116,7 @@ impl Node {
             is_refused: state.starts_with(saved::REFUSED),
             report_version: 0,
             deferred: BTreeMap::new(),
+            activity: Activity::default(),
             inbound: Inbound::default(),
             scrub: Scrub::new(now + config.scrub_pause),
             housekeeping: None,
@@ -150,19 +153,28 @@ impl Node {
 
     /// Does all that can be done now. An error means that a write or a sync failed: the disk is
     /// retired, and the node must be dropped.
-    pub fn step(&mut self, now: Time, net: &mut dyn Net) -> io::Result<()> {
+    ///
+    /// `now` must go on while the machine is suspended. `fresh_seed` is called only when the node rejoins its peers,
+    /// and must not repeat itself even if the machine has been set back with its memory.
+    pub fn step(&mut self, now: Time, net: &mut dyn Net, fresh_seed: impl FnOnce() -> u64) -> io::Result<()> {
         self.host.now = now;
         let cluster = self.cluster();
         let turn = &mut Turn { host: &mut self.host, net };
+        turn.host.peers.begin_step(turn.net, now);
 
         // The disk comes first, so that no write that has finished is taken for a stalled one.
         while let Some(event) = turn.host.store.poll() {
             if let Event::Saved { chunk: None, ticket } = event
                 && self.saving.take_if(|saving| *saving == ticket).is_some()
             {
-                self.durable_version = self.saved.as_ref().expect("it has just been saved").version;
+                if !self.has_grown {
+                    self.durable_version = self.saved.as_ref().expect("it has just been saved").version;
+                }
                 self.report_version += 1;
                 turn.host.copy_guard.is_saving = false;
+            }
+            if let Event::Saved { ticket, .. } = event {
+                self.activity.on_saved(ticket);
             }
             on_store_event(turn, &mut self.replicas, &mut self.scrub, event)?;
         }
@@ -172,19 +184,19 @@ impl Node {
         while let Some(event) = turn.net.poll() {
             on_net_event(turn, &mut self.replicas, &mut self.inbound, cluster, event);
         }
-        if std::mem::take(&mut turn.host.copy_guard.is_unsaved)
-            && let Some(saved) = &mut self.saved
-        {
-            let NodeContext { copy_guard, peers, store, .. } = &mut *turn.host;
-            copy_guard.shrink(|node| peers.knows(node));
-            saved.disks = copy_guard.history.clone();
-            self.saving = Some(store.save_node(saved::encode(saved), true));
-            copy_guard.is_saving = true;
+        if let Some(ticket) = self.saved.as_mut().and_then(|saved| save_disk_history(turn.host, saved)) {
+            self.saving = Some(ticket);
             self.inbound.advance(turn, &mut self.replicas, cluster);
         }
         let reservations =
             || turn.host.reservations.totals(|chunk| self.replicas.get(chunk).map(Replica::group));
         turn.host.peers.advance(turn.net, now, turn.host.config.peer_timeout, reservations);
+        if let Some(saved) = &mut self.saved
+            && self.activity.advance(turn, &mut self.replicas, saved, fresh_seed)
+        {
+            self.saving = save_disk_history(turn.host, saved).or(self.saving);
+            self.report_version += 1;
+        }
         while let Some((peer, change)) = turn.host.peers.changed.pop() {
             self.replicas.touch_where(
                 |replica| replica.knows(peer),
@@ -194,11 +206,15 @@ impl Node {
         for chunk in turn.host.scheduler.take_due_retries(now).into_iter().flatten() {
             self.replicas.touch(chunk);
         }
-        self.scrub.advance(turn.host, &self.replicas);
-        let worked = self.replicas.advance(turn, self.has_grown);
+        let is_running = self.activity.is_running();
+        if is_running {
+            self.scrub.advance(turn.host, &self.replicas);
+        }
+        let worked = is_running && self.replicas.advance(turn, self.has_grown);
         // A manager takes a reported version to mean that the size is durable too, since a recovery reads
         // it from the replicas. They have saved it only now, so the report waits for a later save.
-        if let Some(saved) = self.saved.as_ref().filter(|_| std::mem::take(&mut self.has_grown)) {
+        if let Some(saved) = self.saved.as_ref().filter(|_| is_running && std::mem::take(&mut self.has_grown))
+        {
             self.saving = Some(turn.host.store.save_node(saved::encode(saved), true));
         }
 
@@ -217,6 +233,7 @@ impl Node {
             self.housekeeping.get_or_insert(now + HOUSEKEEPING);
         }
         self.host.scheduler.plan_retry(self.inbound.is_holding(), now);
+        self.host.peers.end_step(now);
         Ok(())
     }
 
@@ -225,11 +242,13 @@ impl Node {
         let Self { host, replicas, inbound, scrub, housekeeping, .. } = self;
         [
             // The end of the journal's write wakes the loop.
-            replicas.deadline().filter(|_| !host.store.journal_backlog().is_full()),
+            replicas
+                .deadline()
+                .filter(|_| self.activity.is_running() && !host.store.journal_backlog().is_full()),
             host.store.deadline(),
             host.peers.deadline(),
             inbound.deadline(),
-            scrub.deadline(),
+            scrub.deadline().filter(|_| self.activity.is_running()),
             *housekeeping,
             host.scheduler.deadline(),
         ]
@@ -247,6 +266,11 @@ impl Node {
     /// the node, which must stop (C9).
     pub fn is_superseded(&self) -> bool {
         self.host.peers.is_superseded
+    }
+
+    /// Changes whenever the node starts or rejoins its peers.
+    pub fn trust_id(&self) -> TrustId {
+        self.host.trust
     }
 
     /// Finishes the disk's work and stops.
@@ -290,6 +314,9 @@ impl Node {
         let retained_bytes =
             self.replicas.review(|replica| changed |= replica.refresh_report(&turn.links(replica.chunk())));
         self.report_version += u64::from(changed);
+        if !self.activity.is_running() {
+            return;
+        }
 
         let NodeContext { space, store, peers, now, .. } = &mut self.host;
         // Doing this only when a peer goes down would miss a ping of its own that arrives later.
@@ -316,6 +343,17 @@ impl Node {
             self.replicas.touch_where(|replica| Some(replica.chunk()) == greatest, Replica::compact);
         }
     }
+}
+
+/// Starts to save the trust ids that the node has learnt, if any are new.
+fn save_disk_history(host: &mut NodeContext, saved: &mut SavedNode) -> Option<Ticket> {
+    let NodeContext { copy_guard, peers, store, .. } = host;
+    std::mem::take(&mut copy_guard.is_unsaved).then(|| {
+        copy_guard.shrink(|node| peers.knows(node));
+        saved.disks = copy_guard.history.clone();
+        copy_guard.is_saving = true;
+        store.save_node(saved::encode(saved), true)
+    })
 }
 
 fn on_net_event(
@@ -371,6 +409,7 @@ fn on_store_event(
             }
             if let Some(replica) =
                 replicas.touch(reading.chunk).filter(|replica| replica.id() == reading.replica)
+                && !turn.host.peers.continuity.is_isolated()
             {
                 replica.on_read(turn, id, reading.purpose, result);
             }

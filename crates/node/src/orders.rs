@@ -72,6 +72,9 @@ impl Node {
                 self.report_version += 1;
             }
         }
+        if orders.is_first && self.replicas.is_empty() && !orders.assignments.is_empty() {
+            self.host.peers.continuity.note_first_replicas();
+        }
         for assignment in orders.assignments {
             self.assign(assignment);
         }
@@ -172,7 +175,7 @@ impl Node {
             disk: self.host.disk,
             trust: self.host.trust,
             version: self.durable_version,
-            is_saving_orders: self.saving.is_some(),
+            is_saving_orders: self.saving.is_some() || self.has_grown,
             is_volatile: self.host.config.is_volatile,
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,
@@ -180,6 +183,7 @@ impl Node {
             reserve_bytes: self.host.space.reserve_bytes(&self.host.store),
             full: self.host.is_full(),
             replicas: self.replicas.iter().map(|replica| replica.report(&self.host)).collect(),
+            is_isolated: self.host.peers.continuity.is_isolated() && !self.replicas.is_empty(),
             reachable_peers: self.host.peers.reachable().collect(),
             counters: self.host.meters.counters,
             meters: self.host.meters.report(&self.host.store, self.host.now),

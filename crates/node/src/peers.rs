@@ -17,13 +17,14 @@ use parvol_io::{Conn, Net};
 use parvol_types::control::NodeAddress;
 use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_WRITE_BYTES, SPARE_BACKLOG_BYTES};
 use parvol_types::{ChunkId, NodeId, Time, TrafficClass};
-use parvol_wire::{Hello, PathCheck, Payload};
+use parvol_wire::{Caller, DiskIdentity, Hello, PathCheck, Payload};
 
 use self::fitness::Probation;
 use self::turns::Turns;
+use crate::continuity::Continuity;
 use crate::detour::Detour;
 use crate::space::Credit;
-use crate::{Condition, PeerMessage, Recognition, Talk};
+use crate::{Condition, Config, PeerMessage, Recognition, Talk};
 
 const BUSY_PING: Duration = Duration::from_millis(50);
 const IDLE_PING: Duration = Duration::from_secs(2);
@@ -38,6 +39,9 @@ const FIRST_REDIAL: Duration = Duration::from_millis(10);
 const LAST_REDIAL: Duration = Duration::from_secs(2);
 /// What a node that was itself held up allows for answers that it has yet to read.
 const GRACE: Duration = Duration::from_millis(100);
+
+/// How many peers are pinged at once to prove a new connection. One answer is enough.
+const PROOF_PINGS: usize = 3;
 
 /// TCP delivers in order, so each kind of traffic has its own connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +115,8 @@ struct Peer {
     credit: Credit,
     /// Whether its last pong said that it has durably stored this disk's trust id.
     has_stored_trust_id: bool,
+    /// Whether the unanswered ping left before this node drew that id.
+    was_asked_under_old_id: bool,
     /// As of its last pong.
     condition: Condition,
     path: PathCheck,
@@ -128,8 +134,8 @@ struct Peer {
     is_draining: bool,
 }
 
-#[derive(Default)]
 pub(crate) struct Peers {
+    pub continuity: Continuity,
     /// Nothing is dialled until the node knows its cluster.
     hello: Option<Hello>,
     peers: BTreeMap<NodeId, Peer>,
@@ -145,6 +151,57 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            continuity: Continuity::new(config.host, IDLE_PING, HANG_UP_AFTER.max(config.peer_timeout)),
+            hello: None,
+            peers: BTreeMap::new(),
+            dialled: BTreeMap::new(),
+            checked: Vec::new(),
+            unwanted: Vec::new(),
+            next_due: None,
+            changed: Vec::new(),
+            is_superseded: false,
+        }
+    }
+
+    /// Hangs up on every peer if this process has been held up for as long as they wait. It may have been
+    /// restored meanwhile.
+    pub fn begin_step(&mut self, net: &mut dyn Net, now: Time) {
+        if self.continuity.begin_step(now) {
+            for node in Vec::from_iter(self.peers.keys().copied()) {
+                self.hang_up(net, now, node);
+            }
+        }
+    }
+
+    pub fn end_step(&mut self, now: Time) {
+        self.continuity.expect_step_by(self.next_due.map(|due| due.max(now)));
+    }
+
+    /// Ends the node's isolation, and tells its peers of its new trust id.
+    pub fn rejoin(&mut self, net: &mut dyn Net, now: Time, identity: DiskIdentity) {
+        if let Some(Hello { from: Caller::Node { disk, .. }, .. }) = &mut self.hello {
+            *disk = identity;
+        }
+        for peer in self.peers.values_mut() {
+            (peer.has_stored_trust_id, peer.was_asked_under_old_id) = (false, peer.asked.is_some());
+            if let Some(conn) = peer.lanes[Lane::Control as usize] {
+                parvol_wire::send(net, conn, &PeerMessage::Reopened(Box::new(identity)));
+                peer.next_ping = now;
+            }
+        }
+        self.next_due = Some(now);
+        self.continuity.rejoin(net);
+    }
+
+    /// Messages to or from a peer may have been dropped.
+    pub fn note_lost_messages(&mut self, node: NodeId) {
+        if self.is_reachable(node) {
+            self.changed.push((node, PeerChange::Disrupted));
+        }
+    }
+
     pub fn configure(&mut self, hello: Hello, addresses: &[NodeAddress], now: Time) {
         self.hello = Some(hello);
         let mut before = std::mem::take(&mut self.peers);
@@ -158,6 +215,7 @@ impl Peers {
             self.peers.insert(node, peer);
         }
         for (node, peer) in before {
+            self.continuity.forget(node);
             self.unwanted.extend(peer.lanes.into_iter().flatten().chain(peer.path.conn()));
             self.changed.push((node, PeerChange::Disrupted));
         }
@@ -165,7 +223,7 @@ impl Peers {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.next_due
+        self.next_due.into_iter().chain(self.continuity.deadline()).min()
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
@@ -232,8 +290,9 @@ impl Peers {
     /// Whether all entries that were sent to a peer have left.
     pub fn is_drained(&self, net: &dyn Net, node: NodeId) -> bool {
         self.peers.get(&node).is_none_or(|peer| {
-            let for_entries = peer.lanes[..Lane::Repair as usize].iter().flatten();
-            peer.reserved == [0; LANES] && for_entries.map(|&conn| net.unsent_bytes(conn)).sum::<usize>() == 0
+            let for_entries = peer.lanes[..Lane::Repair as usize].iter();
+            peer.reserved == [0; LANES]
+                && for_entries.map(|&conn| self.continuity.unsent_bytes(net, conn)).sum::<u64>() == 0
         })
     }
 
@@ -253,8 +312,8 @@ impl Peers {
     ) -> bool {
         let Some(peer) = self.peers.get_mut(&node) else { return false };
         let lane = Lane::by_size(payload_bytes) as usize;
-        let unsent = peer.lanes[lane].map_or(0, |conn| net.unsent_bytes(conn));
-        let fits = peer.turns[lane].admit(chunk, unsent as u64 + peer.reserved[lane], now);
+        let unsent = self.continuity.unsent_bytes(net, peer.lanes[lane]);
+        let fits = peer.turns[lane].admit(chunk, unsent + peer.reserved[lane], now);
         if fits {
             peer.reserved[lane] += payload_bytes;
         }
@@ -277,12 +336,12 @@ impl Peers {
             peer.next_ping = on_the_beat(now, BUSY_PING);
             self.next_due = Some(now);
         }
-        let way = peer.spare_for(net, now, lane, message).unwrap_or(lane);
+        let way = peer.spare_for(net, &self.continuity, now, lane, message).unwrap_or(lane);
         peer.queued_bytes[way as usize] += payload.len() as u64;
         if let Some(conn) = self.dial(net, to, way)
-            && (lane != Lane::Control || net.unsent_bytes(conn) as u64 <= PEER_BACKLOG_BYTES)
+            && (lane != Lane::Control || self.continuity.unsent_bytes(net, Some(conn)) <= PEER_BACKLOG_BYTES)
         {
-            parvol_wire::send_with(net, conn, message, payload);
+            self.continuity.send(net, conn, message, payload);
         }
     }
 
@@ -290,7 +349,7 @@ impl Peers {
     pub fn lane_for_entry(&self, net: &dyn Net, to: NodeId, payload: &Payload) -> Lane {
         let lane = Lane::for_payload(payload);
         let conn = self.peers.get(&to).and_then(|peer| peer.lanes[lane as usize]);
-        let is_backed_up = conn.is_some_and(|conn| net.unsent_bytes(conn) as u64 >= PEER_BACKLOG_BYTES);
+        let is_backed_up = self.continuity.unsent_bytes(net, conn) >= PEER_BACKLOG_BYTES;
         if is_backed_up { Lane::by_size(payload.len() as u64) } else { lane }
     }
 
@@ -322,7 +381,8 @@ impl Peers {
     }
 
     /// The peer has called, so there is no point in waiting to call it.
-    pub fn on_hello(&mut self, node: NodeId, now: Time) {
+    pub fn on_hello(&mut self, conn: Conn, node: NodeId, now: Time) {
+        self.continuity.on_hello(conn, node, now);
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.health == Health::Silent) {
             (peer.next_ping, peer.redial_after) = (now, FIRST_REDIAL);
             self.next_due = Some(now);
@@ -344,8 +404,13 @@ impl Peers {
             return;
         };
         while let Some(frame) = parvol_wire::receive::<PeerMessage>(net, conn).transpose() {
-            let (Ok(PeerMessage::Pong { node, condition, grant, recognition }), Some(peer)) =
-                (frame.map(|frame| frame.header), self.peers.get_mut(&from))
+            let message = frame.map(|frame| frame.header);
+            if matches!(message, Ok(PeerMessage::Proved)) {
+                self.continuity.on_proved_by_peer(conn);
+                continue;
+            }
+            let (Ok(PeerMessage::Pong { node, host, condition, grant, recognition }), Some(peer)) =
+                (message, self.peers.get_mut(&from))
             else {
                 return self.hang_up(net, now, from);
             };
@@ -354,8 +419,13 @@ impl Peers {
             }
             (peer.asked, peer.redial_after) = (None, FIRST_REDIAL);
             peer.credit.on_grant(grant);
-            peer.has_stored_trust_id = recognition == Recognition::Stored;
-            self.is_superseded |= recognition == Recognition::Superseded;
+            if !peer.was_asked_under_old_id {
+                peer.has_stored_trust_id = recognition == Recognition::Stored;
+                self.is_superseded |= recognition == Recognition::Superseded;
+            }
+            if !self.is_superseded {
+                self.continuity.on_pong(net, from, host);
+            }
             let stalled = condition.stalled_for.is_some() || peer.health == Health::Stalled;
             let is_busy =
                 peer.is_hot(now) || stalled || peer.credit.is_unsettled() || !peer.has_stored_trust_id;
@@ -373,6 +443,7 @@ impl Peers {
             self.next_due = Some(now);
         }
         let Some(node) = self.dialled.remove(&conn) else { return };
+        self.continuity.on_closed(conn, node);
         let Some(peer) = self.peers.get_mut(&node) else { return };
         match peer.lanes.iter().position(|&lane| lane == Some(conn)) {
             Some(lane) if lane == Lane::Control as usize => self.hang_up(net, now, node),
@@ -393,10 +464,10 @@ impl Peers {
         timeout: Duration,
         reservations: impl FnOnce() -> BTreeMap<NodeId, u64>,
     ) {
+        self.ping_for_proof(now);
         let Some(due) = self.next_due.filter(|&due| due <= now) else { return };
         for conn in std::mem::take(&mut self.unwanted) {
-            self.dialled.remove(&conn);
-            net.close(conn);
+            self.close(net, conn);
         }
         if now - due > GRACE {
             self.peers.values_mut().filter_map(|peer| peer.asked.as_mut()).for_each(|asked| *asked = now);
@@ -422,12 +493,28 @@ impl Peers {
             .min();
     }
 
+    fn ping_for_proof(&mut self, now: Time) {
+        let provers =
+            self.continuity.provers().filter(|&(node, _)| self.is_reachable(node)).take(PROOF_PINGS);
+        for (node, _) in Vec::from_iter(provers.filter(|&(_, is_due)| is_due)) {
+            self.ping_now(node, now);
+        }
+    }
+
+    fn close(&mut self, net: &mut dyn Net, conn: Conn) {
+        if let Some(node) = self.dialled.remove(&conn) {
+            self.continuity.on_closed(conn, node);
+        }
+        net.close(conn);
+    }
+
     fn ping(&mut self, net: &mut dyn Net, now: Time, node: NodeId, reserved_bytes: u64) {
         if let Some(conn) = self.dial(net, node, Lane::Control)
             && let Some(peer) = self.peers.get_mut(&node)
         {
             parvol_wire::send(net, conn, &PeerMessage::Ping(peer.credit.claim(reserved_bytes)));
-            peer.asked = Some(now);
+            (peer.asked, peer.was_asked_under_old_id) = (Some(now), false);
+            self.continuity.on_ping_sent(node);
         }
     }
 
@@ -439,6 +526,7 @@ impl Peers {
                 net.set_class(conn, TrafficClass::Urgent);
             }
             parvol_wire::send(net, conn, hello);
+            self.continuity.on_dialled(net, conn);
             self.dialled.insert(conn, node);
             conn
         }))
@@ -446,14 +534,13 @@ impl Peers {
 
     fn hang_up(&mut self, net: &mut dyn Net, now: Time, node: NodeId) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
-        for conn in std::mem::take(&mut peer.lanes).into_iter().flatten() {
-            self.dialled.remove(&conn);
-            net.close(conn);
-        }
+        let lanes = std::mem::take(&mut peer.lanes);
         peer.credit = Credit::default();
         let waited = peer.asked.take().map_or(Duration::ZERO, |asked| now - asked);
         peer.next_ping = now + peer.redial_after.saturating_sub(waited);
         peer.redial_after = (peer.redial_after * 2).min(LAST_REDIAL);
+        lanes.into_iter().flatten().for_each(|conn| self.close(net, conn));
+        self.continuity.on_hang_up(node);
         self.set_health(now, node, Health::Silent);
         self.next_due = Some(now);
     }
@@ -489,6 +576,7 @@ impl Peer {
             turns: Default::default(),
             credit: Credit::default(),
             has_stored_trust_id: false,
+            was_asked_under_old_id: false,
             condition: Condition::default(),
             path: PathCheck::default(),
             is_path_down: false,
@@ -501,14 +589,21 @@ impl Peer {
         }
     }
 
-    fn spare_for(&self, net: &dyn Net, now: Time, lane: Lane, message: &PeerMessage) -> Option<Lane> {
+    fn spare_for(
+        &self,
+        net: &dyn Net,
+        continuity: &Continuity,
+        now: Time,
+        lane: Lane,
+        message: &PeerMessage,
+    ) -> Option<Lane> {
         let spare = match lane {
             Lane::Control if self.acks.is_taken(now) && message.is_ack() => Lane::SpareAcks,
             Lane::Urgent if self.urgent_entries.is_taken(now) => Lane::SpareUrgent,
             _ => return None,
         };
-        let unsent = self.lanes[spare as usize].map_or(0, |conn| net.unsent_bytes(conn));
-        (unsent as u64 <= SPARE_BACKLOG_BYTES).then_some(spare)
+        let unsent = continuity.unsent_bytes(net, self.lanes[spare as usize]);
+        (unsent <= SPARE_BACKLOG_BYTES).then_some(spare)
     }
 
     fn is_hot(&self, now: Time) -> bool {

@@ -54,7 +54,21 @@ impl Replicas {
         }
     }
 
-    /// Refuses the requests that waited for replicas that have been destroyed.
+    /// Makes every replica give up its clients and its resyncs. None may be advanced until it is reopened.
+    pub fn stop_all(&mut self, turn: &mut Turn) {
+        self.slots.values_mut().for_each(|slot| slot.replica.stop(turn.host, &mut self.abandoned));
+        self.answer_abandoned(turn);
+    }
+
+    pub fn reopen_all(&mut self, host: &mut NodeContext) {
+        self.touch_where(|_| true, |replica| replica.reopen(host));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    /// Refuses the requests that waited for replicas that have been destroyed or stopped.
     pub fn answer_abandoned(&mut self, turn: &mut Turn) {
         while let Some(client) = self.abandoned.pop() {
             client.answer(turn, Err(Refusal::NotLeader { leader: None }));

@@ -95,6 +95,10 @@ impl Scheduler {
         self.reads.insert(id, read);
     }
 
+    pub fn is_reading(&self) -> bool {
+        !self.reads.is_empty()
+    }
+
     pub fn finish_read(&mut self, id: ReadId) -> PendingRead {
         let read = self.reads.remove(&id).expect("every read is tracked");
         self.release(read.bytes);

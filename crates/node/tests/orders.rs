@@ -21,6 +21,7 @@ fn orders(node: &Node, version: (u64, u64), ancestor: (u64, u64)) -> Orders {
         trusted: None,
         reserve_released: false,
         keep_peers: false,
+        is_first: false,
     }
 }
 

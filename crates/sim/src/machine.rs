@@ -184,7 +184,7 @@ impl Machine {
     pub fn step(&mut self, now: Time) -> Result<(), Violation> {
         let Some(Running { node, net, process, .. }) = &mut self.running else { return Ok(()) };
         act_as("node", self.id.0.into());
-        let result = node.step(process.clock(now), net);
+        let result = node.step(process.clock(now), net, || now.nanos);
         process.stepped(now, node.deadline());
         assert!(!node.is_superseded(), "node {} has returned to an old trust id", self.id);
         if process.is_spinning() {

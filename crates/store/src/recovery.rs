@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use parvol_io::{Disk, DiskOp};
 use parvol_types::limits::OPEN_VERIFY_BYTES;
-use parvol_types::{DiskId, Time, TrustId};
+use parvol_types::{ChunkId, DiskId, Time, TrustId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -14,7 +14,7 @@ use crate::device::Device;
 use crate::format::{FIRST_PAGE, erase, is_blank};
 use crate::journal::Journal;
 use crate::lanes::Lanes;
-use crate::layout::{BLOCK_BYTES, LEAST_BLOCKS, Run, SEGMENT_BLOCKS, UNUSED_BLOCK};
+use crate::layout::{BLOCK_BYTES, LEAST_BLOCKS, Piece, Run, SEGMENT_BLOCKS, UNUSED_BLOCK};
 use crate::margins;
 use crate::paging::Paging;
 use crate::reads::Reads;
@@ -153,16 +153,24 @@ impl<D: Disk> Store<D> {
         });
         let pieces: BTreeSet<_> = checked.flat_map(|held| held.pieces.iter().copied()).collect();
         let bad = bad_pieces(key, pieces, &mut self.device);
-        let chunks = self.state.chunks.iter().map(|(&chunk, found)| {
-            let entries = found.held.iter().map(|(&id, held)| RecoveredEntry {
-                id,
-                header: held.header.clone(),
-                payload_bytes: held.payload_bytes(),
-                damaged: held.pieces.iter().any(|piece| bad.contains(piece)),
-            });
-            RecoveredChunk { chunk, state: found.state.clone(), entries: entries.collect() }
+        self.state.chunks.keys().filter_map(|&chunk| self.describe(chunk, &bad)).collect()
+    }
+
+    /// A chunk as [`Store::open`] would find it once all that has been issued is durable. No payload is read, so
+    /// none is reported as damaged.
+    pub fn contents(&self, chunk: ChunkId) -> Option<RecoveredChunk> {
+        self.describe(chunk, &BTreeSet::new())
+    }
+
+    fn describe(&self, chunk: ChunkId, bad: &BTreeSet<Piece>) -> Option<RecoveredChunk> {
+        let found = self.state.chunks.get(&chunk)?;
+        let entries = found.held.iter().map(|(&id, held)| RecoveredEntry {
+            id,
+            header: held.header.clone(),
+            payload_bytes: held.payload_bytes(),
+            damaged: held.pieces.iter().any(|piece| bad.contains(piece)),
         });
-        chunks.collect()
+        Some(RecoveredChunk { chunk, state: found.state.clone(), entries: entries.collect() })
     }
 }
 

@@ -61,6 +61,8 @@ pub struct Orders {
     pub peers: Vec<NodeAddress>,
     /// Whether the node also keeps the peers that it has, because it may hold a volume that the metadata lacks.
     pub keep_peers: bool,
+    /// Whether the disk had no replica to hold a moment ago. A node that holds none then has forgotten none.
+    pub is_first: bool,
     /// The operator vouches that the disk was current when it drew this.
     pub trusted: Option<TrustId>,
     /// Whether clients' writes may use the reserve: the part of the capacity that the node otherwise
@@ -146,6 +148,8 @@ pub struct NodeReport {
     pub replicas: Vec<ReplicaReport>,
     /// The peers that answer its pings. They tell a node that is down from one that only the manager misses.
     pub reachable_peers: Vec<NodeId>,
+    /// Whether its replicas are stopped until it reaches a peer. It will then draw another trust id.
+    pub is_isolated: bool,
     /// What it has done since it started.
     pub counters: NodeCounters,
     /// How that went.

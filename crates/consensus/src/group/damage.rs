@@ -7,6 +7,11 @@ use super::{Group, Role, send};
 use crate::Body;
 
 impl Group {
+    /// Whether an entry's payload is known to be bad.
+    pub fn is_damaged(&self, id: EntryId) -> bool {
+        self.log.is_damaged(id)
+    }
+
     /// An entry's payload could not be read back.
     pub fn handle_damaged(&mut self, id: EntryId) {
         // Past the prefix no copy can stand in for it, so it needs replacing even if it is applied.

@@ -20,7 +20,7 @@ use crate::Net;
 
 /// The monotonic clock, the same in every thread.
 pub fn now() -> Time {
-    let time = rustix::time::clock_gettime(ClockId::Monotonic);
+    let time = rustix::time::clock_gettime(ClockId::Boottime);
     Time { nanos: time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64 }
 }
 

@@ -34,6 +34,8 @@ pub(super) struct Node {
     /// How many chunks it should lead.
     pub preferred: usize,
     pub heard: Option<Hearing>,
+    /// When it last reported while its disk had no replica to hold, unless it has reported one since.
+    pub unused_at: Option<Time>,
     pub claims: Claims,
     pub stuck: StuckMembers,
     /// How often a drain's copy of each chunk has been called off while this node's disk was full.
@@ -78,7 +80,19 @@ impl Node {
 
     pub fn new(record: NodeRecord, changed: u64) -> Self {
         let (chunks, peers, targeted, stuck, claims, misfits) = Default::default();
-        Self { record, changed, chunks, peers, targeted, preferred: 0, heard: None, stuck, claims, misfits }
+        Self {
+            record,
+            changed,
+            chunks,
+            peers,
+            targeted,
+            preferred: 0,
+            heard: None,
+            unused_at: None,
+            stuck,
+            claims,
+            misfits,
+        }
     }
 
     /// What it last said, if it is up.
@@ -217,6 +231,10 @@ impl Cluster {
         };
         let chunks: Vec<_> = changed.iter().filter(is_news).map(|replica| replica.chunk).collect();
         heard.replicas.extend(changed.iter().map(|each| ((each.chunk, each.replica), each.clone())));
+        if node.load() == 0 {
+            node.unused_at = Some(now);
+        }
+        node.unused_at.take_if(|_| heard.replicas.keys().any(|(chunk, _)| node.chunks.contains_key(chunk)));
         node.heard = Some(heard);
         self.note_handovers(now, served);
         self.note_epochs(id, &changed);
@@ -243,7 +261,11 @@ impl Cluster {
     /// Records the operator's word that a node's disk, as the node now reports it, forgot nothing.
     pub fn trust(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
         let node = self.node(id)?;
-        let trusted = Some(node.live(now).ok_or(Rejection::NodeDown(id))?.report.trust);
+        let report = &node.live(now).ok_or(Rejection::NodeDown(id))?.report;
+        if report.is_isolated {
+            return Err(Rejection::NodeIsolated(id));
+        }
+        let trusted = Some(report.trust);
         let mut record = NodeRecord { trusted, ..node.record.clone() };
         let mut changes = self.vouch_for_successors(now, id, &mut record);
         changes.push(Change::Node(id, record));

@@ -6,6 +6,7 @@ use parvol_api::{Attachment, Rejection, Reserve};
 use parvol_types::control::{Assignment, Layout, NodeAddress, Orders};
 use parvol_types::{ChunkId, NodeId, ReplicaId, Time, VolumeId};
 
+use super::nodes::{DOWN_AFTER, Node};
 use super::records::{ChunkCopy, NodeCopy};
 use super::{Cluster, Topic};
 
@@ -57,6 +58,7 @@ impl Cluster {
             peers: self.addresses(node.peers.keys().copied()),
             keep_peers: self.timelines.recovered_at().is_some()
                 && node.heard.as_ref().is_none_or(|heard| self.holds_unknown_volume(heard)),
+            is_first: self.has_first_replicas(node),
             trusted: node.record.trusted,
             reserve_released: node.record.reserve == Reserve::Released,
         })
@@ -110,6 +112,14 @@ impl Cluster {
                 self.news.insert(Topic::Orders(id));
             }
         }
+    }
+
+    /// Whether the node cannot have used any of its replicas yet. A node that is restored with its memory to a time
+    /// before it had them asks for the same orders, but later, or after it has reported them (C9).
+    fn has_first_replicas(&self, node: &Node) -> bool {
+        let hearings = node.peers.keys().map(|peer| &self.nodes[peer]).chain([node]).flat_map(|it| &it.heard);
+        node.unused_at
+            .is_some_and(|unused_at| hearings.into_iter().all(|heard| heard.at < unused_at + DOWN_AFTER))
     }
 
     fn addresses(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeAddress> {

@@ -210,7 +210,7 @@ impl IntoResponse for Denial {
         let status = match self {
             Self::Rejected(NoSuchVolume(_) | NoSuchNode(_) | VolumeGone) => StatusCode::NOT_FOUND,
             Self::Rejected(Rejection::Forbidden) => StatusCode::FORBIDDEN,
-            Self::Rejected(Rejection::Unconfirmed) => StatusCode::TOO_EARLY,
+            Self::Rejected(Rejection::Unconfirmed | Rejection::NodeIsolated(_)) => StatusCode::TOO_EARLY,
             Self::Rejected(EpochChanged | NodeChanged(_)) => StatusCode::PRECONDITION_FAILED,
             Self::Rejected(ForeignDisk(_) | EmptyMetadata(_) | VolumeUnknown) => {
                 StatusCode::MISDIRECTED_REQUEST

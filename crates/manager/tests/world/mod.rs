@@ -118,6 +118,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         full: false,
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
+        is_isolated: false,
         is_saving_orders: false,
         is_volatile: false,
         counters: NodeCounters::default(),

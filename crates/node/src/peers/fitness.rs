@@ -89,12 +89,17 @@ impl Peers {
         }
     }
 
+    pub fn close_all_data_lanes(&mut self, net: &mut dyn Net) {
+        for node in Vec::from_iter(self.peers.keys().copied()) {
+            self.close_data_lanes(net, node);
+        }
+    }
+
     /// Closes all connections to a peer but the one for pings. They are dialled again on demand.
     fn close_data_lanes(&mut self, net: &mut dyn Net, node: NodeId) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
-        for conn in peer.lanes[Lane::Urgent as usize..].iter_mut().filter_map(Option::take) {
-            self.dialled.remove(&conn);
-            net.close(conn);
+        for conn in Vec::from_iter(peer.lanes[Lane::Urgent as usize..].iter_mut().filter_map(Option::take)) {
+            self.close(net, conn);
         }
         self.changed.push((node, PeerChange::Disrupted));
     }

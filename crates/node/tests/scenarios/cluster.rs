@@ -27,7 +27,10 @@ pub struct Machine {
     pub running: Option<(Node, VirtNet)>,
     pub is_paused: bool,
     pub index_memory_bytes: u64,
-    is_vouched_for: bool,
+    trusted: Option<TrustId>,
+    awaits_trust: bool,
+    /// Whether its disk has yet to get orders.
+    is_new: bool,
     pub capacity_bytes: u64,
     /// The member that it is in every group, and its trust when it became that.
     member: ReplicaId,
@@ -52,7 +55,9 @@ impl Machine {
             host: world.host([10, 0, 0, at as u8 + 1]),
             running: None,
             is_paused: false,
-            is_vouched_for: false,
+            trusted: None,
+            awaits_trust: false,
+            is_new: true,
             index_memory_bytes: INDEX_MEMORY_BYTES,
             capacity_bytes,
             member: founder(at),
@@ -166,11 +171,10 @@ impl Cluster {
         self.give_orders();
     }
 
-    /// Boots a machine, and gives the operator's word for that one run.
+    /// Boots a machine, and gives the operator's word for it once, when it has reached a peer.
     pub fn boot_trusted(&mut self, at: usize) {
-        self.machines[at].is_vouched_for = true;
         self.boot(at);
-        self.machines[at].is_vouched_for = false;
+        self.machines[at].awaits_trust = true;
     }
 
     /// Boots a machine, which is trusted unless it is the `suspect`.
@@ -187,6 +191,7 @@ impl Cluster {
         self.generation += 1;
         let machine = &mut self.machines[at];
         machine.drive.restore(&Default::default());
+        machine.is_new = true;
         (machine.member.serial, machine.trust) = (2 + self.generation as u32, None);
     }
 
@@ -223,9 +228,11 @@ impl Cluster {
         self.give_orders();
     }
 
-    /// Does the same for a machine that is suspect.
+    /// Does the same for a machine that is suspect. As with the command, the word is for its present trust id.
     pub fn vouch_for(&mut self, at: usize) {
-        self.machines[at].is_vouched_for = true;
+        let report = self.report(at);
+        self.machines[at].awaits_trust = report.is_isolated;
+        self.machines[at].trusted = Some(report.trust);
         self.give_orders();
     }
 
@@ -245,6 +252,7 @@ impl Cluster {
         for at in 0..self.machines.len() {
             if let Some(orders) = self.orders(at, &self.layout()).filter(|_| self.has_manager) {
                 self.machines[at].running.as_mut().unwrap().0.obey(orders).unwrap();
+                self.machines[at].is_new = false;
             }
         }
     }
@@ -290,9 +298,10 @@ impl Cluster {
                 .collect(),
             removals: Vec::new(),
             peers: volume.nodes.clone(),
-            trusted: machine.is_vouched_for.then(|| node.report().trust),
+            trusted: machine.trusted,
             reserve_released: false,
             keep_peers: false,
+            is_first: machine.is_new,
         })
     }
 
@@ -315,7 +324,13 @@ impl Cluster {
         self.world.wait(Some(deadlines.fold(deadline, Time::min)));
         for machine in self.machines.iter_mut().filter(|machine| !machine.is_paused) {
             if let Some((node, net)) = &mut machine.running {
-                node.step(self.world.now(), net).unwrap();
+                node.step(self.world.now(), net, || self.world.now().nanos).unwrap();
+            }
+        }
+        for at in 0..self.machines.len() {
+            let machine = &self.machines[at];
+            if machine.awaits_trust && machine.running.is_some() && !self.report(at).is_isolated {
+                self.vouch_for(at);
             }
         }
         self.volume.step(self.world.now(), &mut self.net);

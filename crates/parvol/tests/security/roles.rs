@@ -152,6 +152,7 @@ fn only_a_node_speaks_as_that_node() {
         full: false,
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
+        is_isolated: false,
         is_saving_orders: false,
         is_volatile: false,
         counters: Default::default(),

@@ -132,6 +132,7 @@ fn first_beat(id: u32) -> Heartbeat {
         full: false,
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
+        is_isolated: false,
         is_saving_orders: false,
         is_volatile: false,
         counters: Default::default(),

@@ -8,10 +8,12 @@ mod format;
 mod retirement;
 mod start;
 
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::mpsc::Receiver;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail};
 use parvol_api::reporter::Reporter;
@@ -22,6 +24,8 @@ use parvol_manager::metrics::{NodeFigures, Page};
 use parvol_node::{Disobeyed, Node};
 use parvol_tls::{Callers, Role, Shield};
 use parvol_types::Incarnation;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use tracing::{error, info};
 
 use self::control::{Control, Request};
@@ -45,7 +49,7 @@ pub fn run(global: &Global, replace: bool, retired_dir: Option<&Path>) -> Result
     global.check_exposure(config.listen, credential.as_ref())?;
     let location = Location {
         address: config::advertised(config.listen, config.advertise)?,
-        host: config.host.clone().unwrap_or_else(process::host_name),
+        host: start::host_name(&config),
         rack: config.rack.clone(),
     };
     let managers = config::managers(config.managers.clone(), credential.clone())?;
@@ -102,6 +106,13 @@ pub fn run(global: &Global, replace: bool, retired_dir: Option<&Path>) -> Result
     Ok(())
 }
 
+/// A snapshot of the machine holds this process's random state. It holds the kernel's too, unless the hypervisor
+/// announces each restore, so the clocks' nanoseconds are mixed in.
+fn fresh_seed() -> u64 {
+    let from_kernel = OsRng.try_next_u64().expect("the kernel gave randomness when this process started");
+    RandomState::new().hash_one((from_kernel, SystemTime::now(), now().nanos))
+}
+
 fn serve(
     node: &mut Node,
     reactor: &mut Reactor,
@@ -129,7 +140,7 @@ fn serve(
                 Err(disobeyed) => error!("{disobeyed}"),
             }
         }
-        node.step(now(), &mut shield.over(reactor.net()))?;
+        node.step(now(), &mut shield.over(reactor.net()), fresh_seed)?;
         if node.is_superseded() {
             return Ok(End::Replaced);
         }

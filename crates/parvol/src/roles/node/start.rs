@@ -9,7 +9,7 @@ use parvol_api::Heard;
 use parvol_api::remote::Managers;
 use parvol_api::reporter::Reporter;
 use parvol_io::{Disk, Reactor, now};
-use parvol_node::{Config, Node};
+use parvol_node::{Config, HostId, Node};
 use tracing::warn;
 
 use super::disk::NodeDisk;
@@ -99,6 +99,10 @@ pub fn stop_duplicate(node: Node, address: SocketAddr) -> Result<()> {
     bail!("this node is already running at {address}, so this disk is refused; {IF_REFUSED}")
 }
 
+pub fn host_name(config: &NodeConfig) -> String {
+    config.host.clone().unwrap_or_else(crate::process::host_name)
+}
+
 fn settings(config: &NodeConfig) -> Config {
     let ordering = match config.ordering {
         Ordering::Parallel => parvol_node::Ordering::Parallel,
@@ -106,6 +110,7 @@ fn settings(config: &NodeConfig) -> Config {
     };
     let mut settings = Config::new(config.id, ordering);
     settings.address = config::advertised(config.listen, config.advertise).ok();
+    settings.host = Some(HostId::of(&host_name(config)));
     settings.peer_timeout = config.peer_timeout.unwrap_or(settings.peer_timeout);
     settings.disk_timeout = config.disk_timeout.unwrap_or(settings.disk_timeout);
     settings.copy_bytes_per_second =
