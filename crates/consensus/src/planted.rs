@@ -59,6 +59,14 @@ pub enum Fault {
     BelieveDivergedVoter,
     /// A leader serves an owner although it lacks a command that the owner was promised.
     ServeWithoutAcked,
+    /// A vouch counts although the owner before had the same epoch number, and so the same terms.
+    VouchInSharedTerms,
+    /// An owner takes answers from terms before the one that it has vouched for.
+    VouchWithoutFloor,
+    /// An owner vouches although the manager names another.
+    VouchWithoutEpoch,
+    /// An owner vouches on the word of a manager that may have been restored since the chunk last gave its status.
+    VouchUnarmed,
 }
 
 #[cfg(feature = "planted-faults")]

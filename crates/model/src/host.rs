@@ -3,8 +3,8 @@
 mod copy;
 
 use parvol_consensus::{
-    Admission, Asked, Body, Demand, Effect, Group, Links, Marks, Message, Recovered, Room, Round, Settings,
-    State,
+    Admission, Asked, Body, ChunkStatus, Demand, Effect, Expected, Group, Links, Marks, Message, Recovered,
+    Room, Round, Settings, State,
 };
 use parvol_types::limits::{SECTOR_BYTES, space_for_entry};
 use parvol_types::request::{Outcome, Refusal};
@@ -96,8 +96,10 @@ impl Links for Beliefs {
 #[derive(Debug)]
 pub enum Event {
     Send(ReplicaId, Packet),
-    Answer(Asked, Result<Outcome, Refusal>),
-    Read(Reading, Vec<WriteId>),
+    Answer(Term, Asked, Result<Outcome, Refusal>),
+    Read(Term, Reading, Vec<WriteId>),
+    /// The answer to a check that was sent in this session with the manager.
+    Checked(Term, Reading, u64, ChunkStatus),
     Elected(Term),
     /// A slot was applied, as this entry or as a no-op.
     Applied(Index, Option<EntryId>),
@@ -118,6 +120,9 @@ struct PendingRead {
     reading: Reading,
     range: Range,
     round: Round,
+    term: Term,
+    /// For a check: the owner's session with the manager, and the answer.
+    status: Option<(u64, ChunkStatus)>,
     found: Option<Vec<WriteId>>,
 }
 
@@ -130,6 +135,9 @@ pub struct Process {
     /// The payloads that have come since the last poll.
     arrived: Vec<(EntryId, WriteId)>,
     reads: Vec<PendingRead>,
+    /// What the effects since the last poll have shown.
+    confirmed: Option<Round>,
+    damaged: Vec<EntryId>,
     outgoing: Vec<Outgoing>,
     incoming: Option<Incoming>,
 }
@@ -144,6 +152,10 @@ pub struct Host {
     /// Whether its peers have yet to notice that it restarted.
     pub unannounced: bool,
     pub backup: Option<Shared<Image>>,
+    /// Its disk and its memory at one instant.
+    pub snapshot: Option<Shared<(Disk, Process)>>,
+    /// Whether it was set back with its memory and has yet to reopen its replica. Owners reach it, and no peer does.
+    pub is_unproved: bool,
     /// Whether it was rolled back and is not yet cleared.
     pub forgetful: bool,
     /// Whether a rollback took blocks that its image, of an incomplete replica, lacks, and no copy has finished
@@ -175,6 +187,8 @@ impl Host {
             starts: 0,
             unannounced: false,
             backup: None,
+            snapshot: None,
+            is_unproved: false,
             forgetful: false,
             lost_its_blocks: false,
             forgotten: Vec::new(),
@@ -191,12 +205,34 @@ impl Host {
     pub fn crash(&mut self, out: &mut Outbox) {
         out.sights.note(Sight::LostInCrash, self.disk.awaited().next().is_some());
         self.disk = Disk::holding(self.disk.survivors(), self.disk.capacity);
-        self.process = None;
+        (self.process, self.is_unproved) = (None, false);
     }
 
     /// Puts the backup in the place of a stopped host's disk.
     pub fn restore(&mut self, out: &mut Outbox) {
         let Some(mut backup) = self.backup.take() else { return };
+        backup.state.suspect = true;
+        self.note_loss(&backup, out);
+        self.disk = Disk::holding(backup, self.disk.capacity);
+    }
+
+    /// Puts the snapshot in the place of a stopped host.
+    pub fn resume(&mut self, out: &mut Outbox) {
+        let Some(snapshot) = self.snapshot.take() else { return };
+        let (disk, process) = (*snapshot).clone();
+        self.note_loss(&disk.durable, out);
+        out.sights.note(Sight::Resumed, true);
+        (self.disk, self.process, self.is_unproved) = (disk, Some(process), true);
+    }
+
+    /// Whether it has all that it has ever synced, or has made up for it.
+    pub fn is_whole(&self) -> bool {
+        !self.forgetful
+            && !self.lost_its_blocks
+            && self.disk.durable.records.values().all(|record| !record.damaged)
+    }
+
+    fn note_loss(&mut self, backup: &Image, out: &mut Outbox) {
         let before = self.forgotten.len();
         let lost = &self.disk.durable;
         let is_lost =
@@ -204,10 +240,9 @@ impl Host {
         self.forgotten.extend(lost.records.keys().filter(is_lost));
         self.forgotten_through = self.forgotten_through.max(lost.complete_through());
         out.sights.note(Sight::Forgot, self.forgotten.len() > before);
-        backup.state.suspect = true;
         self.lost_its_blocks =
             backup.state.incomplete_after.is_some_and(|after| after < self.forgotten_through);
-        (self.disk, self.forgetful) = (Disk::holding(backup, self.disk.capacity), true);
+        self.forgetful = true;
     }
 
     pub fn rot(&mut self, id: EntryId) {
@@ -221,12 +256,16 @@ impl Host {
         let found = image.records.values();
         let found = found.map(|record| Recovered { entry: record.entry.clone(), damaged: record.damaged });
         let incarnation = Incarnation(self.starts << 32);
+        let mut group = Group::open(settings, self.id, incarnation, (*image.state).clone(), found.collect());
+        group.note_highest_stamp(image.blocks.iter().map(|block| block.stamp).max().unwrap_or_default());
         self.process = Some(Process {
-            group: Group::open(settings, self.id, incarnation, (*image.state).clone(), found.collect()),
+            group,
             links: Beliefs::default(),
             waiting: Vec::new(),
             arrived: Vec::new(),
             reads: Vec::new(),
+            confirmed: None,
+            damaged: Vec::new(),
             outgoing: Vec::new(),
             incoming: None,
         });
@@ -236,7 +275,7 @@ impl Host {
     }
 
     pub fn receive(&mut self, from: ReplicaId, packet: Packet, out: &mut Outbox) {
-        let Some(process) = &mut self.process else { return };
+        let Some(process) = self.process.as_mut().filter(|_| !self.is_unproved) else { return };
         match packet {
             Packet::Message(message, payload)
                 if message.entry().is_some_and(|entry| entry.payload_bytes() > 0)
@@ -244,8 +283,15 @@ impl Host {
             Packet::Message(message, payload) => {
                 process.arrived.extend(message.entry().map(|entry| (entry.id, payload)));
                 let was_suspect = process.group.is_suspect();
+                let (is_reset, before) = (matches!(message.body, Body::Reset(_)), process.group.identity());
                 process.group.handle_message(from, message);
                 out.sights.note(Sight::Cleared, was_suspect && !process.group.is_suspect());
+                if is_reset && process.group.identity().incarnation != before.incarnation {
+                    out.sights.note(Sight::Reset, true);
+                    self.forgotten.extend(self.disk.live.records.keys());
+                    self.forgotten_through = self.forgotten_through.max(self.disk.live.complete_through());
+                    (self.forgetful, self.lost_its_blocks) = (true, true);
+                }
             }
             Packet::Piece(stream, n, piece) => process.on_piece(&mut self.disk, from, stream, n, piece, out),
             Packet::Next(stream, n) => process.on_next(&self.disk, from, stream, n, out),
@@ -266,12 +312,14 @@ impl Host {
     }
 
     /// Takes a request. The answer, now or later, reaches the owner only if it is `heard`.
-    pub fn submit(&mut self, request: &Request, heard: bool, out: &mut Outbox) {
+    pub fn submit(&mut self, request: &Request, expected: &Expected, heard: bool, out: &mut Outbox) {
         let Some(process) = &mut self.process else { return };
-        let admission = match &request.command {
-            Some(command) => process.group.submit(command, &mut process.links),
-            None => process.group.fence(request.epoch),
-        };
+        let admission =
+            process.group.check_owner(request.epoch, expected).and_then(|()| match &request.command {
+                Some(command) => process.group.submit(command, &mut process.links),
+                None => process.group.fence(request.epoch),
+            });
+        let term = process.group.term();
         let (asked, repeated) = (request.asked(), matches!(admission, Ok(Admission::Answered(_))));
         out.sights.note(Sight::Duplicate, repeated && request.command.is_some());
         let is_short = process.links.rooms.iter().any(|&room| room <= HEADROOM);
@@ -281,27 +329,33 @@ impl Host {
         }
         match admission {
             _ if !heard => {}
-            Ok(Admission::Answered(outcome)) => out.events.push(Event::Answer(asked, Ok(outcome))),
+            Ok(Admission::Answered(outcome)) => out.events.push(Event::Answer(term, asked, Ok(outcome))),
             Ok(_) => {
                 if let Err(at) = process.waiting.binary_search(&asked) {
                     process.waiting.insert(at, asked);
                 }
             }
-            Err(refusal) => out.events.push(Event::Answer(asked, Err(refusal))),
+            Err(refusal) => out.events.push(Event::Answer(term, asked, Err(refusal))),
         }
     }
 
-    pub fn read(&mut self, reading: Reading, range: Range) {
+    /// With the owner's `session` with the manager, it is a check, whose answer is the chunk's status.
+    pub fn read(&mut self, reading: Reading, range: Range, expected: &Expected, session: Option<u64>) {
         if let Some(process) = &mut self.process
+            && process.group.check_owner(reading.epoch, expected).is_ok()
             && let Ok(round) = process.group.read(reading.epoch, range)
         {
-            process.reads.push(PendingRead { reading, range, round, found: None });
+            let (term, status) =
+                (process.group.term(), session.map(|session| (session, process.group.status())));
+            process.reads.push(PendingRead { reading, range, round, term, status, found: None });
         }
     }
 
     pub fn poll(&mut self, out: &mut Outbox) {
-        self.forgetful &= self.disk.durable.state.suspect;
-        self.lost_its_blocks &= self.disk.durable.state.incomplete_after.is_some();
+        let (is_suspect, is_incomplete) =
+            self.group().map_or((true, false), |it| (it.is_suspect(), it.is_incomplete()));
+        self.forgetful &= self.disk.durable.state.suspect || is_suspect || self.is_unproved;
+        self.lost_its_blocks &= self.disk.durable.state.incomplete_after.is_some() || is_incomplete;
         if let Some(process) = &mut self.process {
             while process.poll(&mut self.disk, out) {}
             if self.disk.room() <= HEADROOM && process.group.can_compact() {
@@ -330,14 +384,34 @@ impl Process {
         self.group.poll(&mut self.links, &mut effects);
         out.sights.note(Sight::SuspectElected, suspect && !self.group.is_suspect());
 
-        let (mut damaged, mut confirmed) = (Vec::new(), None);
+        self.carry_out(effects, disk, serving, out);
+        self.arrived.clear();
+        self.note_applied(disk, &before, out);
+        self.answer_reads(disk, out);
+        let damaged = std::mem::take(&mut self.damaged);
+        damaged.iter().for_each(|&id| self.group.handle_damaged(id));
+        !damaged.is_empty()
+    }
+
+    /// Carries out a follower's effects so far, without a poll.
+    fn carry_out_effects(&mut self, disk: &mut Disk, out: &mut Outbox) {
+        let mut effects = Vec::new();
+        self.group.take_effects(&mut effects);
+        self.carry_out(effects, disk, false, out);
+    }
+
+    fn carry_out(&mut self, effects: Vec<Effect>, disk: &mut Disk, serving: bool, out: &mut Outbox) {
         for effect in effects {
             match effect {
-                Effect::Send { to, message } => damaged.extend(send(disk, to, message, out)),
-                Effect::Confirmed(round) => confirmed = Some(round),
+                Effect::Send { to, message } => self.damaged.extend(send(disk, to, message, out)),
+                Effect::Confirmed(round) => self.confirmed = Some(round),
                 Effect::Answer { asked, outcome } => {
                     if let Ok(at) = self.waiting.binary_search(&asked) {
-                        out.events.push(Event::Answer(self.waiting.remove(at), Ok(outcome)));
+                        out.events.push(Event::Answer(
+                            self.group.term(),
+                            self.waiting.remove(at),
+                            Ok(outcome),
+                        ));
                     }
                 }
                 Effect::Copy { to, since } => self.start_copy(disk, to, since, out),
@@ -353,11 +427,6 @@ impl Process {
                 },
             }
         }
-        self.arrived.clear();
-        self.note_applied(disk, &before, out);
-        self.answer_reads(disk, confirmed, out);
-        damaged.iter().for_each(|&id| self.group.handle_damaged(id));
-        !damaged.is_empty()
     }
 
     fn change_for(
@@ -379,6 +448,7 @@ impl Process {
         };
         Ok(match effect {
             Effect::Store { entry, range, stamp } => put(records.get(&entry).ok_or(entry)?, range, stamp),
+            Effect::Zero { range, stamp: Index(0) } => Change::Put(range, Block::default()),
             Effect::Zero { range, stamp } => {
                 let in_slot = records.values().find(|record| record.entry.id.index == stamp);
                 put(in_slot.ok_or(EntryId { index: stamp, term: Term(0) })?, range, stamp)
@@ -418,12 +488,16 @@ impl Process {
         }
     }
 
-    fn answer_reads(&mut self, disk: &Disk, confirmed: Option<Round>, out: &mut Outbox) {
+    fn answer_reads(&mut self, disk: &Disk, out: &mut Outbox) {
+        let confirmed = self.confirmed.take();
         for read in self.reads.iter_mut().filter(|read| read.found.is_none()) {
             read.found = Some(disk.live.blocks[span(read.range)].iter().map(|block| block.write).collect());
         }
         let answered = self.reads.extract_if(.., |read| Some(read.round) <= confirmed);
-        out.events.extend(answered.filter_map(|read| Some(Event::Read(read.reading, read.found?))));
+        out.events.extend(answered.filter_map(|read| match read.status {
+            Some((session, status)) => Some(Event::Checked(read.term, read.reading, session, status)),
+            None => Some(Event::Read(read.term, read.reading, read.found?)),
+        }));
     }
 }
 

@@ -7,6 +7,17 @@
 //!
 //! `docs/proof.md` says what was checked, and within which bounds.
 
+/// Whether a [`Setup`] has this fault planted.
+macro_rules! planted {
+    ($setup:expr, $fault:ident) => {{
+        #[cfg(feature = "planted-faults")]
+        let is_planted = $setup.settings.planted == Some(parvol_consensus::Fault::$fault);
+        #[cfg(not(feature = "planted-faults"))]
+        let is_planted = false;
+        is_planted
+    }};
+}
+
 mod disk;
 mod host;
 mod oracle;

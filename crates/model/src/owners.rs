@@ -102,6 +102,11 @@ impl Owners {
         self.open.iter().map(|&(id, _)| id)
     }
 
+    /// Whether the owner that made this write still waits for an answer about it.
+    pub fn awaits(&self, epoch: Epoch, write: WriteId) -> bool {
+        self.unanswered().map(|id| &self.requests[id]).any(|it| (it.epoch, it.write) == (epoch, write))
+    }
+
     /// Whether its takeover has returned.
     pub fn is_attached(&self, epoch: Epoch) -> bool {
         let owner = &self.owners[&epoch];
@@ -109,7 +114,7 @@ impl Owners {
     }
 
     /// A new owner gets its epoch from metadata that has forgotten this many attachments.
-    pub fn take_over(&mut self, forgotten: u64) {
+    pub fn take_over(&mut self, forgotten: u64) -> Epoch {
         let mut epoch = self.latest().next();
         if forgotten > 0 {
             let number = epoch.number.saturating_sub(forgotten).max(1);
@@ -120,6 +125,7 @@ impl Owners {
             self.open.push((self.requests.len(), Range::default()));
             self.requests.push(Request { epoch, chunk, command: None, write: WriteId::default() });
         }
+        epoch
     }
 
     /// Makes the first request of a job, unless the owner has to wait.

@@ -61,6 +61,12 @@ sights! {
     LossDuringMove: "a group that is changing members outlasts a blackout and the loss of any disk",
     Limit: "a group stalls at a limit of C11 until it is given room",
     NoRoom: "a write is refused for lack of room",
+    Resumed: "a host is set back with its memory",
+    Vouched: "an owner is answered in a term that it has vouched for",
+    BelowFloor: "an owner ignores an answer from below its floor",
+    Reset: "a replica that has diverged is reset",
+    NeedlessReset: "a replica is reset although no vouch has followed a rollback",
+    OutlastedTwoFaults: "a group serves with one host dead and another restarted",
 }
 
 /// A set of them.

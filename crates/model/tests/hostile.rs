@@ -6,14 +6,14 @@
 
 use std::collections::VecDeque;
 
-use parvol_consensus::{Effect, Group, Links, Message, Settings, State};
-use parvol_model::walk::Walk;
+use parvol_consensus::{Effect, Group, Identity, Links, Message, Receipts, Settings, State};
+use parvol_model::walk::{VOUCHING, Walk};
 use parvol_model::{Packet, Step, sectors};
 use parvol_types::control::Target;
 use parvol_types::limits::{MAX_COUNTER, MAX_MARKS_SPAN, MIB};
 use parvol_types::request::{BorderId, Command, Decision, Op};
 use parvol_types::{EntryId, Incarnation, NodeId, ReplicaId, Seq};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedMutRandom, IndexedRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
@@ -105,7 +105,7 @@ impl Bedlam {
     fn act(&mut self) -> Option<()> {
         let at = self.random.random_range(0..self.groups.len());
         let other = self.groups.choose(&mut self.random)?.id();
-        match self.random.random_range(0..100) {
+        match self.random.random_range(0..103) {
             0..70 => {
                 let (from, to, message) = self.in_flight.pop_front()?;
                 self.old.push(message.clone());
@@ -121,7 +121,8 @@ impl Bedlam {
             76..92 => self.command()?,
             92..95 => self.groups[at].handle_timeout(&AllUp),
             95..98 => self.copy(at)?,
-            _ => self.prod(at, other)?,
+            98..100 => self.prod(at, other)?,
+            _ => self.vouch(at)?,
         }
         Some(())
     }
@@ -148,12 +149,35 @@ impl Bedlam {
         Some(())
     }
 
+    fn vouch(&mut self, at: usize) -> Option<()> {
+        let (group, mut receipts) = (&self.groups[at], Receipts::default());
+        let members = group.ledger().members.clone();
+        let target = Target { generation: members.generation, voters: members.voters[..3].to_vec() };
+        let identities: Vec<_> =
+            self.groups.iter().map(|it| Identity { suspect: true, ..it.identity() }).collect();
+        let (epoch, term, status, source, identities) = self.tamper((
+            group.ledger().epoch,
+            group.term(),
+            group.status(),
+            group.provenance(),
+            identities,
+        ))?;
+        let _ = (receipts.accept(term), self.groups.choose_mut(&mut self.random)?.admit_repair(source));
+        receipts.acknowledge_all(&status);
+        let vouch = receipts.vouch(epoch, &identities, &target)?;
+        let (vouch, expected) = self.tamper((vouch, receipts.expected()))?;
+        let _ = (self.groups[at].check_owner(epoch, &expected), self.groups[at].vouch(vouch));
+        Some(())
+    }
+
     fn copy(&mut self, at: usize) -> Option<()> {
         let source = self.groups.choose(&mut self.random)?;
         let (from, term, checkpoint) = (source.id(), source.term(), source.checkpoint());
         let (term, since, checkpoint) =
             self.tamper((term, self.groups[at].applied().prefix(), checkpoint))?;
         self.groups[at].begin_copy(from, term, since, checkpoint.index);
+        let stamp = self.tamper(checkpoint.ledger.last_write)?;
+        self.groups[at].note_copied(stamp);
         if self.random.random_bool(0.8) {
             self.groups[at].finish_copy(checkpoint);
         }
@@ -179,7 +203,9 @@ impl Bedlam {
 
     fn poll(&mut self, at: usize) {
         let mut effects = Vec::new();
+        self.groups[at].check_invariants();
         self.groups[at].poll(&mut AllUp, &mut effects);
+        self.groups[at].check_invariants();
         let _ = (self.groups[at].timer(&AllUp), self.groups[at].report(&AllUp));
         for effect in effects {
             match effect {
@@ -234,10 +260,18 @@ fn lies_crash_nothing() {
     let threads = parvol_model::threads();
     let rave = |seed| std::panic::catch_unwind(|| rave(seed)).unwrap_or_else(|_| panic!("in seed {seed}"));
     let lies: usize = std::thread::scope(|scope| {
-        let share = |first| scope.spawn(move || (first..seeds).step_by(threads).map(rave).sum::<usize>());
+        let share = |first| {
+            scope.spawn(move || {
+                (first..seeds)
+                    .step_by(threads)
+                    .flat_map(|seed| [seed, VOUCHING + seed])
+                    .map(rave)
+                    .sum::<usize>()
+            })
+        };
         let shares: Vec<_> = (0..threads as u64).map(share).collect();
         shares.into_iter().map(|share| share.join().unwrap()).sum()
     });
     println!("{lies} tampered inputs decoded");
-    assert!(lies as u64 > 50 * seeds, "too few lies got past the decoder to show anything");
+    assert!(lies as u64 > 100 * seeds, "too few lies got past the decoder to show anything");
 }

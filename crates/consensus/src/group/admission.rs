@@ -118,6 +118,7 @@ impl Group {
             return Err(Refusal::Busy);
         }
         let Role::Leader(leader) = &mut self.role else { unreachable!("only a leader proposes") };
+        assert!(leader.serving, "a leader applies all that it kept before it admits anything");
         let id = EntryId { index: leader.last.next(), term: self.term };
         let leaving = leader.transfer.is_some() || !leader.members.has_voter(self.me);
         if leaving || id.index.0 > MAX_COUNTER || !self.log.applied.reaches(id.index, self.settings.window) {

@@ -180,6 +180,7 @@ impl Group {
     pub(super) fn cast_vote(&mut self) {
         let Role::Follower(follower) = &mut self.role else { return };
         let Some((to, canvass)) = follower.owes_vote.take() else { return };
+        assert_eq!(self.unsaved, 0, "a vote follows the save of its term");
         let mut vote = self.vote(canvass.incarnation);
         if planted!(self.settings, NoSeal) {
             vote.lineage = canvass.standing.lineage;

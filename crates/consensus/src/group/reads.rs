@@ -17,6 +17,13 @@ pub(super) struct Rounds {
 }
 
 impl Rounds {
+    pub fn check_invariants(&self) {
+        assert!(
+            self.confirmed <= self.sent && self.sent <= self.wanted,
+            "a round is wanted, sent, then confirmed"
+        );
+    }
+
     /// A round that starts after this call.
     pub fn next(&mut self) -> Round {
         self.wanted = Round(self.sent.0 + 1);

@@ -15,7 +15,7 @@ impl Group {
         Identity { replica: self.me, incarnation: self.incarnation, term: self.term, suspect: self.suspect }
     }
 
-    /// What an owner must have heard before it vouches. It counts only in the answer to a confirmed read or a fence.
+    /// What an owner must have heard before it vouches. It counts only in the answer to a confirmed read.
     pub fn status(&self) -> ChunkStatus {
         let ordered = self.target.as_ref().map_or(0, |target| target.generation);
         ChunkStatus {
@@ -126,7 +126,7 @@ impl Group {
         let shares_terms = ledger.previous.is_some_and(|(earlier, _)| earlier.number == vouch.epoch.number);
         ledger.epoch == vouch.epoch
             && (ledger.done.includes(&vouch.acked) || planted!(self.settings, VouchWithoutAcked))
-            && !shares_terms
+            && (!shares_terms || planted!(self.settings, VouchInSharedTerms))
     }
 
     /// The named replicas can have forgotten only terms before the vouch's. Once one has accepted this leader's

@@ -64,6 +64,13 @@ impl World {
 
     /// The operator does all that can be done: every other host runs, has room, and is vouched for if it may be.
     fn recover_without(&mut self, lost: HostId) -> Result<(), Violation> {
+        self.go_on_without(lost)?;
+        self.give_room_and_trust()?;
+        self.take_over_and_read()
+    }
+
+    /// Ends all faults but the loss of one host.
+    pub(super) fn go_on_without(&mut self, lost: HostId) -> Result<(), Violation> {
         // The copies are no longer counted, since one of them is gone.
         self.setup.black_box = true;
         self.step(Step::Crash(lost))?;
@@ -74,7 +81,6 @@ impl World {
             self.step(Step::Link(at, lost, Link::Down))?;
             self.on_process(at, |process| process.group.handle_disconnect(replica(lost).node))?;
         }
-        self.give_room_and_trust()?;
-        self.take_over_and_read()
+        Ok(())
     }
 }

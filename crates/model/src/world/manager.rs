@@ -13,6 +13,7 @@ impl World {
         let target = &mut self.targets[chunk];
         (target.voters, target.generation) =
             (voters.iter().map(|&at| replica(at)).collect(), target.generation + 1);
+        self.recover_targets();
         self.hosts_of(chunk).into_iter().try_for_each(|at| self.tell_target(at))
     }
 

@@ -33,6 +33,15 @@ impl World {
         self.run_among(among)
     }
 
+    /// The latest owner vouches for these hosts of one chunk, if it may, and the vouch reaches them.
+    pub fn vouch_for(&mut self, hosts: &[HostId]) -> Result<(), Violation> {
+        let (epoch, n) = (self.owners.latest(), self.vouches().len());
+        hosts.iter().try_for_each(|&at| self.step(Step::Identify(epoch, at)))?;
+        self.step(Step::AskManager(epoch, self.hosts[hosts[0]].chunk))?;
+        let is_made = n < self.vouches().len();
+        hosts.iter().filter(|_| is_made).try_for_each(|&at| self.step(Step::Vouch(n, at)))
+    }
+
     /// Runs until all is calm. What is not between two of these hosts is lost.
     pub fn run_among(&mut self, hosts: &[HostId]) -> Result<(), Violation> {
         self.run_if(|envelope| hosts.contains(&envelope.from) && hosts.contains(&envelope.to)).map(drop)

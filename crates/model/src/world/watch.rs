@@ -33,14 +33,18 @@ impl History {
 
 impl World {
     pub(super) fn take_outbox(&mut self, at: HostId, out: Outbox) -> Result<(), Violation> {
+        self.group(at).inspect(|group| group.check_invariants());
         self.sights |= out.sights;
+        self.sights.note(Sight::NeedlessReset, out.sights.contains(Sight::Reset) && !self.setup.black_box);
         let chunk = self.hosts[at].chunk;
         for event in out.events {
             match event {
+                Event::Send(..) if self.hosts[at].is_unproved => {}
                 Event::Send(to, packet) => {
                     self.network.push(Shared::new(Envelope { from: at, to: to.node.0 as usize, packet }));
                 }
-                Event::Answer(asked, answer) => {
+                Event::Answer(term, asked, answer) => {
+                    let answer = self.receive_answer((chunk, term), asked, answer);
                     let third = self.histories[chunk].terms.get(2).copied();
                     let late = third.is_some_and(|third| self.group(at).is_some_and(|it| it.term() >= third));
                     self.sights.note(
@@ -49,9 +53,20 @@ impl World {
                     );
                     self.owners.answer(chunk, asked, answer, &mut self.oracle, &mut self.sights)?;
                 }
-                Event::Read(reading, found) => {
-                    self.sights.note(Sight::Read, true);
-                    self.oracle.end_read(&reading, &found)?;
+                Event::Read(term, reading, found) => {
+                    // A vouch covers only answered writes. So an owner that vouches orders its reads and writes.
+                    let is_awaited = |&write| self.owners.awaits(reading.epoch, write);
+                    let overlaps_a_write = self.vouching.is_some() && found.iter().any(is_awaited);
+                    if !overlaps_a_write && self.accepts(reading.epoch, chunk, term) {
+                        self.sights.note(Sight::Read, true);
+                        self.oracle.end_read(&reading, &found)?;
+                    }
+                }
+                Event::Checked(term, reading, session, status) => {
+                    if self.accepts(reading.epoch, chunk, term) {
+                        self.oracle.end_read(&reading, &[])?;
+                        self.arm(reading.epoch, chunk, session, &status);
+                    }
                 }
                 Event::Missing(id) => {
                     Promise::Invariant.require(false, || format!("host {at} lacks {id:?}"))?
@@ -93,10 +108,28 @@ impl World {
         Promise::Durable.require(copies > REPLICAS / 2, || format!("{id:?} was applied with {copies} synced"))
     }
 
+    /// A follower that has joined a serving leader shows nothing that the leader has not applied, and lacks
+    /// nothing through its own applied prefix. Later writes would hide a difference before the disks are compared.
+    pub(super) fn watch_follower(&self, at: HostId) -> Result<(), Violation> {
+        let (host, image) = (&self.hosts[at], &self.hosts[at].disk.live);
+        let Some(group) = host.group().filter(|_| !self.vouches().is_empty()) else { return Ok(()) };
+        let is_joined =
+            |&leader: &HostId| self.group(leader).is_some_and(|it| it.term() == image.state.lineage.term());
+        let leader =
+            self.leaders(host.chunk).find(is_joined).filter(|_| group.term() == image.state.lineage.term());
+        let Some(leader) = leader.filter(|&leader| !self.hosts[leader].forgetful) else { return Ok(()) };
+        let mut pairs = image.blocks.iter().zip(&self.hosts[leader].disk.live.blocks);
+        let differing =
+            pairs.position(|(own, led)| own != led && led.stamp <= own.stamp.max(group.blocks_through()));
+        Promise::Final.require(differing.is_none(), || {
+            format!("host {at} differs from leader {leader} in sector {differing:?}")
+        })
+    }
+
     /// The latest leader could be read at any moment, so its blocks must always be good enough.
     pub(super) fn watch_leader(&mut self, at: HostId) -> Result<(), Violation> {
         let host = &self.hosts[at];
-        let Some(group) = host.group().filter(|group| group.is_serving()) else { return Ok(()) };
+        let Some(group) = host.group().filter(|group| group.is_serving() && !host.is_unproved) else { return Ok(()) };
         let voters = &group.ledger().members.voters;
         let replaced = voters.len() == REPLICAS && *voters != super::founding(host.chunk).voters;
         self.sights.note(Sight::Replaced, replaced);

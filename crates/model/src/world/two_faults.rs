@@ -1,0 +1,44 @@
+//! C9: with an owner and a manager, a chunk serves again when one host is dead and the others have restarted.
+
+use super::{HostId, Step, World};
+use crate::{Promise, Sight, Violation};
+
+impl World {
+    /// In a copy of the world, stops one host for good and restarts others. If the contract covers that,
+    /// every request must be answered with no operator. If not, the world is left as the trial ended.
+    pub fn try_two_faults(&mut self, dead: HostId, restarted: &[HostId]) -> Result<(), Violation> {
+        if !(0..self.setup.chunks).all(|chunk| self.is_owed_service(chunk, dead)) {
+            return Ok(());
+        }
+        let mut trial = self.clone();
+        let outcome = restarted
+            .iter()
+            .try_for_each(|&at| trial.step(Step::Crash(at)))
+            .and_then(|()| trial.go_on_without(dead))
+            .and_then(|()| trial.run_until(Self::unserved));
+        if let Err(Violation { promise, what }) = outcome {
+            *self = trial;
+            return Promise::require(promise, false, || {
+                format!("with {dead} dead and {restarted:?} restarted: {what}")
+            });
+        }
+        self.sights.note(Sight::OutlastedTwoFaults, true);
+        Ok(())
+    }
+
+    /// The other hosts have lost nothing and have room, and none is behind in a move that has lost its newcomer
+    /// or was overtaken by another.
+    fn is_owed_service(&self, chunk: usize, dead: HostId) -> bool {
+        let target = &self.targets[chunk];
+        let is_sound = |at: HostId| {
+            let (host, image) = (&self.hosts[at], &self.hosts[at].disk.durable);
+            let members = &image.state.checkpoint.ledger.members;
+            let is_following = members.generation == target.generation
+                && target.voters.iter().all(|&id| members.all().any(|member| member == id));
+            is_following && (at == dead || host.is_whole())
+        };
+        self.may_vouch(self.owners.latest(), chunk)
+            && !self.setup.is_short_of_space()
+            && self.hosts_of(chunk).into_iter().all(is_sound)
+    }
+}
