@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::Buffer;
 
 /// Work for a disk. Offsets, lengths and addresses are aligned to [`Disk::sector_bytes`].
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum DiskOp {
     /// Fills the buffer.
     Read {
@@ -70,6 +70,15 @@ pub struct Completion {
     pub result: io::Result<Option<Buffer>>,
 }
 
+impl Clone for Completion {
+    fn clone(&self) -> Self {
+        let copy = |error: &io::Error| {
+            error.raw_os_error().map_or_else(|| error.kind().into(), io::Error::from_raw_os_error)
+        };
+        Self { token: self.token, result: self.result.as_ref().cloned().map_err(copy) }
+    }
+}
+
 /// One file or device. Operations in flight complete in any order.
 pub trait Disk {
     /// The unit of direct I/O: 512 or 4096.
@@ -98,18 +107,6 @@ pub trait Disk {
     /// Blocks for a finished operation, or gives `None` if none is in flight. For start-up and
     /// shutdown only.
     fn wait(&mut self) -> Option<Completion>;
-}
-
-/// The size of a witness's mark.
-pub const WITNESS_WORDS: usize = 8;
-
-/// A mark kept off the disk, in memory that outlives the process but not the machine.
-pub trait Witness {
-    /// The last mark set, or `None` if it is gone.
-    fn get(&self) -> Option<[u64; WITNESS_WORDS]>;
-
-    /// Replaces the mark, wholly or not at all, without a system call.
-    fn set(&mut self, mark: [u64; WITNESS_WORDS]);
 }
 
 impl<P: DerefMut<Target: Disk>> Disk for P {
@@ -143,15 +140,5 @@ impl<P: DerefMut<Target: Disk>> Disk for P {
 
     fn wait(&mut self) -> Option<Completion> {
         (**self).wait()
-    }
-}
-
-impl Witness for Box<dyn Witness> {
-    fn get(&self) -> Option<[u64; WITNESS_WORDS]> {
-        (**self).get()
-    }
-
-    fn set(&mut self, mark: [u64; WITNESS_WORDS]) {
-        (**self).set(mark);
     }
 }

@@ -78,7 +78,8 @@ impl Simulation {
         self.world.now()
     }
 
-    /// Sums up who has made a step when. Equal for equal plans.
+    /// Sums up who has made a step when. Every message and disk operation draws its delay from the seed, so one
+    /// more or less changes it. Names of types and the text of log lines do not.
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint.finish()
     }
@@ -113,11 +114,7 @@ impl Simulation {
             if machine.next_step().is_some_and(|due| due <= now) {
                 (now, machine.id).hash(&mut self.fingerprint);
                 if machine.running.is_none() {
-                    let mark =
-                        if machine.is_isolated { None } else { self.control.take_farewell(machine.id) };
-                    // Without its witness, it depends on the mark.
-                    machine.is_doubted |= mark.is_none() && machine.has_lost_witness();
-                    machine.start(now, &self.plan, &mut self.rng, mark)?;
+                    machine.start(now, &self.plan, &mut self.rng)?;
                 }
                 machine.step(now)?;
             }

@@ -17,7 +17,7 @@ mod ring;
 mod signals;
 mod sockets;
 mod tcp;
-mod witness;
+mod watch;
 
 pub use allocation::AllocationError;
 pub use direct::DirectDisk;
@@ -26,4 +26,4 @@ pub use polling::Polling;
 pub use reactor::{Reactor, Waker, now};
 pub use signals::block_stop_signals;
 pub use sockets::Sockets;
-pub use witness::MappedWitness;
+pub use watch::Watched;

@@ -1,4 +1,4 @@
-//! Disks, witnesses and a network in memory, on one virtual clock, all decided by one seed.
+//! Disks and a network in memory, on one virtual clock, all decided by one seed.
 //!
 //! A [`Drive`] and a [`Host`] are hardware: they outlive the process, and faults are done to them.
 //! A [`VirtDisk`] and a [`VirtNet`] are a process's handles: dropping them is its crash.
@@ -27,22 +27,22 @@ mod host;
 mod image;
 mod medium;
 mod network;
-mod witness;
+mod replay;
 
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use drive::{Drive, DriveConfig, DriveCounts, Failure, VirtDisk};
+pub use drive::{Drive, DriveConfig, DriveCounts, Failure, SuspendedDrive, VirtDisk};
 pub use host::{Host, VirtNet};
 pub use image::Image;
-pub use network::NetConfig;
 use network::Network;
+pub use network::{NetConfig, SuspendedNet};
 use parvol_types::Time;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-pub use witness::VirtWitness;
+pub use replay::{Inputs, Recorded, Recording};
 
 type Clock = Rc<Cell<Time>>;
 

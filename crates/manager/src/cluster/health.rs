@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use parvol_api::{ChunkCounts, Duty, GatewayState, Health, NodeState};
 use parvol_types::limits::REPLICAS;
 use parvol_types::{ChunkId, DiskId, NodeId, Time, VolumeId};
 
@@ -17,7 +18,6 @@ use super::space::Space;
 use super::succession::Voters;
 use super::views::nodes_of;
 use super::{ChunkRecord, Cluster};
-use crate::api::{ChunkCounts, Duty, GatewayState, Health, NodeState};
 
 const MAJORITY: usize = REPLICAS / 2 + 1;
 /// From this share of its space for writes on, a node is nearly full. `monitoring/alerts.yml` has the same figure.
@@ -293,7 +293,7 @@ impl Cluster {
 impl Node {
     /// Whether it does not report, and has not said that it was shutting down.
     fn is_silent(&self, now: Time) -> bool {
-        self.live(now).is_none() && self.record.farewell.is_none()
+        self.live(now).is_none() && self.heard.as_ref().is_none_or(|heard| !heard.stopped)
     }
 
     /// How much of its space for writes it uses, if it is up and that deserves a warning. This goes by its

@@ -9,6 +9,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
+use parvol_api::Rejection;
 use parvol_tls::Role;
 use parvol_types::access::VolumeKey;
 use parvol_types::{ClusterId, NodeId, VolumeId};
@@ -16,7 +17,7 @@ use rustls::pki_types::CertificateDer;
 
 use super::holders::Holder;
 use super::routes::failure;
-use crate::cluster::{Cluster, Rejection};
+use crate::cluster::Cluster;
 
 /// Who made a request.
 #[derive(Clone)]
@@ -89,9 +90,7 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
     match (route, role) {
         ("/v1/ping" | "/v1/cluster", _) => true,
         ("/v1/heartbeats" | "/v1/inventories", role) => matches!(role, Role::Node(_)),
-        ("/v1/nodes/{id}/orders" | "/v1/nodes/{id}/farewell", role) => {
-            node.map(Role::Node).as_ref() == Some(role)
-        }
+        ("/v1/nodes/{id}/orders", role) => node.map(Role::Node).as_ref() == Some(role),
         (_, Role::Admin) => true,
         ("/v1/volumes/{name}/attach" | "/v1/volumes/{name}/identity", Role::Client(_)) => true,
         ("/v1/volumes/{name}/identity", _) => false,

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use parvol_manager::api::{ChunkView, Create, Heard, Heartbeat, Location, Status};
-use parvol_manager::cluster::{Change, Cluster, Policy, Rejection, Survey};
-use parvol_manager::reporter::Reporter;
+use parvol_api::reporter::Reporter;
+use parvol_api::{ChunkView, Create, Heard, Heartbeat, Location, Rejection, Status};
+use parvol_manager::cluster::{Change, Cluster, Policy, Survey};
 use parvol_types::control::{
     Assignment, Inventory, LeaderReport, NodeCounters, NodeReport, ReplicaInventory, ReplicaReport, Target,
 };
@@ -122,7 +122,15 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         counters: NodeCounters::default(),
         meters: Default::default(),
     };
-    Heartbeat { location, incarnation: Incarnation(1), version: 0, since: None, gone: Vec::new(), report }
+    Heartbeat {
+        location,
+        incarnation: Incarnation(1),
+        version: 0,
+        since: None,
+        gone: Vec::new(),
+        is_last: false,
+        report,
+    }
 }
 
 pub fn location(id: u32, rack: Option<u32>) -> Location {

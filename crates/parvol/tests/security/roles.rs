@@ -5,13 +5,13 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 
-use parvol_manager::api::{Heartbeat, Location, MarkRequest, Owner, Reserve, Tag};
-use parvol_manager::remote::CallError;
+use parvol_api::remote::CallError;
+use parvol_api::{Heartbeat, Location, Owner, Reserve, Tag};
 use parvol_node::PeerMessage;
 use parvol_tls::{Grant, Role};
 use parvol_types::control::NodeReport;
 use parvol_types::request::{Command, Op, Refusal};
-use parvol_types::{DiskId, Epoch, Incarnation, NodeId, Range, Seq};
+use parvol_types::{Epoch, Incarnation, NodeId, Range, Seq};
 use parvol_wire::{Ask, Caller, Hello, Payload};
 
 use crate::clients::{program, script};
@@ -163,6 +163,7 @@ fn only_a_node_speaks_as_that_node() {
         version: 1,
         since: None,
         gone: Vec::new(),
+        is_last: false,
         report,
     };
     assert!(cluster.managers(&second).orders(NodeId(2), Tag::default()).is_ok());
@@ -170,8 +171,6 @@ fn only_a_node_speaks_as_that_node() {
         let managers = || cluster.managers(impostor);
         assert_forbidden(managers().heartbeat(&empty_disk));
         assert_forbidden(managers().orders(NodeId(3), Tag::default()));
-        let request = MarkRequest { disk: DiskId(1), incarnation: Incarnation(1), is_stopping: false };
-        assert_forbidden(managers().take_farewell(NodeId(3), request));
     }
 }
 
@@ -210,7 +209,7 @@ fn a_manager_keeps_each_role_to_its_own_business() {
     assert_eq!(managers().renew_grant(mine, &nobody), Ok(None), "only the owner's grant is renewed");
     assert_eq!(managers().layout(mine, Tag::default()).unwrap().unwrap().1.grant, None);
 
-    cluster.run("volume delete mine --force");
+    cluster.run("volume delete mine --force --yes");
     cluster.run("volume create mine --size 64M");
     assert_forbidden(cluster.take(&client, "mine"));
 }

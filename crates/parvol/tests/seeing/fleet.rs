@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use parvol_manager::api::{Attach, Create, GatewayReport, HEARTBEAT, Heard, Heartbeat, Location, Owner, Tag};
-use parvol_manager::remote::Managers;
+use parvol_api::remote::Managers;
+use parvol_api::{Attach, Create, GatewayReport, HEARTBEAT, Heard, Heartbeat, Location, Owner, Tag};
 use parvol_types::control::{Assignment, LeaderReport, NodeReport, ReplicaReport};
 use parvol_types::limits::GIB;
 use parvol_types::{Histogram, NodeId, ReplicaId};
@@ -136,7 +136,15 @@ fn first_beat(id: u32) -> Heartbeat {
         counters: Default::default(),
         meters: Default::default(),
     };
-    Heartbeat { location, incarnation: 1.into(), version: 0, since: None, gone: Vec::new(), report }
+    Heartbeat {
+        location,
+        incarnation: 1.into(),
+        version: 0,
+        since: None,
+        gone: Vec::new(),
+        is_last: false,
+        report,
+    }
 }
 
 fn report_as_node(managers: &Managers, beat: &mut Heartbeat, placed: bool, uptime: Duration) {

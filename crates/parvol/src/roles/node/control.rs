@@ -8,19 +8,19 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use parvol_manager::api::{HEARTBEAT, Heard, Tag};
-use parvol_manager::remote::{CallError, Managers};
-use parvol_manager::reporter::Reporter;
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::reporter::Reporter;
+use parvol_api::{HEARTBEAT, Heard, Heartbeat, Tag};
+use parvol_io::mailbox::{self, Mailbox};
 use parvol_types::NodeId;
 use parvol_types::control::{Inventory, NodeReport, Orders};
 use tracing::{info, warn};
 
-use crate::mailbox::{self, Mailbox};
-use crate::roles::metrics;
-
 /// The least pause between two reports, in which changes gather.
 const PAUSE: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(200);
+/// How long each manager may hold up a shutdown.
+const LAST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the event loop is asked.
 pub enum Request {
@@ -71,6 +71,12 @@ pub fn send(managers: &Managers, reporter: &mut Reporter, report: NodeReport) ->
     }
 }
 
+/// Tells the managers that the node has stopped, so that they need not wait to find out. Nothing depends on it.
+pub fn send_last(managers: &Managers, mut reporter: Reporter, report: NodeReport) {
+    let beat = Heartbeat { is_last: true, ..reporter.next(report) };
+    managers.with_timeout(LAST_TIMEOUT).heartbeat(&reporter.complete(beat)).ok();
+}
+
 /// Why a node that is told to wait does.
 pub fn may_be_running(address: SocketAddr) -> String {
     format!("this node may still be running at {address}")
@@ -98,7 +104,8 @@ fn report(
                 return;
             }
             Ok(Heard::Wait(address)) => Some(CallError::TooEarly(may_be_running(address))),
-            Ok(Heard::SendInventory) => metrics::ask(mailbox, Request::Inventory)
+            Ok(Heard::SendInventory) => mailbox
+                .ask(Request::Inventory)
                 .and_then(|inventory| managers.send_inventory(reporter.location(), &inventory).err()),
             heard => heard.err(),
         };

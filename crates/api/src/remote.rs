@@ -15,14 +15,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
-use crate::api::{
-    Attach, Attachment, CUT_OFF, Create, Duty, Edition, Failure, Farewell, GatewayReport, Heard, Heartbeat,
-    LONG_POLL, Location, MarkRequest, NodeView, Overview, Owner, Release, Reserve, Resize, Status, Tag,
-    VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, other_version,
+use crate::{
+    Attach, Attachment, CUT_OFF, Create, Duty, Edition, Failure, GatewayReport, Heard, Heartbeat, LONG_POLL,
+    Location, NodeView, Overview, Owner, Rejection, Release, Reserve, Resize, Status, Tag, VERSION,
+    VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, check_name, checksum, https, other_version,
 };
-use crate::checksum;
-use crate::cluster::{Rejection, check_name};
-use crate::https;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -246,19 +243,6 @@ impl Managers {
         unpack(&self.long_poll(&format!("nodes/{node}/orders"), seen)?)
     }
 
-    /// Leaves a node's mark at a clean shutdown.
-    pub fn leave_farewell(&self, node: NodeId, farewell: &Farewell) -> Result<(), CallError> {
-        self.post_packed(&format!("nodes/{node}/farewell"), farewell)
-    }
-
-    /// Takes back the mark that a node left, which can be done once.
-    pub fn take_farewell(&self, node: NodeId, request: MarkRequest) -> Result<Option<Farewell>, CallError> {
-        let MarkRequest { disk, incarnation, is_stopping } = request;
-        let path =
-            format!("nodes/{node}/farewell?disk={disk}&incarnation={incarnation}&is_stopping={is_stopping}");
-        unpack(&self.call(&Method::DELETE, &path, None)?)
-    }
-
     fn identify(&self, name: &str) -> Result<VolumeIdentity, CallError> {
         self.get(&format!("{}/identity", volume_path(name)?))
     }
@@ -288,7 +272,7 @@ impl Managers {
     }
 
     /// Whatever the active manager serves at a path that begins with a slash.
-    pub(crate) fn page(&self, path: &str) -> Result<Response<Vec<u8>>, CallError> {
+    pub fn page(&self, path: &str) -> Result<Response<Vec<u8>>, CallError> {
         self.exchange(&Method::GET, path, None)
     }
 

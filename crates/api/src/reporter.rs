@@ -6,14 +6,14 @@ use std::mem;
 use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::{ChunkId, Incarnation, ReplicaId};
 
-use crate::api::{Heartbeat, Location};
+use crate::{Heartbeat, Location};
 
 /// A replica's size is sent again when it has changed by more than one part in this many. A replica
 /// that is being written would otherwise be in every heartbeat.
 const SIZE_PRECISION: u64 = 32;
 
 /// Turns one run's reports into heartbeats.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Reporter {
     location: Location,
     incarnation: Incarnation,
@@ -45,7 +45,7 @@ impl Reporter {
         let since = Some(self.version);
         self.version += u64::from(!report.replicas.is_empty() || !gone.is_empty());
         let (location, incarnation) = (self.location.clone(), self.incarnation);
-        Heartbeat { location, incarnation, version: self.version, since, gone, report }
+        Heartbeat { location, incarnation, version: self.version, since, gone, is_last: false, report }
     }
 
     /// Where the node is.
