@@ -67,6 +67,8 @@ pub enum Fault {
     VouchWithoutEpoch,
     /// An owner vouches on the word of a manager that may have been restored since the chunk last gave its status.
     VouchUnarmed,
+    /// A leader that was set back with its memory keeps the entries that it has made since.
+    KeepUnwitnessedEntries,
 }
 
 #[cfg(feature = "planted-faults")]

@@ -221,6 +221,9 @@ impl Host {
         let Some(snapshot) = self.snapshot.take() else { return };
         let (disk, process) = (*snapshot).clone();
         self.note_loss(&disk.durable, out);
+        // It may also forget that an entry was witnessed, and then drop it.
+        self.forgotten
+            .extend(disk.live.records.keys().filter(|id| !process.group.applied().contains(id.index)));
         out.sights.note(Sight::Resumed, true);
         (self.disk, self.process, self.is_unproved) = (disk, Some(process), true);
     }

@@ -21,7 +21,7 @@ impl Group {
     }
 
     /// Acks only ever add to what a leader believes. A new incarnation makes it start afresh.
-    fn retract_acks(&mut self) {
+    pub(super) fn retract_acks(&mut self) {
         self.log.review();
         // The review takes applied entries for stored, though some may still be on their way to disk.
         self.save(true);

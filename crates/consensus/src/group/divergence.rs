@@ -101,7 +101,7 @@ impl Group {
     }
 
     /// The slots that it has applied, or could have before a restart or a rewind.
-    fn maybe_applied(&self) -> Marks<Index> {
+    pub(super) fn maybe_applied(&self) -> Marks<Index> {
         let (mut slots, lineage) = (self.log.applied.clone(), &self.log.accepted.lineage);
         for entry in
             self.log.after(slots.prefix()).take_while(|entry| entry.id.index <= self.log.once_applied)

@@ -100,13 +100,13 @@ impl Group {
     pub(super) fn start_poll(&mut self) {
         let (standing, members) = self.standing();
         let stands = members.has_voter(self.me) && self.withdrawn == 0;
-        let voters = if stands { members.voters.clone() } else { Vec::new() };
+        let voters = if stands { self.electorate(members) } else { Vec::new() };
         let backers = vec![(self.me, self.as_voter())];
         let Role::Follower(follower) = &mut self.role else { return };
         let poll = Poll { backers, highest_term: self.term, first: follower.poll.is_none() };
         (follower.leader, follower.doubting, follower.copy) = (None, false, None);
         follower.poll = (!voters.is_empty()).then(|| Box::new(poll));
-        for to in voters.into_iter().filter(|&id| id != self.me) {
+        for to in voters {
             self.effects.push(send(self.term, to, Body::Poll(standing)));
         }
     }
@@ -145,13 +145,15 @@ impl Group {
     pub(super) fn on_backing(&mut self, from: ReplicaId, term: Term, voter: Voter) {
         let members = self.standing().1.clone();
         let Role::Follower(follower) = &mut self.role else { return };
-        let Some(poll) = follower.poll.as_mut().filter(|_| members.has_voter(from)) else { return };
+        let Some(poll) = follower.poll.as_mut().filter(|_| members.all().any(|id| id == from)) else {
+            return;
+        };
         poll.backers.retain(|&(id, _)| id != from);
         poll.backers.push((from, voter));
         poll.backers.sort_unstable_by_key(|&(id, _)| id);
         poll.highest_term = poll.highest_term.max(term);
         let (term, backers) = (poll.highest_term.next(), poll.backers.clone());
-        if let Some((vouched, _)) = self.vouched_quorum(&members, backers.iter().copied()) {
+        if let Some((vouched, _)) = self.vouched_quorum(&members, &backers) {
             self.campaign(term.max(vouched));
         } else if is_enough(&members, |id| backers.iter().find(|it| it.0 == id).map(|it| it.1.suspect)) {
             self.campaign(term);

@@ -99,7 +99,14 @@ impl Group {
         if members.voters.len() == REPLICAS {
             // A majority of four is larger by one, so the newcomer needs room for the writes in flight.
             let has_room = |id| leader.progress(id).is_some_and(|peer| peer.can_finish(&self.log, links));
-            let promoted = members.learners.iter().copied().find(|&id| is_ready(id) && has_room(id))?;
+            // By this a learner that is behind can show that it was never promoted. See `vouching`.
+            let knows_its_place =
+                |id| leader.progress(id).is_some_and(|peer| peer.stored.prefix() >= members.index);
+            let promoted = members
+                .learners
+                .iter()
+                .copied()
+                .find(|&id| is_ready(id) && has_room(id) && knows_its_place(id))?;
             let replaced = first_to_go(&members.voters)?;
             next.learners.retain(|&id| id != promoted);
             next.voters.retain(|&id| id != replaced);

@@ -8,7 +8,7 @@ use parvol_types::{EntryId, Index, ReplicaId, Term};
 use super::election::is_enough;
 use super::leadership::Leader;
 use super::{Group, Role, send};
-use crate::{Body, Canvass, Effect, Entry, Marks, Members, Provenance, Vote};
+use crate::{Body, Canvass, Effect, Entry, Marks, Members, Provenance, Vote, Voter};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Candidate {
@@ -16,6 +16,8 @@ pub(super) struct Candidate {
     members: Members,
     canvassed: bool,
     votes: BTreeMap<ReplicaId, Vote>,
+    /// What learners have answered, which counts for a vouch alone.
+    learners: BTreeMap<ReplicaId, Voter>,
     filled: u64,
 }
 
@@ -55,6 +57,7 @@ impl Group {
                 members,
                 canvassed: false,
                 votes: BTreeMap::new(),
+                learners: BTreeMap::new(),
                 filled: 0,
             }));
         }
@@ -71,10 +74,13 @@ impl Group {
             vote.applied.last.index <= known.prefix() || planted!(self.settings, SkipCheckpointed);
         if let Role::Candidate(candidate) = &mut self.role
             && vote.incarnation == self.incarnation
-            && candidate.members.has_voter(from)
             && plausible
         {
-            candidate.votes.insert(from, vote);
+            if candidate.members.has_voter(from) {
+                candidate.votes.insert(from, vote);
+            } else if candidate.members.learners.contains(&from) {
+                candidate.learners.insert(from, vote.voter);
+            }
         }
     }
 
@@ -129,7 +135,8 @@ impl Group {
         let canvass = Box::new(Canvass { incarnation, standing: self.standing().0, known, damaged });
         let Role::Candidate(candidate) = &mut self.role else { return };
         candidate.canvassed = true;
-        for &to in candidate.members.voters.iter().filter(|&&id| id != self.me) {
+        let members = candidate.members.clone();
+        for to in self.electorate(&members) {
             self.effects.push(send(self.term, to, Body::Canvass(canvass.clone())));
         }
     }
@@ -144,9 +151,11 @@ impl Group {
     }
 
     fn vouched_voters(&self, candidate: &Candidate) -> Option<Vec<ReplicaId>> {
-        let others = candidate.votes.iter().map(|(&id, vote)| (id, vote.voter));
-        let own = std::iter::once_with(|| (self.me, self.as_voter()));
-        let (term, named) = self.vouched_quorum(&candidate.members, others.chain(own))?;
+        self.vouch.as_ref()?;
+        let voters = candidate.votes.iter().map(|(&id, vote)| (id, vote.voter));
+        let answers: Vec<_> =
+            voters.chain(candidate.learners.clone()).chain([(self.me, self.as_voter())]).collect();
+        let (term, named) = self.vouched_quorum(&candidate.members, &answers)?;
         (term <= self.term && named.contains(&self.me)).then_some(named)
     }
 

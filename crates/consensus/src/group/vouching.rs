@@ -68,7 +68,12 @@ impl Group {
     }
 
     pub(super) fn as_voter(&self) -> Voter {
-        Voter { incarnation: self.incarnation, suspect: self.suspect, latest_epoch: self.latest_epoch() }
+        Voter {
+            incarnation: self.incarnation,
+            suspect: self.suspect,
+            latest_epoch: self.latest_epoch(),
+            prefix: self.log.accepted.known.prefix(),
+        }
     }
 
     /// A later owner's fence may be applied elsewhere even if it lies beyond a hole here, where a merge would drop it.
@@ -77,21 +82,39 @@ impl Group {
             && (voter.latest_epoch <= vouch.epoch || planted!(self.settings, VouchDespiteLaterFence))
     }
 
-    /// The held vouch's term, and those of these voters that it names, if they are enough to elect.
+    /// The held vouch's term, and the members that it names among those that have answered, if they can elect.
     pub(super) fn vouched_quorum(
         &self,
         members: &Members,
-        voters: impl Iterator<Item = (ReplicaId, Voter)>,
+        answers: &[(ReplicaId, Voter)],
     ) -> Option<(Term, Vec<ReplicaId>)> {
         let vouch = self.vouch.as_deref()?;
         let (named, voters): (Vec<_>, Vec<_>) =
-            voters.filter(|&(id, voter)| self.is_vouched_for(vouch, id, voter)).unzip();
+            answers.iter().copied().filter(|&(id, voter)| self.is_vouched_for(vouch, id, voter)).unzip();
         // Otherwise anyone could take the group into the terms of an epoch that has yet to be issued.
         let is_owner_known = voters.iter().any(|voter| voter.latest_epoch >= vouch.epoch);
-        let is_named = |id| named.contains(&id);
-        let is_in_target = covers(&vouch.target, is_named) && self.has_no_other_target(vouch, members)
+        let is_named = |id| named.contains(&id) && members.has_voter(id);
+        // A voter may have forgotten a change of members, after which two others would be a majority.
+        let is_unchanged =
+            vouch.target.generation == members.generation && self.has_promoted_nobody(members, answers);
+        let meets_every_majority = (covers(&vouch.target, is_named) || is_unchanged)
+            && self.has_no_other_target(vouch, members)
             || planted!(self.settings, VouchOutsideTarget);
-        (is_owner_known && members.majority(is_named) && is_in_target).then_some((vouch.term, named))
+        (is_owner_known && members.majority(is_named) && meets_every_majority).then_some((vouch.term, named))
+    }
+
+    /// Whom a candidate asks. With a vouch that includes the learners, who may show that they were never promoted.
+    pub(super) fn electorate(&self, members: &Members) -> Vec<ReplicaId> {
+        members.all().filter(|&id| id != self.me && (members.has_voter(id) || self.vouch.is_some())).collect()
+    }
+
+    /// Whether these are still the voters, whatever one of them has forgotten: a learner is promoted only
+    /// once it holds the entry that named it.
+    fn has_promoted_nobody(&self, members: &Members, answers: &[(ReplicaId, Voter)]) -> bool {
+        let is_behind = |id| answers.iter().any(|(other, it)| other == id && it.prefix < members.index);
+        *members == self.ledger.members
+            && members.voters.len() == REPLICAS
+            && members.learners.iter().all(is_behind)
     }
 
     /// Whether the vouch's target is the only one that can have changed these members since. An earlier target may

@@ -15,7 +15,11 @@ impl World {
     /// If one is fatal, the world is left as that trial ended.
     pub fn try_losing_each_disk(&mut self) -> Result<(), Violation> {
         for lost in 0..self.hosts.len() {
-            if self.hosts[lost].retired || !self.may_lose_data(lost) {
+            let mut others = self.hosts_of(self.hosts[lost].chunk).into_iter().filter(|&at| at != lost);
+            if self.hosts[lost].retired
+                || !self.may_lose_data(lost)
+                || others.any(|at| self.may_have_diverged(at))
+            {
                 continue;
             }
             let mut trial = self.clone();

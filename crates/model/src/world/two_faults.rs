@@ -1,5 +1,8 @@
 //! C9: with an owner and a manager, a chunk serves again when one host is dead and the others have restarted.
 
+use parvol_types::ReplicaId;
+use parvol_types::limits::REPLICAS;
+
 use super::{HostId, Step, World};
 use crate::{Promise, Sight, Violation};
 
@@ -26,18 +29,25 @@ impl World {
         Ok(())
     }
 
-    /// The other hosts have lost nothing and have room, and none is behind in a move that has lost its newcomer
-    /// or was overtaken by another.
+    /// Whether none of the limits applies that `docs/protocol.md` lists for vouching.
     fn is_owed_service(&self, chunk: usize, dead: HostId) -> bool {
-        let target = &self.targets[chunk];
+        let (owner, target) = (self.owners.latest(), &self.targets[chunk]);
         let is_sound = |at: HostId| {
             let (host, image) = (&self.hosts[at], &self.hosts[at].disk.durable);
             let members = &image.state.checkpoint.ledger.members;
+            let is_far_behind = |id: &ReplicaId| {
+                let group = self.group(id.node.0 as usize).filter(|_| id.node.0 as usize != dead);
+                group.is_some_and(|group| group.held_slots().end <= members.index)
+            };
             let is_following = members.generation == target.generation
-                && target.voters.iter().all(|&id| members.all().any(|member| member == id));
-            is_following && (at == dead || host.is_whole())
+                && target.voters.iter().all(|&id| members.all().any(|member| member == id))
+                && members.learners.iter().all(is_far_behind)
+                && (members.voters.len() == REPLICAS || members.learners.is_empty());
+            let is_mid_copy = [image, &host.disk.live].iter().any(|image| image.state.foreign.is_some());
+            is_following && (at == dead || host.is_whole() && !is_mid_copy)
         };
-        self.may_vouch(self.owners.latest(), chunk)
+        self.may_vouch(owner, chunk)
+            && self.owners.epochs().all(|other| other == owner || other.number < owner.number)
             && !self.setup.is_short_of_space()
             && self.hosts_of(chunk).into_iter().all(is_sound)
     }

@@ -38,6 +38,8 @@ pub(crate) struct Vouching {
     knowledge: BTreeMap<(Epoch, usize), Knowledge>,
     /// Each with its chunk.
     pub vouches: Vec<(usize, Vouch)>,
+    /// For each chunk, the term of the last vouch that was made while a host had forgotten something.
+    after_rollback: BTreeMap<usize, Term>,
     metadata: Metadata,
     backup: Option<Metadata>,
     /// Numbers the owners' sessions with the manager. A restore ends them all.
@@ -61,6 +63,7 @@ impl World {
         self.vouching = Some(Shared::new(Vouching {
             knowledge: BTreeMap::new(),
             vouches: Vec::new(),
+            after_rollback: BTreeMap::new(),
             metadata: Metadata { owner: self.owners.latest(), targets: None },
             backup: None,
             session: 0,
@@ -107,9 +110,13 @@ impl World {
         if may_vouch && let Some(vouch) = knowledge.receipts.vouch(epoch, &identities, &target) {
             knowledge.highest_named =
                 identities.iter().map(|it| it.term).fold(knowledge.highest_named, Term::max);
+            let term = vouch.term;
             vouching.vouches.push((chunk, vouch));
             // An applied slot may now change, as long as no owner can tell.
-            self.setup.black_box |= self.hosts.iter().any(|host| host.forgetful);
+            if self.hosts.iter().any(|host| host.chunk == chunk && host.forgetful) {
+                self.setup.black_box = true;
+                vouching.after_rollback.insert(chunk, term);
+            }
         }
     }
 
@@ -120,6 +127,13 @@ impl World {
         !knowledge.is_fenced
             && (vouching.metadata.owner == epoch || planted!(self.setup, VouchWithoutEpoch))
             && (knowledge.armed_in == Some(vouching.session) || planted!(self.setup, VouchUnarmed))
+    }
+
+    /// Whether a rollback may yet cost this host its data, because it has joined no lineage since the vouch.
+    pub(super) fn may_have_diverged(&self, at: HostId) -> bool {
+        let host = &self.hosts[at];
+        let vouched = self.vouching.as_ref().and_then(|vouching| vouching.after_rollback.get(&host.chunk));
+        vouched.is_some_and(|&term| host.disk.durable.state.lineage.term() < term)
     }
 
     /// The manager has issued an epoch, perhaps from metadata that was restored.

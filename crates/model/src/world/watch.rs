@@ -129,7 +129,9 @@ impl World {
     /// The latest leader could be read at any moment, so its blocks must always be good enough.
     pub(super) fn watch_leader(&mut self, at: HostId) -> Result<(), Violation> {
         let host = &self.hosts[at];
-        let Some(group) = host.group().filter(|group| group.is_serving() && !host.is_unproved) else { return Ok(()) };
+        let Some(group) = host.group().filter(|group| group.is_serving() && !host.is_unproved) else {
+            return Ok(());
+        };
         let voters = &group.ledger().members.voters;
         let replaced = voters.len() == REPLICAS && *voters != super::founding(host.chunk).voters;
         self.sights.note(Sight::Replaced, replaced);
