@@ -22,6 +22,7 @@ mod message;
 mod peer_copies;
 mod provenance;
 mod settings;
+mod v3;
 mod vouch;
 
 pub use effect::{Admission, Asked, Demand, Effect, Links, Room, State, Timer};
@@ -38,4 +39,5 @@ pub use peer_copies::PeerCopies;
 pub use planted::Fault;
 pub use provenance::Provenance;
 pub use settings::{Ordering, Settings};
+pub use v3::V3;
 pub use vouch::{ChunkStatus, Expected, Identity, Receipts, Vouch};

@@ -57,6 +57,12 @@ pub enum RecoveryError {
          that node's `managers`, or give this manager another `metadata` or `etcd_prefix`"
     )]
     OtherCluster(NodeId),
+    /// A later version of the manager wrote the copies that a node holds.
+    #[error(
+        "node {0} holds records that a later version of parvol wrote (format {1}); nothing was changed, so run the \
+         recovery with that version"
+    )]
+    LaterFormat(NodeId, u8),
     /// There was nothing to rebuild it from.
     #[error(
         "no node of any cluster reported, so nothing was changed; start the nodes, and check that their \
@@ -105,13 +111,19 @@ impl Recovery {
         }
         let scan = old.map(Scan::read).transpose()?;
         // Only metadata that is sound counts, though it may be out of date.
-        let old = scan.zip(holder).and_then(|(scan, (id, _))| {
-            let (stored, changes) = scan.check(id).ok()?;
-            let mut cluster = Cluster::new(id, Policy::default(), Time::default());
-            cluster.apply(stored.revision(), changes);
-            Some(cluster)
-        });
+        let old = match scan.zip(holder).map(|(scan, (id, _))| (id, scan.check(id))) {
+            Some((id, Ok((stored, changes)))) => {
+                let mut cluster = Cluster::new(id, Policy::default(), Time::default());
+                cluster.apply(stored.revision(), changes);
+                Some(cluster)
+            }
+            Some((_, Err(StoreError::Damaged(_)))) | None => None,
+            Some((_, Err(error))) => return Err(error.into()),
+        };
         let survey = survey(listener, credential, wait, old.as_ref())?;
+        if let Some((node, format)) = survey.later_format() {
+            return Err(RecoveryError::LaterFormat(node, format));
+        }
         match old.as_ref().and_then(|old| survey.foreign_node(old)) {
             Some(node) => Err(RecoveryError::OtherCluster(node)),
             None => Ok(Self { address, survey, old, seat }),
