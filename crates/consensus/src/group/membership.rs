@@ -1,6 +1,6 @@
 //! The leader moves the group to its target, one voter at a time: learn, promote, remove.
 
-use parvol_types::ReplicaId;
+use parvol_types::{Index, ReplicaId};
 use parvol_types::control::Target;
 use parvol_types::limits::REPLICAS;
 
@@ -60,9 +60,14 @@ impl Group {
         }
     }
 
+    /// Whether a replica with this prefix is too far behind a slot to take another's place.
+    pub(super) fn is_far_behind(&self, prefix: Index, slot: Index) -> bool {
+        slot.0.saturating_sub(prefix.0) > self.settings.window / 4
+    }
+
     fn next_step(&self, leader: &Leader, links: &impl Links) -> Option<Step> {
         let members = &leader.members;
-        let is_close = |peer: &Progress| peer.stored.reaches(leader.last, self.settings.window / 4);
+        let is_close = |peer: &Progress| !self.is_far_behind(peer.stored.prefix(), leader.last);
         let is_ready = |id: ReplicaId| {
             leader.progress(id).is_some_and(|peer| peer.is_in_sync(links, self.log.base) && is_close(peer))
         };
@@ -99,14 +104,7 @@ impl Group {
         if members.voters.len() == REPLICAS {
             // A majority of four is larger by one, so the newcomer needs room for the writes in flight.
             let has_room = |id| leader.progress(id).is_some_and(|peer| peer.can_finish(&self.log, links));
-            // By this a learner that is behind can show that it was never promoted. See `vouching`.
-            let knows_its_place =
-                |id| leader.progress(id).is_some_and(|peer| peer.stored.prefix() >= members.index);
-            let promoted = members
-                .learners
-                .iter()
-                .copied()
-                .find(|&id| is_ready(id) && has_room(id) && knows_its_place(id))?;
+            let promoted = members.learners.iter().copied().find(|&id| is_ready(id) && has_room(id))?;
             let replaced = first_to_go(&members.voters)?;
             next.learners.retain(|&id| id != promoted);
             next.voters.retain(|&id| id != replaced);

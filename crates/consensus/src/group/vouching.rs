@@ -109,9 +109,9 @@ impl Group {
     }
 
     /// Whether these are still the voters, whatever one of them has forgotten: a learner is promoted only
-    /// once it holds the entry that named it.
+    /// once it is close to the end of the log.
     fn has_promoted_nobody(&self, members: &Members, answers: &[(ReplicaId, Voter)]) -> bool {
-        let is_behind = |id| answers.iter().any(|(other, it)| other == id && it.prefix < members.index);
+        let is_behind = |id| answers.iter().any(|(other, it)| other == id && self.is_far_behind(it.prefix, members.index));
         *members == self.ledger.members
             && members.voters.len() == REPLICAS
             && members.learners.iter().all(is_behind)

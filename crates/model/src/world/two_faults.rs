@@ -37,7 +37,7 @@ impl World {
             let members = &image.state.checkpoint.ledger.members;
             let is_far_behind = |id: &ReplicaId| {
                 let group = self.group(id.node.0 as usize).filter(|_| id.node.0 as usize != dead);
-                group.is_some_and(|group| group.held_slots().end <= members.index)
+                group.is_some_and(|group| group.held_slots().end.0 + self.setup.settings.window / 4 <= members.index.0)
             };
             let is_following = members.generation == target.generation
                 && target.voters.iter().all(|&id| members.all().any(|member| member == id))
