@@ -31,14 +31,13 @@ pub fn open(
     reactor: &mut Reactor,
 ) -> Result<(Node, Retirement)> {
     let mut disk = NodeDisk::claim(config, base, reactor)?;
+    let settings = Config { is_volatile: disk.is_volatile, ..settings(config) };
     let cannot = format!("cannot use {}", disk.path.display());
     let label = disk.identify().context(cannot.clone())?;
     if disk.disk.is_device() {
         device_lock::hold(&label).context(cannot.clone())?;
     }
-    let retirement = Retirement::check(retired_dir, &label).context(cannot.clone())?;
-    disk.restore_allocation().context(cannot.clone())?;
-    let node = Node::open(settings(config), disk.disk, disk.options, now()).context(cannot)?;
+    let node = Node::open(settings, disk.disk, disk.options, now()).context(cannot)?;
     let store_bytes = node.report().capacity_bytes;
     if store_bytes > config.capacity.0 {
         warn!(
@@ -46,6 +45,9 @@ pub fn open(
              drain the node and format it again",
             config.capacity.0
         );
+    }
+    if settings.is_volatile {
+        warn!("{} is in memory: NOTHING WRITTEN THERE IS DURABLE", disk.path.display());
     }
     Ok((node, retirement))
 }
