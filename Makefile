@@ -80,6 +80,7 @@ prove: ## The model check's deep searches and long walks
 	cargo run --release --package parvol-model --example walk --locked 0 100000
 	cargo run --release --package parvol-model --example walk --locked 1000000000 1000020000
 	cargo run --release --package parvol-model --example walk --locked 2000000000 2000020000
+	cargo run --release --package parvol-model --example walk --locked 3000000000 3000040000
 
 ##@ Measure it
 .PHONY: bench bench-databases trace-databases failover scale need-databases need-compiler

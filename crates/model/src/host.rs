@@ -156,6 +156,8 @@ pub struct Host {
     pub snapshot: Option<Shared<(Disk, Process)>>,
     /// Whether it was set back with its memory and has yet to reopen its replica. Owners reach it, and no peer does.
     pub is_unproved: bool,
+    /// The same, whether or not its peers have noticed.
+    pub is_set_back: bool,
     /// Whether it was rolled back and is not yet cleared.
     pub forgetful: bool,
     /// Whether a rollback took blocks that its image, of an incomplete replica, lacks, and no copy has finished
@@ -189,6 +191,7 @@ impl Host {
             backup: None,
             snapshot: None,
             is_unproved: false,
+            is_set_back: false,
             forgetful: false,
             lost_its_blocks: false,
             forgotten: Vec::new(),
@@ -205,7 +208,7 @@ impl Host {
     pub fn crash(&mut self, out: &mut Outbox) {
         out.sights.note(Sight::LostInCrash, self.disk.awaited().next().is_some());
         self.disk = Disk::holding(self.disk.survivors(), self.disk.capacity);
-        (self.process, self.is_unproved) = (None, false);
+        (self.process, self.is_unproved, self.is_set_back) = (None, false, false);
     }
 
     /// Puts the backup in the place of a stopped host's disk.
@@ -225,7 +228,7 @@ impl Host {
         self.forgotten
             .extend(disk.live.records.keys().filter(|id| !process.group.applied().contains(id.index)));
         out.sights.note(Sight::Resumed, true);
-        (self.disk, self.process, self.is_unproved) = (disk, Some(process), true);
+        (self.disk, self.process, self.is_unproved, self.is_set_back) = (disk, Some(process), true, true);
     }
 
     /// Whether it has all that it has ever synced, or has made up for it.
@@ -357,7 +360,7 @@ impl Host {
     pub fn poll(&mut self, out: &mut Outbox) {
         let (is_suspect, is_incomplete) =
             self.group().map_or((true, false), |it| (it.is_suspect(), it.is_incomplete()));
-        self.forgetful &= self.disk.durable.state.suspect || is_suspect || self.is_unproved;
+        self.forgetful &= self.disk.durable.state.suspect || is_suspect || self.is_set_back;
         self.lost_its_blocks &= self.disk.durable.state.incomplete_after.is_some() || is_incomplete;
         if let Some(process) = &mut self.process {
             while process.poll(&mut self.disk, out) {}

@@ -109,8 +109,7 @@ impl Owners {
 
     /// Whether its takeover has returned.
     pub fn is_attached(&self, epoch: Epoch) -> bool {
-        let owner = &self.owners[&epoch];
-        owner.unfenced == 0 && owner.inherited.is_none()
+        self.owners.get(&epoch).is_some_and(|owner| owner.unfenced == 0 && owner.inherited.is_none())
     }
 
     /// A new owner gets its epoch from metadata that has forgotten this many attachments.

@@ -38,6 +38,12 @@ pub struct Budget {
     pub crashes: u8,
     /// A host's disk is imaged, and at any later time goes back to the image.
     pub rollbacks: u8,
+    /// The same with its memory. It reopens its replica at any time after that.
+    pub setbacks: u8,
+    /// The same for the manager's metadata.
+    pub metadata_rollbacks: u8,
+    /// Any owner that may vouches for any two hosts. Either may then stand with that vouch, as one of the elections.
+    pub vouches: u8,
     /// An entry rots.
     pub damages: u8,
     /// A leader's timer runs out.

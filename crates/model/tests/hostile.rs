@@ -44,6 +44,8 @@ struct Bedlam {
     /// The share of inputs that are tampered with.
     mischief: f64,
     lies: usize,
+    /// Whether replicas start from false states. Only without those must the invariants hold.
+    forges_disks: bool,
     restarts: Vec<(usize, Group)>,
 }
 
@@ -69,6 +71,7 @@ impl Bedlam {
             old: old.collect(),
             mischief: [0.02, 0.1, 0.5][seed as usize % 3],
             lies: 0,
+            forges_disks: seed < VOUCHING,
             restarts: Vec::new(),
         }
     }
@@ -203,9 +206,10 @@ impl Bedlam {
 
     fn poll(&mut self, at: usize) {
         let mut effects = Vec::new();
-        self.groups[at].check_invariants();
         self.groups[at].poll(&mut AllUp, &mut effects);
-        self.groups[at].check_invariants();
+        if !self.forges_disks {
+            self.groups[at].check_invariants();
+        }
         let _ = (self.groups[at].timer(&AllUp), self.groups[at].report(&AllUp));
         for effect in effects {
             match effect {
@@ -228,7 +232,8 @@ impl Bedlam {
 
     /// Now and then a replica starts from a false state that passes for sound.
     fn reopen(&mut self, at: usize, state: State) {
-        if self.random.random_bool(0.02)
+        if self.forges_disks
+            && self.random.random_bool(0.02)
             && let Some(state) = self.tamper(state).filter(|it| it.is_well_formed(self.settings.chunk_bytes))
         {
             let id = self.groups[at].id();

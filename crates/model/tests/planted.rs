@@ -80,6 +80,23 @@ fn a_rolled_back_replica_that_votes() {
     search(Fault::SuspectVotes, "rollback", Promise::Fresh);
 }
 
+/// `scenarios/restores.rs` has a run for each condition of a vouch. These need no more than a small search.
+#[test]
+fn a_vouch_without_one_of_its_conditions() {
+    search(Fault::VouchWithoutAcked, "vouching", Promise::Fresh);
+    search(Fault::VouchWithoutFloor, "vouching", Promise::Fresh);
+    search(Fault::JoinDespiteDivergence, "vouching", Promise::Final);
+    search(Fault::VouchWithoutEpoch, "vouching-owners", Promise::OneWriter);
+    search(Fault::VouchUnarmed, "vouching-owners", Promise::OneWriter);
+}
+
+#[test]
+fn a_replica_that_counts_although_it_was_restored_with_its_memory_or_the_metadata() {
+    search(Fault::SuspectVotes, "setback", Promise::Fresh);
+    search(Fault::SuspectVotes, "vouching-owners", Promise::OneWriter);
+    search(Fault::KeepUnwitnessedEntries, "setback", Promise::Final);
+}
+
 #[test]
 fn a_border_write_aborted_without_an_entry() {
     search(Fault::AbortWithoutEntry, "border", Promise::Atomic);

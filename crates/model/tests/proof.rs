@@ -1,7 +1,7 @@
 //! The model check and the random walks, at the size that every change can afford.
 
 use parvol_model::search::quick;
-use parvol_model::walk::{ONE_SMALL_DISK, SHORT_OF_SPACE, walk_all};
+use parvol_model::walk::{ONE_SMALL_DISK, SHORT_OF_SPACE, VOUCHING, walk_all};
 use parvol_model::{Sight, threads};
 
 #[test]
@@ -16,7 +16,12 @@ fn no_run_within_the_bounds_breaks_a_promise() {
 #[test]
 fn no_random_walk_breaks_a_promise() {
     let walk = |seeds| walk_all(seeds, threads(), |_| {}, |walk| walk.violation.is_some());
-    let seeds = [0..3_000, SHORT_OF_SPACE..SHORT_OF_SPACE + 1_000, ONE_SMALL_DISK..ONE_SMALL_DISK + 1_000];
+    let seeds = [
+        0..3_000,
+        SHORT_OF_SPACE..SHORT_OF_SPACE + 1_000,
+        ONE_SMALL_DISK..ONE_SMALL_DISK + 1_000,
+        VOUCHING..VOUCHING + 1_000,
+    ];
     let walks = seeds.map(walk).concat();
     for walk in &walks {
         let replay = format!("cargo run --package parvol-model --example walk {}", walk.seed);

@@ -164,8 +164,12 @@ impl Group {
             && self.unsaved == 0
             && self.incomplete_after.is_none()
         {
-            let can_seal =
-                |peer: &Progress| peer.diverged.is_none() && links.is_up(peer.id.node) && !peer.is_full && peer.incomplete_after.is_none();
+            let can_seal = |peer: &Progress| {
+                peer.diverged.is_none()
+                    && links.is_up(peer.id.node)
+                    && !peer.is_full
+                    && peer.incomplete_after.is_none()
+            };
             let Some((to, voter)) = leader.followers.iter().find_map(|peer| Some((peer.id, peer.diverged?)))
             else {
                 return;

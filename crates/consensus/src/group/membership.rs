@@ -1,8 +1,8 @@
 //! The leader moves the group to its target, one voter at a time: learn, promote, remove.
 
-use parvol_types::{Index, ReplicaId};
 use parvol_types::control::Target;
 use parvol_types::limits::REPLICAS;
+use parvol_types::{Index, ReplicaId};
 
 use super::Group;
 use super::leadership::{Leader, Progress};

@@ -50,6 +50,10 @@ impl Group {
     /// Checks that this replica, if it serves, is a leader whose answers the owner can use. Call it before each
     /// command, read or fence, and poll after a refusal.
     pub fn check_owner(&mut self, epoch: Epoch, expected: &Expected) -> Result<(), Refusal> {
+        // A fenced owner may not force an election, and would ignore for ever what became of its command.
+        if self.fenced_read(epoch).is_some() && self.term < expected.floor {
+            return Err(Refusal::Fenced { by: self.ledger.epoch, certain: false });
+        }
         if epoch != self.ledger.epoch || !self.is_serving() {
             return Ok(());
         }
@@ -111,7 +115,9 @@ impl Group {
     /// Whether these are still the voters, whatever one of them has forgotten: a learner is promoted only
     /// once it is close to the end of the log.
     fn has_promoted_nobody(&self, members: &Members, answers: &[(ReplicaId, Voter)]) -> bool {
-        let is_behind = |id| answers.iter().any(|(other, it)| other == id && self.is_far_behind(it.prefix, members.index));
+        let is_behind = |id| {
+            answers.iter().any(|(other, it)| other == id && self.is_far_behind(it.prefix, members.index))
+        };
         *members == self.ledger.members
             && members.voters.len() == REPLICAS
             && members.learners.iter().all(is_behind)

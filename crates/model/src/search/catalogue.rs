@@ -15,11 +15,17 @@ const NONE: Budget = Budget {
     duplicates: 0,
     crashes: 0,
     rollbacks: 0,
+    setbacks: 0,
+    metadata_rollbacks: 0,
+    vouches: 0,
     damages: 0,
     timeouts: 0,
     reads: 0,
     interruptions: 0,
 };
+
+/// One vouch, and the election that it is for.
+const VOUCH: Budget = Budget { vouches: 1, elections: 1, ..NONE };
 
 const fn write(epoch: u64, first: u64, count: u64) -> Deed {
     Deed::Issue(Epoch::new(epoch), Job::Write(sectors(first, count)))
@@ -42,6 +48,12 @@ pub fn quick() -> Vec<Search> {
         checkpoints("checkpoints", Budget { elections: 1, cuts: 1, crashes: 1, interruptions: 1, ..NONE }),
         members("members", Budget { elections: 1, cuts: 3, losses: 1, ..NONE }),
         rollback("rollback", Budget { elections: 1, cuts: ANY, rollbacks: 1, reads: 1, ..NONE }),
+        vouching("vouching", &WRITES[..1], Budget { cuts: 2, rollbacks: 1, ..VOUCH }),
+        setback("setback", Budget { cuts: 1, setbacks: 1, ..VOUCH }),
+        vouching_owners(
+            "vouching-owners",
+            Budget { cuts: 2, rollbacks: 1, metadata_rollbacks: 1, reads: 1, ..VOUCH },
+        ),
         promotion("promotion", Budget { elections: 1, cuts: 1, losses: 1, delays: 1, ..NONE }),
         damage("damage", Budget { elections: 2, cuts: 2, damages: 1, ..NONE }),
         border("border", Budget { elections: 1, cuts: 2, ..NONE }),
@@ -70,6 +82,25 @@ pub fn large() -> Vec<Search> {
         members("members-crash", Budget { elections: 1, cuts: 2, losses: 1, crashes: 1, ..NONE }),
         members("members-rollback", Budget { elections: 2, cuts: 2, rollbacks: 1, ..NONE }),
         rollback("rollback-large", Budget { elections: 2, cuts: 1, delays: 1, rollbacks: 1, ..NONE }),
+        vouching("vouching-large", &WRITES[..2], Budget { cuts: 3, rollbacks: 1, ..VOUCH }),
+        vouching("vouching-terms", &WRITES[..1], Budget { elections: 2, cuts: 3, rollbacks: 1, ..VOUCH }),
+        vouching(
+            "vouching-twice",
+            &WRITES[..1],
+            Budget { vouches: 2, elections: 2, cuts: 2, rollbacks: 1, crashes: 1, ..NONE },
+        ),
+        vouching(
+            "vouching-takeover",
+            &[WRITES[0], Deed::TakeOver],
+            Budget { cuts: 3, rollbacks: 1, reads: 1, ..VOUCH },
+        ),
+        vouching(
+            "vouching-members",
+            &[Deed::Replace(2), WRITES[0]],
+            Budget { cuts: 2, rollbacks: 1, ..VOUCH },
+        ),
+        vouching_copies("vouching-copies", Budget { cuts: 2, losses: 1, rollbacks: 1, ..VOUCH }),
+        setback("setback-large", Budget { cuts: 2, setbacks: 1, ..VOUCH }),
         promotion("promotion-large", Budget { elections: 2, cuts: 1, losses: 1, delays: 1, ..NONE }),
         border("border-large", Budget { elections: 2, cuts: 2, reads: 1, ..NONE }),
         border("border-crash", Budget { elections: 1, cuts: 2, crashes: 1, ..NONE }),
@@ -162,6 +193,34 @@ fn rollback(name: &'static str, budget: Budget) -> Search {
     search(name, &WRITES[..2], budget, &[Sight::Forgot, Sight::Cleared, Sight::SuspectElected])
 }
 
+/// Every start makes a suspect, and the owner may vouch.
+fn vouching(name: &'static str, script: &[Deed], budget: Budget) -> Search {
+    let sights = [Sight::Forgot, Sight::Vouched, Sight::BelowFloor, Sight::Reset];
+    Search { opening: arm_the_owner, ..search(name, script, budget, &sights) }
+}
+
+fn setback(name: &'static str, budget: Budget) -> Search {
+    Search {
+        sights: vec![Sight::Forgot, Sight::Resumed, Sight::Vouched],
+        ..vouching(name, &WRITES[..2], budget)
+    }
+}
+
+/// Either of two owners vouches, and the disk and the metadata may forget the second.
+fn vouching_owners(name: &'static str, budget: Budget) -> Search {
+    Search {
+        sights: vec![Sight::Forgot, Sight::TakenOver, Sight::Vouched],
+        ..vouching(name, &[Deed::TakeOver], budget)
+    }
+}
+
+/// Every entry is released as soon as it is applied.
+fn vouching_copies(name: &'static str, budget: Budget) -> Search {
+    let mut search = vouching(name, &WRITES[..2], budget);
+    search.sights.push(Sight::Copied);
+    Search { setup: checkpoints(name, budget).setup, ..search }
+}
+
 /// A rollback in the midst of a change of members.
 fn promotion(name: &'static str, budget: Budget) -> Search {
     let sights = [Sight::Forgot, Sight::Cleared, Sight::SuspectElected];
@@ -208,6 +267,12 @@ fn any_writes(name: &'static str, writes: usize, budget: Budget) -> Search {
 fn any_merge(name: &'static str, budget: Budget) -> Search {
     let sights = [Sight::Filled, Sight::Skipped, Sight::CascadedSkip, Sight::Orphan];
     Search { any_order: true, opening: make_holes, ..search(name, &[], budget, &sights) }
+}
+
+fn arm_the_owner(world: &mut World) -> Result<(), Violation> {
+    world.distrust_every_start();
+    world.step(Step::Check(Epoch::new(1), 0))?;
+    world.drain()
 }
 
 /// Leaves the first write on no follower, the second on host 1 and the third on host 2. Then their

@@ -1,6 +1,6 @@
 //! The choices that a search has, and what each costs.
 
-use parvol_consensus::{Body, Timer};
+use parvol_consensus::{Body, Group, Timer};
 use parvol_types::limits::REPLICAS;
 use parvol_types::{EntryId, Epoch, Range, Term};
 
@@ -55,6 +55,17 @@ pub enum Prod {
     Crash(HostId, u64),
     Backup(HostId),
     Restore(HostId),
+    Snapshot(HostId),
+    SetBack(HostId),
+    Reopen(HostId),
+    BackUpMetadata,
+    RestoreMetadata,
+    Vouch(Epoch, HostId, HostId),
+    /// One of the vouches reaches a host, which stands.
+    StandVouched(usize, HostId),
+    SubmitLate(RequestId, HostId),
+    SubmitUnheard(RequestId, HostId),
+    Check(Epoch, HostId),
     Rot(HostId, EntryId),
     /// A delayed packet arrives.
     Release(usize),
@@ -130,6 +141,8 @@ impl Search {
             Some(&Deed::Issue(_, Job::Write(range) | Job::Zero(range))) => {
                 let chunk = (range.offset / self.setup.settings.chunk_bytes) as usize;
                 prods.extend(world.leaders(chunk).map(|at| (Prod::Play(Some(at)), Some(chunk))));
+                // Its first answer may be lost.
+                prods.extend(world.vouching.is_some().then_some((Prod::Play(None), None)));
             }
             Some(&Deed::Replace(at)) => prods.push((Prod::Play(None), Some(world.hosts[at].chunk))),
             Some(Deed::TakeOver | Deed::TakeOverFromBackup(_)) => prods.push((Prod::Play(None), None)),
@@ -138,6 +151,7 @@ impl Search {
         for (id, request) in world.owners.requests.iter().enumerate() {
             prods.extend(world.leaders(request.chunk).map(|at| (Prod::Submit(id, at), Some(request.chunk))));
         }
+        prods.extend(game.vouching_prods());
         for (n, envelope) in game.delayed.iter().enumerate() {
             prods.push((Prod::Release(n), Some(world.hosts[envelope.to].chunk)));
         }
@@ -185,6 +199,44 @@ impl Game {
         syncs.chain((0..self.world.network.len()).map(Step::Deliver))
     }
 
+    /// Each with the chunk in which it may cause packets. These searches have only one.
+    fn vouching_prods(&self) -> Vec<(Prod, Option<usize>)> {
+        let (world, left, mut prods) = (&self.world, self.left, Vec::new());
+        let Some(vouching) = &world.vouching else { return prods };
+        let hosts = world.hosts_of(0);
+        if vouching.has_backup() {
+            prods.push((Prod::RestoreMetadata, None));
+        } else if left.metadata_rollbacks > 0 {
+            prods.push((Prod::BackUpMetadata, None));
+        }
+        for epoch in world.owners.epochs().filter(|&it| left.vouches > 0 && world.owners.is_attached(it)) {
+            if !world.may_vouch(epoch, 0) {
+                prods.extend(
+                    world.leaders(0).map(|at| (Prod::Check(epoch, at), Some(0))).filter(|_| left.reads > 0),
+                );
+                continue;
+            }
+            let suspects = hosts.iter().filter(|&&at| world.group(at).is_some_and(Group::is_suspect));
+            for &suspect in suspects {
+                let others = hosts.iter().filter(|&&other| other != suspect);
+                prods.extend(others.map(|&other| (Prod::Vouch(epoch, suspect, other), None)));
+            }
+        }
+        for (n, (_, vouch)) in world.vouches().iter().enumerate().filter(|_| left.elections > 0) {
+            prods.extend(
+                vouch.replicas.iter().map(|(id, _)| (Prod::StandVouched(n, id.serial as usize), Some(0))),
+            );
+        }
+        for (id, at) in world.owners.unanswered().flat_map(|id| world.leaders(0).map(move |at| (id, at))) {
+            let has_vouched = !world.vouches().is_empty();
+            prods.push((
+                if has_vouched { Prod::SubmitLate(id, at) } else { Prod::SubmitUnheard(id, at) },
+                Some(0),
+            ));
+        }
+        prods
+    }
+
     fn prods_at(&self, at: HostId) -> Vec<Prod> {
         let (world, left, mut prods) = (&self.world, self.left, Vec::new());
         let (host, disk) = (&world.hosts[at], &world.hosts[at].disk);
@@ -218,6 +270,13 @@ impl Game {
             prods.push(Prod::Restore(at));
         } else if left.rollbacks > 0 {
             prods.push(Prod::Backup(at));
+        }
+        if host.is_unproved {
+            prods.push(Prod::Reopen(at));
+        } else if host.snapshot.is_some() {
+            prods.push(Prod::SetBack(at));
+        } else if left.setbacks > 0 {
+            prods.push(Prod::Snapshot(at));
         }
         if left.damages > 0 && world.may_lose_data(at) {
             prods.extend(disk.resting().map(|id| Prod::Rot(at, id)));
@@ -301,6 +360,27 @@ impl Turn<'_> {
             }
             Prod::Backup(at) => (Some(&mut left.rollbacks), vec![Step::Backup(at)]),
             Prod::Restore(at) => (None, vec![Step::Restore(at), Step::Start(at), Step::Announce(at)]),
+            Prod::Snapshot(at) => (Some(&mut left.setbacks), vec![Step::Snapshot(at)]),
+            Prod::SetBack(at) => (None, vec![Step::Resume(at)]),
+            Prod::Reopen(at) => (None, vec![Step::Start(at), Step::Announce(at)]),
+            Prod::BackUpMetadata => (Some(&mut left.metadata_rollbacks), vec![Step::BackUpMetadata]),
+            Prod::RestoreMetadata => (None, vec![Step::RestoreMetadata]),
+            Prod::Vouch(epoch, first, second) => {
+                let steps = vec![
+                    Step::Identify(epoch, first),
+                    Step::Identify(epoch, second),
+                    Step::AskManager(epoch, 0),
+                ];
+                (Some(&mut left.vouches), steps)
+            }
+            Prod::StandVouched(n, at) => {
+                let next = world.group(at).map_or(Term(1), |group| group.term().next());
+                let term = next.max(world.vouches()[n].1.term);
+                (Some(&mut left.elections), vec![Step::Vouch(n, at), Step::Stand(at, term)])
+            }
+            Prod::SubmitLate(id, at) => (None, vec![Step::SubmitLate(id, at)]),
+            Prod::SubmitUnheard(id, at) => (None, vec![Step::SubmitUnheard(id, at)]),
+            Prod::Check(epoch, at) => (Some(&mut left.reads), vec![Step::Check(epoch, at)]),
             Prod::Rot(at, id) => (Some(&mut left.damages), vec![Step::Rot(at, id), Step::Scrub(at)]),
             Prod::Release(n) => {
                 world.network.insert(0, delayed.remove(n));

@@ -22,7 +22,7 @@ impl World {
     /// cover one such loss and not a second.
     pub(super) fn count_copies(&mut self, chunk: usize) -> Result<(), Violation> {
         let history = &self.histories[chunk];
-        let members = || history.members.all().map(|id| &*self.hosts[id.node.0 as usize]);
+        let members = || history.members.all().map(|id| &*self.hosts[id.serial as usize]);
         // Such a loss can leave two replicas incomplete. The chunk then depends on the third disk, whatever they keep.
         let incomplete = members().filter(|host| host.disk.durable.state.incomplete_after.is_some());
         if incomplete.count() > 1 && members().any(Host::is_incomplete_since_a_loss) {

@@ -75,7 +75,7 @@ impl World {
     fn awaits_rolled_back_voter(&self, chunk: usize) -> bool {
         let mut leaders = self.leaders(chunk).filter_map(|at| self.group(at));
         leaders.any(|leader| {
-            let mut voters = leader.latest_members().voters.iter().map(|id| &self.hosts[id.node.0 as usize]);
+            let mut voters = leader.latest_members().voters.iter().map(|id| &self.hosts[id.serial as usize]);
             leader.must_not_lengthen_lineage()
                 && voters.any(|host| host.forgetful && host.disk.room() <= HEADROOM)
         })
@@ -95,8 +95,8 @@ impl World {
             let members = &self.group(leader)?.ledger().members;
             let mut joining = self.targets[chunk].voters.iter().filter(|&&id| !members.has_voter(id));
             // A group rightly keeps a voter whose removal would leave one complete replica.
-            let ample = self.targets[chunk].voters.iter().filter(|id| !is_finite(&(id.node.0 as usize)));
-            let fits = !joining.any(|id| is_finite(&(id.node.0 as usize))) && ample.count() > REPLICAS / 2;
+            let ample = self.targets[chunk].voters.iter().filter(|id| !is_finite(&(id.serial as usize)));
+            let fits = !joining.any(|id| is_finite(&(id.serial as usize))) && ample.count() > REPLICAS / 2;
             (fits && !self.is_on_target(leader))
                 .then(|| format!("chunk {chunk} is off target while it is full"))
         })

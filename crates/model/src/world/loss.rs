@@ -15,11 +15,7 @@ impl World {
     /// If one is fatal, the world is left as that trial ended.
     pub fn try_losing_each_disk(&mut self) -> Result<(), Violation> {
         for lost in 0..self.hosts.len() {
-            let mut others = self.hosts_of(self.hosts[lost].chunk).into_iter().filter(|&at| at != lost);
-            if self.hosts[lost].retired
-                || !self.may_lose_data(lost)
-                || others.any(|at| self.may_have_diverged(at))
-            {
+            if self.hosts[lost].retired || !self.may_destroy_data(lost) {
                 continue;
             }
             let mut trial = self.clone();
@@ -31,6 +27,12 @@ impl World {
         }
         self.sights.note(Sight::OutlastedLoss, self.has_incomplete_replica());
         Ok(())
+    }
+
+    /// Whether a host's data may be lost for good. A reset, which a rollback can still cause, is such a loss too.
+    pub(crate) fn may_destroy_data(&self, at: HostId) -> bool {
+        let mut others = self.hosts_of(self.hosts[at].chunk).into_iter().filter(|&other| other != at);
+        self.may_lose_data(at) && !others.any(|other| self.may_have_diverged(other))
     }
 
     /// A number that changes when a running replica logs or applies a change of members.

@@ -12,19 +12,23 @@ impl World {
         let chunk = self.hosts[voters[0]].chunk;
         let target = &mut self.targets[chunk];
         (target.voters, target.generation) =
-            (voters.iter().map(|&at| replica(at)).collect(), target.generation + 1);
+            (voters.iter().map(|&at| self.hosts[at].id).collect(), target.generation + 1);
         self.recover_targets();
         self.hosts_of(chunk).into_iter().try_for_each(|at| self.tell_target(at))
     }
 
-    pub(super) fn replace(&mut self, leaving: HostId) -> Result<(), Violation> {
+    pub(super) fn replace(&mut self, leaving: HostId, on_same_node: bool) -> Result<(), Violation> {
         let (chunk, joining) = (self.hosts[leaving].chunk, self.hosts.len());
         if !self.targets[chunk].voters.contains(&replica(leaving)) {
             return Ok(());
         }
         self.add_host(chunk);
         self.hosts[joining].successor_to = Some(replica(leaving));
-        self.retarget(leaving, replica(joining))
+        if on_same_node {
+            self.hosts[joining].id.node = replica(leaving).node;
+            self.hosts[joining].start(self.setup.settings, false);
+        }
+        self.retarget(leaving, self.hosts[joining].id)
     }
 
     /// The manager's news is old, so the group may have removed that replica already.
@@ -43,7 +47,7 @@ impl World {
                 let is_out = |id: &&ReplicaId| members.all().all(|member| member != **id);
                 target.voters.iter().find(is_out).filter(|_| members.generation == target.generation)
             });
-            refused.copied().map_or(Ok(()), |id| self.step(Step::Replace(id.node.0 as usize)))?;
+            refused.copied().map_or(Ok(()), |id| self.step(Step::Replace(id.serial as usize)))?;
         }
         Ok(())
     }
@@ -51,7 +55,7 @@ impl World {
     fn retarget(&mut self, leaving: HostId, joining: ReplicaId) -> Result<(), Violation> {
         let voters = &self.targets[self.hosts[leaving].chunk].voters;
         let next = voters.iter().map(|&id| if id == replica(leaving) { joining } else { id });
-        let next: Vec<HostId> = next.map(|id| id.node.0 as usize).collect();
+        let next: Vec<HostId> = next.map(|id| id.serial as usize).collect();
         if voters.contains(&replica(leaving)) { self.set_target(&next) } else { Ok(()) }
     }
 
@@ -76,6 +80,7 @@ impl World {
                         self.hosts[at].retired = true;
                         self.hosts_of(chunk)
                             .into_iter()
+                            .filter(|_| target.voters.iter().all(|id| id.node != replica(at).node))
                             .try_for_each(|peer| self.step(Step::Link(peer, at, Link::Down)))?;
                     }
                 }

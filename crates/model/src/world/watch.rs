@@ -41,7 +41,7 @@ impl World {
             match event {
                 Event::Send(..) if self.hosts[at].is_unproved => {}
                 Event::Send(to, packet) => {
-                    self.network.push(Shared::new(Envelope { from: at, to: to.node.0 as usize, packet }));
+                    self.network.push(Shared::new(Envelope { from: at, to: to.serial as usize, packet }));
                 }
                 Event::Answer(term, asked, answer) => {
                     let answer = self.receive_answer((chunk, term), asked, answer);
@@ -129,7 +129,7 @@ impl World {
     /// The latest leader could be read at any moment, so its blocks must always be good enough.
     pub(super) fn watch_leader(&mut self, at: HostId) -> Result<(), Violation> {
         let host = &self.hosts[at];
-        let Some(group) = host.group().filter(|group| group.is_serving() && !host.is_unproved) else {
+        let Some(group) = host.group().filter(|group| group.is_serving() && !host.is_set_back) else {
             return Ok(());
         };
         let voters = &group.ledger().members.voters;

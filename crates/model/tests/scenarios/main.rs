@@ -7,6 +7,7 @@ mod demotion;
 mod full;
 mod known_issues;
 mod old_terms;
+mod restores;
 mod two_copies;
 
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};
