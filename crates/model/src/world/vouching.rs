@@ -159,9 +159,8 @@ impl World {
     pub(super) fn accepts(&mut self, epoch: Epoch, chunk: usize, term: Term) -> bool {
         let Some(vouching) = &mut self.vouching else { return true };
         let Knowledge { receipts, highest_named, .. } = vouching.of(epoch, chunk);
-        let counts = receipts.accept(term)
-            || planted!(self.setup, VouchWithoutFloor)
-            || planted!(self.setup, VouchWithoutJump) && term > *highest_named;
+        let is_next_term = planted!(self.setup, VouchWithoutJump) && term > *highest_named;
+        let counts = receipts.accept(term) || planted!(self.setup, VouchWithoutFloor) || is_next_term;
         self.sights.note(Sight::Vouched, counts && receipts.expected().floor > Term(0));
         self.sights.note(Sight::BelowFloor, !counts);
         counts

@@ -394,7 +394,7 @@ guards!(ForgetCopiedBlocks, Final, fn so_is_one_that_got_it_in_half_a_copy(world
 
 guards!(BelieveDivergedVoter, Live, fn what_a_diverged_voter_has_applied_is_ignored(world) {
     drop_an_applied_write(&mut world)?;
-    world.try_two_faults(B, &[])?;
+    world.try_two_faults(B, &[C])?;
     assert!(world.sights().contains(Sight::OutlastedTwoFaults));
 });
 
