@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use parvol_tls::{Credential, Grant};
 use parvol_types::control::{Inventory, Orders};
 use parvol_types::limits::{MAX_CONTROL_BYTES, MAX_MESSAGE_BYTES};
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::text::printable;
 use parvol_types::{ClusterId, Epoch, NodeId, VolumeId};
 use serde::Serialize;
@@ -196,6 +197,11 @@ impl Managers {
     /// Reports as a volume's gateway. Gives a chunk that the manager cannot see, for the gateway to check.
     pub fn report(&self, volume: VolumeId, report: &GatewayReport) -> Result<Option<u32>, CallError> {
         self.post_packed(&format!("layouts/{volume}/report"), report)
+    }
+
+    /// Continues an owner's session.
+    pub fn query_as_owner(&self, volume: VolumeId, query: &OwnerQuery) -> Result<OwnerReply, CallError> {
+        self.post_packed(&format!("layouts/{volume}/session"), query)
     }
 
     /// Every node.

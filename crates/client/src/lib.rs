@@ -15,12 +15,14 @@
 //! | `links` | picks a connection, and notices nodes that fall silent |
 //!
 //! A write that a chunk keeps refusing is cancelled if nobody waits for it or a trim covers it (`cover`).
+//! A chunk whose replicas cannot prove their disks current is helped by `vouching`, with the `manager_session`.
 
 mod classifier;
 mod cover;
 mod job;
 mod layout;
 mod links;
+mod manager_session;
 mod overlap;
 mod request;
 mod router;
@@ -28,6 +30,7 @@ mod session;
 mod takeover;
 mod verify;
 mod volume;
+mod vouching;
 
 pub use layout::LayoutError;
 pub use request::{Completion, Failure, Reply, Request, RequestId};

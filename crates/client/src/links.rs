@@ -332,5 +332,5 @@ impl Link {
 }
 
 fn ping(volume: VolumeId) -> Request {
-    Request { tag: IGNORED_TAG, chunk: ChunkId { volume, index: 0 }, ask: Ask::Ping }
+    Request::new(IGNORED_TAG, ChunkId { volume, index: 0 }, Ask::Ping)
 }

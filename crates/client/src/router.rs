@@ -13,7 +13,9 @@ use std::time::Duration;
 use parvol_io::{Net, NetEvent};
 use parvol_types::control::Layout;
 use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
+use parvol_types::ownership::OwnerReply;
 use parvol_types::request::Refusal;
+use parvol_types::vouch::Vouch;
 use parvol_types::{ChunkId, Epoch, NodeId, Range, Time, VolumeId};
 use parvol_wire::{Answer, Ask, Frame, Payload, Request, Response};
 use tracing::warn;
@@ -22,12 +24,16 @@ use self::call::Call;
 use self::route::Route;
 use crate::RequestId;
 use crate::links::{IGNORED_TAG, Lane, Links, WATCH_EVERY};
+use crate::manager_session::Continuity;
+use crate::vouching::{VOUCH_AFTER, Vouching};
 
 mod call;
 mod route;
 
 /// Marks the tag of a probe. The other bits are its chunk.
 const PROBE_TAG: u64 = 1 << 63;
+/// The same for a request that a replica identify itself.
+const IDENTIFY_TAG: u64 = 1 << 62;
 
 /// How often a leader that we asked for is told that we still cannot use the one before it. It hands back
 /// after a minute without that.
@@ -50,6 +56,9 @@ pub(crate) struct Answered {
 
 #[derive(Debug)]
 pub(crate) struct Router {
+    pub vouching: Vouching,
+    /// What leaves with the next `advance`: for which chunk, and to whom.
+    vouches: Vec<(usize, NodeId, Vouch)>,
     volume: VolumeId,
     epoch: Epoch,
     links: Links,
@@ -70,11 +79,13 @@ pub(crate) struct Router {
 impl Router {
     pub fn new(layout: &Layout, epoch: Epoch) -> Self {
         let first = CallId(IGNORED_TAG + 1);
-        Self {
+        let mut router = Self {
+            vouching: Vouching::new(epoch),
+            vouches: Vec::new(),
             volume: layout.volume,
             epoch,
             links: Links::new(layout),
-            routes: layout.chunks.iter().map(|replicas| Route::new(replicas)).collect(),
+            routes: Vec::new(),
             calls: BTreeMap::new(),
             next_call: first,
             first_new: first,
@@ -83,7 +94,9 @@ impl Router {
             stalled: BTreeSet::new(),
             replaced: BTreeMap::new(),
             renew_at: Time::default(),
-        }
+        };
+        router.set_layout(layout);
+        router
     }
 
     pub fn set_layout(&mut self, layout: &Layout) {
@@ -91,7 +104,10 @@ impl Router {
         for (chunk, replicas) in layout.chunks.iter().enumerate() {
             match self.routes.get_mut(chunk) {
                 Some(route) => route.set_replicas(replicas),
-                None => self.routes.push(Route::new(replicas)),
+                None => {
+                    self.routes.push(Route::new(replicas));
+                    self.vouching.add_chunk();
+                }
             }
         }
         self.replaced.retain(|&chunk, node| layout.chunks.get(chunk).is_some_and(|it| it.contains(node)));
@@ -102,7 +118,7 @@ impl Router {
     pub fn call(&mut self, request: Option<RequestId>, chunk: usize, ask: Ask, payload: Payload) -> CallId {
         let id = self.next_call;
         self.next_call.0 += 1;
-        let message = Request { tag: id.0, chunk: self.chunk_id(chunk), ask };
+        let message = Request::new(id.0, self.chunk_id(chunk), ask);
         self.calls.insert(id, Call::new(request, message, payload));
         id
     }
@@ -140,7 +156,7 @@ impl Router {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        if self.first_new < self.next_call {
+        if self.first_new < self.next_call || !self.vouches.is_empty() {
             Some(Time::default())
         } else {
             self.sweep_at.filter(|_| !self.calls.is_empty())
@@ -166,6 +182,21 @@ impl Router {
         }
     }
 
+    /// Takes the manager's reply, which is absent if the session has ended.
+    pub fn manager_answered(&mut self, continuity: Continuity, reply: Option<&OwnerReply>) {
+        match continuity {
+            Continuity::Ended => self.vouching.end_session(),
+            Continuity::Begun => self.vouching.begin_session(),
+            Continuity::Continued => {}
+        }
+        self.vouches.extend(self.vouching.end_confirmation(reply.map_or(&[], |reply| &reply.targets)));
+        reply
+            .iter()
+            .flat_map(|reply| &reply.leaderless)
+            .for_each(|&chunk| self.vouching.check(chunk as usize));
+        self.make_checks();
+    }
+
     pub fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
         match event {
             _ if self.links.node_of(event.conn()).is_none() => {
@@ -188,6 +219,7 @@ impl Router {
     }
 
     pub fn advance(&mut self, now: Time, net: &mut impl Net) {
+        self.send_vouches(now, net);
         // Older calls go first, since the new ones may name them.
         if self.sweep_at.is_some_and(|due| due <= now) {
             self.sweep(now, net);
@@ -200,7 +232,9 @@ impl Router {
             call.made = now;
             let route = &self.routes[call.chunk()];
             let again = match route.leader(now, &self.links) {
-                Some(leader) => call.send(now, net, &mut self.links, leader, route).min(now + WATCH_EVERY),
+                Some(leader) => {
+                    call.send(now, net, &mut self.links, leader, route, &self.vouching).min(now + WATCH_EVERY)
+                }
                 None => now,
             };
             due = Some(due.map_or(again, |due: Time| due.min(again)));
@@ -214,12 +248,27 @@ impl Router {
     }
 
     fn response(&mut self, now: Time, net: &mut impl Net, node: NodeId, frame: Frame<Response>) {
-        let Frame { header: Response { tag, answer }, payload } = frame;
+        let Frame { header: Response { tag, term, is_suspect, answer }, payload } = frame;
         if tag & PROBE_TAG != 0 {
-            return self.probe_answered(now, net, node, (tag & !PROBE_TAG) as usize, &answer);
+            let chunk = (tag & !PROBE_TAG) as usize;
+            self.vouching.note_response(chunk, is_suspect);
+            return self.probe_answered(now, net, node, chunk, &answer);
+        }
+        if tag & IDENTIFY_TAG != 0 {
+            let identity = if let Ok(Answer::Identity(identity)) = answer { Some(identity) } else { None };
+            return self.vouching.identified((tag & !IDENTIFY_TAG) as usize, node, identity);
         }
         let Some(call) = self.calls.get_mut(&CallId(tag)) else { return };
         let route = &mut self.routes[call.chunk()];
+        self.vouching.note_response(call.chunk(), is_suspect);
+        // We have vouched for a later term, whose leader may drop whatever this one says.
+        let answer = match answer {
+            Ok(_) if !self.vouching.accepts(call.chunk(), term) => Err(Refusal::Busy),
+            Err(Refusal::Fenced { by, certain }) => {
+                Err(Refusal::Fenced { by, certain: certain && self.vouching.accepts(call.chunk(), term) })
+            }
+            answer => answer,
+        };
         match answer {
             // A refusal of an earlier copy, by a node that is no longer asked, says nothing new.
             Err(Refusal::NotLeader { .. } | Refusal::Busy) if call.node() != Some(node) => {}
@@ -243,6 +292,8 @@ impl Router {
                 route.answered(now, call.small_latency(now));
                 let call = self.calls.remove(&CallId(tag)).expect("it was just found");
                 let (request, chunk) = (call.request, call.chunk());
+                self.vouching.answered(chunk, &call.message.ask, result.as_ref().ok());
+                self.make_checks();
                 self.answers.push_back(Answered { request, chunk, ask: call.message.ask, result, payload });
             }
         }
@@ -273,8 +324,34 @@ impl Router {
         }
     }
 
+    fn make_checks(&mut self) {
+        while let Some(chunk) = self.vouching.poll_check() {
+            self.call(None, chunk, Ask::Check(self.epoch), Payload::EMPTY);
+        }
+    }
+
+    /// One that is lost is made up for by the chunk's next attempt.
+    fn send_vouches(&mut self, now: Time, net: &mut impl Net) {
+        for (chunk, node, vouch) in std::mem::take(&mut self.vouches) {
+            if self.links.is_reachable(now, node) {
+                let request = Request::new(IGNORED_TAG, self.chunk_id(chunk), Ask::Vouch(Box::new(vouch)));
+                self.links.send(now, net, (node, Lane::Control), &request, &Payload::EMPTY);
+            }
+        }
+    }
+
+    fn identify_replicas(&mut self, now: Time, net: &mut impl Net, stalled: &BTreeSet<usize>) {
+        self.vouching.retain_stalled(|chunk| stalled.contains(&chunk));
+        for &chunk in stalled {
+            let request = Request::new(IDENTIFY_TAG | chunk as u64, self.chunk_id(chunk), Ask::Identify);
+            for node in self.vouching.stalled(now, chunk, self.routes[chunk].reachable(now, &self.links)) {
+                self.links.send(now, net, (node, Lane::Control), &request, &Payload::EMPTY);
+            }
+        }
+    }
+
     fn ask_to_lead(&mut self, now: Time, net: &mut impl Net, node: NodeId, chunk: usize) {
-        let lead = Request { tag: IGNORED_TAG, chunk: self.chunk_id(chunk), ask: Ask::Lead };
+        let lead = Request::new(IGNORED_TAG, self.chunk_id(chunk), Ask::Lead);
         self.links.send(now, net, (node, Lane::Control), &lead, &Payload::EMPTY);
     }
 
@@ -296,17 +373,22 @@ impl Router {
         for (_, call) in self.calls.range_mut(..self.first_new) {
             let fencing = matches!(call.message.ask, Ask::Fence(_));
             oldest.entry(call.chunk()).or_insert((call.made, fencing));
-            let due = call.tend(now, net, &mut self.links, &self.routes[call.chunk()]);
+            let due = call.tend(now, net, &mut self.links, &self.routes[call.chunk()], &self.vouching);
             next = due.map_or(next, |due| next.min(due));
             overdue.extend(call.is_overdue(now).then(|| call.chunk()));
         }
         self.sweep_at = (!oldest.is_empty()).then_some(next);
 
+        let stalled = oldest
+            .iter()
+            .filter(|&(&chunk, &(made, _))| self.routes[chunk].silence(now, made) >= VOUCH_AFTER);
+        self.identify_replicas(now, net, &stalled.map(|(&chunk, _)| chunk).collect());
         for (chunk, (made, fencing)) in oldest {
             // Only a leader that a majority confirms answers this, so a deposed one is never chosen.
             let read = Ask::Extents { epoch: self.epoch, range: Range::new(0, SECTOR_BYTES) };
             let ask = if fencing { Ask::Fence(self.epoch) } else { read };
-            let probe = Request { tag: PROBE_TAG | chunk as u64, chunk: self.chunk_id(chunk), ask };
+            let expected = self.vouching.expected(chunk);
+            let probe = Request { tag: PROBE_TAG | chunk as u64, chunk: self.chunk_id(chunk), ask, expected };
             let route = &mut self.routes[chunk];
             route.note_overdue(overdue.contains(&chunk), &self.links);
             if let Some(due) = route.search(now, net, &mut self.links, now - made, &probe) {

@@ -1,4 +1,7 @@
 //! Becoming the owner of every chunk (C6), and settling the border writes that earlier owners left.
+//!
+//! The takeover is complete only when the manager then still names its epoch. Metadata that had been restored
+//! meanwhile would name the old owner, who could vouch for two replicas that lack the fence.
 
 use parvol_types::request::{BorderId, Decision, Op, Outcome};
 use parvol_wire::{Ask, Payload};
@@ -22,7 +25,7 @@ enum Stage {
 pub(crate) struct Takeover {
     stages: Vec<Stage>,
     unowned: usize,
-    /// Whether there was a moment when every chunk was owned. Growth does not undo it.
+    /// Whether the manager has confirmed the epoch with every chunk owned. Growth does not undo it.
     complete: bool,
 }
 
@@ -34,11 +37,22 @@ impl Takeover {
             self.unowned += 1;
             sessions.add_chunk();
         }
-        self.complete |= self.unowned == 0;
     }
 
     pub fn is_complete(&self) -> bool {
         self.complete
+    }
+
+    /// Whether it waits only for the manager.
+    pub fn awaits_confirmation(&self) -> bool {
+        !self.complete && self.unowned == 0
+    }
+
+    /// The manager has named the epoch, in reply to a query that was made while that was awaited.
+    pub fn confirm(&mut self, sessions: &mut Sessions) {
+        self.complete = true;
+        let owned = (0..self.stages.len()).filter(|&chunk| self.stages[chunk] == Stage::Owned);
+        owned.for_each(|chunk| sessions.open(chunk));
     }
 
     /// The chunks whose answers are missing.
@@ -93,9 +107,6 @@ impl Takeover {
         self.unowned -= 1;
         if self.complete {
             sessions.open(chunk);
-        } else if self.unowned == 0 {
-            self.complete = true;
-            (0..self.stages.len()).for_each(|chunk| sessions.open(chunk));
         }
     }
 }

@@ -1,13 +1,14 @@
 //! One attachment: requests in, completions out.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use parvol_io::{Net, NetEvent};
 use parvol_types::control::Layout;
 use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES, MAX_REQUEST_BYTES};
 use parvol_types::meters::VolumeMeters;
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::request::Refusal;
 use parvol_types::{Epoch, Time, TrafficClass};
 use parvol_wire::{Answer, Ask};
@@ -17,6 +18,7 @@ use tracing::debug;
 use crate::classifier::Classifier;
 use crate::cover::Covers;
 use crate::job::Job;
+use crate::manager_session::{Continuity, ManagerSession};
 use crate::router::{Answered, Router};
 use crate::session::Sessions;
 use crate::takeover::Takeover;
@@ -39,7 +41,7 @@ pub struct Options {
 /// Where an attachment stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
-    /// Some chunk is not yet ours. Requests are accepted, and wait.
+    /// Some chunk is not yet ours, or the manager has yet to confirm the epoch. Requests are accepted, and wait.
     Attaching,
     /// Every earlier owner is shut out, and what they left undecided is decided.
     Ready,
@@ -69,11 +71,17 @@ struct Load {
 /// [`poll`](Self::poll). Call `step` again when the network has news or the
 /// [`deadline`](Self::deadline) has come. A front end whose own connections share the network calls
 /// [`handle`](Self::handle) and [`advance`](Self::advance) instead.
+///
+/// The caller also carries each [query](Self::poll_manager_query) to the manager and its reply back. The takeover
+/// needs that, and so does vouching for replicas. Reads and writes do not (C12).
 #[derive(Debug)]
 pub struct Volume {
     layout: Layout,
     options: Options,
     takeover: Takeover,
+    manager: ManagerSession,
+    /// Whether the reply to the unanswered query can complete the takeover.
+    is_confirming_takeover: bool,
     /// `Fenced` or `Broken`, which are for ever.
     stopped: Option<State>,
     sessions: Sessions,
@@ -107,6 +115,8 @@ impl Volume {
             layout,
             options,
             takeover,
+            manager: ManagerSession::new(epoch),
+            is_confirming_takeover: false,
             stopped: None,
             sessions,
             jobs: BTreeMap::new(),
@@ -129,9 +139,11 @@ impl Volume {
         self.stopped.unwrap_or(if self.takeover.is_complete() { State::Ready } else { State::Attaching })
     }
 
-    /// The chunks that the takeover, or the use of new space, still waits for.
+    /// The chunks that the takeover, or the use of new space, still waits for. A takeover that waits for none
+    /// waits for the manager.
     pub fn awaited_chunks(&self) -> Vec<u32> {
-        self.takeover.awaited()
+        let unchecked = self.sessions.router.vouching.unchecked().filter(|_| !self.takeover.is_complete());
+        BTreeSet::from_iter(unchecked.chain(self.takeover.awaited())).into_iter().collect()
     }
 
     /// The chunks that have left a request unanswered for `patience` or longer.
@@ -178,6 +190,34 @@ impl Volume {
         if epoch > self.sessions.epoch() {
             self.stop(State::Fenced { by: epoch });
         }
+    }
+
+    /// What to ask the manager, if that is due. Each query needs one call of
+    /// [`handle_manager_reply`](Self::handle_manager_reply) before there is another.
+    pub fn poll_manager_query(&mut self, now: Time) -> Option<OwnerQuery> {
+        self.manager_deadline().filter(|&due| due <= now)?;
+        let wants_confirmation = self.wants_confirmation();
+        self.is_confirming_takeover = self.takeover_awaits_manager();
+        Some(self.manager.query(now, wants_confirmation, self.sessions.router.vouching.begin_confirmation()))
+    }
+
+    /// Takes the reply to the last query, or `None` if the call failed. The volume then needs a step.
+    pub fn handle_manager_reply(&mut self, now: Time, reply: Option<OwnerReply>) {
+        let continuity = self.manager.answered(now, reply.as_ref());
+        self.sessions
+            .router
+            .manager_answered(continuity, reply.as_ref().filter(|_| continuity != Continuity::Ended));
+        if let Some(reply) = reply.filter(|_| self.state() == State::Attaching) {
+            self.set_owner(reply.epoch);
+            if self.is_confirming_takeover && continuity != Continuity::Ended {
+                self.takeover.confirm(&mut self.sessions);
+            }
+        }
+    }
+
+    /// When the next query of the manager is due. It is not part of the [`deadline`](Self::deadline).
+    pub fn manager_deadline(&self) -> Option<Time> {
+        self.manager.deadline(self.wants_confirmation()).filter(|_| self.stopped.is_none())
     }
 
     /// Whether there is room for a request with this much data to write. A front end that submits
@@ -280,6 +320,15 @@ impl Volume {
             self.jobs.range(self.next_to_time_out..).next().map(|(_, job)| job.submitted + timeout)
         });
         timeout.into_iter().chain(self.sessions.router.deadline()).min()
+    }
+
+    fn wants_confirmation(&self) -> bool {
+        self.takeover_awaits_manager() || self.sessions.router.vouching.wants_confirmation()
+    }
+
+    /// The chunks are armed first, so that a volume can vouch from the moment that it is ready.
+    fn takeover_awaits_manager(&self) -> bool {
+        self.takeover.awaits_confirmation() && self.sessions.router.vouching.is_all_armed()
     }
 
     fn check(&self, request: &Request) -> Result<(), Failure> {

@@ -16,14 +16,12 @@ mod ledger;
 mod lineage;
 mod log;
 mod look_behind;
-mod marks;
 mod members;
 mod message;
 mod peer_copies;
 mod provenance;
 mod settings;
 mod v3;
-mod vouch;
 
 pub use effect::{Admission, Asked, Demand, Effect, Links, Room, State, Timer};
 pub use entry::{Action, Entry};
@@ -31,9 +29,10 @@ pub use group::{Group, Recovered};
 pub use ledger::{Checkpoint, Intent, Ledger};
 pub use lineage::Lineage;
 pub use look_behind::LookBehind;
-pub use marks::Marks;
 pub use members::Members;
 pub use message::{Ack, Body, Canvass, Message, Notice, Reset, Round, Stage, Standing, Vote, Voter};
+pub use parvol_types::Marks;
+use parvol_types::vouch;
 pub use peer_copies::PeerCopies;
 #[cfg(feature = "planted-faults")]
 pub use planted::Fault;

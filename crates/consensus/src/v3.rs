@@ -2,7 +2,6 @@
 //!
 //! It is frozen: see [`parvol_types::format`]. Messages are encoded by serde, and may change without it.
 
-use parvol_types::format::Codec;
 use parvol_types::request::{BorderId, Decision, Op};
 use parvol_types::{EntryId, Epoch, Index, Range, ReplicaId, Seq, Term, layout};
 
@@ -58,19 +57,6 @@ layout!([V3] {
     struct Intent { border: BorderId, range: Range, entry: EntryId };
     struct PeerCopies { 0: Vec<(ReplicaId, Index)> };
 });
-
-/// The number of leading words that are all ones, and the words after them.
-impl Codec<V3> for Marks<Seq> {
-    fn encode(&self, bytes: &mut Vec<u8>) {
-        Codec::<V3>::encode(&self.full, bytes);
-        Codec::<V3>::encode(&self.words, bytes);
-    }
-
-    fn decode(bytes: &mut &[u8]) -> Option<Self> {
-        let (full, words): (u64, Vec<u64>) = Codec::<V3>::decode(bytes)?;
-        Self::checked(full, words)
-    }
-}
 
 #[cfg(test)]
 mod tests;

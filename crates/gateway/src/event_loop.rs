@@ -1,12 +1,13 @@
 //! Runs the data path on real sockets, and passes it what the other threads learn.
 
-use std::sync::mpsc::{Receiver, SyncSender};
+use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::Duration;
 
 use parvol_api::{Attachment, GatewayReport};
 use parvol_client::State;
 use parvol_io::{Reactor, now};
 use parvol_tls::{Credential, Grant, Shield};
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{Epoch, Time};
 use tracing::warn;
 
@@ -22,6 +23,8 @@ pub(crate) enum Message {
     /// What to show on later connections.
     Renewed(Credential, Box<Grant>),
     Deleted,
+    /// To the last query, or `None` if the call failed.
+    ManagerReply(Option<OwnerReply>),
     Measure(SyncSender<GatewayReport>),
     /// Check the health of the next chunk in turn, and of this one, which the manager cannot see.
     CheckHealth(Option<u32>),
@@ -74,7 +77,12 @@ impl<F: FrontEnd> EventLoop<F> {
         self.was_ready
     }
 
-    pub fn run(&mut self, messages: Receiver<Message>, tell: &dyn Fn(Event)) -> Result<(), Error> {
+    pub fn run(
+        &mut self,
+        messages: Receiver<Message>,
+        queries: Sender<OwnerQuery>,
+        tell: &dyn Fn(Event),
+    ) -> Result<(), Error> {
         loop {
             let now = now();
             while let Ok(message) = messages.try_recv() {
@@ -83,6 +91,9 @@ impl<F: FrontEnd> EventLoop<F> {
             self.data_path.step(now, &mut self.shield.over(self.reactor.net()));
             if self.data_path.volume.state() != self.state {
                 self.change_state(tell)?;
+            }
+            if let Some(query) = self.data_path.volume.poll_manager_query(now) {
+                queries.send(query).expect("the thread that carries queries outlives the event loop");
             }
             self.stall_log.update(now, &self.data_path.volume);
             let drained = |by| now >= by || self.data_path.is_idle(&self.shield.over(self.reactor.net()));
@@ -94,7 +105,12 @@ impl<F: FrontEnd> EventLoop<F> {
                 _ => {}
             }
             let due = self.data_path.deadline();
-            let deadlines = [due, self.stall_log.deadline(due.is_some()), self.stop_by];
+            let deadlines = [
+                due,
+                self.data_path.volume.manager_deadline(),
+                self.stall_log.deadline(due.is_some()),
+                self.stop_by,
+            ];
             self.shield.wait(&mut self.reactor, deadlines.into_iter().flatten().min());
         }
     }
@@ -110,6 +126,7 @@ impl<F: FrontEnd> EventLoop<F> {
             }
             Message::Renewed(credential, grant) => self.shield.renew(credential, *grant),
             Message::Deleted => return Err(Error::Deleted(self.name.clone())),
+            Message::ManagerReply(reply) => volume.handle_manager_reply(now, reply),
             Message::Measure(reply) => {
                 let (uptime, broken) = (now - self.began, matches!(self.state, State::Broken { .. }));
                 reply

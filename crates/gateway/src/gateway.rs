@@ -1,6 +1,6 @@
 //! One attachment from start to end: take the volume, serve it, and release it.
 
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use parvol_api::remote::Managers;
@@ -10,12 +10,13 @@ use parvol_io::Reactor;
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_tls::{Callers, Shield};
 use parvol_types::access::VolumeKey;
+use parvol_types::ownership::OwnerQuery;
 use tracing::warn;
 
 use crate::event_loop::{EventLoop, Message};
 use crate::layout_watcher::LayoutWatcher;
 use crate::ownership::{self, TAKEOVER_TIMEOUT};
-use crate::{DataPath, Error, FrontEnd, Loss, reporter};
+use crate::{DataPath, Error, FrontEnd, Loss, manager_session, reporter};
 
 /// Which volume to attach, and how.
 #[derive(Clone, Debug, Default)]
@@ -104,12 +105,12 @@ impl Gateway {
         let shield = Shield::new(managers.credential().cloned(), grant, callers);
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
         let mut may_release = !config.force;
-        let served = start_threads(&managers, key, owner, mailbox).and_then(|()| {
+        let served = start_threads(&managers, key, owner, mailbox).and_then(|queries| {
             let volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
             let data_path = DataPath { volume, front_end };
             let mut event_loop =
                 EventLoop::new(config.name, epoch, reserve_bytes, reactor, shield, data_path);
-            let served = event_loop.run(messages, tell);
+            let served = event_loop.run(messages, queries, tell);
             may_release |= event_loop.was_ready();
             served
         });
@@ -125,14 +126,21 @@ impl Gateway {
 }
 
 /// Starts the threads that talk to the managers. Each ends when it finds that the event loop has gone.
+/// Returns where to send the volume's queries.
 fn start_threads(
     managers: &Managers,
     volume: VolumeKey,
     owner: Owner,
     mailbox: Mailbox<Message>,
-) -> Result<(), Error> {
+) -> Result<Sender<OwnerQuery>, Error> {
     let managers = managers.with_patience(Duration::ZERO);
     let watcher = LayoutWatcher { managers: managers.clone(), volume, owner, mailbox: mailbox.clone() };
     mailbox::spawn("layout", move || watcher.run()).map_err(Error::Start)?;
-    mailbox::spawn("report", move || reporter::run(managers, volume.volume, &mailbox)).map_err(Error::Start)
+    let (queries, to_carry) = mpsc::channel();
+    let (callee, replies) = (managers.clone(), mailbox.clone());
+    mailbox::spawn("session", move || manager_session::run(callee, volume.volume, to_carry, &replies))
+        .map_err(Error::Start)?;
+    mailbox::spawn("report", move || reporter::run(managers, volume.volume, &mailbox))
+        .map_err(Error::Start)?;
+    Ok(queries)
 }

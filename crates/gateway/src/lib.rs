@@ -7,6 +7,7 @@
 //! | `event_loop` | runs the data path on real sockets, between the messages of the other threads |
 //! | `data_path` | [`DataPath`]: a volume and its front end as one state machine, which is told the time |
 //! | `layout_watcher` | the thread that follows the layout and the owner, and renews the credential |
+//! | `manager_session` | the thread that has the managers confirm the epoch, for the takeover and for vouching |
 //! | `reporter` | the thread that reports to the managers |
 //! | `stall_log` | names the chunks that keep the gateway waiting |
 
@@ -16,6 +17,7 @@ mod event_loop;
 mod front_end;
 mod gateway;
 mod layout_watcher;
+mod manager_session;
 mod ownership;
 mod reporter;
 mod stall_log;

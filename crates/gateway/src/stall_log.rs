@@ -15,11 +15,12 @@ pub(crate) struct StallLog {
     /// The chunks that the operator was last told of.
     logged: Vec<u32>,
     next_look: Time,
+    has_named_manager: bool,
 }
 
 impl StallLog {
     pub fn new(now: Time) -> Self {
-        Self { logged: Vec::new(), next_look: now + COMPLAIN_AFTER }
+        Self { logged: Vec::new(), next_look: now + COMPLAIN_AFTER, has_named_manager: false }
     }
 
     /// An idle gateway is woken only to say that a stall has ended.
@@ -35,6 +36,10 @@ impl StallLog {
             State::Attaching => (volume.awaited_chunks(), "the attachment waits"),
             _ => (volume.stalled_chunks(now, COMPLAIN_AFTER), "I/O is stalled, waiting"),
         };
+        let awaits_manager = volume.state() == State::Attaching && chunks.is_empty();
+        if awaits_manager && !std::mem::replace(&mut self.has_named_manager, true) {
+            warn!("every chunk is fenced, and the attachment waits for a manager to confirm its epoch");
+        }
         chunks.sort_unstable();
         if chunks != self.logged {
             match chunks.len() {

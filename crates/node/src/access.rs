@@ -26,12 +26,8 @@ pub(crate) fn may_ask(standing: Standing, ask: &Ask) -> bool {
     match (standing, ask) {
         (Standing::Unchecked, _)
         | (Standing::Admin, Ask::Digest { .. })
-        | (Standing::Owner(..), Ask::Lead) => true,
-        (Standing::Owner(_, granted), Ask::Command(command)) => command.epoch == granted,
-        (
-            Standing::Owner(_, granted),
-            Ask::Fence(epoch) | Ask::Read { epoch, .. } | Ask::Extents { epoch, .. },
-        ) => *epoch == granted,
+        | (Standing::Owner(..), Ask::Lead | Ask::Identify) => true,
+        (Standing::Owner(_, granted), ask) => ask.epoch() == Some(granted),
         _ => false,
     }
 }

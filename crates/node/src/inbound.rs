@@ -6,8 +6,8 @@ use std::time::Duration;
 use parvol_io::Conn;
 use parvol_types::limits::{CLIENT_UNSENT_BYTES, NODE_CONNECTIONS, SMALL_WRITE_BYTES, STRANGERS};
 use parvol_types::request::Refusal;
-use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Time, TrustId, VolumeId};
-use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Request, Response};
+use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
+use parvol_wire::{Answer, Ask, Caller, Frame, FrameError, Request};
 
 use crate::access::{self, Quotas};
 use crate::context::Turn;
@@ -305,16 +305,16 @@ fn from_client(
     volume: VolumeId,
     frame: Frame<Request>,
 ) {
-    let Request { tag, chunk, ask } = frame.header;
-    let client = Client { conn, tag, asked_at: turn.host.now };
+    let Request { tag, chunk, ask, expected } = frame.header;
+    let client = Client { conn, tag, asked_at: turn.host.now, term: Term(0), is_suspect: false };
     if ask == Ask::Ping {
         let is_busy = !frame.payload.is_empty() && (turn.host.is_behind() || turn.host.peers.is_any_busy());
         let answer = if is_busy { Err(Refusal::Busy) } else { Ok(Answer::Pong) };
-        parvol_wire::send_with(turn.net, conn, &Response { tag, answer }, &frame.payload);
+        parvol_wire::send_with(turn.net, conn, &client.response(answer), &frame.payload);
     } else if chunk.volume != volume || !access::may_ask(turn.net.standing(conn), &ask) {
         client.answer(turn, Err(Refusal::Invalid));
     } else if let Some(replica) = replicas.touch(chunk) {
-        replica.on_request(turn, client, ask, frame.payload);
+        replica.on_request(turn, client, ask, expected, frame.payload);
     } else {
         client.answer(turn, Err(Refusal::NotLeader { leader: None }));
     }

@@ -210,6 +210,10 @@ impl Control {
                 running.wants_orders = true;
             }
         }
+        for gateway in gateways.iter_mut().filter(|gateway| !gateway.process.is_paused) {
+            let volume = gateway.id;
+            gateway.query_manager(now, |query| self.cluster.as_mut()?.answer_owner(now, volume, query).ok());
+        }
         for gateway in
             gateways.iter_mut().filter(|gateway| !gateway.process.is_paused && rng.random_ratio(1, 4))
         {

@@ -317,7 +317,7 @@ impl Simulation {
         let mut probe = Probe::new(self, chunk.volume);
         let conn = probe.connect(self, node, Some(Caller::Client { volume: chunk.volume }));
         for range in self.plan.workload.ends_of_a_chunk() {
-            parvol_wire::send(&mut probe.net, conn, &Request { tag: 0, chunk, ask: Ask::Digest { range } });
+            parvol_wire::send(&mut probe.net, conn, &Request::new(0, chunk, Ask::Digest { range }));
         }
         probe.net.flush();
     }

@@ -8,6 +8,7 @@ use parvol_client::{Failure, Options, Reply, Request, RequestId, State, Volume};
 use parvol_io::virt::{Host, VirtNet};
 use parvol_types::control::Layout;
 use parvol_types::limits::SECTOR_BYTES;
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{ChunkId, Epoch, Range, Time, VolumeId};
 use rand::{Rng as _, SeedableRng};
 
@@ -87,6 +88,15 @@ impl Gateway {
             self.volume.set_owner(attachment.epoch);
             self.process.wake();
         } else if is_news {
+            self.process.wake();
+        }
+    }
+
+    /// Has the manager answer the volume's query, if one is due.
+    pub fn query_manager(&mut self, now: Time, answer: impl FnOnce(&OwnerQuery) -> Option<OwnerReply>) {
+        let clock = self.process.clock(now);
+        if let Some(query) = self.volume.poll_manager_query(clock) {
+            self.volume.handle_manager_reply(clock, answer(&query));
             self.process.wake();
         }
     }

@@ -53,7 +53,7 @@ impl Probe {
             self.conns.get(&node).copied().unwrap_or_else(|| self.connect(simulation, node, Some(caller)));
         self.conns.insert(node, conn);
         self.tag += 1;
-        parvol_wire::send(&mut self.net, conn, &Request { tag: self.tag, chunk, ask });
+        parvol_wire::send(&mut self.net, conn, &Request::new(self.tag, chunk, ask));
         let start = simulation.now();
         while simulation.now() - start < PATIENCE {
             simulation.run_for(GLANCE)?;

@@ -72,7 +72,7 @@ impl Liar {
         let payload =
             self.payload(if let Ask::Command(command) = &ask { command.op.payload_bytes() } else { 0 });
         let chunk = if self.rng.random_ratio(9, 10) { CHUNK } else { self.invent(1)? };
-        parvol_wire::send_with(&mut self.probe.net, conn, &Request { tag: 1, chunk, ask }, &payload);
+        parvol_wire::send_with(&mut self.probe.net, conn, &Request::new(1, chunk, ask), &payload);
         Some(())
     }
 
@@ -114,7 +114,7 @@ impl Liar {
     }
 
     fn throw_garbage(&mut self, conn: Conn) {
-        let request = Request { tag: 1, chunk: CHUNK, ask: Ask::Ping };
+        let request = Request::new(1, CHUNK, Ask::Ping);
         let mut bytes = parvol_wire::encode_head(&request, &self.payload(0)).to_vec();
         match self.rng.random_range(0..4) {
             0 => bytes = (0..self.rng.random_range(1..2000)).map(|_| self.rng.random()).collect(),

@@ -4,7 +4,10 @@ use std::net::SocketAddr;
 
 use parvol_types::limits::HELLO_TRUST_IDS;
 use parvol_types::request::{Command, Outcome, Refusal};
-use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, TrustId, VolumeId};
+use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
+use parvol_types::{
+    ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, Term, TrustId, VolumeId,
+};
 use serde::{Deserialize, Serialize};
 
 /// The first frame of every connection. It has no reply: a node that dislikes it hangs up.
@@ -55,6 +58,15 @@ pub struct Request {
     pub chunk: ChunkId,
     /// What is wanted.
     pub ask: Ask,
+    /// What the owner had been promised when it sent this copy. A leader that lacks it does not serve the request.
+    pub expected: Expected,
+}
+
+impl Request {
+    /// The request of a client that has been promised nothing.
+    pub fn new(tag: u64, chunk: ChunkId, ask: Ask) -> Self {
+        Self { tag, chunk, ask, expected: Expected::default() }
+    }
 }
 
 /// What a client wants. The chunk's leader serves it, unless it says otherwise.
@@ -91,6 +103,28 @@ pub enum Ask {
     /// leadership. Answered by [`Refusal::Busy`], or by [`Refusal::Fenced`] if the caller's grant is for an
     /// earlier owner.
     Lead,
+    /// Whether the chunk serves this owner. It is confirmed like a read, and answered by [`Answer::Checked`].
+    Check(Epoch),
+    /// Any replica answers this at once, by [`Answer::Identity`].
+    Identify,
+    /// The owner's word that some replicas may elect without the others. Each of them answers at once, by
+    /// [`Answer::Identity`].
+    Vouch(Box<Vouch>),
+}
+
+impl Ask {
+    /// The epoch of the owner in whose name it is made.
+    pub fn epoch(&self) -> Option<Epoch> {
+        match *self {
+            Self::Fence(epoch)
+            | Self::Check(epoch)
+            | Self::Read { epoch, .. }
+            | Self::Extents { epoch, .. } => Some(epoch),
+            Self::Command(ref command) => Some(command.epoch),
+            Self::Vouch(ref vouch) => Some(vouch.epoch),
+            Self::Digest { .. } | Self::Ping | Self::Lead | Self::Identify => None,
+        }
+    }
 }
 
 /// From a node to a client, on the connection that carried the request.
@@ -98,6 +132,10 @@ pub enum Ask {
 pub struct Response {
     /// The request's tag.
     pub tag: u64,
+    /// The term in which a replica took the request, or zero if none did.
+    pub term: Term,
+    /// Whether that replica was a suspect, which the owner may be able to vouch for.
+    pub is_suspect: bool,
     /// What became of it.
     pub answer: Result<Answer, Refusal>,
 }
@@ -131,4 +169,8 @@ pub enum Answer {
     },
     /// Answers a ping.
     Pong,
+    /// The chunk serves this owner.
+    Checked(Box<ChunkStatus>),
+    /// The replica that answers.
+    Identity(Identity),
 }

@@ -19,10 +19,7 @@ fn frames() -> impl Strategy<Value = Frame<Request>> {
         let op = Op::Write(Range::new(n[1], data.len() as u64));
         let after = after.into_iter().map(Seq).collect();
         let ask = Ask::Command(Command { epoch: Epoch::new(1), seq: Seq(n[2]), after, op });
-        Frame {
-            header: Request { tag: n[0], chunk: ChunkId::default(), ask },
-            payload: Payload::new(data.into()),
-        }
+        Frame { header: Request::new(n[0], ChunkId::default(), ask), payload: Payload::new(data.into()) }
     })
 }
 
@@ -109,6 +106,11 @@ fn a_payload_keeps_its_class_unless_it_is_too_long_to_be_urgent() {
 #[test]
 fn the_most_extents_fit_a_header() {
     let written = vec![Range::new(u64::MAX, u64::MAX); MAX_EXTENTS];
-    let response = Response { tag: u64::MAX, answer: Ok(Answer::Extents { written, through: u64::MAX }) };
+    let response = Response {
+        tag: u64::MAX,
+        term: u64::MAX.into(),
+        is_suspect: false,
+        answer: Ok(Answer::Extents { written, through: u64::MAX }),
+    };
     assert!(encode_head(&response, &Payload::EMPTY).len() as u64 <= MAX_HEADER_BYTES);
 }

@@ -11,6 +11,7 @@ use parvol_wire::{Answer, Ask, Payload, Request};
 use super::route::Route;
 use crate::RequestId;
 use crate::links::{Lane, Links};
+use crate::vouching::Vouching;
 
 /// How often a small call is soon repeated, on alternate connections. A lost packet would otherwise
 /// cost it a timeout of TCP's.
@@ -142,8 +143,12 @@ impl Call {
         links: &mut Links,
         node: NodeId,
         route: &Route,
+        vouching: &Vouching,
     ) -> Time {
+        // Behind a stalled write this takes kilobytes, so no call keeps it.
+        self.message.expected = vouching.expected(self.chunk());
         let conn = links.send(now, net, (node, self.lane), &self.message, &self.payload);
+        self.message.expected = Default::default();
         let (first, earlier) = self.sent.map_or((now, 0), |sent| (sent.first, sent.copies));
         let wait = if self.is_small() && self.copies < QUICK_COPIES {
             route.small_patience() * self.copies.max(1)
@@ -157,7 +162,14 @@ impl Call {
     }
 
     /// Sends the call if it should be, and says when to look again, if that is a matter of time.
-    pub fn tend(&mut self, now: Time, net: &mut impl Net, links: &mut Links, route: &Route) -> Option<Time> {
+    pub fn tend(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        links: &mut Links,
+        route: &Route,
+        vouching: &Vouching,
+    ) -> Option<Time> {
         let leader = route.leader(now, links);
         self.sent.take_if(|sent| {
             links.node_of(sent.conn).is_none() || leader.is_some_and(|leader| leader != sent.node)
@@ -165,7 +177,9 @@ impl Call {
         let Some(sent) = self.sent else {
             let leader = leader?;
             let resting_until = route.resting_until(now, self.payload.len());
-            return Some(resting_until.unwrap_or_else(|| self.send(now, net, links, leader, route)));
+            return Some(
+                resting_until.unwrap_or_else(|| self.send(now, net, links, leader, route, vouching)),
+            );
         };
         links.await_answer(now, sent.node);
         let leader = leader?;
@@ -191,13 +205,15 @@ impl Call {
             return None;
         }
         links.avoid(sent.node, sent.conn);
-        Some(self.send(now, net, links, leader, route))
+        Some(self.send(now, net, links, leader, route, vouching))
     }
 
     /// Whether this is an answer that the call can have.
     pub fn accepts(&self, answer: &Answer, payload: &Payload) -> bool {
         match (&self.message.ask, answer) {
-            (Ask::Fence(_), Answer::Outcome(Outcome::Owned { .. })) => true,
+            (Ask::Fence(_), Answer::Outcome(Outcome::Owned { .. })) | (Ask::Check(_), Answer::Checked(_)) => {
+                true
+            }
             (Ask::Command(command), Answer::Outcome(outcome)) => match command.op {
                 Op::Decide(..) | Op::Abort(_) => matches!(outcome, Outcome::Decided(_)),
                 _ => *outcome == Outcome::Done,

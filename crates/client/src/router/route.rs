@@ -78,6 +78,16 @@ impl Route {
         self.leader.filter(|leader| links.is_reachable(now, *leader))
     }
 
+    /// The chunk's nodes that are in reach.
+    pub fn reachable(&self, now: Time, links: &Links) -> Vec<NodeId> {
+        self.replicas.iter().copied().filter(|&node| links.is_reachable(now, node)).collect()
+    }
+
+    /// For how long the chunk has answered no call, if its oldest was made at that time.
+    pub fn silence(&self, now: Time, oldest_made: Time) -> Duration {
+        now - oldest_made.max(self.last_answer)
+    }
+
     /// Says whether the chunk has an overdue call.
     pub fn note_overdue(&mut self, is_overdue: bool, links: &Links) {
         self.is_stuck = is_overdue && self.leader.is_some_and(|leader| links.has_failed_path_check(leader));

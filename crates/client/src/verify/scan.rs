@@ -148,7 +148,7 @@ impl Scan {
                     if links.is_reachable(now, node) || links.may_redial(now, node) {
                         shared.last_tag += 1;
                         let (tag, ask) = (shared.last_tag, Ask::Digest { range: self.range });
-                        let request = Request { tag, chunk: self.chunk, ask };
+                        let request = Request::new(tag, self.chunk, ask);
                         let conn = links.send(now, net, (node, Lane::Bulk), &request, &Payload::EMPTY);
                         *replica = Replica::Asked { tag, conn };
                     }

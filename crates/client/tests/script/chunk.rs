@@ -33,7 +33,7 @@ impl Chunk {
                 None if command.epoch < self.epoch => fenced,
                 None => Ok(Answer::Outcome(self.command(command, data)?)),
             },
-            Ask::Fence(epoch) | Ask::Read { epoch, .. } | Ask::Extents { epoch, .. }
+            Ask::Fence(epoch) | Ask::Check(epoch) | Ask::Read { epoch, .. } | Ask::Extents { epoch, .. }
                 if epoch < self.epoch =>
             {
                 fenced
@@ -58,7 +58,13 @@ impl Chunk {
                 let written = sectors.map(|(offset, _)| Range::new(*offset, SECTOR_BYTES)).collect();
                 Ok(Answer::Extents { written, through: range.end() })
             }
-            Ask::Digest { .. } | Ask::Ping | Ask::Lead => unreachable!("not the leader's business"),
+            Ask::Check(epoch) => {
+                assert_eq!(epoch, self.epoch, "a check before the fence");
+                Ok(Answer::Checked(Default::default()))
+            }
+            Ask::Digest { .. } | Ask::Ping | Ask::Lead | Ask::Identify | Ask::Vouch(_) => {
+                unreachable!("not the leader's business")
+            }
         };
         Some((answer, Vec::new()))
     }

@@ -9,7 +9,8 @@ use parvol_io::{Conn, Net, NetEvent};
 use parvol_types::control::{Layout, NodeAddress};
 use parvol_types::limits::MIN_CHUNK_BYTES;
 use parvol_types::request::Refusal;
-use parvol_types::{ClusterId, NodeId, VolumeId};
+use parvol_types::vouch::Identity;
+use parvol_types::{ClusterId, Incarnation, NodeId, ReplicaId, Term, VolumeId};
 use parvol_wire::{self as wire, Answer, Ask, Payload, Request, Response};
 
 pub use self::chunk::Chunk;
@@ -19,6 +20,10 @@ mod chunk;
 pub const CHUNK: u64 = MIN_CHUNK_BYTES;
 pub const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 const PORT: u16 = 7000;
+
+pub fn replica_on(node: NodeId) -> ReplicaId {
+    ReplicaId { node, serial: node.0 }
+}
 
 /// What a test does with a request, in place of the usual.
 pub enum Twist {
@@ -40,6 +45,9 @@ pub struct Script {
     pub world: World,
     pub chunks: Vec<Chunk>,
     pub leaders: Vec<Option<NodeId>>,
+    /// The term of every answer.
+    pub term: Term,
+    pub suspects: BTreeSet<NodeId>,
     pub paused: BTreeSet<NodeId>,
     /// Every request that has arrived.
     pub log: Vec<Arrival>,
@@ -56,6 +64,8 @@ impl Script {
             world: World::new(seed),
             chunks: vec![Chunk::default(); chunks],
             leaders: vec![Some(NODES[0]); chunks],
+            term: Term(1),
+            suspects: BTreeSet::new(),
             paused: BTreeSet::new(),
             log: Vec::new(),
             rule: Box::new(|_, _| None),
@@ -140,6 +150,7 @@ impl Script {
     /// Returns whether the request was answered.
     fn serve(&mut self, Arrival { node, conn, request, payload }: &Arrival) -> bool {
         let chunk = request.chunk.index as usize;
+        let is_suspect = self.suspects.contains(node);
         let (answer, data) = match (&request.ask, self.leaders[chunk]) {
             (Ask::Ping, _) => (Ok(Answer::Pong), payload.bytes().to_vec()),
             (ask, leader) => match (self.rule)(*node, request) {
@@ -149,6 +160,15 @@ impl Script {
                     self.leaders[chunk] = Some(*node);
                     (Err(Refusal::Busy), Vec::new())
                 }
+                None if matches!(ask, Ask::Identify | Ask::Vouch(_)) => {
+                    let identity = Identity {
+                        replica: replica_on(*node),
+                        incarnation: Incarnation(1),
+                        term: self.term,
+                        suspect: is_suspect,
+                    };
+                    (Ok(Answer::Identity(identity)), Vec::new())
+                }
                 None if leader != Some(*node) => (Err(Refusal::NotLeader { leader }), Vec::new()),
                 None => match self.chunks[chunk].serve(ask, payload.bytes()) {
                     Some(served) => served,
@@ -157,7 +177,12 @@ impl Script {
             },
         };
         let net = self.nets.get_mut(node).expect("a dead node has nothing parked");
-        wire::send_with(net, *conn, &Response { tag: request.tag, answer }, &Payload::new(data.into()));
+        wire::send_with(
+            net,
+            *conn,
+            &Response { tag: request.tag, term: self.term, is_suspect, answer },
+            &Payload::new(data.into()),
+        );
         true
     }
 }

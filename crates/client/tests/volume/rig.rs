@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parvol_client::{Failure, Options, Reply, Request, RequestId, State, Volume};
 use parvol_io::virt::{Host, VirtNet};
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::request::Op;
 use parvol_types::{Epoch, Range, Time};
 use parvol_wire::{self as wire, Ask};
@@ -13,6 +14,7 @@ use parvol_wire::{self as wire, Ask};
 use crate::script::Script;
 
 pub type Ending = Result<Reply, Failure>;
+type Manager = Box<dyn FnMut(&OwnerQuery) -> Option<OwnerReply>>;
 pub const DONE: Ending = Ok(Reply::Done);
 
 pub const fn millis(count: u64) -> Duration {
@@ -39,6 +41,8 @@ pub struct Owner {
     pub volume: Volume,
     pub host: Host,
     pub ended: BTreeMap<RequestId, Ending>,
+    /// Answers each query at once.
+    pub manager: Manager,
     net: VirtNet,
 }
 
@@ -54,7 +58,8 @@ impl Owner {
     fn new(script: &Script, chunks: usize, epoch: Epoch, options: Options) -> Self {
         let host = script.world.host([10, 0, 1, epoch.number as u8]);
         let volume = Volume::attach(script.layout(chunks), epoch, options).unwrap();
-        Self { volume, net: host.start(), host, ended: BTreeMap::new() }
+        let manager: Manager = Box::new(|query| Some(OwnerReply::confirming(query)));
+        Self { volume, manager, net: host.start(), host, ended: BTreeMap::new() }
     }
 }
 
@@ -120,12 +125,16 @@ impl Rig {
             self.script.step();
             for owner in self.old.iter_mut().chain([&mut self.owner]) {
                 owner.volume.step(now, &mut owner.net);
+                while let Some(query) = owner.volume.poll_manager_query(now) {
+                    owner.volume.handle_manager_reply(now, (owner.manager)(&query));
+                    owner.volume.step(now, &mut owner.net);
+                }
                 while let Some(completion) = owner.volume.poll() {
                     assert!(owner.ended.insert(completion.id, completion.result).is_none(), "it ended twice");
                 }
                 let deadline = owner.volume.deadline();
                 assert!(deadline.is_none_or(|deadline| deadline > now), "it would spin");
-                wake = deadline.map_or(wake, |deadline| wake.min(deadline));
+                wake = deadline.into_iter().chain(owner.volume.manager_deadline()).fold(wake, Time::min);
             }
             if done(self) || now >= end {
                 return done(self);

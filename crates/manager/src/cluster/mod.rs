@@ -15,6 +15,7 @@ mod health;
 mod nodes;
 mod obstacles;
 mod orders;
+mod owners;
 mod placement;
 mod preconditions;
 mod records;
@@ -41,6 +42,7 @@ use self::gateways::Gateways;
 pub use self::glance::{Backlog, Glance, VolumeGlance};
 use self::handovers::Handovers;
 use self::nodes::Node;
+use self::owners::OwnerSessions;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
 pub use self::recovery::{Findings, Rebuilt, Survey};
 use self::staleness::Staleness;
@@ -108,6 +110,7 @@ pub struct Cluster {
     volumes: BTreeMap<VolumeId, Volume>,
     names: BTreeMap<String, VolumeId>,
     gateways: Gateways,
+    owner_sessions: OwnerSessions,
     handovers: Handovers,
     /// Each with the token of the request that made it.
     deleted: BTreeMap<VolumeId, u64>,
@@ -138,6 +141,7 @@ impl Cluster {
             volumes: BTreeMap::new(),
             names: BTreeMap::new(),
             gateways: Gateways::default(),
+            owner_sessions: OwnerSessions::default(),
             handovers: Handovers::default(),
             deleted: BTreeMap::new(),
             moving: BTreeSet::new(),
@@ -265,6 +269,7 @@ impl Cluster {
         self.deleted.insert(id, token);
         self.staleness.unconfirmed.remove(&id);
         self.gateways.forget(id);
+        self.owner_sessions.forget(id);
         let Some(volume) = self.volumes.remove(&id) else { return };
         self.names.remove(&volume.record.name);
         self.nodes.values_mut().for_each(|node| node.misfits.retain(|chunk, _| chunk.volume != id));

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use parvol_client::{Options, Volume};
+use parvol_client::{Options, State, Volume};
 use parvol_gateway::{DataPath, FrontEnd};
 use parvol_io::virt::VirtNet;
 use parvol_io::{Conn, Net};
 use parvol_nbd::{Endpoint, Server};
 use parvol_types::Epoch;
+use parvol_types::ownership::OwnerReply;
 
 use crate::script::Script;
 
@@ -54,7 +55,11 @@ impl Rig {
         let gateway_net = script.world.host([10, 0, 1, 1]).listen(10809);
         let clients = script.world.host([10, 0, 2, 1]).start();
         let front_end = Server::new("disk", Endpoint::Tcp { address: ADDRESS.parse().unwrap(), tls: false });
-        Self { script, gateway: DataPath { volume, front_end }, gateway_net, clients }
+        let mut rig = Self { script, gateway: DataPath { volume, front_end }, gateway_net, clients };
+        // A real gateway accepts no client before this.
+        rig.until(|rig| rig.gateway.volume.state() == State::Ready);
+        rig.script.log.clear();
+        rig
     }
 
     /// How many connections the gateway has.
@@ -136,6 +141,10 @@ impl Rig {
             let now = self.script.world.now();
             self.script.step();
             self.gateway.step(now, &mut self.gateway_net);
+            while let Some(query) = self.gateway.volume.poll_manager_query(now) {
+                self.gateway.volume.handle_manager_reply(now, Some(OwnerReply::confirming(&query)));
+                self.gateway.step(now, &mut self.gateway_net);
+            }
             if done(self) {
                 return true;
             }

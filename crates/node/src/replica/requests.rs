@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_consensus::{Action, Admission, Asked, Round};
+use parvol_consensus::{Action, Admission, Asked, Expected, Round};
 use parvol_io::Conn;
 use parvol_store::ReadId;
 use parvol_types::access::Standing;
 use parvol_types::limits::{
-    CLIENT_UNSENT_BYTES, MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS,
+    CLIENT_UNSENT_BYTES, MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS, SECTOR_BYTES,
 };
 use parvol_types::request::{Command, Outcome, Refusal};
-use parvol_types::{Epoch, NodeId, Range, Time};
+use parvol_types::{Epoch, NodeId, Range, Term, Time};
 use parvol_wire::{Answer, Ask, Payload, Response};
 
 use super::Replica;
@@ -41,24 +41,33 @@ pub(crate) struct Client {
     pub conn: Conn,
     pub tag: u64,
     pub asked_at: Time,
+    /// The term in which the request was last tried. No request that has started outlives its term.
+    pub term: Term,
+    /// Whether the replica was a suspect then.
+    pub is_suspect: bool,
 }
 
 impl Client {
     pub fn answer(self, turn: &mut Turn, answer: Result<Answer, Refusal>) {
-        parvol_wire::send(turn.net, self.conn, &Response { tag: self.tag, answer });
+        parvol_wire::send(turn.net, self.conn, &self.response(answer));
+    }
+
+    pub fn response(self, answer: Result<Answer, Refusal>) -> Response {
+        Response { tag: self.tag, term: self.term, is_suspect: self.is_suspect, answer }
     }
 }
 
 struct Request {
     client: Client,
     ask: Ask,
+    expected: Expected,
     payload: Payload,
 }
 
 impl Request {
     /// The memory that it takes while it waits.
     fn held_bytes(&self) -> u64 {
-        (size_of::<Read>() + self.payload.len()) as u64
+        (size_of::<Read>() + self.expected.acked.heap_bytes() + self.payload.len()) as u64
     }
 }
 
@@ -73,8 +82,12 @@ struct Read {
 
 impl Read {
     fn held_bytes(&self) -> u64 {
-        let extents = if let Answer::Extents { written, .. } = &self.answer { written.capacity() } else { 0 };
-        self.request.held_bytes() + (extents * size_of::<Range>()) as u64
+        let answer_bytes = match &self.answer {
+            Answer::Extents { written, .. } => written.capacity() * size_of::<Range>(),
+            Answer::Checked(status) => status.done.heap_bytes(),
+            _ => 0,
+        };
+        self.request.held_bytes() + answer_bytes as u64
     }
 }
 
@@ -90,9 +103,16 @@ pub(super) struct Requests {
 }
 
 impl Replica {
-    pub fn on_request(&mut self, turn: &mut Turn, client: Client, ask: Ask, payload: Payload) {
+    pub fn on_request(
+        &mut self,
+        turn: &mut Turn,
+        client: Client,
+        ask: Ask,
+        expected: Expected,
+        payload: Payload,
+    ) {
         turn.host.resync_pacer.note_foreground(turn.host.now);
-        self.serve(turn, Request { client, ask, payload });
+        self.serve(turn, Request { client, ask, expected, payload });
     }
 
     /// Tries the parked requests again. Returns whether any got further.
@@ -107,24 +127,30 @@ impl Replica {
     }
 
     /// Answers a request, starts on it, or parks it.
-    fn serve(&mut self, turn: &mut Turn, request: Request) {
-        let Request { client, ref ask, ref payload, .. } = request;
+    fn serve(&mut self, turn: &mut Turn, mut request: Request) {
+        (request.client.term, request.client.is_suspect) = (self.group.term(), self.group.is_suspect());
+        let Request { client, ref ask, ref expected, ref payload } = request;
         if matches!(ask, Ask::Command(command) if self.resync_sender.throttle().hold_back(turn.host.now, command.op, payload))
         {
             return self.requests.hold_or_refuse(turn, request);
         }
-        let started = match *ask {
+        let may_serve = match ask {
+            Ask::Vouch(_) => Ok(()),
+            _ => ask.epoch().map_or(Ok(()), |epoch| self.group.check_owner(epoch, expected)),
+        };
+        let started = may_serve.and_then(|()| match *ask {
             Ask::Command(ref command) => self.submit(turn, client, command, payload).map(|()| None),
             Ask::Fence(epoch) => self.fence(turn, client, epoch).map(|()| None),
             Ask::Read { epoch, range } => self.start_read(turn.host, epoch, range).map(Some),
             Ask::Extents { epoch, range } => self.start_extents(turn.host, epoch, range).map(Some),
             Ask::Digest { range } => self.start_digest(turn.host, range).map(Some),
-            Ask::Ping => return client.answer(turn, Ok(Answer::Pong)),
-            Ask::Lead => {
-                let refusal = self.on_lead(turn, client);
-                return client.answer(turn, Err(refusal));
+            Ask::Check(epoch) => self.start_check(turn.host, epoch).map(Some),
+            Ask::Ping | Ask::Lead | Ask::Identify | Ask::Vouch(_) => {
+                let answer = self.answer_in_any_role(turn, client, ask);
+                client.answer(turn, answer);
+                Ok(None)
             }
-        };
+        });
         match started {
             Ok(None) => {}
             Ok(Some((round, answer, blocks))) => {
@@ -153,6 +179,21 @@ impl Replica {
             }
             Err(Refusal::Busy) => self.requests.park_or_refuse(turn, request, Refusal::Busy),
             Err(refusal) => client.answer(turn, Err(refusal)),
+        }
+    }
+
+    /// These requests need no leader, and never wait.
+    fn answer_in_any_role(&mut self, turn: &mut Turn, client: Client, ask: &Ask) -> Result<Answer, Refusal> {
+        match ask {
+            Ask::Lead => Err(self.on_lead(turn, client)),
+            Ask::Vouch(vouch) => {
+                self.group.vouch((**vouch).clone())?;
+                // The pre-votes that failed for want of this have backed off to seconds.
+                self.timer.forget_failures();
+                Ok(Answer::Identity(self.group.identity()))
+            }
+            Ask::Identify => Ok(Answer::Identity(self.group.identity())),
+            _ => Ok(Answer::Pong),
         }
     }
 
@@ -256,17 +297,27 @@ impl Replica {
         Ok((round, Answer::Data, Some(self.read_blocks(host, range))))
     }
 
+    /// Starts the round of a read that fetches no blocks.
+    fn start_round(&mut self, host: &NodeContext, epoch: Epoch, range: Range) -> Result<Round, Refusal> {
+        if self.requests.reads.len() >= REPLICA_REQUESTS || host.scheduler.held_bytes() >= NODE_HELD_BYTES / 2
+        {
+            return Err(Refusal::Busy);
+        }
+        self.group.read(epoch, range)
+    }
+
+    fn start_check(&mut self, host: &NodeContext, epoch: Epoch) -> Result<Started, Refusal> {
+        let round = self.start_round(host, epoch, Range::new(0, SECTOR_BYTES))?;
+        Ok((round, Answer::Checked(Box::new(self.group.status())), None))
+    }
+
     fn start_extents(
         &mut self,
         host: &mut NodeContext,
         epoch: Epoch,
         range: Range,
     ) -> Result<Started, Refusal> {
-        if self.requests.reads.len() >= REPLICA_REQUESTS || host.scheduler.held_bytes() >= NODE_HELD_BYTES / 2
-        {
-            return Err(Refusal::Busy);
-        }
-        let round = self.group.read(epoch, range)?;
+        let round = self.start_round(host, epoch, range)?;
         let walk = host.store.extents(self.chunk, range);
         if walk.resume == Some(range.offset) {
             return Err(Refusal::Busy);
@@ -387,12 +438,7 @@ impl Requests {
             turn.host.meters.record_read(turn.host.now - client.asked_at);
         }
         turn.host.meters.counters.read_bytes += payload.len() as u64;
-        parvol_wire::send_with(
-            turn.net,
-            client.conn,
-            &Response { tag: client.tag, answer: Ok(answer) },
-            &payload,
-        );
+        parvol_wire::send_with(turn.net, client.conn, &client.response(Ok(answer)), &payload);
         true
     }
 

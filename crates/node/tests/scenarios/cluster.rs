@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_client::{Reply, Request, Verifier, Volume};
+use parvol_client::{Reply, Request, State, Verifier, Volume};
 use parvol_io::virt::{Drive, DriveConfig, Host, VirtNet, World};
 use parvol_node::{Config, Node, Ordering, StoreOptions};
 use parvol_types::control::{
     Assignment, Founding, Layout, NodeAddress, NodeCounters, NodeReport, Orders, Target,
 };
 use parvol_types::limits::{INDEX_MEMORY_BYTES, MIB, MIN_CHUNK_BYTES};
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{
     ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, Time, TrustId, VolumeId,
 };
@@ -69,6 +70,8 @@ pub struct Cluster {
     pub config: Config,
     /// Whether the nodes get orders.
     pub has_manager: bool,
+    /// Whether a gateway that has attached reaches that manager, without which it cannot vouch.
+    pub gateway_has_manager: bool,
     vouched_successor: Option<ReplicaId>,
     chunks: u32,
     generation: u64,
@@ -140,6 +143,7 @@ impl Cluster {
             machines,
             config,
             has_manager: true,
+            gateway_has_manager: true,
             vouched_successor: None,
             chunks,
             generation: 0,
@@ -311,7 +315,10 @@ impl Cluster {
             .iter()
             .filter(|machine| !machine.is_paused)
             .filter_map(|machine| machine.running.as_ref());
-        let deadlines = nodes.filter_map(|(node, _)| node.deadline()).chain(self.volume.deadline());
+        let deadlines = nodes
+            .filter_map(|(node, _)| node.deadline())
+            .chain(self.volume.deadline())
+            .chain(self.volume.manager_deadline());
         self.world.wait(Some(deadlines.fold(deadline, Time::min)));
         for machine in self.machines.iter_mut().filter(|machine| !machine.is_paused) {
             if let Some((node, net)) = &mut machine.running {
@@ -319,6 +326,28 @@ impl Cluster {
             }
         }
         self.volume.step(self.world.now(), &mut self.net);
+        if let Some(query) = self.volume.poll_manager_query(self.world.now()) {
+            let is_heard =
+                self.has_manager && self.gateway_has_manager || self.volume.state() == State::Attaching;
+            self.volume.handle_manager_reply(self.world.now(), is_heard.then(|| self.answer_owner(&query)));
+            self.volume.step(self.world.now(), &mut self.net);
+        }
+    }
+
+    /// What a manager that hears every running node tells a gateway.
+    pub fn answer_owner(&self, query: &OwnerQuery) -> OwnerReply {
+        let target = |&index: &u32| {
+            let wanted = holders(&self.machines, index).filter(|it| it.duty == Duty::Wanted);
+            (index, Target { generation: self.generation, voters: wanted.map(|it| it.member).collect() })
+        };
+        let running = self.machines.iter().filter(|it| !it.is_paused).filter_map(|it| it.running.as_ref());
+        let suspects = running.flat_map(|(node, _)| node.report().replicas).filter(|it| it.suspect);
+        OwnerReply {
+            epoch: Epoch::new(self.owners),
+            targets: query.chunks.iter().map(target).collect(),
+            leaderless: suspects.map(|it| it.chunk.index).collect(),
+            ..OwnerReply::confirming(query)
+        }
     }
 
     /// Whether the condition came true in time.

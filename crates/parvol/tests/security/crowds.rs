@@ -182,7 +182,7 @@ fn an_owner_that_asks_for_much_and_reads_nothing_is_sent_little() {
     let grant = cluster.take(&admin, "disk").unwrap().grant;
     let epoch = grant.as_ref().unwrap().epoch;
     let mut deaf = Intruder::call(&cluster, load(&admin).client_config(), grant.as_ref(), as_user_of(key));
-    let request = |index, ask| Request { tag: 1, chunk: ChunkId { volume: key.volume, index }, ask };
+    let request = |index, ask| Request::new(1, ChunkId { volume: key.volume, index }, ask);
     let mut index = 0;
     wait_until("it owns a chunk that node 1 leads", || {
         index = (index + 1) % 6;

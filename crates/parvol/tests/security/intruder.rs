@@ -170,7 +170,7 @@ impl Intruder {
 
     /// Asks about a volume's first chunk.
     pub fn ask(&mut self, volume: VolumeId, ask: Ask) -> Option<Result<Answer, Refusal>> {
-        self.send(&Request { tag: 1, chunk: ChunkId { volume, index: 0 }, ask });
+        self.send(&Request::new(1, ChunkId { volume, index: 0 }, ask));
         self.receive::<Response>().map(|response| response.answer)
     }
 

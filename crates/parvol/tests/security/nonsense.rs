@@ -63,7 +63,7 @@ fn an_owner_that_talks_nonsense_harms_no_other_volume() {
         let mut owner = Intruder::call(&cluster, tls, attachment.grant.as_ref(), as_user_of(key));
         let chunk = |index| ChunkId { volume: key.volume, index };
         for index in 0..CHUNKS {
-            owner.send(&Request { tag: 1, chunk: chunk(index), ask: Ask::Fence(attachment.epoch) });
+            owner.send(&Request::new(1, chunk(index), Ask::Fence(attachment.epoch)));
             owner.receive::<Response>().expect("the node lives");
         }
         for turn in 0..60 {
@@ -71,10 +71,10 @@ fn an_owner_that_talks_nonsense_harms_no_other_volume() {
                 let ask = ask(&mut rng, attachment.epoch, turn / 4);
                 let wanted = if let Ask::Command(command) = &ask { command.op.payload_bytes() } else { 0 };
                 let payload = Payload::new(vec![1; number(&mut rng, wanted) as usize % 8192].into());
-                let head = parvol_wire::encode_head(&Request { tag: 2, chunk: chunk(index), ask }, &payload);
+                let head = parvol_wire::encode_head(&Request::new(2, chunk(index), ask), &payload);
                 owner.stream.write_all(&[&head[..], payload.bytes()].concat()).expect("the node lives");
             }
-            owner.send(&Request { tag: 3, chunk: chunk(0), ask: Ask::Ping });
+            owner.send(&Request::new(3, chunk(0), Ask::Ping));
             let answers = std::iter::repeat_with(|| owner.receive::<Response>().expect("the node lives"));
             let answers = answers.take_while(|response| response.tag != 3);
             taken += answers.filter(|it| matches!(it.answer, Ok(Answer::Outcome(Outcome::Done)))).count();

@@ -12,6 +12,7 @@ use parvol_api::{
 };
 use parvol_tls::Grant;
 use parvol_types::access::VolumeKey;
+use parvol_types::ownership::OwnerQuery;
 use parvol_types::{Epoch, VolumeId};
 use utoipa_axum::routes;
 
@@ -19,7 +20,7 @@ use super::{Active, Answer, Routes, garbled, json, pack, unpack};
 use crate::cluster::{Cluster, Topic};
 use crate::server::Manager;
 use crate::server::access::Caller;
-use crate::server::tenure::{Tenure, lock};
+use crate::server::tenure::{Denial, Tenure, lock};
 
 /// How long an attach waits before it is answered with 425. Callers wait 3 s for an answer.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
@@ -35,6 +36,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(renew_grant))
         .routes(routes!(release))
         .routes(routes!(report))
+        .routes(routes!(session))
 }
 
 /// Every volume
@@ -226,4 +228,30 @@ async fn report(
         lock(&active.0.watch.observatory).hear(now, volume, report);
     }
     pack(active.0.read(|cluster, now| cluster.unseen_chunk(now, volume)))
+}
+
+/// Continue an owner's session, in postcard
+///
+/// The answer names the latest epoch and the targets of the chunks asked about. An owner needs them to end its
+/// takeover and to vouch for replicas.
+#[utoipa::path(post, path = "/v1/layouts/{volume}/session", tag = "gateways", params(("volume" = VolumeId, Path)),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn session(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    body: Bytes,
+) -> Answer {
+    caller.check_volume(active.0.seat.cluster, volume)?;
+    let Some(query) = unpack::<OwnerQuery>(&body) else { return Ok(garbled()) };
+    // Another manager may be granting a takeover, which a restore of the metadata could later hide from this one.
+    if let Some(reason) = lock(&manager.cut_off).clone() {
+        return Err(Denial::Unavailable(reason));
+    }
+    if query.wants_confirmation {
+        active.block(Tenure::confirm).await?;
+    }
+    pack(active.0.update(|cluster, now| cluster.answer_owner(now, volume, &query))?)
 }

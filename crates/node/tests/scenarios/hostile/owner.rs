@@ -10,6 +10,7 @@ use parvol_io::{Conn, Net, NetEvent};
 use parvol_node::Node;
 use parvol_types::control::Layout;
 use parvol_types::limits::{KIB, MIB, MIN_CHUNK_BYTES, URGENT_WRITE_BYTES};
+use parvol_types::ownership::OwnerReply;
 use parvol_types::request::{Command, Op, Refusal};
 use parvol_types::{ChunkId, Epoch, Range, Seq, Time, TrafficClass, VolumeId};
 use parvol_wire::{Answer, Ask, Caller, Hello, Payload, Response};
@@ -184,7 +185,7 @@ impl HostileOwner {
         // Whatever may be marked as urgent is.
         let is_urgent = (1..=URGENT_WRITE_BYTES).contains(&bytes);
         let payload = if is_urgent { payload.with_class(TrafficClass::Urgent) } else { payload };
-        let request = parvol_wire::Request { tag: self.next_tag, chunk, ask };
+        let request = parvol_wire::Request::new(self.next_tag, chunk, ask);
         parvol_wire::send_with(&mut self.net, conn, &request, &payload);
         self.next_tag += 1;
     }
@@ -252,6 +253,9 @@ impl HostileOwner {
         }
         let has_finished = (0..1000).any(|_| {
             self.cluster.run_within(PAUSE, |cluster| {
+                if let Some(query) = next.poll_manager_query(cluster.world.now()) {
+                    next.handle_manager_reply(cluster.world.now(), Some(OwnerReply::confirming(&query)));
+                }
                 next.step(cluster.world.now(), &mut net);
                 std::iter::from_fn(|| next.poll())
                     .for_each(|it| _ = it.result.expect("the next owner fails"));

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use parvol_types::Index;
+use crate::Index;
 use proptest::array::uniform4;
 use proptest::collection::vec;
 use proptest::prelude::*;

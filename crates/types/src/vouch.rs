@@ -1,14 +1,13 @@
 //! A volume's owner vouches for replicas that may have been restored, so that two can elect without the third.
 //!
-//! This is the owner's side, and `group::vouching` is the replicas'. The owner knows every command that it was
+//! This is the owner's side, and `consensus::group::vouching` is the replicas'. The owner knows every command that it was
 //! promised. It does not see every election, so it also picks a term above any that a replica may have forgotten.
 
-use parvol_types::control::Target;
-use parvol_types::limits::{MAX_COUNTER, MAX_MARKS_SPAN, REPLICAS};
-use parvol_types::{Epoch, Incarnation, ReplicaId, Seq, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::Marks;
+use crate::control::Target;
+use crate::limits::{MAX_COUNTER, MAX_MARKS_SPAN, REPLICAS};
+use crate::{Epoch, Incarnation, Marks, ReplicaId, Seq, Term};
 
 /// Terms are divided into *eras* of this many. Each vouch starts one.
 const ERA_TERMS: u64 = 1 << 20;
@@ -19,18 +18,19 @@ const EPOCH_TERMS: u64 = 1 << 36;
 /// The most replicas that one vouch names: the voters, while one of them is being replaced.
 const MAX_NAMED: usize = REPLICAS + 1;
 
-pub(crate) fn era(term: Term) -> u64 {
+/// The era that a term is in.
+pub fn era(term: Term) -> u64 {
     term.0 / ERA_TERMS
 }
 
 /// The terms in which an epoch's owner may vouch. Half of all terms are left for elections, whatever it does.
-pub(crate) fn terms_of(epoch: Epoch) -> std::ops::Range<Term> {
+pub fn terms_of(epoch: Epoch) -> std::ops::Range<Term> {
     let start = |number: u64| Term(number.saturating_mul(EPOCH_TERMS).min(MAX_COUNTER / 2));
     start(epoch.number)..start(epoch.number.saturating_add(1))
 }
 
 /// Whether some replicas include a majority of a target's voters. Every later majority then includes one of them.
-pub(crate) fn covers(target: &Target, includes: impl Fn(ReplicaId) -> bool) -> bool {
+pub fn covers(target: &Target, includes: impl Fn(ReplicaId) -> bool) -> bool {
     target.voters.iter().filter(|&&id| includes(id)).count() > REPLICAS / 2
 }
 
@@ -67,7 +67,8 @@ pub struct Vouch {
 }
 
 impl Vouch {
-    pub(crate) fn is_well_formed(&self) -> bool {
+    /// Whether an owner may send it, whatever the state of the chunk.
+    pub fn is_well_formed(&self) -> bool {
         let voters = &self.target.voters;
         terms_of(self.epoch).contains(&self.term)
             && self.replicas.len() <= MAX_NAMED

@@ -3,9 +3,11 @@
 use std::fmt;
 use std::marker::PhantomData;
 
-use parvol_types::limits::{MAX_COUNTER, MAX_MARKS_SPAN};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use smallvec::SmallVec;
+
+use crate::format::Codec;
+use crate::limits::{MAX_COUNTER, MAX_MARKS_SPAN};
 
 type Words = SmallVec<[u64; 2]>;
 
@@ -14,9 +16,9 @@ type Words = SmallVec<[u64; 2]>;
 #[derive(Clone, PartialEq, Eq, Hash, Serialize)]
 pub struct Marks<T> {
     /// Bit `n - 1` stands for `n`. This many words of ones come before `words`.
-    pub(crate) full: u64,
+    full: u64,
     /// Never starts with a full word or ends with an empty one, so equal sets are equal values.
-    pub(crate) words: Words,
+    words: Words,
     #[serde(skip)]
     of: PhantomData<T>,
 }
@@ -75,9 +77,9 @@ impl<T: Copy + From<u64> + Into<u64>> Marks<T> {
         self.tidy();
     }
 
-    /// Adds every number that a [majority](crate::Members::majority) of the seats' sets contains. The
-    /// work follows the distance from this set's prefix to their last member.
-    pub(crate) fn extend_by_majority(&mut self, seats: [&Self; 4]) {
+    /// Adds every number that a majority of the seats' sets contains, as `Members::majority` counts it.
+    /// The work follows the distance from this set's prefix to their last member.
+    pub fn extend_by_majority(&mut self, seats: [&Self; 4]) {
         for at in self.full..seats.iter().map(|set| set.end_word()).fold(0, u64::max) {
             let [first, second, old, new] = seats.map(|set| set.word(at));
             self.add_word(at, first & second | (first | second) & old & new);
@@ -96,9 +98,14 @@ impl<T: Copy + From<u64> + Into<u64>> Marks<T> {
     }
 
     /// From fields that were received or stored, unless they are out of bounds.
-    pub(crate) fn checked(full: u64, words: Vec<u64>) -> Option<Self> {
+    fn checked(full: u64, words: Vec<u64>) -> Option<Self> {
         (full <= MAX_COUNTER / 64 && words.len() as u64 <= MAX_MARKS_SPAN / 64 + 1)
             .then(|| Self::tidied(full, words.into()))
+    }
+
+    /// The memory that it takes beside its own size.
+    pub fn heap_bytes(&self) -> usize {
+        if self.words.spilled() { self.words.capacity() * size_of::<u64>() } else { 0 }
     }
 
     fn tidied(full: u64, words: Words) -> Self {
@@ -148,6 +155,19 @@ impl<'de, T: Copy + From<u64> + Into<u64>> Deserialize<'de> for Marks<T> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let (full, words) = <(u64, Vec<u64>)>::deserialize(from)?;
         Self::checked(full, words).ok_or_else(|| de::Error::custom("a set of marks is out of bounds"))
+    }
+}
+
+/// Stored as the number of leading words that are all ones, and the words after them.
+impl<F, T: Copy + From<u64> + Into<u64>> Codec<F> for Marks<T> {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        Codec::<F>::encode(&self.full, bytes);
+        Codec::<F>::encode(&self.words, bytes);
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let (full, words): (u64, Vec<u64>) = Codec::<F>::decode(bytes)?;
+        Self::checked(full, words)
     }
 }
 

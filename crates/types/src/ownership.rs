@@ -1,0 +1,49 @@
+//! What a volume's owner asks the active manager each second, and before it relies on being the owner (C6, C9).
+//!
+//! The queries form a *session*. Each reply carries a token that the manager keeps only in memory and that the
+//! next query must show. So a session ends if either side restarts or is restored from a snapshot, or if another
+//! manager answers, whatever connections and proxies lie between the two.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Epoch;
+use crate::control::Target;
+
+/// Continues a session once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionToken(pub u64);
+
+/// From an owner to the manager.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerQuery {
+    /// The caller's epoch.
+    pub epoch: Epoch,
+    /// From the reply to the previous query. `None` begins a new session.
+    pub token: Option<SessionToken>,
+    /// Whether the caller will act on the reply, so that the manager must first prove that it is still active.
+    pub wants_confirmation: bool,
+    /// The chunks whose targets are wanted, at most `OWNER_QUERY_CHUNKS`.
+    pub chunks: Vec<u32>,
+}
+
+/// From the manager to an owner.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerReply {
+    /// The epoch of the volume's latest owner. Any other caller is told nothing more.
+    pub epoch: Epoch,
+    /// For the next query.
+    pub token: SessionToken,
+    /// Whether the query showed the last token that this manager gave out for the volume.
+    pub is_continued: bool,
+    /// The target of each chunk that was asked about, unless the manager cannot be sure of it.
+    pub targets: Vec<(u32, Target)>,
+    /// The chunks that seem to have no leader with a majority. The owner checks them even if it is idle.
+    pub leaderless: Vec<u32>,
+}
+
+impl OwnerReply {
+    /// Names the caller as the owner and says nothing else, for tests that have no manager.
+    pub fn confirming(query: &OwnerQuery) -> Self {
+        Self { epoch: query.epoch, is_continued: query.token.is_some(), ..Self::default() }
+    }
+}
