@@ -201,8 +201,12 @@ impl Continuity {
 
     /// A peer has called.
     pub fn on_hello(&mut self, conn: Conn, from: NodeId, now: Time) {
-        self.accepted.insert(conn, (next(&mut self.latest), false));
+        self.on_client_hello(conn);
         self.leases.begin(from, conn, now);
+    }
+
+    pub fn on_client_hello(&mut self, conn: Conn) {
+        self.accepted.insert(conn, (next(&mut self.latest), false));
     }
 
     pub fn on_asked_to_prove(&mut self, net: &mut dyn Net, conn: Conn) {
@@ -230,11 +234,14 @@ impl Continuity {
         self.leases.deadline()
     }
 
-    /// Any connection to or from that node has closed.
-    pub fn on_closed(&mut self, conn: Conn, node: NodeId) {
+    pub fn on_closed(&mut self, conn: Conn) {
         self.dialled.remove(&conn);
         self.accepted.remove(&conn);
-        self.leases.end(node, conn);
+    }
+
+    /// Nothing more will be taken from a connection that a peer has dialled.
+    pub fn end_lease(&mut self, conn: Conn, from: NodeId) {
+        self.leases.end(from, conn);
     }
 
     fn prove_through(&mut self, net: &mut dyn Net, serial: Serial) {

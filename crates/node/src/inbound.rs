@@ -6,8 +6,8 @@ use std::time::Duration;
 use parvol_io::Conn;
 use parvol_types::limits::{CLIENT_UNSENT_BYTES, NODE_CONNECTIONS, SMALL_WRITE_BYTES, STRANGERS};
 use parvol_types::request::Refusal;
-use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Time, TrustId, VolumeId};
-use parvol_wire::{Answer, Ask, Caller, DiskIdentity, Frame, FrameError, Request, Response};
+use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
+use parvol_wire::{Answer, Ask, Caller, DiskIdentity, Frame, FrameError, Request};
 
 use crate::access::{self, Quotas};
 use crate::context::{NodeContext, Turn};
@@ -78,8 +78,9 @@ impl Inbound {
         self.held.remove(&conn);
         self.strangers.remove(&conn);
         self.quotas.leave(conn);
+        turn.host.peers.continuity.on_closed(conn);
         if let Some(Calling::Peer((node, ..), _)) = self.connections.remove(&conn) {
-            turn.host.peers.continuity.on_closed(conn, node);
+            turn.host.peers.continuity.end_lease(conn, node);
             turn.host.peers.note_lost_messages(node);
         }
     }
@@ -173,7 +174,10 @@ impl Calling {
                         return Err(Offence::Impostor);
                     }
                     *self = match hello.from {
-                        Caller::Client { volume } => Self::Client(volume, None),
+                        Caller::Client { volume } => {
+                            turn.host.peers.continuity.on_client_hello(conn);
+                            Self::Client(volume, None)
+                        }
                         Caller::Node { node, disk } => {
                             let caller = admit(turn, conn, node, &disk, None)?;
                             turn.host.peers.on_hello(conn, node, turn.host.now);
@@ -188,7 +192,7 @@ impl Calling {
                     let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
                     if frame.header == PeerMessage::Echo {
                         parvol_wire::send_with(turn.net, conn, &frame.header, &frame.payload);
-                        turn.host.peers.continuity.on_closed(conn, caller.0);
+                        turn.host.peers.continuity.end_lease(conn, caller.0);
                         *self = Self::Echoed;
                         return Ok(Flow::Drained);
                     }
@@ -216,6 +220,12 @@ impl Calling {
                     let is_reading = turn.net.unsent_bytes(conn) as u64 <= CLIENT_UNSENT_BYTES;
                     let may_change = matches!(frame.header.ask, Ask::Command(_) | Ask::Fence(_));
                     let needs_disk = frame.header.ask != Ask::Ping;
+                    // A leader that has been restored must make no entry. The gateway's old connections to it are dead.
+                    let continuity = &turn.host.peers.continuity;
+                    if may_change && !continuity.is_isolated() && !continuity.admits(conn) {
+                        *held = Some(Box::new(frame));
+                        return Ok(Flow::Held { had_turn });
+                    }
                     if !is_reading
                         || may_change && is_journal_behind(turn)
                         || needs_disk && !turn.host.scheduler.admits(&turn.host.store, &frame.payload, false)
@@ -334,16 +344,16 @@ fn from_client(
     volume: VolumeId,
     frame: Frame<Request>,
 ) {
-    let Request { tag, chunk, ask } = frame.header;
-    let client = Client { conn, tag, asked_at: turn.host.now };
+    let Request { tag, chunk, ask, expected } = frame.header;
+    let client = Client { conn, tag, asked_at: turn.host.now, term: Term(0), is_suspect: false };
     if ask == Ask::Ping {
         let is_busy = !frame.payload.is_empty() && (turn.host.is_behind() || turn.host.peers.is_any_busy());
         let answer = if is_busy { Err(Refusal::Busy) } else { Ok(Answer::Pong) };
-        parvol_wire::send_with(turn.net, conn, &Response { tag, answer }, &frame.payload);
+        parvol_wire::send_with(turn.net, conn, &client.response(answer), &frame.payload);
     } else if chunk.volume != volume || !access::may_ask(turn.net.standing(conn), &ask) {
         client.answer(turn, Err(Refusal::Invalid));
     } else if let Some(replica) = replicas.touch(chunk) {
-        replica.on_request(turn, client, ask, frame.payload);
+        replica.on_request(turn, client, ask, expected, frame.payload);
     } else {
         client.answer(turn, Err(Refusal::NotLeader { leader: None }));
     }

@@ -320,7 +320,7 @@ impl Peers {
         fits
     }
 
-    /// Queues a message, or drops it if the peer is silent or far behind with reading.
+    /// Queues a message, or drops it if this node is isolated, or the peer is silent or far behind with reading.
     pub fn send(
         &mut self,
         net: &mut dyn Net,
@@ -331,6 +331,9 @@ impl Peers {
         payload: &Payload,
     ) {
         let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.health != Health::Silent) else { return };
+        if self.continuity.is_isolated() {
+            return;
+        }
         peer.cold_at = (peer.cold_at.max(now) + MESSAGE_HEAT).min(now + HOTTEST);
         if (peer.is_hot(now) || misses_a_leader(message)) && peer.next_ping > now + BUSY_PING {
             peer.next_ping = on_the_beat(now, BUSY_PING);
@@ -443,7 +446,7 @@ impl Peers {
             self.next_due = Some(now);
         }
         let Some(node) = self.dialled.remove(&conn) else { return };
-        self.continuity.on_closed(conn, node);
+        self.continuity.on_closed(conn);
         let Some(peer) = self.peers.get_mut(&node) else { return };
         match peer.lanes.iter().position(|&lane| lane == Some(conn)) {
             Some(lane) if lane == Lane::Control as usize => self.hang_up(net, now, node),
@@ -502,9 +505,8 @@ impl Peers {
     }
 
     fn close(&mut self, net: &mut dyn Net, conn: Conn) {
-        if let Some(node) = self.dialled.remove(&conn) {
-            self.continuity.on_closed(conn, node);
-        }
+        self.dialled.remove(&conn);
+        self.continuity.on_closed(conn);
         net.close(conn);
     }
 

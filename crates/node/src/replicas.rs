@@ -56,7 +56,7 @@ impl Replicas {
 
     /// Makes every replica give up its clients and its resyncs. None may be advanced until it is reopened.
     pub fn stop_all(&mut self, turn: &mut Turn) {
-        self.slots.values_mut().for_each(|slot| slot.replica.stop(turn.host, &mut self.abandoned));
+        self.slots.values_mut().for_each(|slot| slot.replica.stop(turn, &mut self.abandoned));
         self.answer_abandoned(turn);
     }
 

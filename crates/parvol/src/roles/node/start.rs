@@ -37,6 +37,8 @@ pub fn open(
     if disk.disk.is_device() {
         device_lock::hold(&label).context(cannot.clone())?;
     }
+    let retirement = Retirement::check(retired_dir, &label).context(cannot.clone())?;
+    disk.restore_allocation().context(cannot.clone())?;
     let node = Node::open(settings, disk.disk, disk.options, now()).context(cannot)?;
     let store_bytes = node.report().capacity_bytes;
     if store_bytes > config.capacity.0 {
