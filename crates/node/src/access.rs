@@ -74,4 +74,14 @@ impl Quotas {
             self.parties.remove(&party);
         }
     }
+
+    /// `introduced` are the connections that have had their hello, in order.
+    pub fn check_invariants<'a>(&self, introduced: impl Iterator<Item = &'a Conn>) {
+        assert!(self.places.keys().eq(introduced), "each connection with a hello counts for a party");
+        assert_eq!(self.parties.values().map(BTreeSet::len).sum::<usize>(), self.places.len());
+        assert!(
+            self.parties.values().all(|conns| (1..=CALLER_CONNECTIONS).contains(&conns.len())),
+            "a party has no connection, or too many"
+        );
+    }
 }

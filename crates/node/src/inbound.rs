@@ -142,6 +142,25 @@ impl Inbound {
     pub fn deadline(&self) -> Option<Time> {
         self.strangers.first_key_value().map(|(_, &expires)| expires)
     }
+
+    pub fn check_invariants(&self) {
+        assert!(self.connections.len() <= NODE_CONNECTIONS, "too many connections");
+        let those = |are_strangers| {
+            self.connections
+                .iter()
+                .filter(move |(_, state)| matches!(state, Calling::Stranger) == are_strangers)
+                .map(|(conn, _)| conn)
+        };
+        assert!(
+            self.strangers.keys().eq(those(true)),
+            "exactly the connections without a hello have a timeout"
+        );
+        assert!(
+            self.held.keys().all(|conn| self.connections.contains_key(conn)),
+            "a closed connection is held"
+        );
+        self.quotas.check_invariants(those(false));
+    }
 }
 
 enum Flow {

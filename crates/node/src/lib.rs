@@ -17,6 +17,7 @@ mod disk_history;
 mod duplicates;
 mod health;
 mod inbound;
+mod invariants;
 mod links;
 mod message;
 mod meters;

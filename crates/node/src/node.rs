@@ -60,8 +60,8 @@ pub struct Node {
     pub(crate) report_version: u64,
     /// Replicas that the node has been told to hold, and has no room to make yet.
     pub(crate) deferred: BTreeMap<ChunkId, Assignment>,
-    inbound: Inbound,
-    scrub: Scrub,
+    pub(crate) inbound: Inbound,
+    pub(crate) scrub: Scrub,
     housekeeping: Option<Time>,
     was_full: bool,
 }
@@ -372,6 +372,9 @@ fn on_store_event(
         }
         Event::Read { id, result } => {
             let reading = turn.host.scheduler.finish_read(id);
+            if let Ok(bytes) = &result {
+                assert_eq!(bytes.len() as u64, reading.bytes, "a read returns all that it asked for");
+            }
             match &reading.purpose {
                 ReadPurpose::Entry { to, .. } => turn.host.peers.unreserve(to.node, reading.bytes),
                 ReadPurpose::Scrub(range) => scrub.on_read(turn.host, *range),

@@ -470,6 +470,24 @@ impl Peers {
                 .push((node, if has_recovered { PeerChange::Recovered } else { PeerChange::Disrupted }));
         }
     }
+
+    /// `entry_read_bytes` gives the payload that the store is reading for entries to a peer.
+    pub fn check_invariants(&self, entry_read_bytes: impl Fn(NodeId) -> u64) {
+        let mut open = 0;
+        for (&node, peer) in &self.peers {
+            for conn in peer.lanes.iter().flatten() {
+                assert_eq!(self.dialled.get(conn), Some(&node), "a connection's peer");
+                open += 1;
+            }
+            let reserved_bytes: u64 = peer.reserved.iter().sum();
+            assert!(
+                reserved_bytes == 0 || reserved_bytes <= entry_read_bytes(node),
+                "room in the queue to {node} is reserved for nothing"
+            );
+        }
+        assert!(self.dialled.len() <= open + self.unwanted.len(), "a connection belongs to no peer");
+        assert!(self.peers.is_empty() || self.next_due.is_some(), "no peer will be pinged again");
+    }
 }
 
 impl Peer {

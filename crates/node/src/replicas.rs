@@ -144,4 +144,26 @@ impl Replicas {
             Some(Time::default())
         }
     }
+
+    pub fn check_invariants(&self, host: &NodeContext) {
+        let retained_bytes: u64 = self.slots.values().map(|slot| slot.retained_bytes).sum();
+        assert_eq!(self.retained_bytes, retained_bytes, "the sum of retained bytes");
+        for (&chunk, slot) in &self.slots {
+            assert_eq!((slot.replica.chunk(), slot.replica.id().node), (chunk, host.config.id));
+            assert!(!slot.is_touched || self.touched.contains(&chunk), "{chunk} will not be advanced");
+            assert!(!slot.is_unreviewed || self.unreviewed.contains(&chunk), "{chunk} will not be reviewed");
+            assert!(
+                slot.wakeup.is_none_or(|due| self.wakeups.contains(&(due, chunk))),
+                "{chunk} will not be woken"
+            );
+            slot.replica.check_invariants(host);
+            if !slot.is_touched {
+                slot.replica.check_advanced(host, slot.wakeup);
+            }
+            // This walks the group's log, so a busy group has it done only once for each review.
+            if !slot.is_touched && !slot.is_unreviewed {
+                host.reservations.check_group(chunk, slot.replica.group());
+            }
+        }
+    }
 }

@@ -92,7 +92,8 @@ impl Scheduler {
     /// Records a read that the store has been given. Its bytes count as held until it ends.
     pub fn track_read(&mut self, id: ReadId, read: PendingRead) {
         self.hold(read.bytes);
-        self.reads.insert(id, read);
+        let earlier = self.reads.insert(id, read);
+        assert!(earlier.is_none(), "two reads in flight have the same id");
     }
 
     pub fn finish_read(&mut self, id: ReadId) -> PendingRead {
@@ -144,5 +145,20 @@ impl Scheduler {
     /// Whether all the node's work is a queue of pages.
     pub fn is_streaming(&self, store: &Store, now: Time) -> bool {
         store.backlog_bytes() >= STREAM_BYTES && now - self.last_awaited >= AWAITED_FOR
+    }
+
+    /// The size of the reads in flight that `wanted` picks. It looks at all of them.
+    pub fn read_bytes(&self, wanted: impl Fn(&PendingRead) -> bool) -> u64 {
+        self.reads.values().filter(|read| wanted(read)).map(|read| read.bytes).sum()
+    }
+
+    pub fn is_reading(&self, id: ReadId) -> bool {
+        self.reads.contains_key(&id)
+    }
+
+    /// `request_bytes` is the memory that all replicas' waiting requests hold.
+    pub fn check_invariants(&self, request_bytes: u64) {
+        assert_eq!(self.held_bytes, self.read_bytes(|_| true) + request_bytes, "the count of held memory");
+        assert!(self.blocked.is_empty() || self.retry_at.is_some(), "a blocked group will never try again");
     }
 }

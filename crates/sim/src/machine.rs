@@ -207,6 +207,9 @@ impl Machine {
         let Some(Running { node, net, process, .. }) = &mut self.running else { return Ok(()) };
         act_as("node", self.id.0.into());
         let result = node.step(process.clock(now), net);
+        if result.is_ok() {
+            node.check_invariants();
+        }
         process.stepped(now, node.deadline());
         assert!(!node.is_superseded(), "node {} has one witness, so it cannot return to a trust id", self.id);
         if process.is_spinning() {

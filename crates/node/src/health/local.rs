@@ -80,6 +80,10 @@ impl NodeHealth {
             self.without_quorum.remove(&chunk);
         }
     }
+
+    pub fn check_invariants(&self, has_replica: impl Fn(ChunkId) -> bool) {
+        assert!(self.without_quorum.iter().copied().all(has_replica), "a destroyed replica lacks a quorum");
+    }
 }
 
 /// How long the disk keeps an operation waiting, now or as a rule.

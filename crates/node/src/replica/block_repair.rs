@@ -219,4 +219,15 @@ impl BlockRepair {
         };
         self.replica.send(turn, to, lane, Talk::Mend(id, message), &payload);
     }
+
+    pub fn check_invariants(&self) {
+        if let Some(queue) = &self.queue {
+            assert!(
+                queue.asked.is_none() || !queue.ranges.is_empty(),
+                "a repair is asked for without damage"
+            );
+            // A range that is split in two may add one.
+            assert!(queue.ranges.len() <= MEND_RANGES + 1, "too many ranges wait for repair");
+        }
+    }
 }

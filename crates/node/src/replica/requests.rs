@@ -19,7 +19,7 @@ use super::Replica;
 use super::digest::digest_of;
 use crate::context::{NodeContext, Turn};
 use crate::peers::Lane;
-use crate::schedule::ReadPurpose;
+use crate::schedule::{ReadPurpose, Scheduler};
 use crate::space::allowance;
 
 /// How long a request waits for an election, a predecessor, room or a mend before it is refused.
@@ -241,6 +241,7 @@ impl Replica {
             Admission::Pending => {}
             Admission::Appended(id) => {
                 turn.host.meters.counters.write_bytes += payload.len() as u64;
+                assert!(self.fresh.last().is_none_or(|(last, _)| *last < id), "entries are made in order");
                 self.fresh.push((id, payload.clone()));
                 self.store_payload(turn, payload);
             }
@@ -345,6 +346,7 @@ impl Requests {
     }
 
     pub fn on_confirmed(&mut self, turn: &mut Turn, round: Round) {
+        assert!(round >= self.confirmed, "a term's rounds are confirmed in order");
         self.confirmed = round;
         let mut at = 0;
         while at < self.reads.len() {
@@ -427,5 +429,25 @@ impl Requests {
     pub fn shrink(&mut self) {
         self.parked.shrink_to(1);
         self.reads.shrink_to(1);
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.parked.iter().map(Request::held_bytes).chain(self.reads.iter().map(Read::held_bytes)).sum()
+    }
+
+    /// Whether any request waits for a commit or for a round.
+    pub fn awaits_group(&self) -> bool {
+        !self.admitted.is_empty() || self.reads.iter().any(|read| read.round > self.confirmed)
+    }
+
+    pub fn check_invariants(&self, scheduler: &Scheduler) {
+        assert!(
+            self.parked.len() <= REPLICA_REQUESTS && self.reads.len() <= REPLICA_REQUESTS,
+            "too many requests wait"
+        );
+        for read in &self.reads {
+            let is_waiting = read.blocks.map_or(read.round > self.confirmed, |id| scheduler.is_reading(id));
+            assert!(is_waiting, "a read waits neither for the disk nor for its round");
+        }
     }
 }

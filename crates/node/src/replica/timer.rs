@@ -133,7 +133,7 @@ impl GroupTimer {
         {
             *due = (*due).min(host.now + POLL);
         }
-        self.running.map(|(_, _, due)| due)
+        self.deadline()
     }
 
     fn wait(&self, timer: Timer) -> Duration {
@@ -161,5 +161,9 @@ impl GroupTimer {
 
     pub fn is_set(&self) -> bool {
         self.running.is_some() || self.saving_since.is_some()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.running.map(|(_, _, due)| due)
     }
 }

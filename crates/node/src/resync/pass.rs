@@ -236,6 +236,7 @@ impl Pass {
     }
 
     fn start_sending(&mut self, since: Index, throttle: &mut WriteThrottle, now: Time) {
+        assert!(matches!(self.phase, Phase::Offered | Phase::Planning { .. }), "a pass is planned once");
         let (name, to, is_first) = (self.id, self.to, self.is_first);
         throttle.note_pass(now, to, self.todo.bytes(), self.record.is_some());
         self.record.get_or_insert_with(|| SentRecord { name, to, since, left: self.todo.clone(), is_first });
@@ -287,6 +288,7 @@ impl Pass {
             piece =
                 describe(MIN_CHUNK_BYTES).ok().filter(|longer| longer.written.is_empty()).unwrap_or(piece);
         }
+        assert!(piece.range.len > 0, "a pass sends only blocks of its chunk");
         self.todo.remove(piece.range);
         self.written.remove(piece.range);
         self.pieces_in_flight += 1;
@@ -493,5 +495,26 @@ impl Pass {
 
     fn wait_for_index(&mut self, now: Time) {
         self.waits_until = now + INDEX_RETRY;
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_active
+    }
+
+    /// `changed` is what the next pass would send.
+    pub fn check_invariants(&self, changed: &ChangedBlocks) {
+        assert_eq!(changed.after, self.checkpoint.index, "the next pass starts where this one ends");
+        assert!(self.pause.is_none() || !self.is_active, "a paused pass keeps its place");
+        assert!((BLOCK_BYTES..=REPAIR_PIECE_BYTES).contains(&self.piece_bytes));
+        match self.phase {
+            Phase::Offered | Phase::Planning { .. } => {
+                assert!(self.record.is_none() && self.pieces_in_flight == 0)
+            }
+            Phase::Sending => assert!(self.record.is_some(), "a pass sends without a record to resume from"),
+            Phase::Ending | Phase::CutShort => {
+                assert_eq!(self.pieces_in_flight, 0, "the end follows all pieces")
+            }
+            Phase::CuttingShort | Phase::Done | Phase::Failed => {}
+        }
     }
 }

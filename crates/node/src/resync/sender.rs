@@ -17,6 +17,7 @@ use crate::blocks::BlockSet;
 use crate::context::{NodeContext, Turn};
 use crate::peers::Lane;
 use crate::replica::ReplicaInfo;
+use crate::schedule::{ReadPurpose, Scheduler};
 use crate::{CopyMessage, Piece, Talk};
 
 /// A pass that fails after this long without progress may have a dead connection, whichever side gave up first.
@@ -264,6 +265,31 @@ impl ResyncSender {
             Stage::Passing(pass) => Some(&**pass),
             _ => None,
         })
+    }
+
+    pub fn active_passes(&self) -> usize {
+        self.passes().filter(|pass| pass.is_active()).count()
+    }
+
+    pub fn check_invariants(&self, scheduler: &Scheduler) {
+        let ReplicaInfo { id, chunk, .. } = self.replica;
+        let piece_read_bytes = scheduler.read_bytes(|read| {
+            matches!(read.purpose, ReadPurpose::Piece { .. }) && (read.chunk, read.replica) == (chunk, id)
+        });
+        assert_eq!(
+            self.shared.piece_read_bytes, piece_read_bytes,
+            "{chunk}: the bytes being read for pieces"
+        );
+        for resync in &self.resyncs {
+            assert_eq!(
+                self.followers().filter(|&to| to == resync.to).count(),
+                1,
+                "{chunk}: resyncs of one follower"
+            );
+            if let Stage::Passing(pass) = &resync.stage {
+                pass.check_invariants(resync.changed.as_ref().expect("changes are recorded during a pass"));
+            }
+        }
     }
 }
 

@@ -61,5 +61,6 @@ pub(super) fn install(store: &mut Store, chunk: ChunkId, piece: &Piece, payload:
         }
         store.install(chunk, part.offset, rest.split_to(part.len as usize), piece.stamp);
     }
+    assert!(rest.is_empty(), "a piece describes all of its payload");
     true
 }

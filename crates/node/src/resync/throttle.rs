@@ -179,6 +179,10 @@ impl WriteThrottle {
     pub fn note_admitted(&mut self, now: Time, index: Index, op: Op, payload: &Payload) {
         let bytes = cost_bytes(op);
         for throttle in self.followers.iter_mut().filter(|_| bytes > 0) {
+            assert!(
+                throttle.unstored.back().is_none_or(|&(last, _)| last < index),
+                "slots are given in order"
+            );
             throttle.unstored.push_back((index, bytes));
             match &mut throttle.state {
                 State::Off { written_bytes, .. } => *written_bytes += bytes,

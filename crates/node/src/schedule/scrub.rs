@@ -5,7 +5,7 @@ use std::time::Duration;
 use parvol_types::limits::REPAIR_PIECE_BYTES;
 use parvol_types::{ChunkId, Range, Time};
 
-use super::ReadPurpose;
+use super::{ReadPurpose, Scheduler};
 use crate::context::NodeContext;
 use crate::replicas::Replicas;
 
@@ -66,5 +66,11 @@ impl Scrub {
             host.now
                 + Duration::from_nanos(range.len * 1_000_000_000 / host.config.scrub_bytes_per_second.max(1)),
         );
+    }
+
+    pub fn check_invariants(&self, scheduler: &Scheduler) {
+        let bytes = scheduler.read_bytes(|read| matches!(read.purpose, ReadPurpose::Scrub(_)));
+        assert_eq!(self.due.is_none(), bytes > 0, "the scrub waits either for its time or for a read");
+        assert!(bytes <= REPAIR_PIECE_BYTES, "the scrub reads one piece at a time");
     }
 }

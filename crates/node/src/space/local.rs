@@ -149,6 +149,7 @@ impl Space {
         let wanted_bytes = if claim.wanted_bytes <= unpromised_bytes { claim.wanted_bytes } else { 0 };
         let credit_bytes =
             self.standing_credit_bytes(store, peers, now).min(unpromised_bytes).max(wanted_bytes);
+        assert!(credit_bytes <= unpromised_bytes, "no room is promised twice");
         // Until the answer arrives, the peer may spend the credit that it had.
         let kept_bytes = claim.credit_bytes.min(before.credit_bytes);
         let promise = Promise { reserved_bytes, credit_bytes: credit_bytes.max(kept_bytes) };
@@ -189,6 +190,11 @@ impl Space {
         self.full_until = now + FULL_FOR;
         // A refused request makes the store try to grow, in case its file system has room again.
         store.has_room(bytes.saturating_add(self.write_floor_bytes(store)).min(store.capacity_bytes()));
+    }
+
+    pub fn check_invariants(&self) {
+        let promised_bytes: u64 = self.promises.values().map(|promise| promise.bytes()).sum();
+        assert_eq!(self.promised_bytes, promised_bytes, "the sum of the promises");
     }
 }
 

@@ -45,4 +45,18 @@ impl Reservations {
     pub fn standby_bytes_except(&self, chunk: ChunkId) -> u64 {
         self.standby_bytes.iter().filter(|(other, _)| **other != chunk).map(|(_, bytes)| bytes).sum()
     }
+
+    pub fn check_invariants(&self, has_replica: impl Fn(ChunkId) -> bool) {
+        assert!(self.standby_bytes.keys().copied().all(has_replica), "a destroyed replica has standby bytes");
+    }
+
+    /// Checks what is recorded about a group that has been advanced since its last event.
+    pub fn check_group(&self, chunk: ChunkId, group: &Group) {
+        let standby_bytes = self.standby_bytes.get(&chunk).copied().unwrap_or(0);
+        assert_eq!(standby_bytes, group.standby_bytes(), "{chunk}: standby bytes");
+        assert!(
+            self.reserving.contains(&chunk) || group.reservations().all(|(_, bytes)| bytes == 0),
+            "{chunk} counts on room that no ping claims"
+        );
+    }
 }

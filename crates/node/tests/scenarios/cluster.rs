@@ -308,6 +308,7 @@ impl Cluster {
         for machine in self.machines.iter_mut().filter(|machine| !machine.is_paused) {
             if let Some((node, net)) = &mut machine.running {
                 node.step(self.world.now(), net).unwrap();
+                node.check_invariants();
             }
         }
         self.volume.step(self.world.now(), &mut self.net);
