@@ -26,6 +26,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [lost-packets-at-the-gateway.md](lost-packets-at-the-gateway.md): a late log append is sent again on a spare connection.
 - [gateway-library.md](gateway-library.md): the gateway owns the volume and the loop, and lends the volume to a front end.
 - [mounting-a-volume.md](mounting-a-volume.md): from an NBD export to a file system, and databases on it.
+- [losing-a-mount.md](losing-a-mount.md): a fenced mount shuts its file system down and kills its writers; a takeover begins with a trial mount.
 
 ## Speed
 - [baseline.md](baseline.md): the commit that later work is measured against.
@@ -208,3 +209,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [175](bugs/175-api-ignored-parts-of-a-request.md): The API said yes to requests of which it ignored a part.
 - [176](bugs/176-token-with-other-contents.md): A token that was repeated with other contents was answered as a repeat.
 - [177](bugs/177-store-in-memory.md): A store in memory acknowledged writes as durable.
+- [166](bugs/166-database-starts-before-its-mount.md): Under systemd, a database started before its mount.
+- [167](bugs/167-mount-covers-old-files.md): A mount covered the files in its mount point.
+- [168](bugs/168-fenced-database-answers-from-its-cache.md): A fenced database went on answering from its cache.
+- [169](bugs/169-idle-gateway-misses-a-takeover.md): An idle gateway did not notice a takeover while its managers hung.
+- [170](bugs/170-lost-device-goes-unnoticed.md): A mount did not notice that its device had lost its connection.
+- [171](bugs/171-takeover-before-the-checks.md): `mount --force` stopped the owner and then failed.
+- [172](bugs/172-subvolume-taken-for-a-mount.md): A btrfs subvolume was refused as a mount point.

@@ -489,3 +489,6 @@ Every other test that deletes a volume, and `make scale`, now passes `--yes`.
 - `a_filling_cluster_warns_and_then_its_stalled_volume_is_unavailable` required no warnings and then at least three. It now leaves out the warning that the stores are in memory, and requires none and then exactly three.
 - `tmpfs_works_and_admits_that_it_is_not_durable` asks `volatile_backing`, which has replaced `DirectDisk::is_durable`.
 - The node configurations of `faults`, `scale`, `bench`, the audit and the recipes set `allow_volatile_store`.
+## A mount that is taken over (bug 168)
+In `a_mount_that_is_taken_over_or_killed_loses_nothing_that_was_synced`, the test's own process holds a file open for writing, and the mount now kills such a process.
+Its first mount therefore has `--on-fence wait`. No check has changed. The default is tested in `parvol/tests/mount/loss.rs`.

@@ -160,10 +160,15 @@ impl Router {
     /// Asks whether the chunk's first sector is written, which only a leader with a majority answers.
     pub fn check_health(&mut self, chunk: usize) {
         let ask = Ask::Extents { epoch: self.epoch, range: Range::new(0, SECTOR_BYTES) };
-        let checks = self.calls.values().filter(|call| call.request.is_none() && call.message.ask == ask);
-        if checks.count() < HEALTH_CHECKS {
-            self.call(None, chunk, ask, Payload::EMPTY);
+        let checks = self.calls.iter().filter(|(_, call)| call.request.is_none() && call.message.ask == ask);
+        // Chunks that do not answer must not keep the others from being checked, so the newest check makes room.
+        if let Some((&newest, _)) = checks.clone().nth(HEALTH_CHECKS - 1) {
+            if checks.clone().any(|(_, call)| call.chunk() == chunk) {
+                return;
+            }
+            self.forget(newest);
         }
+        self.call(None, chunk, ask, Payload::EMPTY);
     }
 
     pub fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {

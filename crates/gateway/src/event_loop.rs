@@ -15,6 +15,9 @@ use crate::{DataPath, Error, Event, FrontEnd, Loss};
 
 /// How long requests in progress have to end after a stop. The next owner decides any that are left.
 const DRAIN: Duration = Duration::from_secs(5);
+/// How often one chunk, in turn, is checked. Every chunk knows of a takeover, so an idle gateway learns of one within a
+/// second even if no manager answers.
+const CHECK_EVERY: Duration = Duration::from_millis(400);
 
 /// What the other threads tell the event loop.
 pub(crate) enum Message {
@@ -23,8 +26,8 @@ pub(crate) enum Message {
     Renewed(Credential, Box<Grant>),
     Deleted,
     Measure(SyncSender<GatewayReport>),
-    /// Check the health of the next chunk in turn, and of this one, which the manager cannot see.
-    CheckHealth(Option<u32>),
+    /// Check the health of this chunk, which the manager cannot see.
+    CheckHealth(u32),
     Stop,
 }
 
@@ -40,6 +43,7 @@ pub(crate) struct EventLoop<F> {
     stall_log: StallLog,
     /// The chunk whose turn it last was for a health check.
     checked_chunk: u32,
+    next_check: Time,
     stop_by: Option<Time>,
     was_ready: bool,
 }
@@ -64,6 +68,7 @@ impl<F: FrontEnd> EventLoop<F> {
             state: State::Attaching,
             stall_log: StallLog::new(now()),
             checked_chunk: 0,
+            next_check: now() + CHECK_EVERY,
             stop_by: None,
             was_ready: false,
         }
@@ -80,9 +85,14 @@ impl<F: FrontEnd> EventLoop<F> {
             while let Ok(message) = messages.try_recv() {
                 self.take(now, message)?;
             }
+            self.check_next_chunk_if_due(now);
+            let had_clients = self.data_path.front_end.clients() > 0;
             self.data_path.step(now, &mut self.shield.over(self.reactor.net()));
             if self.data_path.volume.state() != self.state {
                 self.change_state(tell)?;
+            }
+            if had_clients && self.data_path.front_end.clients() == 0 {
+                tell(Event::LastClientLeft);
             }
             self.stall_log.update(now, &self.data_path.volume);
             let drained = |by| now >= by || self.data_path.is_idle(&self.shield.over(self.reactor.net()));
@@ -94,7 +104,8 @@ impl<F: FrontEnd> EventLoop<F> {
                 _ => {}
             }
             let due = self.data_path.deadline();
-            let deadlines = [due, self.stall_log.deadline(due.is_some()), self.stop_by];
+            let deadlines =
+                [due, self.stall_log.deadline(due.is_some()), self.stop_by, Some(self.next_check)];
             self.shield.wait(&mut self.reactor, deadlines.into_iter().flatten().min());
         }
     }
@@ -116,11 +127,7 @@ impl<F: FrontEnd> EventLoop<F> {
                     .send(GatewayReport { epoch: self.epoch, uptime, broken, meters: volume.meters(now) })
                     .ok();
             }
-            Message::CheckHealth(unseen_chunk) => {
-                self.checked_chunk = (self.checked_chunk + 1) % volume.layout().chunks.len() as u32;
-                let chunks = unseen_chunk.into_iter().chain([self.checked_chunk]);
-                chunks.for_each(|chunk| volume.check_health(chunk));
-            }
+            Message::CheckHealth(chunk) => volume.check_health(chunk),
             Message::Stop => {
                 self.reactor.net().stop_listening();
                 self.data_path.front_end.shut_down();
@@ -128,6 +135,15 @@ impl<F: FrontEnd> EventLoop<F> {
             }
         }
         Ok(())
+    }
+
+    fn check_next_chunk_if_due(&mut self, now: Time) {
+        if now >= self.next_check {
+            let volume = &mut self.data_path.volume;
+            self.checked_chunk = (self.checked_chunk + 1) % volume.layout().chunks.len() as u32;
+            volume.check_health(self.checked_chunk);
+            self.next_check = now + CHECK_EVERY;
+        }
     }
 
     fn change_state(&mut self, tell: &dyn Fn(Event)) -> Result<(), Error> {

@@ -44,6 +44,8 @@ pub enum Event {
     },
     /// The volume can no longer be used, and clients are still connected.
     Lost(Loss),
+    /// The front end had clients, and now has none.
+    LastClientLeft,
 }
 
 /// An attachment that has yet to begin. It stays on the thread that made it.

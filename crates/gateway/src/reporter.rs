@@ -10,15 +10,16 @@ use parvol_types::VolumeId;
 
 use crate::event_loop::Message;
 
-/// Reports for a gateway and has it check chunks each second, until its event loop has gone.
+/// Reports for a gateway each second, until its event loop has gone.
 /// The next report makes up for a lost one.
 pub(crate) fn run(mut managers: Managers, volume: VolumeId, mailbox: &Mailbox<Message>) {
     while let Some(report) = mailbox.ask(Message::Measure) {
         if let Some(renewed) = managers.credential().and_then(Credential::renewed) {
             managers = managers.with_credential(Some(renewed));
         }
-        let unseen_chunk = managers.report(volume, &report).ok().flatten();
-        mailbox.send(Message::CheckHealth(unseen_chunk));
+        if let Ok(Some(unseen_chunk)) = managers.report(volume, &report) {
+            mailbox.send(Message::CheckHealth(unseen_chunk));
+        }
         thread::sleep(HEARTBEAT);
     }
 }

@@ -16,6 +16,6 @@ pub use buffer::{ALIGN_BYTES, Buffer};
 pub use disk::{Completion, Disk, DiskOp, WITNESS_WORDS, Witness, is_out_of_space};
 pub use linux::{
     AllocationError, DirectDisk, MappedWitness, OpenError, Polling, Reactor, Sockets, Waker, Watched,
-    block_stop_signals, now, volatile_backing,
+    block_stop_signals, now, shut_down_file_system, volatile_backing,
 };
 pub use net::{Conn, Net, NetEvent, Remote};

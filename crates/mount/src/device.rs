@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result, ensure};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
@@ -55,7 +55,14 @@ pub trait Device {
     }
 
     /// Fails if it is known to have stopped working, which is for good. It does not wait for I/O.
-    fn check(&mut self) -> Result<()> {
-        Ok(())
-    }
+    fn check(&mut self) -> Result<()>;
+
+    /// Says why it has closed its connection. Only the socket's server can tell that it has.
+    fn explain_disconnection(&mut self) -> Error;
+
+    /// Fails all its requests, also those in progress.
+    fn disconnect(&mut self);
+
+    /// Whether its number is still reserved. It is until it is dropped, unless somebody kills the process that holds it.
+    fn is_held(&mut self) -> bool;
 }

@@ -1,12 +1,16 @@
 //! Recognising, making and mounting the file system on a device.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Context, Result, bail};
 
-use crate::Device;
+use crate::eviction::FileSystemId;
+use crate::processes::Process;
 use crate::tool::{self, BLKID, MKFS, MOUNT, NBDINFO, SYNC, UMOUNT, run};
+use crate::{Device, table};
 
 /// The type of the device's file system. Anything else that is recognised, such as a partition table,
 /// is an error.
@@ -62,26 +66,43 @@ pub fn format(device: &dyn Device) -> Result<()> {
         .map(drop)
 }
 
+/// Whether these options of `mount -o` ask for a read-only mount.
+pub fn is_read_only(options: &str) -> bool {
+    options.split(',').rfind(|option| matches!(*option, "ro" | "rw")) == Some("ro")
+}
+
+pub fn mount_command(
+    device: &dyn Device,
+    kind: &str,
+    point: &Path,
+    options: Option<&str>,
+) -> Result<Command> {
+    let (mut mount, options) = (MOUNT.command()?, options.into_iter().flat_map(|options| ["-o", options]));
+    mount.args(["-t", kind]).args(options).arg(device.path()).arg(point);
+    Ok(mount)
+}
+
 /// A mounted file system. Dropping it takes it out of sight, even if it is busy.
 pub struct Mount {
-    point: PathBuf,
-    /// How its line in the mount table begins. That tells it from a later mount in the same place.
-    identity: String,
+    id: FileSystemId,
 }
 
 impl Mount {
     /// `options` are those of `mount -o`.
     pub fn new(device: &dyn Device, kind: &str, point: &Path, options: Option<&str>) -> Result<Self> {
-        let options = options.into_iter().flat_map(|options| ["-o", options]);
-        run(MOUNT.command()?.args(["-t", kind]).args(options).arg(device.path()).arg(point))?;
-        let (table, source) = (mount_table(), format!(" {} ", device.path().display()));
-        let line = table.lines().rfind(|line| line.contains(&source)).context("it was unmounted at once")?;
-        Ok(Self { point: point.to_owned(), identity: line.split_inclusive(' ').take(5).collect() })
+        let block_device = fs::metadata(device.path())?.rdev();
+        run(&mut mount_command(device, kind, point, options)?)?;
+        let mount = table::own().into_iter().rfind(|mount| mount.source == device.path());
+        Ok(Self { id: FileSystemId { block_device, mount: mount.context("it was unmounted at once")? } })
+    }
+
+    pub(crate) fn id(&self) -> &FileSystemId {
+        &self.id
     }
 
     /// Somebody else may have unmounted it.
     pub fn is_mounted(&self) -> bool {
-        mount_table().lines().any(|line| line.starts_with(&self.identity))
+        table::own().contains(&self.id.mount)
     }
 
     /// Writes everything out and unmounts. It fails, and nothing changes, while the mount is busy.
@@ -92,17 +113,12 @@ impl Mount {
     /// Whether some process has a file open or its directory there. After the unmount, that is in a copy of the
     /// mount which another mount namespace has.
     pub fn has_users(&self) -> bool {
-        let entries =
-            |directory: &Path| fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path());
-        entries(Path::new("/proc")).any(|process| {
-            let mut links = entries(&process.join("fd")).chain(["cwd", "exe"].map(|name| process.join(name)));
-            links.any(|link| fs::read_link(link).is_ok_and(|target| target.starts_with(&self.point)))
-        })
+        Process::all().any(|process| process.uses(&self.id.mount.point))
     }
 
     fn umount(&self, options: &[&str]) -> Result<()> {
         if self.is_mounted() {
-            run(UMOUNT.command()?.arg("--no-canonicalize").args(options).arg(&self.point))?;
+            run(UMOUNT.command()?.arg("--no-canonicalize").args(options).arg(&self.id.mount.point))?;
         }
         Ok(())
     }
@@ -112,8 +128,4 @@ impl Drop for Mount {
     fn drop(&mut self) {
         self.umount(&["--lazy"]).ok();
     }
-}
-
-fn mount_table() -> String {
-    String::from_utf8_lossy(&fs::read("/proc/self/mountinfo").unwrap_or_default()).into_owned()
 }

@@ -10,7 +10,7 @@ use std::process::{Child, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Error, Result, anyhow, bail, ensure};
 use tracing::warn;
 
 use crate::tool::{self, LOSETUP, NBDFUSE, UMOUNT, run};
@@ -70,7 +70,7 @@ impl Loop {
 
     /// The kernel detaches a loop device that is open when its last user goes.
     fn hold(path: &Path) -> Result<Guard> {
-        let guard = Guard::holding(path);
+        let guard = Guard::holding(path, None);
         run(LOSETUP.command()?.arg("--detach").arg(path))?;
         guard
     }
@@ -83,8 +83,20 @@ impl Device for Loop {
 
     fn check(&mut self) -> Result<()> {
         self.server.check()?;
-        ensure!(!self.guard.has_ended(), "the process that holds {} open has ended", self.path.display());
-        Ok(())
+        self.guard.check_holding(&self.path)
+    }
+
+    fn explain_disconnection(&mut self) -> Error {
+        // A process that is ending closes its socket before it has an exit status.
+        self.server.check().err().unwrap_or_else(|| anyhow!("nbdfuse ended or lost its connection"))
+    }
+
+    fn is_held(&mut self) -> bool {
+        self.guard.check_holding(&self.path).is_ok()
+    }
+
+    fn disconnect(&mut self) {
+        self.server.process.kill().ok();
     }
 }
 

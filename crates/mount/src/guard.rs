@@ -2,9 +2,9 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::tool::SH;
 
@@ -19,15 +19,24 @@ impl Guard {
         Ok(Self(shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
     }
 
-    /// Keeps a device open until it ends. This process must not, because the last close waits for I/O.
-    pub(crate) fn holding(device: &Path) -> Result<Self> {
+    /// Keeps a device open until it ends, and runs a last command then. This process must not hold the device,
+    /// because the last close waits for I/O.
+    pub(crate) fn holding(device: &Path, last: Option<&Command>) -> Result<Self> {
         let mut shell = SH.command()?;
-        shell.args(["-c", "read -r _"]).stdout(File::open(device)?);
+        shell.args(["-c", r#"read -r _; "$@""#, "sh"]).stdout(File::open(device)?);
+        if let Some(last) = last {
+            shell.arg(last.get_program()).args(last.get_args());
+        }
         Ok(Self(shell.stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?))
     }
 
-    pub(crate) fn has_ended(&mut self) -> bool {
-        !matches!(self.0.try_wait(), Ok(None))
+    pub(crate) fn check_holding(&mut self, device: &Path) -> Result<()> {
+        ensure!(
+            matches!(self.0.try_wait(), Ok(None)),
+            "the process that holds {} open has ended",
+            device.display()
+        );
+        Ok(())
     }
 }
 

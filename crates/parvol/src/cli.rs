@@ -171,7 +171,7 @@ pub struct Attach {
 pub struct Mount {
     /// The volume
     pub name: String,
-    /// Where to mount it
+    /// Where to mount it: an empty directory, which is made if it is missing
     pub mountpoint: PathBuf,
     /// Make ext4 first if the volume is blank; one that holds anything is never formatted
     #[arg(long)]
@@ -182,6 +182,9 @@ pub struct Mount {
     /// Options for the file system, as for `mount -o`
     #[arg(long, short, value_name = "LIST")]
     pub options: Option<String>,
+    /// What becomes of the file system's users when the volume is taken over, or lost in another way
+    #[arg(long, default_value = "stop", value_name = "ACTION")]
+    pub on_fence: OnFence,
     /// How the kernel reaches the volume [default: nbd if the kernel has it]
     #[arg(long)]
     pub driver: Option<Driver>,
@@ -205,6 +208,14 @@ impl Mount {
             ..Attach::default()
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum OnFence {
+    /// Kill the processes that have its files open for writing
+    Stop,
+    /// Kill nothing; a database can then answer with old data from its cache until it is stopped
+    Wait,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]

@@ -11,6 +11,7 @@ mod process;
 mod roles;
 mod security;
 mod size;
+mod systemd;
 
 use std::process::ExitCode;
 

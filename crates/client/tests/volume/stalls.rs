@@ -53,6 +53,20 @@ fn health_checks_show_a_stall_with_no_request_waiting_and_are_bounded() {
     assert!(rig.owner.ended.is_empty() && rig.owner.volume.is_idle());
 }
 
+/// An idle gateway with no manager learns of a takeover only through these checks.
+#[test]
+fn unanswered_health_checks_do_not_keep_other_chunks_from_being_checked() {
+    let mut rig = Rig::new(1, 2, None);
+    rig.script.hold(|it| it.chunk.index == 1);
+    (0..HEALTH_CHECKS).for_each(|_| rig.owner.volume.check_health(1));
+    rig.pass(millis(1000));
+    rig.owner.volume.check_health(0);
+    rig.pass(millis(100));
+    let mut checks = rig.script.log.iter().filter(|it| matches!(it.request.ask, Ask::Extents { .. }));
+    assert!(checks.any(|it| it.request.chunk.index == 0));
+    assert_eq!(rig.owner.volume.meters(rig.now()).oldest_wait, millis(1100));
+}
+
 #[test]
 fn a_write_that_timed_out_goes_on_and_what_overlaps_it_waits() {
     let mut rig = Rig::new(1, 2, Some(millis(1000)));

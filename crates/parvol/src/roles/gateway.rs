@@ -13,16 +13,22 @@ use crate::admin::Admin;
 use crate::cli::{Attach, Global};
 use crate::output::report;
 use crate::process::{self, PidFile};
+use crate::systemd;
 
 pub fn run(global: &Global, options: &Attach) -> Result<()> {
     let (name, mut signals) = (&options.name, process::stop_signals(global.supervised)?);
     let stops = std::iter::from_fn(move || signals.forever().next().map(drop));
     serve(global, options, stops, &|event| match event {
         Event::Ready { uri, .. } => {
-            let ready = json!({ "name": name, "uri": uri });
-            report(global.json, &ready, |_| format!("{name} is ready at {uri}")).ok();
+            let sentence = format!("{name} is ready at {uri}");
+            systemd::ready(&sentence);
+            report(global.json, &json!({ "name": name, "uri": uri }), |_| sentence).ok();
         }
-        Event::Lost(reason) => error!("{reason}"),
+        Event::Lost(reason) => {
+            error!("{reason}");
+            systemd::stopping(&reason);
+        }
+        Event::LastClientLeft => {}
     })
 }
 

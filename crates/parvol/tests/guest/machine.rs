@@ -13,12 +13,32 @@ const HERE: &str = env!("CARGO_MANIFEST_DIR");
 /// Dropping it cuts its power.
 pub struct Guest {
     serial: BufReader<UnixStream>,
-    _qemu: Process,
+    qemu: Process,
 }
 
 impl Guest {
     /// `disk` is an NBD URI, which becomes `/dev/vda`.
     pub fn boot(cluster: &Cluster, disk: Option<&str>) -> Self {
+        Self::start(cluster, disk.map(|uri| format!("file={uri},cache=none")), "-m 512")
+    }
+
+    /// Boots a Debian system with systemd, PostgreSQL, MariaDB and parvol's units. No database is running.
+    pub fn boot_systemd(cluster: &Cluster) -> Self {
+        let image = Path::new(HERE).join("../../target/debian/systemd.img");
+        let image = image.canonicalize().expect("`make test` makes the guest's image");
+        let drive = format!("file={},snapshot=on", image.display());
+        let mut guest = Self::start(cluster, Some(drive), "-m 1536 -smp 2");
+        guest.run("exec sh /start-systemd");
+        guest
+    }
+
+    /// Shuts it down in order, and waits until its power is off.
+    pub fn power_off(mut self) {
+        writeln!(self.serial.get_mut(), "systemctl start poweroff.target").unwrap();
+        wait_until("its power is off", || !self.qemu.is_running());
+    }
+
+    fn start(cluster: &Cluster, drive: Option<String>, size: &str) -> Self {
         let packages = Path::new(HERE).join("../../target/debian/guest");
         let packages = packages.canonicalize().expect("`make test` unpacks the guest's kernel");
         let mut boot = fs::read_dir(packages.join("boot")).unwrap().map(|entry| entry.unwrap().path());
@@ -27,18 +47,20 @@ impl Guest {
         if !initramfs.exists() {
             let mut make = Command::new(Path::new(HERE).join("tests/guest/make-initramfs"));
             make.arg(&packages).arg(PARVOL).arg(cluster.path("client.toml"));
+            make.arg(Path::new(HERE).join("../../deploy"));
             succeed(make.stdout(File::create(&initramfs).unwrap()));
         }
 
         let short = tempfile::tempdir_in("/dev/shm").unwrap();
         let socket = short.path().join("serial");
         let mut qemu = Command::new("qemu-system-x86_64");
-        qemu.args("-accel tcg -cpu max -m 512 -nodefaults -display none -no-reboot".split(' '));
+        qemu.args("-accel tcg -cpu max -nodefaults -display none -no-reboot".split(' '))
+            .args(size.split(' '));
         qemu.args(["-nic", "user,model=virtio-net-pci,ipv6=off", "-append", "panic=-1 no_timer_check"]);
         qemu.args(["-serial", &format!("unix:{},server", socket.display())]);
         qemu.arg("-kernel").arg(kernel).arg("-initrd").arg(initramfs);
-        if let Some(uri) = disk {
-            qemu.args(["-drive", &format!("file={uri},format=raw,if=virtio,cache=none")]);
+        if let Some(drive) = drive {
+            qemu.args(["-drive", &format!("{drive},format=raw,if=virtio")]);
         }
         let mut qemu = Process::spawn(&mut qemu, cluster.path("qemu.log"));
         let mut serial = None;
@@ -49,7 +71,7 @@ impl Guest {
         });
         let serial = serial.unwrap();
         serial.set_read_timeout(Some(LIMIT)).unwrap();
-        let mut guest = Self { serial: BufReader::new(serial), _qemu: qemu };
+        let mut guest = Self { serial: BufReader::new(serial), qemu };
         guest.answer();
         guest
     }
@@ -58,7 +80,11 @@ impl Guest {
     #[track_caller]
     pub fn run(&mut self, line: &str) -> String {
         let (succeeded, output) = self.attempt(line);
-        assert!(succeeded, "`{line}` failed:\n{output}\n{}", self.attempt("tail /tmp/*; dmesg | tail").1);
+        assert!(
+            succeeded,
+            "`{line}` failed:\n{output}\n{}",
+            self.attempt("tail /tmp/*; dmesg | tail; journalctl -n 30 | cat").1
+        );
         output
     }
 

@@ -5,8 +5,9 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 mod machine;
+mod units;
 
-use harness::{Cluster, Signal};
+use harness::{Cluster, Signal, wait_until};
 use machine::Guest;
 
 fn cluster() -> Cluster {
@@ -56,6 +57,42 @@ fn the_kernels_nbd_driver_carries_a_mount_through_a_stall_and_a_takeover() {
     guest.await_that("grep -q 'was fenced' /tmp/log");
     guest.fail("dd if=/data of=refused bs=16k conv=fsync");
     guest.fail("cd /; wait $mount");
+    assert_nothing_is_left(&mut guest);
+}
+
+#[test]
+fn a_mount_notices_the_loss_of_its_nbd_device() {
+    let cluster = cluster();
+    let mut guest = Guest::boot(&cluster, None);
+    mount(&mut guest, "--format");
+    guest.run(
+        "echo 100 >/mnt/balance; sync; exec 3>>/mnt/balance; sleep 1000 & writer=$!; exec 3>&-; cd /mnt",
+    );
+    guest.run("nbd-client -d /dev/nbd0");
+    guest.await_that("grep -q 'is busy' /tmp/log");
+    guest.run("grep '/dev/nbd0 lost its connection' /tmp/log");
+    guest.run("wait $writer; [ $? = 137 ]");
+    guest.fail("cat balance");
+    // Although this shell keeps the mount busy, the volume must not go on looking as if it were served.
+    wait_until("the volume is released", || cluster.json("volume show db")["owner"].is_null());
+    guest.fail("cd /; wait $mount");
+    assert_nothing_is_left(&mut guest);
+
+    let mut owner = cluster.attach("db", "");
+    assert!(guest.fail("parvol mount db /mnt --force -o noatmie").contains("was not taken over"));
+    assert!(owner.process.is_running() && owner.is_ready());
+    mount(&mut guest, "--force -o noatime");
+    assert_eq!(guest.run("cat /mnt/balance"), "100");
+
+    // A write that waits when the mount is killed must fail, and not wait for ever.
+    for node in ["node-1", "node-2"] {
+        cluster.signal(node, Signal::STOP);
+    }
+    guest
+        .run("dd if=/dev/zero of=/mnt/balance bs=4k count=1 oflag=direct conv=notrunc 2>/tmp/dd & writer=$!");
+    guest.await_that("grep -q '[1-9]' /sys/block/nbd*/inflight");
+    guest.fail("kill -KILL $mount; wait $writer");
+    guest.run("umount /mnt");
     assert_nothing_is_left(&mut guest);
 }
 

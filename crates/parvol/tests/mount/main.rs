@@ -1,6 +1,9 @@
 //! `parvol mount` on this machine, through FUSE. It needs root, or sudo without a password.
 
+#[path = "../harness/mod.rs"]
 mod harness;
+mod loss;
+mod start;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -211,7 +214,8 @@ fn a_second_signal_ends_a_mount_that_is_busy_and_stalled() {
 #[test]
 fn a_mount_that_is_taken_over_or_killed_loses_nothing_that_was_synced() {
     let (cluster, data) = (cluster(), noise());
-    let mut first = Mount::start(&cluster, "--format");
+    // The writer is this process.
+    let mut first = Mount::start(&cluster, "--format --on-fence wait");
     let open = first.save("first", &data).unwrap();
     let mut second = Mount::start(&cluster, "--force");
     first.await_words("was fenced");

@@ -1,0 +1,78 @@
+//! The directory on which a volume is mounted.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::table;
+
+/// How many of a directory's files a refusal names.
+const NAMED_FILES: usize = 3;
+
+/// An empty directory with nothing mounted on it. If it had to be made, it is removed again.
+pub struct MountPoint {
+    path: PathBuf,
+    made: bool,
+}
+
+impl MountPoint {
+    /// Makes the directory if it is missing, but not its parents.
+    pub fn prepare(given: &Path) -> Result<Self> {
+        let made = fs::create_dir(given).is_ok();
+        let Some(path) = given.canonicalize().ok().filter(|path| path.is_dir()) else {
+            // The root of a file system that has lost its disk may not even say that it is a directory.
+            ensure_unmounted(&std::path::absolute(given)?)?;
+            bail!(
+                "{} is not a directory and could not be made one; choose another mount point",
+                given.display()
+            )
+        };
+        let point = Self { path, made };
+        point.check().map(|()| point)
+    }
+
+    /// Absolute, and with no symbolic links.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Fails if a mount here would cover anything.
+    pub fn check(&self) -> Result<()> {
+        ensure_unmounted(&self.path)?;
+        let shown = self.path.display();
+        let files = fs::read_dir(&self.path).and_then(|files| files.take(NAMED_FILES + 1).collect());
+        let files: Vec<_> = files.with_context(|| format!("cannot list {shown}"))?;
+        let names = files.iter().take(NAMED_FILES).map(|file| format!("{:?}", file.file_name()));
+        ensure!(
+            files.is_empty(),
+            "{shown} is not empty (it holds {}{}), and a database would use those files whenever the volume is not \
+             mounted; move them away, or choose another mount point",
+            names.collect::<Vec<_>>().join(", "),
+            if files.len() > NAMED_FILES { " and more" } else { "" }
+        );
+        Ok(())
+    }
+
+    /// That also unmounts the copies of the mount that new mount namespaces took with them, used or not.
+    pub(crate) fn remove(&self) {
+        if self.made {
+            fs::remove_dir(&self.path).ok();
+        }
+    }
+}
+
+impl Drop for MountPoint {
+    fn drop(&mut self) {
+        self.remove();
+    }
+}
+
+fn ensure_unmounted(path: &Path) -> Result<()> {
+    ensure!(
+        table::own().iter().all(|mount| mount.point != path),
+        "something is mounted at {0} already; run `umount {0}` first",
+        path.display()
+    );
+    Ok(())
+}

@@ -1,0 +1,94 @@
+//! What `/proc` tells of the files that this machine's processes use.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Dev, OFlags};
+use rustix::process::{Signal, pidfd_send_signal};
+
+use crate::table;
+
+/// A process other than this one.
+pub struct Process {
+    /// Its directory in `/proc`. A signal that is sent through this cannot reach a later process with the same id.
+    handle: File,
+    /// The directory of one of its threads that is running. Once the first has ended, the process's own shows nothing.
+    thread: PathBuf,
+    id: u32,
+}
+
+/// An open file.
+pub struct Descriptor {
+    /// Its link in `/proc`.
+    pub link: PathBuf,
+    /// The [`table::Entry::id`] of the mount through which it was opened.
+    pub mount: u64,
+    is_writable: bool,
+}
+
+impl Descriptor {
+    /// `info` is a file in a directory `fdinfo`, which the kernel writes without asking the file system.
+    pub fn read(info: &Path) -> Option<Self> {
+        let text = String::from_utf8_lossy(&fs::read(info).ok()?).into_owned();
+        let field = |name| text.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+        let flags = OFlags::from_bits_retain(u32::from_str_radix(field("flags:")?, 8).ok()?);
+        Some(Self {
+            link: info.parent()?.with_file_name("fd").join(info.file_name()?),
+            mount: field("mnt_id:")?.parse().ok()?,
+            is_writable: flags.intersects(OFlags::WRONLY | OFlags::RDWR),
+        })
+    }
+}
+
+impl Process {
+    pub fn all() -> impl Iterator<Item = Self> {
+        let own = fs::canonicalize("/proc/self").unwrap_or_default();
+        entries(Path::new("/proc")).filter(move |path| *path != own).filter_map(|path| Self::open(&path))
+    }
+
+    fn open(path: &Path) -> Option<Self> {
+        let id = path.file_name()?.to_str()?.parse().ok()?;
+        let handle = File::open(path).ok()?;
+        // The kernel's own threads have no program either.
+        let thread = entries(&path.join("task")).find(|thread| fs::read_link(thread.join("exe")).is_ok())?;
+        Some(Self { handle, thread, id })
+    }
+
+    pub fn directory(&self) -> &Path {
+        &self.thread
+    }
+
+    /// Whether it has a file open, its working directory or its program under this path, in its own mount namespace.
+    pub fn uses(&self, path: &Path) -> bool {
+        let mut links = entries(&self.thread.join("fd")).chain(["cwd", "exe"].map(|it| self.thread.join(it)));
+        links.any(|link| fs::read_link(link).is_ok_and(|target| target.starts_with(path)))
+    }
+
+    pub fn writable_files(&self) -> impl Iterator<Item = Descriptor> {
+        let files = entries(&self.thread.join("fdinfo")).filter_map(|info| Descriptor::read(&info));
+        files.filter(|file| file.is_writable)
+    }
+
+    /// The file system of each mapping that is shared and writable. This can wait for as long as one of the process's
+    /// page faults does.
+    pub fn writable_mappings(&self) -> Vec<Dev> {
+        let file_system = |line: &str| {
+            let mut fields = line.split(' ');
+            fields.nth(1).filter(|access| access.contains('w') && access.contains('s'))?;
+            table::parse_device_number(fields.nth(1)?, 16)
+        };
+        let maps = fs::read(self.thread.join("maps")).unwrap_or_default();
+        String::from_utf8_lossy(&maps).lines().filter_map(file_system).collect()
+    }
+
+    /// Gives its id and name, unless it had ended.
+    pub fn kill(&self) -> Option<String> {
+        let name = fs::read(format!("/proc/{}/comm", self.id)).unwrap_or_default();
+        pidfd_send_signal(&self.handle, Signal::KILL).ok()?;
+        Some(format!("process {} ({})", self.id, name.trim_ascii().escape_ascii()))
+    }
+}
+
+fn entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+}

@@ -1,0 +1,119 @@
+//! Looks after a mounted file system until it has gone.
+
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Error, Result, anyhow, ensure};
+use tracing::{error, warn};
+
+use crate::eviction::Eviction;
+use crate::{Device, DirtyLimit, Mount, MountPoint, flush};
+
+/// How often the mount is looked at.
+const POLL: Duration = Duration::from_millis(200);
+/// Signals closer together than this are one request: some service managers send each of theirs twice.
+pub const SIGNAL_ECHO: Duration = Duration::from_secs(1);
+
+/// What a [`Supervisor`] is told.
+pub enum Message {
+    /// Unmount as soon as nothing uses the file system.
+    Stop,
+    /// The socket's server has been told to stop, whatever uses it.
+    CutOff,
+    /// The socket's server fails all requests from now on, for this reason.
+    Lost(Error),
+    /// The socket's server has no client any more.
+    Disconnected,
+}
+
+/// A mounted file system, and what to do when it loses its volume.
+pub struct Supervisor<'a> {
+    /// The file system.
+    pub mount: &'a Mount,
+    /// What it is mounted from.
+    pub device: &'a mut dyn Device,
+    /// What it is mounted on.
+    pub point: &'a MountPoint,
+    /// Renewed while all is well.
+    pub limit: Option<&'a DirtyLimit>,
+    /// Whether a loss kills the processes that have files open for writing.
+    pub kills_writers: bool,
+    /// Called once, at a loss. It must make the socket's server close the socket.
+    pub on_loss: &'a dyn Fn(&Error),
+}
+
+impl Supervisor<'_> {
+    /// Returns when the file system has gone. It is unmounted on request, and when it has lost its volume.
+    pub fn run(mut self, messages: &Receiver<Message>) -> Result<()> {
+        let (point, mut eviction) = (self.point.path().display(), Eviction::default());
+        let (mut stopping, mut loss, mut busy_since, mut advised) = (false, None, None, false);
+        loop {
+            let trouble = match messages.recv_timeout(POLL) {
+                Ok(Message::Lost(reason)) => Some(reason),
+                Ok(Message::Disconnected) => Some(self.device.explain_disconnection()),
+                Ok(Message::CutOff) => return Err(self.cut_off(&mut eviction)),
+                Ok(Message::Stop) if loss.is_some() => break,
+                Ok(Message::Stop) => {
+                    stopping = true;
+                    None
+                }
+                Err(_) => self.device.check().err(),
+            };
+            if let Some(trouble) = trouble.filter(|_| loss.is_none()) {
+                error!("{trouble}; nothing more can be read from or written to {point}");
+                (self.on_loss)(&trouble);
+                loss = Some(trouble);
+            }
+            if loss.is_some() {
+                self.evict(&mut eviction, self.kills_writers);
+            } else if !stopping && self.mount.is_mounted() {
+                self.limit.inspect(|limit| limit.renew());
+                continue;
+            }
+            if self.try_unmount() {
+                // An unmount succeeds even if its writes fail.
+                loss = loss.or_else(|| flush(self.device).err());
+                let is_cut_off = messages.try_iter().any(|message| matches!(message, Message::CutOff));
+                ensure!(!is_cut_off, self.cut_off(&mut eviction));
+                break;
+            }
+            // The advice comes only when another signal would count.
+            if !advised && busy_since.get_or_insert_with(Instant::now).elapsed() >= SIGNAL_ECHO {
+                advised = true;
+                warn!(
+                    "{point} is busy and will be unmounted once it is free: stop what uses it (`fuser -vm` on it \
+                     lists that; a container may hold it too), or send another signal to cut it off as a crash would"
+                );
+            }
+        }
+        loss.map_or(Ok(()), Err)
+            .with_context(|| format!("{point} was lost, and kept only what had been synced"))
+    }
+
+    /// Gives whether the file system has let go of the device.
+    fn try_unmount(&self) -> bool {
+        if self.mount.unmount().is_err() {
+            return false;
+        }
+        if !self.device.is_unused() && !self.mount.has_users() {
+            self.point.remove();
+        }
+        self.device.is_unused()
+    }
+
+    fn evict(&mut self, eviction: &mut Eviction, kills_writers: bool) {
+        self.device.disconnect();
+        // Otherwise the device's number may be another file system's by now.
+        if self.device.is_held() || self.mount.is_mounted() {
+            eviction.run_round(self.mount.id(), kills_writers);
+        }
+    }
+
+    fn cut_off(&mut self, eviction: &mut Eviction) -> Error {
+        self.evict(eviction, false);
+        anyhow!(
+            "{} was cut off, and kept only what had been synced; the next mount replays its journal",
+            self.point.path().display()
+        )
+    }
+}

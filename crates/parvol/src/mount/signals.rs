@@ -1,0 +1,47 @@
+//! What signals do to a mount: the first unmounts it once it is free, and a later one cuts it off.
+
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use parvol_mount::{Message, SIGNAL_ECHO};
+use signal_hook::consts::SIGHUP;
+use tracing::warn;
+
+use crate::process;
+
+/// How long stopping may take before the operator is told how to end the wait.
+const LONG: Duration = Duration::from_secs(10);
+
+/// The first signal also calls `stop_waiting`, for a mount whose volume is not ready yet. A repeated one also calls
+/// `abort_gateway`, because the supervisor may be waiting for a chunk that has no majority.
+pub fn forward(
+    supervisor: Sender<Message>,
+    stop_waiting: impl Fn() + Send + 'static,
+    abort_gateway: impl Fn() + Send + 'static,
+) -> Result<()> {
+    // A database must not lose its disk because a terminal was closed.
+    signal_hook::flag::register(SIGHUP, Arc::default())?;
+    let mut signals = process::stop_signals(false)?;
+    thread::Builder::new().name("signals".into()).spawn(move || {
+        let mut first = None;
+        for _ in signals.forever() {
+            if first.is_none() {
+                thread::spawn(|| {
+                    thread::sleep(LONG);
+                    warn!("still stopping; another signal cuts the file system off as a crash would");
+                });
+            }
+            if first.get_or_insert_with(Instant::now).elapsed() < SIGNAL_ECHO {
+                supervisor.send(Message::Stop).ok();
+                stop_waiting();
+            } else {
+                supervisor.send(Message::CutOff).ok();
+                abort_gateway();
+            }
+        }
+    })?;
+    Ok(())
+}

@@ -1,0 +1,108 @@
+//! The units in deploy/, with Debian's own for PostgreSQL and MariaDB, under systemd.
+
+use crate::harness::{Cluster, Signal};
+use crate::machine::Guest;
+
+struct Database {
+    unit: String,
+    volume: String,
+    /// Where the package made its first data directory.
+    local_data: String,
+    /// Shell that makes `$data` the data directory.
+    configure: String,
+    /// Shell that runs the SQL which follows it.
+    client: &'static str,
+    process: &'static str,
+}
+
+/// Moves the database to a volume, and takes it through a slow start, a stop, a takeover, a crash and a shutdown.
+fn exercise(cluster: &Cluster, mut guest: Guest, database: &Database) {
+    let Database { unit, volume, local_data, configure, client, process } = database;
+    let mount = format!("parvol-mount@{volume}");
+    let is_released = || cluster.json(&format!("volume show {volume}"))["owner"].is_null();
+    let balance = format!("{client} 'select balance from account'");
+    let has_stopped = format!("systemctl is-active {unit} | grep -qxE 'inactive|failed'");
+    let find_process = format!("grep -sx {process} /proc/[0-9]*/comm | grep .");
+    cluster.run(&format!("volume create {volume} --size 1G"));
+
+    guest.run(&format!("data=/srv/{volume}/data; systemctl start {mount} && mountpoint /srv/{volume}"));
+    guest.run(&format!("cp -a {local_data} $data"));
+    guest.fail(&format!("systemctl start {unit}"));
+    guest.await_that("journalctl | grep -q ') is not on the volume'");
+    guest.run(&format!("{configure} && systemctl stop {mount}"));
+
+    cluster.signal("manager", Signal::STOP);
+    guest.run(&format!("systemctl start --no-block {unit}"));
+    guest.await_that(&format!("journalctl -u {mount} | grep -q 'the attachment waits'"));
+    guest.run(&format!("systemctl list-jobs {unit}.service | grep waiting"));
+    guest.fail(&find_process);
+    cluster.signal("manager", Signal::CONT);
+    guest.run(&format!("systemctl start {unit}"));
+    guest.run(&format!("{client} 'create table account as select 100 as balance'"));
+
+    // The mount would wait for ever if the database were not stopped first.
+    guest.run(&format!("systemctl stop {mount}"));
+    assert_eq!(guest.fail(&format!("systemctl is-active {unit} {mount}")), "inactive\ninactive");
+    assert!(is_released());
+
+    // This shell keeps the mount from ending, and the database must stop all the same.
+    assert_eq!(guest.run(&format!("systemctl start {unit} && cd /srv/{volume} && {balance}")), "100");
+    let mut successor = cluster.attach(volume, "--force");
+    guest.await_that(&has_stopped);
+    guest.fail(&find_process);
+    guest.await_that(&format!("cd / && systemctl is-failed --quiet {mount}"));
+    guest.fail(&format!("systemctl start {unit}"));
+    successor.process.stop();
+
+    assert_eq!(guest.run(&format!("systemctl start {unit} && {balance}")), "100");
+    guest.run(&format!("kill -KILL $(systemctl show --value -p MainPID {mount})"));
+    guest.await_that(&has_stopped);
+    guest.fail(&find_process);
+    guest.run(&format!("umount /srv/{volume}"));
+    cluster.run(&format!("volume detach {volume} --force"));
+
+    assert_eq!(guest.run(&format!("systemctl start {unit} && {balance}")), "100");
+    guest.power_off();
+    assert!(is_released());
+}
+
+#[test]
+fn postgresql_runs_only_while_its_volume_is_mounted() {
+    let cluster = Cluster::start("");
+    let mut guest = Guest::boot_systemd(&cluster);
+    let version = guest.run("ls /etc/postgresql");
+    let database = Database {
+        unit: format!("postgresql@{version}-main"),
+        volume: format!("postgresql-{version}-main"),
+        local_data: format!("/var/lib/postgresql/{version}/main"),
+        configure: "pg_conftool set data_directory $data && pg_conftool set listen_addresses '*'".into(),
+        client: "setpriv --reuid postgres psql -Atc",
+        process: "postgres",
+    };
+    exercise(&cluster, guest, &database);
+}
+
+#[test]
+fn mariadb_runs_only_while_its_volume_is_mounted() {
+    let cluster = Cluster::start("");
+    let database = Database {
+        unit: "mariadb".into(),
+        volume: "mariadb".into(),
+        local_data: "/var/lib/mysql".into(),
+        configure: r"printf '[mariadbd]\ndatadir = %s\n' $data >/etc/mysql/mariadb.conf.d/90-parvol.cnf"
+            .into(),
+        client: "mariadb mysql -NBe",
+        process: "mariadbd",
+    };
+    exercise(&cluster, Guest::boot_systemd(&cluster), &database);
+}
+
+#[test]
+fn an_attachment_has_started_when_its_socket_accepts() {
+    let cluster = crate::cluster();
+    let mut guest = Guest::boot_systemd(&cluster);
+    let size = "nbdinfo --size 'nbd+unix:///db?socket=/run/parvol-db/nbd.sock'";
+    assert_eq!(guest.run(&format!("systemctl start parvol-attach@db && {size}")), (256 << 20).to_string());
+    guest.run("systemctl stop parvol-attach@db");
+    assert!(cluster.json("volume show db")["owner"].is_null());
+}
