@@ -19,6 +19,9 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [formatting-a-device.md](formatting-a-device.md): what counts as blank, and how other contents are recognised.
 - [transient-disk-errors.md](transient-disk-errors.md): which completions are submitted again, and why a failed sync is not.
 
+## The node
+- [node-components.md](node-components.md): health, scheduling, space and resync each own their state, and the whole is checked after each step.
+
 ## The gateway
 - [overlap-tracker.md](overlap-tracker.md): one array for each chunk keeps overlapping writes in order.
 - [stalled-writes.md](stalled-writes.md): cancelling writes that a full chunk refuses, so that reads and trims get past them.
