@@ -55,7 +55,7 @@ impl Activity {
             Self::Running => return false,
             // The node has been given its first replicas.
             _ if !continuity.is_isolated() => Self::Running,
-            Self::Stopped if continuity.can_rejoin() && !turn.host.scheduler.is_reading() => {
+            Self::Stopped if continuity.can_rejoin() && !turn.host.scheduler.has_reads() => {
                 reopen(turn, replicas, fresh_seed());
                 Self::Running
             }

@@ -185,6 +185,9 @@ impl Machine {
         let Some(Running { node, net, process, .. }) = &mut self.running else { return Ok(()) };
         act_as("node", self.id.0.into());
         let result = node.step(process.clock(now), net, || now.nanos);
+        if result.is_ok() {
+            node.check_invariants();
+        }
         process.stepped(now, node.deadline());
         assert!(!node.is_superseded(), "node {} has returned to an old trust id", self.id);
         if process.is_spinning() {

@@ -332,6 +332,7 @@ impl Cluster {
         for machine in self.machines.iter_mut().filter(|machine| !machine.is_paused) {
             if let Some((node, net)) = &mut machine.running {
                 node.step(self.world.now(), net, || self.world.now().nanos).unwrap();
+                node.check_invariants();
             }
         }
         for at in 0..self.machines.len() {
