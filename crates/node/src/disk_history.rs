@@ -136,7 +136,8 @@ impl CopyGuard {
 
 /// Passes a message to its replica, but keeps a permission to vote again until every other voter has stored
 /// this disk's trust id. A replica that regains its vote by winning needs no such delay: every voter has then
-/// heard from it, and has saved its vote after the trust id.
+/// heard from it, and has saved its vote after the trust id. Nor does one that its owner has vouched for, which the
+/// owner does just because a voter is missing.
 pub(crate) fn deliver(
     turn: &mut Turn,
     replicas: &mut Replicas,
@@ -148,7 +149,7 @@ pub(crate) fn deliver(
     let Some(replica) = replicas.touch(chunk).filter(|replica| replica.id() == to) else { return };
     match talk {
         Talk::Consensus(message @ Message { body: Body::Clear(_), .. })
-            if !is_known_to_voters(turn, replica.group()) =>
+            if !replica.is_vouched_for() && !is_known_to_voters(turn, replica.group()) =>
         {
             turn.host.copy_guard.delayed.insert(chunk, (from, to, message));
         }

@@ -12,7 +12,7 @@ use parvol_types::limits::{
     CLIENT_UNSENT_BYTES, MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS, SECTOR_BYTES,
 };
 use parvol_types::request::{Command, Outcome, Refusal};
-use parvol_types::{Epoch, NodeId, Range, Term, Time};
+use parvol_types::{Epoch, Incarnation, NodeId, Range, Term, Time};
 use parvol_wire::{Answer, Ask, Payload, Response};
 
 use super::Replica;
@@ -93,6 +93,8 @@ impl Read {
 
 #[derive(Default)]
 pub(super) struct Requests {
+    /// The last incarnation of this replica that an owner vouched for.
+    vouched_as: Option<Incarnation>,
     parked: VecDeque<Request>,
     admitted: BTreeMap<Asked, Client>,
     reads: VecDeque<Read>,
@@ -182,12 +184,21 @@ impl Replica {
         }
     }
 
+    /// Whether an owner has vouched for the group's present incarnation.
+    pub fn is_vouched_for(&self) -> bool {
+        self.requests.vouched_as == Some(self.group.identity().incarnation)
+    }
+
     /// These requests need no leader, and never wait.
     fn answer_in_any_role(&mut self, turn: &mut Turn, client: Client, ask: &Ask) -> Result<Answer, Refusal> {
         match ask {
             Ask::Lead => Err(self.on_lead(turn, client)),
             Ask::Vouch(vouch) => {
                 self.group.vouch((**vouch).clone())?;
+                let me = self.group.identity();
+                if vouch.replicas.contains(&(me.replica, me.incarnation)) {
+                    self.requests.vouched_as = Some(me.incarnation);
+                }
                 // The pre-votes that failed for want of this have backed off to seconds.
                 self.timer.forget_failures();
                 Ok(Answer::Identity(self.group.identity()))
