@@ -46,7 +46,7 @@ short-faults: ## The brief part of `make faults`
 
 need-test-tools:
 	scripts/need-nextest
-	scripts/need curl etcd-server fio libnbd-bin python3-libnbd qemu-utils
+	scripts/need curl etcd-server fio libnbd-bin python3-libnbd qemu-utils xz-utils
 	scripts/need binutils bsdutils busybox-static e2fsprogs mount qemu-system-x86
 	scripts/need btrfs-progs fdisk iproute2 util-linux xfsprogs
 	scripts/need chromium chromium-driver python3-jsonschema

@@ -40,3 +40,4 @@ pub use node::{Node, OpenError};
 pub use orders::Disobeyed;
 pub use parvol_consensus::Ordering;
 pub use parvol_store::{CleanMark, Options as StoreOptions};
+pub use saved::inspect;

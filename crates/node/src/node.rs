@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use parvol_consensus::{Group, Recovered};
+use parvol_consensus::Group;
 use parvol_io::{Disk, Net, NetEvent, Witness};
 use parvol_store::{CleanMark, Event, RecoveredChunk, Ticket};
 use parvol_types::control::Assignment;
@@ -23,7 +23,7 @@ use crate::peers::Lane;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::resync::ResyncPacer;
-use crate::saved::{self, SavedNode, SavedReplica};
+use crate::saved::{self, SavedNode};
 use crate::schedule::{ReadPurpose, Scheduler, Scrub};
 use crate::space::{allowance, spare_bytes};
 use crate::{Config, PeerMessage, StoreOptions};
@@ -128,13 +128,7 @@ impl Node {
     }
 
     fn recover(&mut self, found: RecoveredChunk) -> Option<()> {
-        let saved: SavedReplica = saved::decode(&found.state)?;
-        saved.state.is_well_formed(saved.chunk_bytes).then_some(())?;
-        let entries = found
-            .entries
-            .iter()
-            .map(|found| Some(Recovered { entry: saved::decode(&found.header)?, damaged: found.damaged }));
-        let entries = entries.collect::<Option<Vec<_>>>()?;
+        let (saved, entries) = saved::decode_replica(&found)?;
         self.host.meters.counters.damage_found += entries.iter().filter(|found| found.damaged).count() as u64;
         self.replicas.insert(found.chunk, Replica::open(&mut self.host, found.chunk, saved, entries));
         Some(())

@@ -5,7 +5,8 @@ mod v3;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use parvol_consensus::{State, V3};
+use parvol_consensus::{Recovered, State, V3};
+use parvol_store::RecoveredChunk;
 use parvol_types::control::NodeAddress;
 use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
@@ -58,4 +59,17 @@ pub(crate) fn encode(value: &impl Codec<V3>) -> Bytes {
 
 pub(crate) fn decode<T: Codec<V3>>(bytes: &[u8]) -> Option<T> {
     decode_all(bytes.strip_prefix(&[VERSION])?)
+}
+
+/// The state and the entries of a replica that the store has recovered, unless they make no sense.
+pub(crate) fn decode_replica(found: &RecoveredChunk) -> Option<(SavedReplica, Vec<Recovered>)> {
+    let saved = decode(&found.state).filter(|it: &SavedReplica| it.state.is_well_formed(it.chunk_bytes))?;
+    let entries =
+        found.entries.iter().map(|it| Some(Recovered { entry: decode(&it.header)?, damaged: it.damaged }));
+    Some((saved, entries.collect::<Option<_>>()?))
+}
+
+/// What a node would open a replica's group from, for looking into a store without running it.
+pub fn inspect(found: &RecoveredChunk) -> Option<(State, Vec<Recovered>)> {
+    decode_replica(found).map(|(saved, entries)| (saved.state, entries))
 }

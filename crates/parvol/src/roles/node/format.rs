@@ -66,7 +66,8 @@ fn contents(disk: &mut NodeDisk) -> Result<Option<String>> {
     }
     Ok(match Label::read(&mut disk.disk) {
         Ok(Some(label)) => Some(format!("the store of node {}", label.node)),
-        Err(OpenError::Version(version)) => Some(format!("a store of format version {version}")),
+        // It is probably sound and wanted, so `--force` is not suggested.
+        Err(error @ OpenError::Version(_)) => bail!(error),
         _ => first_data(&mut disk.disk)?.map(|offset| format!("data of an unknown kind at byte {offset}")),
     })
 }
