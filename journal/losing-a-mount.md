@@ -43,4 +43,4 @@ The trial uses the real mount point, in a mount namespace of its own, so that no
 ## Testing under systemd
 
 The cloud kernel has no 9p to share the host's root, and unpacked packages lack the users and databases that their scripts make. So `scripts/image` installs a real system with mmdebstrap,
-once, in two minutes and 750 MB. Under emulation it boots in 12 s, and a database's whole test takes about 70 s.
+once, in two minutes and 750 MB. Under emulation it boots in 12 s, and a database's whole test takes 65 to 100 s on a busy machine.

@@ -13,4 +13,4 @@ and refuse a data directory that is not on the volume.
 
 ## Test
 `systemd_is_told_when_a_mount_or_an_attachment_is_ready_and_when_a_mount_is_lost` in `parvol/tests/mount/start.rs` got no notice before the fix.
-`parvol/tests/guest/units.rs` runs the shipped units with both databases under systemd.
+`parvol/tests/guest/units.rs` runs the shipped units with both databases under systemd. It fails if a drop-in lacks `After=` or `BindsTo=`.

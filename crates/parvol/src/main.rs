@@ -5,6 +5,7 @@ mod cli;
 mod config;
 mod dev;
 mod examples;
+mod log;
 mod mount;
 mod output;
 mod process;
@@ -23,7 +24,9 @@ use crate::admin::Admin;
 use crate::cli::{Cli, Command, ManagerCommand, NodeCommand, TlsCommand, VolumeCommand};
 
 fn main() -> ExitCode {
-    match cli::parse().and_then(|cli| run(&cli)) {
+    let result = cli::parse().and_then(|cli| run(&cli));
+    log::finish();
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("parvol: {error:#}");

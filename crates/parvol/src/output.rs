@@ -6,6 +6,9 @@ use anyhow::Result;
 use comfy_table::{Table, presets};
 use serde::Serialize;
 
+use crate::log::Stream;
+use crate::systemd;
+
 /// Prints a report in the form that was asked for. A reader that has stopped reading is no failure.
 pub fn report<T: Serialize>(json: bool, value: &T, text: impl FnOnce(&T) -> String) -> Result<()> {
     let text = if json { serde_json::to_string_pretty(value)? } else { text(value) };
@@ -13,6 +16,13 @@ pub fn report<T: Serialize>(json: bool, value: &T, text: impl FnOnce(&T) -> Stri
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+/// Tells systemd and the operator that a gateway is ready. Unlike [`report`], it does not wait for a reader.
+pub fn announce(json: bool, value: &serde_json::Value, sentence: &str) {
+    systemd::ready(&sentence);
+    let line = if json { format!("{value:#}\n") } else { format!("{sentence}\n") };
+    Stream::Stdout.write_all(line.as_bytes()).ok();
 }
 
 pub fn table<const N: usize>(heads: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {

@@ -15,14 +15,13 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::cli::Global;
+use crate::log;
 
 /// How long a process that was just killed may take to let go of its pid file.
 const HANDOVER: Duration = Duration::from_secs(3);
 
 pub fn prepare(global: &Global) -> Result<()> {
-    // Reporting that a line could not be logged, to a full disk or a closed terminal, would be a panic.
-    let log = tracing_subscriber::fmt().log_internal_errors(false).with_writer(io::stderr);
-    log.with_max_level(global.log).with_target(false).init();
+    log::start(global.log)?;
     // Sockets, configurations, metadata and logs are all private to their owner.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     // A manager has two connections for each node, and the usual soft limit is 1,024.

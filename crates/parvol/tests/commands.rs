@@ -3,8 +3,9 @@
 mod harness;
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
 use std::process::Command;
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
@@ -286,4 +287,42 @@ fn a_detach_that_is_delayed_spares_the_next_owner() {
     release.send(()).unwrap();
     assert!(!detach.wait().success() && detach.log().contains("attached again"));
     qemu_io(&owner.uri, &["write -P 1 0 4k"]);
+}
+
+#[test]
+fn output_that_nobody_reads_stops_no_role() {
+    let cluster = Cluster::start("");
+    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    rustix::io::ioctl_fionbio(&writer, false).unwrap();
+    let start = |arguments: &str| {
+        let script = format!(r#"exec "$0" {arguments} --log trace >"$1" 2>&1"#);
+        let pipe = format!("/proc/{}/fd/{}", std::process::id(), writer.as_raw_fd());
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &script, harness::PARVOL, &pipe]).current_dir(cluster.path(""));
+        harness::Process::spawn(&mut shell, cluster.path("shell.log"))
+    };
+    cluster.signal("node-1", Signal::TERM);
+    cluster.signal("manager", Signal::TERM);
+    let mut manager = start("manager run --config manager.toml");
+    let mut node = start("node run --config node-1.toml");
+    cluster.run("volume create db --size 64M");
+    cluster.wait_healthy();
+
+    let port = harness::free_port();
+    let mut gateway = start(&format!("attach db --config client.toml --listen 127.0.0.1:{port}"));
+    wait_until("the gateway listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
+    // Each write logs a line, and there are more of them than the log's queue holds.
+    let mut writes = Command::new("qemu-img");
+    writes.args("bench -w -f raw -s 512 -c 25000".split(' ')).arg(format!("nbd://127.0.0.1:{port}/db"));
+    assert!(harness::Process::spawn(&mut writes, cluster.path("writes.log")).wait().success());
+    node.stop();
+    manager.stop();
+
+    let mut lines = BufReader::new(&mut reader).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("db is ready at")));
+    gateway.signal(Signal::TERM);
+    drop(writer);
+    assert_eq!(lines.filter(|line| line.contains("lines of this log were dropped")).count(), 1);
 }

@@ -18,9 +18,8 @@ use serde_json::json;
 use tracing::info;
 
 use crate::cli::{self, Global, OnFence};
-use crate::output::report;
 use crate::roles::gateway;
-use crate::systemd;
+use crate::{output, systemd};
 
 pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     let driver = options.driver.map_or_else(Driver::best, Driver::from);
@@ -138,6 +137,5 @@ fn file_system(options: &cli::Mount, device: &mut dyn Device, socket: &Path) -> 
 fn announce(global: &Global, options: &cli::Mount, device: &dyn Device, point: &Path) {
     let (name, device, point) = (&options.name, device.path().to_string_lossy(), point.to_string_lossy());
     let sentence = format!("{name} is mounted at {point} from {device}");
-    systemd::ready(&sentence);
-    report(global.json, &json!({ "name": name, "mountpoint": point, "device": device }), |_| sentence).ok();
+    output::announce(global.json, &json!({ "name": name, "mountpoint": point, "device": device }), &sentence);
 }

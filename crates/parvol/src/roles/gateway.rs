@@ -11,9 +11,8 @@ use tracing::error;
 use super::metrics;
 use crate::admin::Admin;
 use crate::cli::{Attach, Global};
-use crate::output::report;
 use crate::process::{self, PidFile};
-use crate::systemd;
+use crate::{output, systemd};
 
 pub fn run(global: &Global, options: &Attach) -> Result<()> {
     let (name, mut signals) = (&options.name, process::stop_signals(global.supervised)?);
@@ -21,8 +20,7 @@ pub fn run(global: &Global, options: &Attach) -> Result<()> {
     serve(global, options, stops, &|event| match event {
         Event::Ready { uri, .. } => {
             let sentence = format!("{name} is ready at {uri}");
-            systemd::ready(&sentence);
-            report(global.json, &json!({ "name": name, "uri": uri }), |_| sentence).ok();
+            output::announce(global.json, &json!({ "name": name, "uri": uri }), &sentence);
         }
         Event::Lost(reason) => {
             error!("{reason}");
