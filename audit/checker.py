@@ -76,10 +76,20 @@ class Record:
                 yield f"C2 C6: served by an owner that had been replaced: {r}"
             if r.error in REFUSED and r.id in self.seen:
                 yield f"C6 P11: refused, yet it was read: {r}"
-            if r.error > 0 and r.answered < self.challenged[r.owner]:
+            if r.error > 0 and r.answered < self.challenged[r.owner] and not self.lost_to_newer_writer(r):
                 may_refuse = r.unruly or r.answered >= self.stopped[r.owner]
                 if not (r.error == nbd.EIO and r.owner in impatient or r.error == nbd.ESHUTDOWN and may_refuse):
                     yield f"C7 P11: an error instead of waiting: {r}"
+
+    def lost_to_newer_writer(self, r):
+        """Without --shared, a change gets EPERM once a newer connection has sent one."""
+        changes = nbd.WRITE, nbd.TRIM, nbd.ZEROES
+        return (
+            r.error == nbd.EPERM
+            and r.kind in changes
+            and any(note["owner"] == r.owner and note.get("one_writer") for note in self.notes["attaching"])
+            and any(n.owner == r.owner and n.wire > r.wire and n.kind in changes and n.sent < r.answered for n in self.requests)
+        )
 
     def orders(self):
         lanes = defaultdict(list)

@@ -95,7 +95,7 @@ class Client:
         return entry
 
     def mark_arrivals(self):
-        """What has reached the gateway by now comes before whatever any other client sends from now on (C3)."""
+        """For a client that will close or be replaced: what has reached the gateway comes before its successor (C3)."""
         if self.connection.alive:
             delivered = self.connection.delivered()
             for cookie, entry in self.flying.items():

@@ -96,7 +96,7 @@ class Machine:
     def attach(self, owner, timeout=None, patience=15):
         name, config = f"gateway-{owner}", self.configure("client", managers=self.managers)
         flags = ["--listen", f"{self.host}:{GATEWAY_PORT + owner}"] + (["--io-timeout", timeout] if timeout else [])
-        command = self.options.parvol, "attach", "audit", "--force", "--insecure", "--config", config
+        command = self.options.parvol, "attach", "audit", "--force", "--shared", "--insecure", "--config", config
         self.spawn(name, *command, *flags, **self.clock())
         deadline = time.monotonic() + patience
         while time.monotonic() < deadline and "is ready" not in (self.logs / f"{name}.log").read_text():

@@ -55,7 +55,7 @@ PROMISES = {
     47: "Bad input gets an error, crashes nothing and disturbs no other client",
     48: "No process ends by itself",
     49: "Writes are nearly as fast as a local disk",
-    50: "A command that reached the gateway first never takes effect over a later, acknowledged one",
+    50: "What a replaced writer or a closed connection left behind never takes effect over its successor's requests",
     51: "Block status calls only zeroes zero, and shows what a trim has freed",
     52: "A client that behaves keeps its connection, also through a network outage",
     53: "A node that fails in part stalls nothing for more than seconds, also under load",

@@ -130,17 +130,18 @@ class Trial:
         connection = await Connection.open(gateway.address, credential, structured)
         return load.Client(self.record, connection, gateway.owner, unruly)
 
-    def begin_attach(self, timeout=None):
+    def begin_attach(self, timeout=None, shared=True):
         self.owners += 1
         self.say(f"owner {self.owners} attaches")
-        self.record.note("attaching", owner=self.owners, timeout=timeout)
+        self.record.note("attaching", owner=self.owners, timeout=timeout, one_writer=not shared)
         if self.gateway:
             self.gateway.may_end = True
-        return self.cluster.start_gateway(self.owners, *(["--io-timeout", timeout] if timeout else []))
+        flags = (["--io-timeout", timeout] if timeout else []) + (["--shared"] if shared else [])
+        return self.cluster.start_gateway(self.owners, *flags)
 
-    async def attach(self, timeout=None, gateway=None, promises="P14"):
-        """Takes the volume over, and moves the load to the new owner."""
-        gateway, since = gateway or self.begin_attach(timeout), time.monotonic()
+    async def attach(self, timeout=None, gateway=None, promises="P14", shared=True):
+        """Takes the volume over, and moves the load to the new owner if that lets several connections write."""
+        gateway, since = gateway or self.begin_attach(timeout, shared), time.monotonic()
         while True:
             try:
                 (await self.connect(gateway=gateway)).close()
@@ -156,8 +157,9 @@ class Trial:
         if self.load:
             self.load.ask_again()
         self.gateway = gateway
-        # Each trim that times out doubles the states that the checker must keep.
-        self.start_load(load.streams(self.load_dice, self.chunks, not timeout, self.plan.longest))
+        if shared:
+            # Each trim that times out doubles the states that the checker must keep.
+            self.start_load(load.streams(self.load_dice, self.chunks, not timeout, self.plan.longest))
 
     def start_load(self, streams=None, probes_write=True):
         streams = load.streams(self.load_dice, self.chunks) if streams is None else streams

@@ -27,6 +27,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [stalled-writes.md](stalled-writes.md): cancelling writes that a full chunk refuses, so that reads and trims get past them.
 - [finding-the-leader.md](finding-the-leader.md): search with probes, and keep the payloads until the leader is known.
 - [lost-packets-at-the-gateway.md](lost-packets-at-the-gateway.md): a late log append is sent again on a spare connection.
+- [one-writer.md](one-writer.md): one NBD connection writes at a time, since the kernel keeps no order across sockets.
 - [gateway-library.md](gateway-library.md): the gateway owns the volume and the loop, and lends the volume to a front end.
 - [mounting-a-volume.md](mounting-a-volume.md): from an NBD export to a file system, and databases on it.
 - [losing-a-mount.md](losing-a-mount.md): a fenced mount shuts its file system down and kills its writers; a takeover begins with a trial mount.
@@ -145,8 +146,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [67](bugs/67-short-trim-kept-for-a-dead-write.md): A dead client's short trim was kept for its own dead write.
 - [68](bugs/68-stale-place-in-the-order.md): The data of a served write gave its connection an early place in the order.
 - [69](bugs/69-forgotten-takeover.md): A forgotten takeover could fence a later owner.
-- [70](bugs/70-order-during-a-pause.md): A gateway that is briefly held up cannot order all commands of connections that took turns. **Open.**
-- [71](bugs/71-waiting-client-is-closed.md): A waiting NBD client is closed when others use too many ranges. **Open.**
+- [70](bugs/70-order-during-a-pause.md): A gateway that is briefly held up cannot order all commands of connections that took turns.
+- [71](bugs/71-waiting-client-is-closed.md): A waiting NBD client is closed when others use too many ranges.
 - [72](bugs/72-timed-out-writes-to-two-chunks.md): Writes that time out in two chunks could fail the writes to all.
 - [73](bugs/73-checker-guesses-a-trim.md): The checker of `make faults` called a right history stale.
 - [74](bugs/74-avoided-node-past-its-limit.md): Repair onto an avoided node ignored the replica limit.
@@ -208,6 +209,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [131](bugs/131-simulator-waits-for-a-volume.md): The simulator could wait for ever to create a volume.
 - [132](bugs/132-split-vote-after-a-pause.md): A split vote left a paused leader's chunk without a leader for up to two seconds.
 - [133](bugs/133-last-twentieth-of-a-node.md): A replica stays behind on a full node although another node has room for it. **Open.**
+- [160](bugs/160-late-write-of-a-replaced-client.md): A replaced client's late write undid its successor's.
+- [161](bugs/161-order-after-many-segments.md): After 4,096 TCP segments, an earlier write won.
 - [165](bugs/165-delete-without-a-terminal.md): `volume delete` asked nothing when there was no terminal.
 - [175](bugs/175-api-ignored-parts-of-a-request.md): The API said yes to requests of which it ignored a part.
 - [176](bugs/176-token-with-other-contents.md): A token that was repeated with other contents was answered as a repeat.

@@ -115,8 +115,8 @@ The checker rejects 22 planted violations, and accepts a twin of each. It also a
 
 - The load is a tenth of the brief's 40,000 writes a second, on volumes that hold up to 260 MiB. A cluster has three to six nodes on one machine, with disks in memory.
 - The bounds are generous: 25 s for a request beside a sound majority, and 90 s for what happens by itself.
-- Order across connections is demanded where the clock implies it, and where a command was known to be in the gateway's socket. A dead client's bytes that really
-  arrive later may take effect, as [nbd.md](../docs/nbd.md#order-across-connections) says. A hung client's write may be refused.
+- Order across connections is demanded where the clock implies it, and where a command was known to be in the gateway's socket and its client then closed or was replaced,
+  as [nbd.md](../docs/nbd.md#order-across-connections) says. The load uses `--shared`, and successors are also tried without it.
 - A store's file may exceed `capacity` by its margins of 7 MiB. The promise was changed to say so.
 - Moves are struck at eight random moments in a run, so a window of milliseconds is left to the simulator and the model. The blocks that fio floods are compared between replicas, but not recorded.
 - The mount is tried with files, through the `fuse` driver. Databases are left to `make faults-databases`.

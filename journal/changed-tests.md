@@ -492,3 +492,17 @@ Every other test that deletes a volume, and `make scale`, now passes `--yes`.
 ## A mount that is taken over (bug 168)
 In `a_mount_that_is_taken_over_or_killed_loses_nothing_that_was_synced`, the test's own process holds a file open for writing, and the mount now kills such a process.
 Its first mount therefore has `--on-fence wait`. No check has changed. The default is tested in `parvol/tests/mount/loss.rs`.
+## One NBD connection writes at a time
+
+C3 [changed](one-writer.md), so the tests of the order of arrival were replaced.
+
+| Test | Change |
+|---|---|
+| `nbd/tests/gateway/order.rs` | Replaced by `order/one_writer.rs`, `hung_up.rs` and `shared.rs`. The four `known_issue_` tests are cases of plain ones. Tests that an older connection's write is served after a newer one's, or in its order of arrival, are gone. |
+| `a_write_that_waits_at_a_half_close_does_not_undo_a_later_one` | Shared. The waiting write that overlaps nothing is now refused too, and must not land. |
+| `full.rs`; in `misbehaviour.rs` the flood, the disconnect and the strangers; the mangled stream in `fuzz.rs`; fio's four jobs; the trim beside a waiting writer; `faults`; `bench` | They write on several connections, so they use a shared export. No assertion changed. |
+| `successors.py` | The old client may be closed instead of answered. `late_write` is new, the split write is no longer an expected failure, and the case without signals is gone. The cases that close also run with `--shared`. |
+| `nbdinfo_sees_every_feature_and_a_blank_volume_of_two_terabytes` | Expects no `can_multi_conn`. |
+| Five tests of arrivals in `io/tests/linux_net.rs`, and one of positions in `tls/tests/shield.rs` | Deleted with the code. |
+| The audit's `clients-*` and `pauses-*` | The load uses `--shared`. Clients that close are tried with and without it. Those that wake, half-close late or die silently are tried without it, and only with a successor that writes. No pause may now refuse a successor. |
+| The audit's checker | It failed `clients-*` for the `EPERM` that an older connection's change now gets. It allows that only without `--shared`, and after a newer connection has sent a change. |

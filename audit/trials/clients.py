@@ -189,17 +189,33 @@ async def dawdle(t):
         client.close()
 
 
+async def replace_the_writer(t):
+    """Without --shared, a successor that writes is safe from its predecessor, whatever becomes of that."""
+    await t.load.stop()
+    await t.attach(shared=False)
+    for how in "closes", "resets", "wakes", "half-closes":
+        await hang(t, how, reading=False)
+    for silently in (False, t.plan.tcp) * 2:
+        await die_in_a_stall(t, silently)
+    await replace_closed_clients(t)
+    await t.attach()
+
+
+async def replace_closed_clients(t):
+    for reading, how in itertools.product((False, True), ("closes", "resets")):
+        await hang(t, how, reading)
+    await die_in_a_stall(t, silently=False)
+    t.say("clients reconnect to a gateway that pauses")
+    for _ in range(12):
+        await reconnect(t, pausing=True)
+
+
 async def misbehave(t):
     await dawdle(t)
     for announcing in (False, True) * 5:
         await half_close(t, announcing)
-    for reading, how in itertools.product((False, True), ("closes", "resets", "wakes", "half-closes")):
-        await hang(t, how, reading)
-    for silently in (False, t.plan.tcp) * 2:
-        await die_in_a_stall(t, silently)
-    t.say("clients reconnect to a gateway that pauses")
-    for _ in range(12):
-        await reconnect(t, pausing=True)
+    await replace_closed_clients(t)
+    await replace_the_writer(t)
     faults = asyncio.create_task(storm(t, t.cluster.ids, 20))
     for _ in range(60):
         await reconnect(t, pausing=False)

@@ -2,7 +2,6 @@
 
 import asyncio
 import signal
-import time
 
 import load
 import nbd
@@ -12,7 +11,6 @@ from trial import PATIENCE
 from .clients import answered, end, fresh_lane
 
 BLOCK = 8
-SHORT = 0.8  # Seconds. docs/nbd.md allows refusals after a pause of one.
 
 
 async def use_in_turn(t, clients, lane, stopping):
@@ -48,9 +46,8 @@ def write_blocks(client, lane):
 
 
 async def replace_silent_client(t, seconds, how):
-    """The successor's input begins before the old client's and ends after it. Its writes must win, or be refused."""
+    """The successor's input begins before the old client's and ends after it. Its writes must win."""
     old, successor, lane = await t.connect(unruly=True), await t.connect(unruly=True), fresh_lane(t)
-    since = time.monotonic()
     t.gateway.send(signal.SIGSTOP)
     await asyncio.sleep(0.02)
     successor.send(nbd.READ, load.lane("probe", 0, load.PROBES, PAGE))
@@ -59,12 +56,11 @@ async def replace_silent_client(t, seconds, how):
     write_blocks(old, lane)
     await asyncio.sleep(0.08)
     old.mark_arrivals()
-    writes = write_blocks(successor, lane)
+    write_blocks(successor, lane)
     await asyncio.sleep(seconds)
     t.gateway.send(signal.SIGCONT)
     await answered(t, successor, "the successor is answered")
-    early = [write for write in writes if write["error"] and write["answered"] < since + SHORT]
-    t.judge("P58", "a successor is not refused after a short pause", not early, early)
+    t.judge("P58", "a successor is not refused after a pause", not successor.errors, successor.errors)
     await end(t, old, how)
     reader = await t.connect()
     reader.send(nbd.READ, lane)
@@ -74,12 +70,12 @@ async def replace_silent_client(t, seconds, how):
 
 
 async def paused_gateway(t):
-    """The streams that race are left out, since a long pause may refuse their writes."""
-    await t.load.stop()
-    t.start_load(load.streams(t.load_dice, t.chunks)[:3])
     await several_connections(t)
+    await t.load.stop()
+    await t.attach(shared=False)
     t.say("successors replace silent clients while the gateway is paused")
     for seconds in 0.01, 0.1, 0.4, 0.8, 1.5:
         for how in "closes", "resets", "wakes", "half-closes":
             await replace_silent_client(t, seconds, how)
             await asyncio.sleep(0.2)
+    await t.attach()

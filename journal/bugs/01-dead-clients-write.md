@@ -11,6 +11,8 @@ ration at a time, was overtaken. The guard against that began only when the conn
 may be never.
 
 ## Fix
+*[One writer at a time](../one-writer.md) has since replaced this mechanism, and the tests of its parts. The cases are in `nbd/tests/gateway/order/` and `successors.py`.*
+
 `nbd/src/order.rs` no longer asks whether a client is alive. It gives a ticket to whatever has reached a socket (`FIONREAD`, in
 the order of epoll's reports), and takes commands in the order of their tickets. A connection that holds up the others for a second is
 overtaken. The ranges that overtake it are kept exactly, and a change that overlaps one is refused. Positions in the stream are exact under TLS

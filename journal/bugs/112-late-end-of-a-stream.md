@@ -11,6 +11,8 @@ The end of a stream counted as the end of its input, and the writes of a closed 
 When signals were lost, every connection's input was taken to have ended last, although nothing showed that.
 
 ## Fix
+*[One writer at a time](../one-writer.md) has since replaced this mechanism, and the tests of its parts. The cases are in `nbd/tests/gateway/order/` and `successors.py`.*
+
 All the input of a connection that has hung up counts from its beginning, and refuses nothing under [rule 5](../../docs/nbd.md#order-across-connections).
 Without signals, the connections are taken in epoll's order.
 

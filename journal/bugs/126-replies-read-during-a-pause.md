@@ -9,6 +9,8 @@ Epoll lists sockets in the order in which they became ready, and the gateway too
 A socket that is waiting to send also becomes ready when it has room, and keeps that place when input follows.
 
 ## Fix
+*[One writer at a time](../one-writer.md) has since replaced this mechanism, and the tests of its parts. The cases are in `nbd/tests/gateway/order/` and `successors.py`.*
+
 If epoll reports room for output together with the input, that connection no longer holds back those that are reported after it.
 The [signals](70-order-during-a-pause.md#fix) of their input decide. If `RLIMIT_SIGPENDING` is used up, epoll's order still applies, which is part of bug 70.
 

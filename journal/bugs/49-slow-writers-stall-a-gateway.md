@@ -8,6 +8,8 @@
 A command that waited for an incomplete write kept its place at the head of the order, and each waited a second of its own in turn.
 
 ## Fix
+*[One writer at a time](../one-writer.md) has since replaced this mechanism, and the tests of its parts. The cases are in `nbd/tests/gateway/order/` and `successors.py`.*
+
 Such a command is admitted, so that others which do not overlap it pass. If more commands follow on its connection, that counts as
 blocked, and is overtaken a second after they arrived. The waits for overlapping writes run at the same time.
 

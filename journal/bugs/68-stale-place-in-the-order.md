@@ -8,6 +8,8 @@ and then this one did. The earlier write won. The fix of [bug 1](01-dead-clients
 Connections are ordered by their first input since the sockets were last counted. Nothing counted them for data that followed its header.
 
 ## Fix
+*[One writer at a time](../one-writer.md) has since replaced this mechanism, and the tests of its parts. The cases are in `nbd/tests/gateway/order/` and `successors.py`.*
+
 They are counted when such a command is taken. With several connections, that costs up to one more count for each write that arrives in parts.
 
 ## Test

@@ -1,20 +1,17 @@
 # 71. A waiting NBD client is closed when others use too many ranges
 
-**This bug is open.**
-
 ## How it showed
 A chunk stalls, and a connection has more requests than the gateway [takes](../../docs/nbd.md#limits). Other connections go on, and use 250,000 to
 1,000,000 ranges. The first is then closed, although its client is alive and none of those ranges are its own. C7 says that it waits.
 
 ## Cause
-To refuse exactly the changes that were overtaken ([bug 1](01-dead-clients-write.md)), the gateway remembers every range that overtook them, in bounded memory.
+To refuse exactly the changes that were overtaken ([bug 1](01-dead-clients-write.md)), the gateway remembered every range that overtook them, in bounded memory.
 
 ## Fix
-Not fixed. Making the others wait instead would let a dead client stop its successor, and the trims that would end the stall. A client that keeps
-under 1,024 requests on a connection, and under 3,072 writes and 256 MiB on the attachment, and reads its replies, is not affected.
+No ranges are remembered: [one connection writes at a time](../one-writer.md).
 
 ## Test
-`known_issue_a_client_that_waits_at_its_limit_is_closed_once_others_have_used_too_many_ranges` in `nbd/tests/gateway/order.rs` sees the close.
+`a_writer_that_waits_at_its_limit_is_served_however_many_ranges_others_read` in `nbd/tests/gateway/order/one_writer.rs`. Without the fix, it sees the close.
 
 ## What did not work
 Both ideas were ruled out on paper. Merging remembered ranges would refuse changes whose blocks nobody has used, also on healthy connections, and for as long as a dead

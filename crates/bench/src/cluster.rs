@@ -69,7 +69,7 @@ impl Cluster {
         ))?;
 
         let (mut attach, socket) =
-            (dev.command(&format!("attach {VOLUME} --socket")), scratch.join("nbd.sock"));
+            (dev.command(&format!("attach {VOLUME} --shared --socket")), scratch.join("nbd.sock"));
         let mut gateway = Process::start(attach.arg(&socket), &scratch.join("attach.log"))?.with_grace();
         gateway.await_that("the volume is attached", |_| socket.exists())?;
         Ok(Self {

@@ -282,7 +282,8 @@ impl Volume {
         timeout.into_iter().chain(self.sessions.router.deadline()).min()
     }
 
-    fn check(&self, request: &Request) -> Result<(), Failure> {
+    /// Why [`submit`](Self::submit) would refuse the request, if it would.
+    pub fn check(&self, request: &Request) -> Result<(), Failure> {
         if let Some(failure) = self.standing_failure() {
             return Err(failure);
         }

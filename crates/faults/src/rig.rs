@@ -108,8 +108,10 @@ impl Rig {
         self.owners += 1;
         let host = self.gateway_host();
         let timeout = self.shape.io_timeout.map(|time| format!("--io-timeout {}ms", time.as_millis()));
-        let options =
-            format!("--config client.toml --socket {host}.sock --force {}", timeout.unwrap_or_default());
+        let options = format!(
+            "--config client.toml --socket {host}.sock --force --shared {}",
+            timeout.unwrap_or_default()
+        );
         Ok(self.gateway.replace(start_on(host, &format!("attach {VOLUME} {options}"))?))
     }
 

@@ -1,13 +1,12 @@
 //! Byte streams that never block.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use parvol_types::access::Standing;
 use parvol_types::{NodeId, TrafficClass};
 
-/// One connection. Never used twice; calls that name a closed one do nothing.
+/// One connection. A later one is greater. Calls that name a closed one do nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Conn(pub u64);
 
@@ -90,19 +89,8 @@ pub trait Net {
     /// It holds until the next call.
     fn expect(&mut self, conn: Conn, bytes: usize);
 
-    /// How many bytes each of these connections has received in all, counting those that are still in its socket.
-    /// They are listed in the order in which their first bytes since the previous call arrived. One whose input
-    /// may have gone on after another's began is listed again, with the same count, where its last bytes arrived.
-    /// The end of its stream may count as such bytes. After naming several, the owner must call this
-    /// each time that its event loop wakes.
-    fn arrivals(&mut self, conns: &[Conn]) -> Vec<(Conn, u64)>;
-
-    /// The longest that any input may have waited for the last call of [`Self::arrivals`], if that named several.
-    fn arrival_window(&self) -> Duration;
-
-    /// Where the first `bytes` of the inbox end, for comparison with a count from [`Self::arrivals`]: it is no
-    /// greater if they had arrived by then. If the inbox is shorter, it is the earliest place at which they can end.
-    fn position(&mut self, conn: Conn, bytes: usize) -> u64;
+    /// Whether bytes have arrived that have yet to reach the inbox. This may take a system call.
+    fn has_unread_input(&mut self, conn: Conn) -> bool;
 
     /// What the other end is known to have done. `Closed` does not come while the inbox is full.
     fn remote(&self, conn: Conn) -> Remote;
@@ -116,21 +104,4 @@ pub trait Net {
 
     /// The next piece of news.
     fn poll(&mut self) -> Option<NetEvent>;
-}
-
-/// When a connection's new input began and ended, on any scale, and its count of bytes.
-pub(crate) struct InputSpan {
-    pub conn: Conn,
-    pub bytes: u64,
-    pub first: u64,
-    pub last: u64,
-}
-
-/// The answer of [`Net::arrivals`]. Ties keep the order of `spans`.
-pub(crate) fn list_arrivals(spans: impl Iterator<Item = InputSpan>) -> Vec<(Conn, u64)> {
-    let mut ends: Vec<_> =
-        spans.flat_map(|it| [it.first, it.last].map(|at| (at, it.conn, it.bytes))).collect();
-    ends.sort_by_key(|&(at, ..)| at);
-    ends.dedup_by_key(|&mut (_, conn, _)| conn);
-    ends.into_iter().map(|(_, conn, bytes)| (conn, bytes)).collect()
 }

@@ -2,7 +2,7 @@
 //!
 //! A message is left in the inbox until there is room for all that it will cause. The inbox then
 //! fills and the socket pushes back, so a client that sends too much or reads too little holds bounded
-//! memory (C15). The `order` module says how long the others wait for it.
+//! memory (C15).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,9 +16,9 @@ use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NBD_OPTION_BYTES, NBD
 use tracing::warn;
 
 use crate::handshake::{self, Export, Next, Replies, Terms};
-use crate::order::{Accepted, Order};
 use crate::parse::{self, COMMAND_BYTES, Command, FLAGS_BYTES, OPTION_BYTES, Verb, Violation};
 use crate::reply::{self, Error};
+use crate::writers::{Overtaken, Submitted, WriteAccess};
 
 /// A client that has not chosen an export by then loses its place to one that will.
 const HANDSHAKE_TIME: Duration = Duration::from_secs(30);
@@ -31,10 +31,12 @@ pub(crate) struct Service {
     pub name: String,
     /// Whom each of the volume's requests is for.
     pub callers: BTreeMap<RequestId, (Conn, Command)>,
-    pub order: Order,
+    pub access: WriteAccess,
     pub shutting_down: bool,
     /// Whether a client that is in its handshake is to be turned away.
     pub is_full: bool,
+    /// Whether the connection that is being served must let another's input go first.
+    pub must_yield: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,35 +67,36 @@ pub(crate) enum Pause {
     Room,
     /// Another connection's input comes first.
     Turn,
-    /// An earlier write that the command overlaps has yet to be taken.
-    Overlap,
     Closed,
 }
 
 #[derive(Debug)]
 pub(crate) struct Connection {
     conn: Conn,
-    accepted: Accepted,
     phase: Phase,
     terms: Terms,
     /// Present until the transmission phase.
     pub handshake_by: Option<Time>,
     pub last_pause: Pause,
+    /// What had been submitted when it last began to wait for room.
+    waiting_since: Option<Submitted>,
+    overtaken: Overtaken,
     requests: usize,
     /// The data that the replies to those requests will carry.
     owed_bytes: u64,
 }
 
 impl Connection {
-    pub fn greet(now: Time, net: &mut impl Net, conn: Conn, accepted: Accepted) -> Self {
+    pub fn greet(now: Time, net: &mut impl Net, conn: Conn) -> Self {
         net.send_copy(conn, &handshake::greeting());
         Self {
             conn,
-            accepted,
             phase: Phase::Flags,
             terms: Terms::default(),
             handshake_by: Some(now + HANDSHAKE_TIME),
             last_pause: Pause::Input,
+            waiting_since: None,
+            overtaken: Overtaken::default(),
             requests: 0,
             owed_bytes: 0,
         }
@@ -107,6 +110,9 @@ impl Connection {
         volume: &mut Volume,
         service: &mut Service,
     ) -> (usize, Pause) {
+        if let Some(before) = self.waiting_since.take() {
+            self.overtaken.add(before, service.access.submitted);
+        }
         let mut taken = 0;
         loop {
             match self.take(now, net, volume, service) {
@@ -115,9 +121,10 @@ impl Connection {
                     self.phase = Phase::Closing
                 }
                 Ok(Some(pause)) => {
-                    if self.phase == Phase::Closing {
-                        service.order.leave(self.conn);
+                    if self.overtaken.by_request && !self.is_behind(net) {
+                        self.overtaken = Overtaken::default();
                     }
+                    self.waiting_since = (pause == Pause::Room).then_some(service.access.submitted);
                     self.last_pause = pause;
                     return (taken, pause);
                 }
@@ -127,6 +134,22 @@ impl Connection {
                 }
             }
         }
+    }
+
+    /// Whether commands have reached the gateway's machine that have yet to be taken.
+    pub fn is_behind(&self, net: &mut impl Net) -> bool {
+        self.takes_commands()
+            && (net.inbox(self.conn).is_some_and(|inbox| !inbox.is_empty())
+                || net.has_unread_input(self.conn))
+    }
+
+    /// Whether it has hung up, and the rest of its commands only have to be read. No client can delay that.
+    pub fn is_finishing(&self, net: &impl Net) -> bool {
+        self.takes_commands() && self.last_pause != Pause::Room && net.remote(self.conn) != Remote::Open
+    }
+
+    pub fn takes_commands(&self) -> bool {
+        matches!(self.phase, Phase::Commands | Phase::LongWrite { .. })
     }
 
     pub fn has_requests(&self) -> bool {
@@ -162,9 +185,6 @@ impl Connection {
             }
             Phase::Options if unsent_bytes >= NBD_OPTION_BYTES => return Ok(Some(Pause::Room)),
             Phase::Flags => {
-                if service.order.holds_up_handshake(self.accepted) {
-                    return Ok(Some(Pause::Turn));
-                }
                 let Some(flags) = parse::flags(inbox)? else { return Ok(Some(Pause::Input)) };
                 inbox.advance(FLAGS_BYTES);
                 (self.terms.no_zeroes, self.phase) = (flags.no_zeroes, Phase::Options);
@@ -200,6 +220,7 @@ impl Connection {
         let export = Export {
             name: &service.name,
             size_bytes: volume.layout().size_bytes,
+            writers: service.access.writers,
             failure: volume.standing_failure(),
         };
         let mut replies = Replies::to(head.code);
@@ -209,8 +230,9 @@ impl Connection {
             _ => self.terms.answer(&choice, export, &mut replies),
         };
         self.end_option(net, &replies, next);
-        if self.phase == Phase::Commands {
-            service.order.join(net, self.conn, self.accepted);
+        // Commands that were sent before the handshake was answered may have lain in the accept queue for any time.
+        if self.is_behind(net) {
+            self.overtaken.add(Submitted::default(), service.access.submitted);
         }
         Ok(None)
     }
@@ -246,25 +268,41 @@ impl Connection {
             self.phase = Phase::LongWrite { command, bytes_left: command.data_bytes };
             return Ok(None);
         }
-        let refusing = service.shutting_down || volume.standing_failure().is_some();
-        if !refusing && !volume.has_room(command.data_bytes.into()) {
-            return Ok(Some(Pause::Room));
-        }
-        if !service.order.admit(net, self.conn, command) {
-            return Ok(Some(Pause::Turn));
-        }
-        let is_whole =
-            net.inbox(self.conn).expect("it is open").len() >= COMMAND_BYTES + command.data_bytes as usize;
-        if is_whole && service.order.awaits_overlap(self.conn) {
-            return Ok(Some(Pause::Overlap));
+        let refusal = self.refusal(net, &command, volume, service);
+        if refusal.is_none() && command.verb != Some(Verb::Disconnect) && volume.standing_failure().is_none()
+        {
+            if !volume.has_room(command.data_bytes.into()) {
+                return Ok(Some(Pause::Room));
+            } else if service.must_yield {
+                return Ok(Some(Pause::Turn));
+            }
         }
         let Some(data) = self.take_message(net, COMMAND_BYTES, command.data_bytes) else {
             return Ok(Some(Pause::Input));
         };
-        let requests = self.requests;
-        self.obey(now, net, command, data, volume, service);
-        service.order.finish(net, self.conn, (self.requests > requests).then(|| command.range()));
+        match refusal {
+            Some(error) => self.reply(net, &command, Err(error)),
+            None => self.obey(now, net, command, data, volume, service),
+        }
         Ok(None)
+    }
+
+    /// Why the command may not go to the volume. A change claims the right to write before it waits for anything,
+    /// since the writer that it replaces may be what it would wait for. An invalid change replaces nobody (C15).
+    fn refusal(
+        &self,
+        net: &impl Net,
+        command: &Command,
+        volume: &Volume,
+        service: &mut Service,
+    ) -> Option<Error> {
+        if service.shutting_down && command.verb != Some(Verb::Disconnect) {
+            Some(Error::ShuttingDown)
+        } else if command.is_change() && volume.check(&Request::Zero(command.range())).is_ok() {
+            service.access.admit(self.conn, net.remote(self.conn), self.overtaken).err()
+        } else {
+            None
+        }
     }
 
     /// The data of the message at the front of the inbox, once all of it is there.
@@ -293,7 +331,6 @@ impl Connection {
                 self.phase = Phase::Closing;
                 return;
             }
-            _ if service.shutting_down => return self.reply(net, &command, Err(Error::ShuttingDown)),
             Some(Verb::Flush) => {
                 let failure = volume.standing_failure();
                 return self.reply(
@@ -301,9 +338,6 @@ impl Connection {
                     &command,
                     failure.map_or(Ok(Reply::Done), |failure| Err(failure.into())),
                 );
-            }
-            _ if command.is_change() && service.order.is_overtaken(net, self.conn) => {
-                return self.reply(net, &command, Err(Error::Overtaken));
             }
             Some(Verb::Read) => Request::Read(range),
             Some(Verb::Write) => {
@@ -317,6 +351,7 @@ impl Connection {
         };
         match volume.submit(now, request) {
             Ok(id) => {
+                service.access.note_submitted(command.is_change());
                 self.requests += 1;
                 self.owed_bytes += reply_bytes(&command);
                 service.callers.insert(id, (self.conn, command));

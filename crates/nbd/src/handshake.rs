@@ -4,6 +4,7 @@ use bytes::BufMut;
 use parvol_client::Failure;
 use parvol_types::limits::{MAX_REQUEST_BYTES, SECTOR_BYTES};
 
+use crate::Writers;
 use crate::parse::{Choice, OPTION_MAGIC};
 
 /// The number by which block status replies name the one kind that there is.
@@ -48,6 +49,7 @@ enum Kind {
 pub(crate) struct Export<'a> {
     pub name: &'a str,
     pub size_bytes: u64,
+    pub writers: Writers,
     /// Why it can no longer be used, if so.
     pub failure: Option<Failure>,
 }
@@ -92,7 +94,7 @@ impl Terms {
         match choice {
             Choice::ExportName(name) if export.is_called(name) && export.failure.is_none() => {
                 replies.bytes.put_u64(export.size_bytes);
-                replies.bytes.put_u16(self.transmission_flags());
+                replies.bytes.put_u16(self.transmission_flags(export));
                 replies.bytes.put_bytes(0, if self.no_zeroes { 0 } else { 124 });
                 return Next::Transmission;
             }
@@ -140,7 +142,7 @@ impl Terms {
             replies.add(Kind::Shutdown, &[failure.to_string().as_bytes()]);
             return false;
         }
-        let (size, flags) = (export.size_bytes.to_be_bytes(), self.transmission_flags().to_be_bytes());
+        let (size, flags) = (export.size_bytes.to_be_bytes(), self.transmission_flags(export).to_be_bytes());
         let blocks =
             [SECTOR_BYTES as u32, PREFERRED_BLOCK_BYTES, MAX_REQUEST_BYTES as u32].map(u32::to_be_bytes);
         replies.add(Kind::Info, &[INFO_EXPORT, &size, &flags]);
@@ -177,15 +179,10 @@ impl Terms {
         found
     }
 
-    fn transmission_flags(&self) -> u16 {
-        let always = HAS_FLAGS
-            | SEND_FLUSH
-            | SEND_FUA
-            | SEND_TRIM
-            | SEND_WRITE_ZEROES
-            | CAN_MULTI_CONN
-            | SEND_FAST_ZERO;
-        if self.structured { always | SEND_DONT_FRAGMENT } else { always }
+    fn transmission_flags(&self, export: Export) -> u16 {
+        let always = HAS_FLAGS | SEND_FLUSH | SEND_FUA | SEND_TRIM | SEND_WRITE_ZEROES | SEND_FAST_ZERO;
+        let multi_conn = if export.writers == Writers::All { CAN_MULTI_CONN } else { 0 };
+        always | multi_conn | if self.structured { SEND_DONT_FRAGMENT } else { 0 }
     }
 }
 

@@ -3,16 +3,17 @@
 //! [`Server`] serves one [`parvol_client::Volume`] to any number of NBD connections: fixed newstyle
 //! negotiation, simple and structured replies, and read, write, flush, trim, write-zeroes and block
 //! status. Every write is durable when it is answered (C1), so flush and FUA have nothing to do, and
-//! all connections see one disk.
+//! all connections see one disk. [`Writers`] says which of them may change it.
 
 mod connection;
 mod endpoint;
 mod handshake;
-mod order;
 pub mod parse;
+mod predecessors;
 mod reply;
 mod server;
-mod usage;
+mod writers;
 
 pub use endpoint::Endpoint;
 pub use server::Server;
+pub use writers::Writers;

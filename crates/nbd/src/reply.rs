@@ -33,8 +33,14 @@ pub(crate) enum Error {
     Unknown,
     #[error("the gateway is shutting down")]
     ShuttingDown,
-    #[error("this connection fell behind, and a request on another that may be later has used these blocks")]
+    #[error("a newer connection has written to this volume; reconnect to write, or attach it with --shared")]
+    NewerWriter,
+    #[error(
+        "another connection wrote while this change waited; repeat it, or attach the volume with --shared"
+    )]
     Overtaken,
+    #[error("this connection has hung up, and another was served while this change waited")]
+    HungUp,
 }
 
 impl Error {
@@ -47,9 +53,9 @@ impl Error {
                 ENOSPC
             }
             Self::Volume(Failure::BeyondEnd | Failure::Malformed) | Self::Unknown => EINVAL,
-            Self::Volume(Failure::Fenced { certain: true }) => EPERM,
+            Self::Volume(Failure::Fenced { certain: true }) | Self::NewerWriter | Self::Overtaken => EPERM,
             Self::Volume(_) => EIO,
-            Self::ShuttingDown | Self::Overtaken => ESHUTDOWN,
+            Self::ShuttingDown | Self::HungUp => ESHUTDOWN,
         }
     }
 }

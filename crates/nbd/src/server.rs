@@ -7,12 +7,18 @@ use parvol_client::{Completion, Volume};
 use parvol_gateway::FrontEnd;
 use parvol_io::{Conn, Net, NetEvent, Reactor, Remote};
 use parvol_types::Time;
-use parvol_types::limits::{NBD_CONNECTIONS, NBD_STRANGERS};
+use parvol_types::limits::{MAX_REQUEST_BYTES, NBD_CONNECTIONS, NBD_STRANGERS};
 use tracing::warn;
 
 use crate::Endpoint;
 use crate::connection::{Connection, Pause, Service};
-use crate::order::{Order, RECHECK, Ticket};
+use crate::parse::COMMAND_BYTES;
+use crate::predecessors::Predecessors;
+use crate::writers::{WriteAccess, Writers};
+
+/// How far a connection that waits for room is read in search of its close. Any connection may make the gateway
+/// hold this much, by sending the longest write.
+const READ_AHEAD_BYTES: usize = COMMAND_BYTES + MAX_REQUEST_BYTES as usize;
 
 /// Serves a volume to every client that connects to its endpoint.
 #[derive(Debug)]
@@ -20,10 +26,10 @@ pub struct Server {
     endpoint: Endpoint,
     service: Service,
     connections: BTreeMap<Conn, Connection>,
-    /// The connections that may have a message to take.
+    /// The connections that may have a message to take, in the order in which they get room.
     waiting: Vec<Conn>,
-    /// When those that wait for their turn are to be served again at the latest.
-    next_turn: Option<Time>,
+    /// What each connection waits for, from its first command on.
+    predecessors: BTreeMap<Conn, Predecessors>,
     /// The connections that were half-closed and then had to wait for room.
     half_closed: BTreeSet<Conn>,
 }
@@ -42,7 +48,6 @@ impl FrontEnd for Server {
     }
 
     fn handle(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume, event: NetEvent) -> bool {
-        self.service.order.set_time(now);
         match event {
             NetEvent::Accepted(conn) => {
                 if self.users() >= NBD_CONNECTIONS {
@@ -54,8 +59,7 @@ impl FrontEnd for Server {
                 if let Some((&oldest, _)) = oldest.filter(|_| strangers >= NBD_STRANGERS) {
                     self.close(net, volume, oldest);
                 }
-                let accepted = self.service.order.connect(net);
-                self.connections.insert(conn, Connection::greet(now, net, conn, accepted));
+                self.connections.insert(conn, Connection::greet(now, net, conn));
             }
             NetEvent::Received(conn) if self.connections.contains_key(&conn) => {
                 // Commands are taken at once, before a close can drop them.
@@ -71,15 +75,8 @@ impl FrontEnd for Server {
     }
 
     fn advance(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) {
-        self.service.order.set_time(now);
         self.close_dawdlers(now, net);
-        self.service.order.update(net);
-        while let Some(conn) = self.service.order.reclaim() {
-            warn!(
-                "closing an NBD client's connection: too many requests of others have overtaken its commands"
-            );
-            self.close(net, volume, conn);
-        }
+        self.predecessors.values_mut().for_each(|predecessors| predecessors.tick(now));
         self.serve_waiting(now, net, volume);
         self.close_half_closed_if_in_the_way(net, volume);
     }
@@ -96,7 +93,7 @@ impl FrontEnd for Server {
 
     fn deadline(&self) -> Option<Time> {
         let handshakes = self.connections.values().filter_map(|connection| connection.handshake_by);
-        handshakes.chain(self.next_turn).min()
+        handshakes.chain(self.predecessors.values().filter_map(Predecessors::deadline)).min()
     }
 
     fn clients(&self) -> usize {
@@ -114,20 +111,21 @@ impl FrontEnd for Server {
 
 impl Server {
     /// Exports a volume under `name`, and as the default export.
-    pub fn new(name: impl Into<String>, endpoint: Endpoint) -> Self {
+    pub fn new(name: impl Into<String>, endpoint: Endpoint, writers: Writers) -> Self {
         let service = Service {
             name: name.into(),
             callers: BTreeMap::new(),
-            order: Order::default(),
+            access: WriteAccess::new(writers),
             shutting_down: false,
             is_full: false,
+            must_yield: false,
         };
         Self {
             endpoint,
             service,
             connections: BTreeMap::new(),
             waiting: Vec::new(),
-            next_turn: None,
+            predecessors: BTreeMap::new(),
             half_closed: BTreeSet::new(),
         }
     }
@@ -140,21 +138,21 @@ impl Server {
     /// Serves the waiting connections until none can go on. Returns whether any did.
     fn serve_waiting(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) -> bool {
         let mut any = false;
-        self.service.order.recheck_blocked();
         loop {
-            let mut waiting = std::mem::take(&mut self.waiting);
-            // Whatever room there is goes to the earliest command.
-            waiting.sort_by_key(|&conn| self.service.order.first_ticket(conn).unwrap_or(Ticket::MAX));
-            self.next_turn = None;
-            let mut has_changed = false;
-            for conn in waiting {
-                let has_progressed = self.serve(now, net, volume, conn);
-                let pause = self.connections.get(&conn).map(|connection| connection.last_pause);
-                let is_blocked = matches!(pause, Some(Pause::Room | Pause::Overlap));
-                has_changed |= has_progressed | (is_blocked && self.service.order.note_blocked(conn));
-                any |= has_progressed;
+            let mut progressed = Vec::new();
+            let mut is_yielding = false;
+            for conn in std::mem::take(&mut self.waiting) {
+                let pause = |server: &Self| server.connections.get(&conn).map(|it| it.last_pause);
+                let before = pause(self);
+                // One that has only just run out of room no longer holds up those that yield to it.
+                if self.serve(now, net, volume, conn) || pause(self) != before {
+                    progressed.push(conn);
+                }
+                is_yielding |= pause(self) == Some(Pause::Turn);
             }
-            if !has_changed || self.next_turn.is_none() {
+            self.waiting.sort_by_key(|conn| progressed.contains(conn));
+            any |= !progressed.is_empty();
+            if progressed.is_empty() || !is_yielding {
                 return any;
             }
         }
@@ -164,6 +162,7 @@ impl Server {
     fn serve(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume, conn: Conn) -> bool {
         let Some(connection) = self.connections.get(&conn) else { return false };
         self.service.is_full = connection.handshake_by.is_some() && self.users() >= NBD_CONNECTIONS;
+        self.service.must_yield = !connection.takes_commands() || self.must_yield(now, net, conn);
         let connection = self.connections.get_mut(&conn).expect("it was just seen");
         let remote = net.remote(conn);
         // A failed send discards the replies that were queued, which must not count as making room.
@@ -172,12 +171,13 @@ impl Server {
         } else {
             connection.serve(now, net, volume, &mut self.service)
         };
+        if !connection.takes_commands() {
+            self.predecessors.remove(&conn);
+        }
+        let has_replaced = self.close_replaced_writer(net, volume);
         match pause {
             Pause::Input => {}
-            Pause::Turn | Pause::Overlap => {
-                self.next_turn = Some(now + RECHECK);
-                self.waiting.push(conn);
-            }
+            Pause::Turn => self.waiting.push(conn),
             Pause::Room if remote != Remote::Gone => {
                 if remote != Remote::Open {
                     self.half_closed.insert(conn);
@@ -190,7 +190,41 @@ impl Server {
                 return true;
             }
         }
-        taken > 0
+        taken > 0 || has_replaced
+    }
+
+    /// Whether another connection's commands must be taken before this one's. What a client left behind when it
+    /// hung up comes before the requests of whoever may have succeeded it.
+    fn must_yield(&mut self, now: Time, net: &mut impl Net, conn: Conn) -> bool {
+        let connections = &self.connections;
+        if net.remote(conn) != Remote::Open {
+            self.predecessors.remove(&conn);
+            return connections.range(..conn).any(|(_, older)| older.is_finishing(net));
+        }
+        let older = || Predecessors::new(now, connections.range(..conn).map(|(&older, _)| older).collect());
+        let awaits_older = self.predecessors.entry(conn).or_insert_with(older).update(|older| {
+            let Some(connection) = connections.get(&older) else { return false };
+            if connection.last_pause == Pause::Room {
+                net.expect(older, READ_AHEAD_BYTES);
+            }
+            connection.is_behind(net)
+        });
+        awaits_older || connections.values().any(|other| other.is_finishing(net))
+    }
+
+    /// Nothing more is taken from it and nothing more is answered, so each change that it saw acknowledged comes
+    /// before all of the new writer's. Returns whether there was one.
+    fn close_replaced_writer(&mut self, net: &mut impl Net, volume: &mut Volume) -> bool {
+        let replaced = self.service.access.take_replaced();
+        let Some(conn) = replaced.filter(|conn| self.connections.contains_key(conn)) else { return false };
+        if net.remote(conn) == Remote::Open {
+            warn!(
+                "closing an NBD client's connection: a newer connection has begun to write; if both are meant to, \
+                 attach with --shared"
+            );
+        }
+        self.close(net, volume, conn);
+        true
     }
 
     /// A client that has half-closed its connection may await its replies or may be dead, and over TCP the two look alike. So it is
@@ -229,8 +263,7 @@ impl Server {
             callers.retain(|_, caller| caller.0 != conn);
         }
         self.half_closed.remove(&conn);
-        self.service.order.leave(conn);
-        self.service.order.recheck_blocked();
+        self.predecessors.remove(&conn);
         net.close(conn);
     }
 }

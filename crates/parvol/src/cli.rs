@@ -153,6 +153,9 @@ pub struct Attach {
     /// Take the volume from its present owner, whose reads and writes are refused from then on
     #[arg(long)]
     pub force: bool,
+    /// Let several connections write at once, as fio's jobs do [default: a newer writer disconnects the older]
+    #[arg(long)]
+    pub shared: bool,
     /// Fail a request that has waited this long, such as 30s [default: wait for ever]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     pub io_timeout: Option<Duration>,

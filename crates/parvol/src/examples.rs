@@ -32,6 +32,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         "attach",
         &[
             "parvol attach db --socket /run/db.sock",
+            "parvol attach scratch --socket /run/scratch.sock --shared",
             "parvol attach db --listen 127.0.0.1:10809 --force --metrics 127.0.0.1:7300",
         ],
     ),

@@ -6,7 +6,7 @@ mod harness;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use clients::{fio, program, script};
+use clients::{Load, fio, program, script};
 use harness::{Attachment, Cluster, Process, as_root, succeed, wait_until};
 use parvol_types::limits::MIB;
 use rand::RngCore;
@@ -14,33 +14,40 @@ use serde_json::{Value, json};
 
 const SIZE: u64 = 192 * MIB;
 
-fn three_chunks() -> (Cluster, Attachment) {
+fn three_chunks(options: &str) -> (Cluster, Attachment) {
     let cluster = Cluster::start("");
     cluster.run("volume create disk --size 192M --chunk-size 64M");
-    let disk = cluster.attach("disk", "");
+    let disk = cluster.attach("disk", options);
     (cluster, disk)
 }
 
 #[test]
 fn fio_reads_back_what_it_wrote() {
-    let (cluster, disk) = three_chunks();
+    let (cluster, disk) = three_chunks("");
     fio(&cluster, &disk, "--rw=randwrite --bsrange=512-256k --iodepth=64 --offset=32m --size=64m");
     fio(&cluster, &disk, "--rw=write --bs=3m --iodepth=4 --offset=110m --size=36m");
+    cluster.run("volume verify disk");
+}
+
+#[test]
+fn several_jobs_of_fio_write_to_a_shared_export() {
+    let (cluster, disk) = three_chunks("--shared");
+    succeed(program("nbdinfo --can multi-conn").arg(&disk.uri));
     fio(&cluster, &disk, "--rw=randrw --bs=16k --iodepth=16 --numjobs=4 --size=8m --offset_increment=41m");
     cluster.run("volume verify disk");
 }
 
 #[test]
 fn a_client_that_half_closes_its_socket_gets_every_reply() {
-    let (_cluster, disk) = three_chunks();
+    let (_cluster, disk) = three_chunks("");
     succeed(script("half_close.py").arg(&disk.socket));
 }
 
 /// Gives the port too.
-fn three_chunks_over_tcp() -> (Cluster, Process, String) {
+fn three_chunks_over_tcp(options: &str) -> (Cluster, Process, String) {
     let cluster = Cluster::start("");
     cluster.run("volume create disk --size 192M --chunk-size 64M");
-    let mut attach = cluster.command("attach disk --listen 127.0.0.1:0");
+    let mut attach = cluster.command(&format!("attach disk --listen 127.0.0.1:0 {options}"));
     let gateway = Process::spawn(&mut attach, cluster.path("attach.log"));
     let port = || Some(gateway.log().split_once("nbd://127.0.0.1:")?.1.split_once('/')?.0.to_owned());
     wait_until("it listens", || port().is_some());
@@ -50,21 +57,34 @@ fn three_chunks_over_tcp() -> (Cluster, Process, String) {
 
 #[test]
 fn the_write_of_a_client_that_hangs_or_dies_does_not_undo_its_successors() {
-    let (_cluster, gateway, port) = three_chunks_over_tcp();
-    succeed(script("successors.py").args([port, gateway.pid().as_raw_nonzero().to_string()]));
+    for options in ["", "--shared"] {
+        let (_cluster, gateway, port) = three_chunks_over_tcp(options);
+        succeed(script("successors.py").args([port, gateway.pid().as_raw_nonzero().to_string()]));
+    }
 }
 
 #[test]
-#[should_panic(expected = "AssertionError: the old write undid its successor's")]
-fn known_issue_a_paused_gateway_misorders_a_write_whose_data_ends_late() {
-    let (_cluster, gateway, port) = three_chunks_over_tcp();
-    let arguments = [port, gateway.pid().as_raw_nonzero().to_string()];
-    succeed(script("successors.py").args(arguments).env("SPLIT_WRITE", "1"));
+fn qemu_migrates_and_reconnects() {
+    let (_cluster, disk) = three_chunks("");
+    succeed(script("virtual_machines.py").arg(&disk.socket));
+}
+
+#[test]
+fn nbdinfo_and_nbdcopy_read_beside_a_writer() {
+    let (cluster, disk) = three_chunks("");
+    let mut load = Load::start(&cluster, &disk);
+    for reader in ["nbdinfo", "nbdinfo --size", "nbdinfo --map"] {
+        succeed(program(reader).arg(&disk.uri));
+    }
+    succeed(program("nbdcopy").args([&disk.uri, "null:"]));
+    load.wait_for_progress();
+    load.stop();
+    load.check(&disk);
 }
 
 #[test]
 fn a_clients_connection_outlasts_an_outage_that_ends_a_link_to_a_node() {
-    let (_cluster, _gateway, port) = three_chunks_over_tcp();
+    let (_cluster, _gateway, port) = three_chunks_over_tcp("");
     // Recent kernels let only root attach a filter to a TCP socket.
     let outage = script("outage.py");
     succeed(as_root("env").arg(outage.get_program()).args(outage.get_args()).arg(port));
@@ -82,9 +102,10 @@ fn nbdinfo_sees_every_feature_and_a_blank_volume_of_two_terabytes() {
     let info = nbdinfo("--list");
     assert_eq!((&info["protocol"], &info["structured"]), (&json!("newstyle-fixed"), &json!(true)));
     let export = &info["exports"][0];
-    for feature in ["can_flush", "can_fua", "can_trim", "can_zero", "can_fast_zero", "can_multi_conn"] {
+    for feature in ["can_flush", "can_fua", "can_trim", "can_zero", "can_fast_zero"] {
         assert_eq!(export[feature], true, "{feature}");
     }
+    assert_eq!(export["can_multi_conn"], false);
     assert_eq!((&export["export-name"], &export["export-size"]), (&json!("disk"), &json!(2000u64 << 30)));
     assert_eq!(
         (&export["block_size_minimum"], &export["block_size_maximum"]),
@@ -96,7 +117,12 @@ fn nbdinfo_sees_every_feature_and_a_blank_volume_of_two_terabytes() {
 
 #[test]
 fn images_go_in_and_come_out_the_same() {
-    let (cluster, disk) = three_chunks();
+    copy_images("");
+    copy_images("--shared");
+}
+
+fn copy_images(options: &str) {
+    let (cluster, disk) = three_chunks(options);
     let image = |name: &str, starts: [u64; 3]| {
         let (path, mut data) = (cluster.path(name), vec![0; 9 * MIB as usize]);
         let file = File::create(&path).unwrap();
@@ -121,7 +147,7 @@ fn images_go_in_and_come_out_the_same() {
 
 #[test]
 fn qemu_io_writes_zeroes_and_discards_across_borders() {
-    let (_cluster, disk) = three_chunks();
+    let (_cluster, disk) = three_chunks("");
     let mut qemu = program("qemu-io -f raw -d unmap");
     for line in [
         "read -P 0 0 1M",
@@ -148,7 +174,7 @@ fn qemu_io_writes_zeroes_and_discards_across_borders() {
 
 #[test]
 fn libnbd_finds_the_protocols_corners_in_order() {
-    let (cluster, disk) = three_chunks();
+    let (cluster, disk) = three_chunks("");
     succeed(script("protocol.py").arg(&disk.socket));
     cluster.run("volume verify disk");
 }

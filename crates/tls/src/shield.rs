@@ -5,7 +5,6 @@
 //! a caller sends is passed up before its standing is known.
 
 mod admission;
-mod positions;
 mod session;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -209,11 +208,10 @@ impl<N: Net> Net for Shielded<'_, N> {
         else {
             return;
         };
-        self.shield.sessions.entry(conn).or_insert_with(|| {
-            let mut session = Session::answering(credential, self.shield.callers);
-            session.positions.skip_to(self.net.position(conn, 0));
-            Box::new(session)
-        });
+        self.shield
+            .sessions
+            .entry(conn)
+            .or_insert_with(|| Box::new(Session::answering(credential, self.shield.callers)));
         if self.net.inbox(conn).is_some_and(|early| !early.is_empty()) {
             self.translate(NetEvent::Received(conn));
         }
@@ -264,28 +262,10 @@ impl<N: Net> Net for Shielded<'_, N> {
         self.net.unsent_bytes(conn) + self.shield.sessions.get(&conn).map_or(0, |it| it.unsealed_bytes())
     }
 
-    fn arrivals(&mut self, conns: &[Conn]) -> Vec<(Conn, u64)> {
-        let arrivals = self.net.arrivals(conns);
-        for (conn, position) in &arrivals {
-            if let Some(session) = self.shield.sessions.get_mut(conn) {
-                session.positions.mark(*position, session.inbox.len());
-            }
-        }
-        arrivals
-    }
-
-    fn arrival_window(&self) -> std::time::Duration {
-        self.net.arrival_window()
-    }
-
-    fn position(&mut self, conn: Conn, bytes: usize) -> u64 {
-        match self.shield.sessions.get_mut(&conn) {
-            Some(session) => {
-                session.positions.skip_to(self.net.position(conn, 0));
-                session.positions.of(bytes, session.inbox.len())
-            }
-            None => self.net.position(conn, bytes),
-        }
+    fn has_unread_input(&mut self, conn: Conn) -> bool {
+        let is_encrypted = self.shield.sessions.contains_key(&conn);
+        is_encrypted && self.net.inbox(conn).is_some_and(|sealed| !sealed.is_empty())
+            || self.net.has_unread_input(conn)
     }
 
     fn remote(&self, conn: Conn) -> Remote {

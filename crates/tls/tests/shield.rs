@@ -84,6 +84,7 @@ fn a_reader_that_stops_pushes_back_and_then_gets_every_byte() {
     let [caller, callee] = &mut ends;
     assert_eq!(callee.net().standing(accepted), Standing::Node(NodeId(1)));
     assert!(callee.net().inbox(accepted).unwrap().len() <= INBOX_BYTES + 2 * RECORD_BYTES);
+    assert!(callee.net().has_unread_input(accepted));
     assert!(caller.net().unsent_bytes(dialled) > data.len() / 2, "the sender feels the reader");
     assert!(caller.reactor.net().unsent_bytes(dialled) < SEAL_BYTES + RECORD_BYTES, "little is copied ahead");
     assert!(!caller.events.contains(&NetEvent::Drained(dialled)));
@@ -94,6 +95,7 @@ fn a_reader_that_stops_pushes_back_and_then_gets_every_byte() {
         received.len() >= expected.len()
     });
     assert!(received == expected);
+    assert!(!ends[1].net().has_unread_input(accepted));
     assert_eq!(ends[0].events, [NetEvent::Drained(dialled)]);
     assert_eq!(ends[0].net().unsent_bytes(dialled), 0);
 }
@@ -108,29 +110,6 @@ fn a_long_message_is_awaited_whole_and_the_last_words_precede_the_close() {
     ends[1].net().close(accepted);
     until(&mut ends, |[caller, _]| caller.events.contains(&NetEvent::Closed(dialled)));
     assert!(ends[0].events.ends_with(&[NetEvent::Received(dialled), NetEvent::Closed(dialled)]));
-}
-
-#[test]
-fn positions_tell_exactly_which_bytes_had_arrived() {
-    let (mut ends, [dialled, accepted]) = call(2);
-    until(&mut ends, |[_, callee]| callee.net().inbox(accepted).unwrap().len() == 5);
-    let [caller, callee] = &mut ends;
-    let mut marks = vec![callee.net().arrivals(&[accepted])[0].1];
-    for _ in 0..3 {
-        caller.net().send_copy(dialled, b"12345");
-        caller.net().flush();
-        let mut counts = std::iter::repeat_with(|| callee.net().arrivals(&[accepted])[0].1);
-        marks.extend(counts.find(|count| Some(count) > marks.last()));
-    }
-    assert!(callee.net().position(accepted, 6) <= marks[1], "more is known to have arrived");
-    until(&mut ends, |[_, callee]| callee.net().inbox(accepted).unwrap().len() == 20);
-    let mut net = ends[1].net();
-    for (&mark, bytes) in marks.iter().zip([5, 10, 15, 20]) {
-        assert!(net.position(accepted, bytes) <= mark && mark < net.position(accepted, bytes + 1));
-    }
-    _ = net.inbox(accepted).unwrap().split_to(5);
-    net.arrivals(&[accepted]);
-    assert_eq!(net.position(accepted, 0), marks[0], "the end of what has been consumed is exact too");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The connections to one attachment, and the requests in flight on them.
 //!
-//! Overlapping changes that are in flight together always share a connection. Across connections their
-//! order is that of arrival, which no client can know; this way the promised order of every pair is known.
+//! Overlapping changes that are in flight together always share a connection. Across connections no
+//! order is promised for them; this way the promised order of every pair is known.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -22,16 +22,6 @@ pub struct Connection {
     pub socket: Option<OwnedFd>,
     pub inbox: BytesMut,
     pub expected_bytes: usize,
-    /// How many bytes have been read from the socket.
-    pub received_bytes: u64,
-    /// How many had reached the socket when `count_arrived` last asked.
-    pub arrived_bytes: u64,
-    /// Whether more may have reached it since.
-    pub is_uncounted: bool,
-    /// Orders the connections by the first input that epoll has reported since `Net::arrivals` listed them.
-    pub first_report: Option<u64>,
-    /// That report also told of room for output, which may have given it its place before the input came.
-    pub is_report_early: bool,
     pub outbox: Outbox,
     /// The socket may hold bytes, and epoll will not say so again.
     pub readable: bool,
@@ -104,30 +94,11 @@ impl Connection {
         self.active
     }
 
-    /// Gives whether the count may have changed.
-    pub fn count_arrived(&mut self) -> bool {
-        let is_uncounted = std::mem::take(&mut self.is_uncounted);
-        let socket = self.socket.as_ref().filter(|_| is_uncounted);
-        let unread_bytes = socket.and_then(|socket| rustix::io::ioctl_fionread(socket).ok()).unwrap_or(0);
-        self.arrived_bytes = self.arrived_bytes.max(self.received_bytes + unread_bytes);
-        is_uncounted
-    }
-
     pub fn receive(&mut self, blocks: &mut Blocks, ration: &mut Ration) -> Option<NetEvent> {
-        let event = self.read_socket(blocks, ration);
-        // The kernel counts out-of-band bytes that it never delivers, and nobody must wait for those.
-        if !self.readable {
-            self.received_bytes = self.received_bytes.max(self.arrived_bytes);
-        }
-        event
-    }
-
-    fn read_socket(&mut self, blocks: &mut Blocks, ration: &mut Ration) -> Option<NetEvent> {
         let room = self.room();
         let socket = self.socket.as_ref().filter(|_| self.can_receive())?;
         match blocks.receive(socket, &mut self.inbox, room, ration.turn_bytes()) {
             Ok(Received { bytes: bytes @ 1.., more }) => {
-                self.received_bytes += bytes as u64;
                 ration.note(bytes, self.brings_bulk);
                 self.brings_bulk = self.is_bulk(bytes) || self.brings_bulk && more;
                 self.readable = more || self.hung_up;

@@ -1,12 +1,10 @@
 //! The seam's Linux side: sockets under epoll, disks under io_uring, one thread waiting for both.
 
 mod allocation;
-mod arrivals;
 mod connection;
 mod direct;
 mod error;
 mod inbox;
-mod input_signals;
 mod listener;
 mod lock;
 mod outbox;

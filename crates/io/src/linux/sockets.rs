@@ -16,7 +16,6 @@ use rustix::io::Errno;
 use rustix::net::Shutdown;
 use slab::Slab;
 
-use super::arrivals::{ArrivalLog, LONGEST_SLEEP};
 use super::connection::{Connection, READABLE};
 use super::inbox::Blocks;
 use super::listener::Listener;
@@ -33,9 +32,6 @@ const LISTENERS: u64 = 1;
 
 /// How long a dialled connection may go without an acknowledgment, and how often it is looked at.
 const DELIVERY: Duration = Duration::from_secs(1);
-
-/// How often the sockets are counted in search of a moment at which none has had input meanwhile.
-const COUNTS: usize = 3;
 
 const HUNG_UP: EventFlags = EventFlags::RDHUP.union(EventFlags::HUP).union(EventFlags::ERR);
 
@@ -69,9 +65,6 @@ pub struct Sockets {
     watches: Watches,
     table: Table,
     serial: u64,
-    /// How often epoll has reported input.
-    reports: u64,
-    arrival_log: ArrivalLog,
     blocks: Blocks,
     /// Connections that are readable or whose inbox holds memory.
     active: Vec<Conn>,
@@ -92,8 +85,6 @@ impl Sockets {
             watches: Watches::default(),
             table: Table::default(),
             serial: 0,
-            reports: 0,
-            arrival_log: ArrivalLog::default(),
             blocks: Blocks::default(),
             active: Vec::new(),
             unflushed: VecDeque::new(),
@@ -148,21 +139,6 @@ impl Sockets {
 
     /// Waits for the kernel's news, for ever if `timeout` is `None`, and notes it for [`Self::turn`].
     pub(super) fn wait(&mut self, timeout: Option<Duration>) {
-        if self.arrival_log.watched.is_empty() {
-            return self.take_reports(timeout);
-        }
-        let began = super::now();
-        self.take_reports(Some(timeout.map_or(LONGEST_SLEEP, |timeout| timeout.min(LONGEST_SLEEP))));
-        if !self.has_uncounted_input() {
-            self.arrival_log.counted_at = began;
-        }
-    }
-
-    fn has_uncounted_input(&self) -> bool {
-        self.arrival_log.watched.iter().any(|&conn| self.table.get(conn).is_some_and(|it| it.is_uncounted))
-    }
-
-    fn take_reports(&mut self, timeout: Option<Duration>) {
         let timeout = timeout.and_then(|timeout| timeout.try_into().ok());
         match epoll::wait(&self.epoll, rustix::buffer::spare_capacity(&mut self.ready), timeout.as_ref()) {
             Ok(_) | Err(Errno::INTR) => {}
@@ -180,12 +156,6 @@ impl Sockets {
             it.hung_up |= flags.intersects(HUNG_UP);
             it.may_half_close &= !flags.intersects(EventFlags::HUP | EventFlags::ERR);
             if it.hung_up || flags.contains(EventFlags::IN) {
-                self.reports += 1;
-                if it.first_report.is_none() {
-                    it.first_report = Some(self.reports);
-                    it.is_report_early = flags.contains(EventFlags::OUT);
-                }
-                it.is_uncounted = true;
                 it.mark_readable(&mut self.active);
             }
             if flags.contains(EventFlags::OUT) {
@@ -201,9 +171,6 @@ impl Sockets {
             if let Ok(conn) = self.adopt(Some(socket)) {
                 self.events.push_back(NetEvent::Accepted(conn));
             }
-        }
-        if self.has_uncounted_input() && self.arrival_log.asks_for_count() {
-            return true;
         }
         // Before any is read into, so that the block that they pin can be used from its start.
         self.active.retain(|&conn| self.table.get_mut(conn).is_some_and(Connection::stays_active));
@@ -273,18 +240,6 @@ impl Sockets {
             it.mark_unflushed(&mut self.unflushed);
         }
         Some(&mut it.outbox)
-    }
-
-    /// Has the input of these connections signalled, and that of no others.
-    fn watch_arrivals(&mut self, conns: &[Conn]) {
-        if self.arrival_log.watched == conns {
-            return;
-        }
-        let before = std::mem::replace(&mut self.arrival_log.watched, conns.to_vec());
-        for (these, except, is_on) in [(&before[..], conns, false), (conns, &before[..], true)] {
-            let changed = these.iter().filter(|conn| !except.contains(conn));
-            changed.filter_map(|&conn| self.table.get(conn)).for_each(|it| self.arrival_log.watch(it, is_on));
-        }
     }
 
     /// Sends once. If there is more, and room for it, the connection goes to the back of the queue.
@@ -360,34 +315,9 @@ impl Net for Sockets {
         self.table.get(conn).map_or(0, |it| it.outbox.len())
     }
 
-    fn arrivals(&mut self, conns: &[Conn]) -> Vec<(Conn, u64)> {
-        let began = super::now();
-        self.watch_arrivals(if conns.len() > 1 { conns } else { &[] });
-        self.arrival_log.read_signals();
-        // The process may be paused between two sockets, which would put a late count beside an early one.
-        for _ in 0..COUNTS {
-            self.take_reports(Some(Duration::ZERO));
-            let mut has_changed = false;
-            for &conn in conns {
-                has_changed |= self.table.get_mut(conn).is_some_and(Connection::count_arrived);
-            }
-            if !has_changed {
-                break;
-            }
-            self.arrival_log.read_signals();
-        }
-        let take_report = |&conn| Some((self.table.get_mut(conn)?.first_report.take(), conn));
-        let reports: Vec<_> = conns.iter().filter_map(take_report).collect();
-        let reports = reports.into_iter().filter_map(|(report, conn)| Some((report, self.table.get(conn)?)));
-        self.arrival_log.list(began, reports.collect())
-    }
-
-    fn arrival_window(&self) -> Duration {
-        self.arrival_log.window
-    }
-
-    fn position(&mut self, conn: Conn, bytes: usize) -> u64 {
-        self.table.get(conn).map_or(u64::MAX, |it| it.received_bytes + bytes as u64 - it.inbox.len() as u64)
+    fn has_unread_input(&mut self, conn: Conn) -> bool {
+        let socket = self.table.get(conn).and_then(|it| it.socket.as_ref());
+        socket.is_some_and(|socket| rustix::io::ioctl_fionread(socket).is_ok_and(|bytes| bytes > 0))
     }
 
     fn remote(&self, conn: Conn) -> Remote {

@@ -9,7 +9,6 @@ use bytes::{Bytes, BytesMut};
 use rand::seq::IndexedRandom;
 
 use super::network::{End, Network, Pid, SuspendedNet};
-use crate::net::{InputSpan, list_arrivals};
 use crate::{Conn, Net, NetEvent, Remote};
 
 /// One machine. A cut is silent: nothing is closed, and the bytes go on when it is mended.
@@ -58,7 +57,7 @@ impl Host {
     }
 
     fn handle(&self, pid: Pid) -> VirtNet {
-        VirtNet { pid, network: self.network.clone(), lent: None, arrival_window: Duration::ZERO }
+        VirtNet { pid, network: self.network.clone(), lent: None }
     }
 
     /// Its processes and sockets vanish without a word. A peer learns of it only by sending
@@ -174,7 +173,6 @@ pub struct VirtNet {
     pid: Pid,
     /// The inbox last asked for, since a reference cannot reach into the shared network.
     lent: Option<(Conn, BytesMut)>,
-    arrival_window: Duration,
     network: Rc<RefCell<Network>>,
 }
 
@@ -247,27 +245,8 @@ impl Net for VirtNet {
         self.with(conn, |end| end.queued.len()).unwrap_or(0)
     }
 
-    fn arrivals(&mut self, conns: &[Conn]) -> Vec<(Conn, u64)> {
-        let now = self.network.borrow().clock.get();
-        let mut oldest = now;
-        let span = |&conn| {
-            let (uncounted, bytes) = self.with(conn, |end| (end.uncounted.take(), end.arrived_bytes))?;
-            let (first, last) = uncounted.unwrap_or((now, now));
-            oldest = oldest.min(first);
-            Some(InputSpan { conn, bytes, first: first.nanos, last: last.nanos })
-        };
-        let arrivals = list_arrivals(conns.iter().filter_map(span));
-        self.arrival_window = now - oldest;
-        arrivals
-    }
-
-    fn arrival_window(&self) -> Duration {
-        self.arrival_window
-    }
-
-    fn position(&mut self, conn: Conn, bytes: usize) -> u64 {
-        self.give_back();
-        self.with(conn, |end| end.consumed_bytes() + bytes as u64).unwrap_or(u64::MAX)
+    fn has_unread_input(&mut self, conn: Conn) -> bool {
+        self.with(conn, |end| !end.arrived.is_empty()).unwrap_or(false)
     }
 
     fn remote(&self, conn: Conn) -> Remote {

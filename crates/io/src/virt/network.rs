@@ -79,15 +79,13 @@ pub(super) struct End {
     window_bytes: usize,
     pub stalled_until: Time,
     pub loses_large_packets: bool,
-    arrived: BytesMut,
+    pub arrived: BytesMut,
     /// How many bytes have ever been added to `arrived`.
     pub arrived_bytes: u64,
     /// How many of its own bytes have reached the peer's socket.
     delivered_bytes: u64,
     /// One end was set back, so their sequence numbers disagree and each ignores the other's packets.
     is_out_of_sequence: bool,
-    /// When the first and the last did that `Net::arrivals` has not counted.
-    pub uncounted: Option<(Time, Time)>,
     pub inbox: BytesMut,
     /// How long the front of the inbox was when the owner borrowed it.
     pub lent_bytes: usize,
@@ -115,7 +113,6 @@ impl End {
             arrived_bytes: 0,
             delivered_bytes: 0,
             is_out_of_sequence: false,
-            uncounted: None,
             inbox: BytesMut::new(),
             lent_bytes: 0,
             expected_bytes: 0,
@@ -132,10 +129,6 @@ impl End {
             Phase::Open => Remote::Open,
             Phase::Ending | Phase::Ended => Remote::Gone,
         }
-    }
-
-    pub fn consumed_bytes(&self) -> u64 {
-        self.arrived_bytes - (self.arrived.len() + self.inbox.len()) as u64
     }
 
     /// How many bytes have ever reached the inbox.
@@ -489,8 +482,6 @@ impl Network {
                     Some(peer) if peer.phase == Phase::Open => {
                         peer.arrived.extend_from_slice(&bytes);
                         peer.arrived_bytes += bytes.len() as u64;
-                        let now = self.clock.get();
-                        peer.uncounted.get_or_insert((now, now)).1 = now;
                         self.ends.get_mut(&conn).expect("seen").delivered_bytes += bytes.len() as u64;
                     }
                     _ => self.end(conn),

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Deref;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 
@@ -222,16 +221,8 @@ impl Net for RecordedNet {
         self.inputs.output(|| self.net.expect(conn, bytes));
     }
 
-    fn arrivals(&mut self, conns: &[Conn]) -> Vec<(Conn, u64)> {
-        self.inputs.input(|| self.net.arrivals(conns))
-    }
-
-    fn arrival_window(&self) -> Duration {
-        self.inputs.input(|| self.net.arrival_window())
-    }
-
-    fn position(&mut self, conn: Conn, bytes: usize) -> u64 {
-        self.inputs.input(|| self.net.position(conn, bytes))
+    fn has_unread_input(&mut self, conn: Conn) -> bool {
+        self.inputs.input(|| self.net.has_unread_input(conn))
     }
 
     fn remote(&self, conn: Conn) -> Remote {

@@ -14,7 +14,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// A gateway whose chunks refuse every payload, and a client that has written 0xA5 to the first sector.
 fn full() -> (Rig, Conn) {
-    let mut rig = Rig::new(1);
+    let mut rig = Rig::shared(1);
     let conn = rig.connect();
     rig.prove_alive(conn, 0);
     rig.script.set_rule(|_, request| {

@@ -114,7 +114,7 @@ proptest! {
             let at = at.index(if early { bytes.len().min(200) } else { bytes.len() });
             bytes[at] ^= bits;
         }
-        let mut rig = Rig::new(seed);
+        let mut rig = Rig::shared(seed);
         let (bystander, vandal) = (rig.connect(), rig.dial());
         rig.send(vandal, &bytes);
         rig.pass(Duration::from_secs(1));

@@ -57,7 +57,7 @@ fn commands_that_wait_for_room_at_a_half_close_are_served() {
 
 #[test]
 fn a_write_that_waits_at_a_half_close_does_not_undo_a_later_one() {
-    let mut rig = Rig::new(1);
+    let mut rig = Rig::shared(1);
     let conn = rig.connect();
     half_close_behind_reads(
         &mut rig,
@@ -66,9 +66,9 @@ fn a_write_that_waits_at_a_half_close_does_not_undo_a_later_one() {
     );
     let successor = rig.connect();
     rig.prove_alive(successor, 0);
-    assert_eq!(later_errors(&mut rig, conn, 2), [ESHUTDOWN, 0]);
+    assert_eq!(later_errors(&mut rig, conn, 2), [ESHUTDOWN; 2]);
     rig.assert_holds(successor, 0, 0xA5);
-    rig.assert_holds(successor, 512, 7);
+    rig.assert_holds(successor, 512, 0);
 }
 
 #[test]

@@ -82,7 +82,7 @@ fn a_client_that_reads_nothing_is_owed_a_bounded_amount() {
 
 #[test]
 fn a_client_that_floods_a_stalled_chunk_is_pushed_back() {
-    let mut rig = Rig::new(1);
+    let mut rig = Rig::shared(1);
     let (flood, other) = (rig.connect(), rig.connect());
     rig.prove_alive(other, 0);
     rig.script.leaders[1] = None;
@@ -110,7 +110,7 @@ fn half_a_write_changes_nothing_and_blocks_nobody() {
 
 #[test]
 fn a_disconnect_waits_for_the_replies_and_a_vanished_clients_write_keeps_its_place() {
-    let mut rig = Rig::new(1);
+    let mut rig = Rig::shared(1);
     let (polite, rude, other) = (rig.connect(), rig.connect(), rig.connect());
     rig.script.leaders[0] = None;
     rig.send(polite, &[write(1, 512, 512, 1), command(0, DISCONNECT, 2, 0, 0)].concat());
@@ -126,7 +126,7 @@ fn a_disconnect_waits_for_the_replies_and_a_vanished_clients_write_keeps_its_pla
 
 #[test]
 fn silent_strangers_are_limited_and_lose_their_places() {
-    let mut rig = Rig::new(1);
+    let mut rig = Rig::shared(1);
     let client = rig.connect();
     (0..2 * NBD_STRANGERS).for_each(|_| _ = rig.dial());
     rig.pass(SECOND);

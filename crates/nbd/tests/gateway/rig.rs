@@ -7,7 +7,7 @@ use parvol_client::{Options, Volume};
 use parvol_gateway::{DataPath, FrontEnd};
 use parvol_io::virt::VirtNet;
 use parvol_io::{Conn, Net};
-use parvol_nbd::{Endpoint, Server};
+use parvol_nbd::{Endpoint, Server, Writers};
 use parvol_types::Epoch;
 
 use crate::script::Script;
@@ -19,6 +19,7 @@ pub const WRITE: u16 = 1;
 pub const DISCONNECT: u16 = 2;
 pub const FLUSH: u16 = 3;
 pub const TRIM: u16 = 4;
+pub const WRITE_ZEROES: u16 = 6;
 pub const GO: u32 = 7;
 pub const GREETING_BYTES: usize = 18;
 pub const FLAGS: [u8; 4] = [0, 0, 0, 3];
@@ -45,15 +46,20 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(seed: u64) -> Self {
-        Self::with_chunks(seed, 3)
+        Self::with(seed, 3, Writers::Newest)
     }
 
-    pub fn with_chunks(seed: u64, chunks: usize) -> Self {
+    pub fn shared(seed: u64) -> Self {
+        Self::with(seed, 3, Writers::All)
+    }
+
+    pub fn with(seed: u64, chunks: usize, writers: Writers) -> Self {
         let script = Script::new(seed, chunks);
         let volume = Volume::attach(script.layout(chunks), Epoch::new(1), Options::default()).unwrap();
         let gateway_net = script.world.host([10, 0, 1, 1]).listen(10809);
         let clients = script.world.host([10, 0, 2, 1]).start();
-        let front_end = Server::new("disk", Endpoint::Tcp { address: ADDRESS.parse().unwrap(), tls: false });
+        let front_end =
+            Server::new("disk", Endpoint::Tcp { address: ADDRESS.parse().unwrap(), tls: false }, writers);
         Self { script, gateway: DataPath { volume, front_end }, gateway_net, clients }
     }
 

@@ -4,7 +4,7 @@ use anyhow::Result;
 use parvol_gateway::{Config, Event, Gateway};
 use parvol_io::mailbox;
 use parvol_manager::metrics::Page;
-use parvol_nbd::{Endpoint, Server};
+use parvol_nbd::{Endpoint, Server, Writers};
 use serde_json::json;
 use tracing::error;
 
@@ -65,5 +65,6 @@ pub fn serve(
         }
         (None, None) => unreachable!("the command line demands one"),
     };
-    Ok(gateway.serve(Server::new(&options.name, endpoint), tell)?)
+    let writers = if options.shared { Writers::All } else { Writers::Newest };
+    Ok(gateway.serve(Server::new(&options.name, endpoint, writers), tell)?)
 }

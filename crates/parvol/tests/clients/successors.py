@@ -1,8 +1,14 @@
-"""Clients that hang or die with a write under way, and their successors: successors.py PORT GATEWAY_PID [CREDENTIAL]"""
-import os, resource, signal, socket, ssl, struct, sys, time
+"""Clients that hang or die with a write under way, and their successors.
+
+    successors.py PORT GATEWAY_PID [CREDENTIAL]
+
+On a shared export it tries only the clients that close their connections.
+"""
+import contextlib, os, signal, socket, ssl, struct, sys, time
 
 KIB, MIB = 1 << 10, 1 << 20
 READ, WRITE = 0, 1
+CAN_MULTI_CONN = 1 << 8
 OLD, NEW = 0x11, 0x22
 # In seconds. It only turns a hang into a failure.
 LIMIT = 60
@@ -33,7 +39,7 @@ class Client:
         self.socket.sendall(struct.pack(">8sII", b"IHAVEOPT", 1, 0))
 
     def greeted(self):
-        self.take(10 if CREDENTIAL else 28)
+        self.flags = int.from_bytes(self.take(10 if CREDENTIAL else 28)[-2:], "big")
         return self
 
     def take(self, count):
@@ -43,6 +49,12 @@ class Client:
             assert more, "the gateway closed the connection"
             data += more
         return data
+
+    def await_replies_or_close(self, count):
+        left = 16 * count
+        with contextlib.suppress(ConnectionError, ssl.SSLError):
+            while left and (more := self.socket.recv(left)):
+                left -= len(more)
 
     def send_what_fits(self, data):
         self.socket.settimeout(0.2)
@@ -131,7 +143,7 @@ def turns_during_a_pause(page, seconds, excess):
     time.sleep(0.02)
     os.kill(GATEWAY, signal.SIGCONT)
     assert [struct.unpack(">IIQ", successor.take(16))[1] for _ in range(2)] == [0, 0]
-    old.take(32)
+    old.await_replies_or_close(2)
     port = old.port()
     old.socket.close()
     check(successor, port, page)
@@ -146,7 +158,7 @@ def doubt_during_a_pause(page):
         time.sleep(0.4)
     os.kill(GATEWAY, signal.SIGCONT)
     assert struct.unpack(">IIQ", successor.take(16))[1] == 0
-    old.take(48)
+    old.await_replies_or_close(3)
     port = old.port()
     old.socket.close()
     check(successor, port, page)
@@ -186,26 +198,7 @@ def replies_read_during_a_pause(page):
     while left:
         left = successor.skip(left)
     assert struct.unpack(">IIQ", successor.take(16))[1] == 0
-    old.take(16)
-    port = old.port()
-    old.socket.close()
-    check(successor, port, page)
-
-
-def no_signals_during_a_pause(page):
-    """The gateway's user has no room for another queued signal."""
-    old, successor = Client().greeted(), Client().greeted()
-    limits = resource.prlimit(GATEWAY, resource.RLIMIT_SIGPENDING)
-    resource.prlimit(GATEWAY, resource.RLIMIT_SIGPENDING, (0, limits[1]))
-    pause()
-    old.socket.sendall(command(WRITE, 0, 512, OLD) + command(WRITE, page, 16 * KIB, OLD))
-    time.sleep(1.2)
-    successor.socket.sendall(command(WRITE, page, 16 * KIB, NEW))
-    time.sleep(0.02)
-    os.kill(GATEWAY, signal.SIGCONT)
-    assert struct.unpack(">IIQ", successor.take(16))[1] == 0
-    resource.prlimit(GATEWAY, resource.RLIMIT_SIGPENDING, limits)
-    old.take(32)
+    old.await_replies_or_close(1)
     port = old.port()
     old.socket.close()
     check(successor, port, page)
@@ -224,21 +217,33 @@ def split_write_during_a_pause(page):
     time.sleep(0.02)
     os.kill(GATEWAY, signal.SIGCONT)
     assert struct.unpack(">IIQ", successor.take(16))[1] == 0
-    old.take(32)
+    old.await_replies_or_close(2)
     port = old.port()
     old.socket.close()
     check(successor, port, page)
 
 
-# It shows an open bug, so it runs alone.
-if "SPLIT_WRITE" in os.environ:
-    sys.exit(split_write_during_a_pause(154 * MIB))
-for at, (seconds, excess) in enumerate((s, e) for s in (0.02, 1.5) for e in (b"", command(WRITE, 0, MIB, OLD))):
-    turns_during_a_pause((140 + at) * MIB, seconds, excess)
-doubt_during_a_pause(150 * MIB)
+def late_write(page):
+    """The old client wakes, or the network delivers its write, after its successor's has been answered."""
+    old, successor = Client().greeted(), Client().greeted()
+    port = old.port()
+    old.run(WRITE, page, 16 * KIB, OLD)
+    successor.run(WRITE, page, 16 * KIB, NEW)
+    with contextlib.suppress(OSError):
+        old.socket.sendall(command(WRITE, page, 16 * KIB, OLD))
+    old.await_replies_or_close(1)
+    old.socket.close()
+    check(successor, port, page)
+
+
+if not Client().greeted().flags & CAN_MULTI_CONN:
+    late_write(152 * MIB)
+    for at, (seconds, excess) in enumerate((s, e) for s in (0.02, 1.5) for e in (b"", command(WRITE, 0, MIB, OLD))):
+        turns_during_a_pause((140 + at) * MIB, seconds, excess)
+    doubt_during_a_pause(150 * MIB)
+    replies_read_during_a_pause(153 * MIB)
+    split_write_during_a_pause(154 * MIB)
 hang_up_during_a_pause(151 * MIB)
-no_signals_during_a_pause(152 * MIB)
-replies_read_during_a_pause(153 * MIB)
 hung_client(128 * MIB)
 # A paused gateway answers no TLS handshake.
 for attempt in range(0 if CREDENTIAL else 10):

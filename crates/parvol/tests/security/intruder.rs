@@ -76,7 +76,7 @@ impl Cluster {
         self.managers(credential).attach(volume, &Attach { owner, force: true })
     }
 
-    /// Serves a volume on a port with this credential, and gives the port's address.
+    /// Serves a volume on a port with this credential, and gives the port's address. Options may follow the name.
     pub fn serve(&self, credential: &Path, volume: &str) -> (Process, SocketAddr) {
         let mut command = self.command(&format!("attach {volume} --force --listen 127.0.0.1:0 --config"));
         let log = self.path(&format!("serve-{volume}.log"));

@@ -231,9 +231,11 @@ fn the_write_of_a_client_that_hangs_or_dies_under_tls_does_not_undo_its_successo
     let cluster = Cluster::start("--tls");
     cluster.run("volume create mine --size 192M --chunk-size 64M");
     let credential = cluster.issue("user", "client mine");
-    let (gateway, address) = cluster.serve(&credential, "mine");
-    let arguments = [address.port().to_string(), gateway.pid().as_raw_nonzero().to_string()];
-    succeed(script("successors.py").args(arguments).arg(credential));
+    for volume in ["mine", "mine --shared"] {
+        let (gateway, address) = cluster.serve(&credential, volume);
+        let arguments = [address.port().to_string(), gateway.pid().as_raw_nonzero().to_string()];
+        succeed(script("successors.py").args(arguments).arg(&credential));
+    }
 }
 
 #[test]

@@ -10,7 +10,6 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConnection, Connection, ServerConnection};
 
 use super::admission::{Callers, Refused};
-use super::positions::Positions;
 use crate::Credential;
 
 /// The most pieces that are encrypted at a time.
@@ -26,7 +25,6 @@ pub struct Session {
     /// The inbox as it is shown until the caller has been admitted.
     pub nothing: BytesMut,
     pub expected_bytes: usize,
-    pub positions: Positions,
     /// Whether it is in the queue for handshakes.
     pub queued: bool,
     /// Whether a `Drained` is owed.
@@ -65,7 +63,6 @@ impl Session {
             inbox: BytesMut::new(),
             nothing: BytesMut::new(),
             expected_bytes: 0,
-            positions: Positions::default(),
             queued: false,
             backed_up: false,
             has_opened_all: false,
@@ -165,15 +162,13 @@ impl Session {
     pub fn open(&mut self, sealed: &mut BytesMut) -> Result<bool, Refused> {
         let before = self.inbox.len();
         while !sealed.is_empty() && self.has_room() {
-            let most = sealed.len().min(self.positions.bytes_to_mark());
-            let read_bytes = match self.tls.read_tls(&mut &sealed[..most])? {
+            let read_bytes = match self.tls.read_tls(&mut &sealed[..])? {
                 // The other end has said goodbye, and its socket will follow.
                 0 => sealed.len(),
                 read => read,
             };
             sealed.advance(read_bytes);
             let opened_bytes = self.tls.process_new_packets()?.plaintext_bytes_to_read();
-            self.positions.advance(read_bytes, opened_bytes);
             if self.inbox.capacity() - self.inbox.len() < opened_bytes {
                 self.inbox.reserve(opened_bytes + sealed.len());
             }

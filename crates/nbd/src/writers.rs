@@ -1,0 +1,85 @@
+//! Which connections may change the volume (C3).
+//!
+//! The kernel does not record in which order bytes reached different sockets, so the gateway cannot order the
+//! changes of two connections. It takes changes from one at a time instead, unless the export is shared.
+
+use parvol_io::{Conn, Remote};
+
+use crate::reply::Error;
+
+/// Which of an export's connections may write, trim and write zeroes. All of them may read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Writers {
+    /// Only the newest that has done so. Its first change closes the connection of the writer before it.
+    Newest,
+    /// All, under NBD's usual rule: changes on different connections are ordered only if one was answered before
+    /// the other was sent.
+    All,
+}
+
+/// How many requests all connections together have submitted to the volume, and how many of those were changes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Submitted {
+    requests: u64,
+    changes: u64,
+}
+
+/// What other connections have submitted while this one's input waited for room. It is reset when that input has
+/// all been taken.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Overtaken {
+    pub by_request: bool,
+    by_change: bool,
+}
+
+impl Overtaken {
+    /// Adds a wait, during which the connection itself submitted nothing.
+    pub fn add(&mut self, before: Submitted, after: Submitted) {
+        self.by_request |= after.requests > before.requests;
+        self.by_change |= after.changes > before.changes;
+    }
+}
+
+/// Applies the rule of [`Writers`].
+#[derive(Debug)]
+pub(crate) struct WriteAccess {
+    pub writers: Writers,
+    pub submitted: Submitted,
+    /// It stays the writer after it has closed, so that an older connection's late change is still refused.
+    writer: Option<Conn>,
+    replaced: Option<Conn>,
+}
+
+impl WriteAccess {
+    pub fn new(writers: Writers) -> Self {
+        Self { writers, submitted: Submitted::default(), writer: None, replaced: None }
+    }
+
+    /// Decides on a valid change as soon as its header has arrived, and again each time until it is taken.
+    /// Afterwards, the caller must close [the replaced writer](Self::take_replaced) before it serves or answers it.
+    pub fn admit(&mut self, conn: Conn, remote: Remote, overtaken: Overtaken) -> Result<(), Error> {
+        // Its client may have died, and a successor may have used the same blocks.
+        if overtaken.by_request && remote != Remote::Open {
+            return Err(Error::HungUp);
+        }
+        if self.writers == Writers::All || self.writer == Some(conn) {
+            Ok(())
+        } else if self.writer > Some(conn) {
+            Err(Error::NewerWriter)
+        } else if overtaken.by_change {
+            Err(Error::Overtaken)
+        } else {
+            self.replaced = self.writer.replace(conn);
+            Ok(())
+        }
+    }
+
+    pub fn take_replaced(&mut self) -> Option<Conn> {
+        self.replaced.take()
+    }
+
+    pub fn note_submitted(&mut self, is_change: bool) {
+        self.submitted.requests += 1;
+        self.submitted.changes += u64::from(is_change);
+    }
+}

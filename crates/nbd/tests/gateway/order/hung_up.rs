@@ -1,0 +1,68 @@
+//! Whether or not the export is shared, nothing of a connection that has hung up follows another's request.
+
+use super::*;
+
+/// Runs a test under each rule, with a successor that writes the first sector and with one that only reads it.
+/// The test is given what the sector must hold in the end.
+fn each_way(test: impl Fn(Rig, fn(&mut Rig, Conn), u8)) {
+    for rig in [Rig::new, Rig::shared] {
+        test(rig(1), |rig, conn| rig.prove_alive(conn, 0), NEW);
+        test(rig(1), |rig, conn| rig.assert_holds(conn, 0, 0), 0);
+    }
+}
+
+#[test]
+fn closing_a_client_that_reads_no_replies_does_not_apply_its_old_write() {
+    each_way(|mut rig, succeed, fill| {
+        let (hung, successor) = (rig.connect(), rig.connect());
+        (0..NBD_REPLY_BYTES / MIB + 6).for_each(|at| rig.send(hung, &command(0, READ, at, 0, MIB as u32)));
+        rig.send(hung, &write(1, 0, 512, OLD));
+        rig.pass(SECOND);
+        succeed(&mut rig, successor);
+        rig.clients.half_close(hung);
+        rig.pass(SECOND);
+        // Room appears, as it does on Linux when a send fails.
+        rig.clients.expect(hung, 16 * MIB as usize);
+        rig.pass(SECOND);
+        rig.clients.close(hung);
+        rig.pass(SECOND);
+        rig.assert_holds(successor, 0, fill);
+    });
+}
+
+#[test]
+fn a_close_behind_a_full_send_buffer_is_found_when_a_successor_comes() {
+    each_way(|mut rig, succeed, fill| {
+        let old = rig.connect();
+        stall(&mut rig, old);
+        rig.send(old, &[write(1, 0, 512, OLD), filler(2 * MIB as usize), write(2, 0, 512, OLD)].concat());
+        rig.pass(SECOND);
+        assert!(rig.clients.unsent_bytes(old) > 1024);
+        let successor = rig.connect();
+        succeed(&mut rig, successor);
+        if rig.connections() == 2 {
+            // The dead client's kernel sends the close once its send buffer is empty.
+            rig.clients.half_close(old);
+        }
+        rig.pass(SECOND);
+        end_stall(&mut rig);
+        rig.assert_holds(successor, 0, fill);
+    });
+}
+
+#[test]
+fn a_paused_gateway_takes_the_input_of_a_connection_that_has_hung_up_first() {
+    for seed in 0..20 {
+        for mut rig in [Rig::new(seed), Rig::shared(seed)] {
+            let mut conns = [rig.connect(), rig.connect()];
+            conns.into_iter().for_each(|conn| rig.assert_holds(conn, 0, 0));
+            conns.rotate_left(seed as usize % 2);
+            rig.send(conns[0], &[filler(INBOX_BYTES), write(1, 0, 512, OLD)].concat());
+            rig.pause_gateway(SECOND);
+            rig.clients.half_close(conns[0]);
+            rig.send(conns[1], &command(0, READ, 2, 0, 512));
+            rig.pause_gateway(SECOND);
+            assert_eq!((rig.reply(conns[1]), rig.take(conns[1], 512)[0]), ((2, 0), OLD));
+        }
+    }
+}
