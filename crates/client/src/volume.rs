@@ -331,7 +331,8 @@ impl Volume {
         self.takeover.awaits_confirmation() && self.sessions.router.vouching.is_all_armed()
     }
 
-    fn check(&self, request: &Request) -> Result<(), Failure> {
+    /// Why [`submit`](Self::submit) would refuse the request, if it would.
+    pub fn check(&self, request: &Request) -> Result<(), Failure> {
         if let Some(failure) = self.standing_failure() {
             return Err(failure);
         }
