@@ -70,6 +70,14 @@ impl Lane {
         }
     }
 
+    fn spare(self, message: &PeerMessage) -> Option<Self> {
+        match self {
+            Self::Control if message.is_ack() => Some(Self::SpareAcks),
+            Self::Urgent => Some(Self::SpareUrgent),
+            _ => None,
+        }
+    }
+
     /// The lane on which room is reserved for an entry. A group does not know its entries' classes.
     fn by_size(bytes: u64) -> Self {
         match bytes {
@@ -346,6 +354,10 @@ impl Peers {
         {
             self.continuity.send(net, conn, message, payload);
         }
+        // Proving a spare connection once it is needed could wait for the very packet that it is to go round.
+        if let Some(spare) = lane.spare(message) {
+            self.dial(net, to, spare);
+        }
     }
 
     /// The lane for an entry that has room reserved: that of its class, unless that one is backed up.
@@ -617,11 +629,8 @@ impl Peer {
         lane: Lane,
         message: &PeerMessage,
     ) -> Option<Lane> {
-        let spare = match lane {
-            Lane::Control if self.acks.is_taken(now) && message.is_ack() => Lane::SpareAcks,
-            Lane::Urgent if self.urgent_entries.is_taken(now) => Lane::SpareUrgent,
-            _ => return None,
-        };
+        let detour = if lane == Lane::Control { &self.acks } else { &self.urgent_entries };
+        let spare = lane.spare(message).filter(|_| detour.is_taken(now))?;
         let unsent = continuity.unsent_bytes(net, self.lanes[spare as usize]);
         (unsent <= SPARE_BACKLOG_BYTES).then_some(spare)
     }
