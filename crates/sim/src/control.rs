@@ -243,7 +243,7 @@ impl Control {
             if !compares {
                 orders.ancestor = MetadataVersion { revision: u64::MAX, ..running.node.report().version };
             }
-            running.has_refused_orders = running.node.obey(orders).is_err();
+            running.has_refused_orders = running.node.call(|node, _| node.obey(orders)).is_err();
             running.process.wake();
         }
         let version = running.node.report_version();
@@ -262,8 +262,9 @@ impl Control {
                 Some(Heard::Resend) => self.hear(now, running.reporter.complete(beat)),
                 heard => heard,
             };
-            let is_refused = matches!(heard, Some(Heard::Superseded | Heard::Duplicate(_) | Heard::Wait(_)));
-            assert!(!is_refused, "node {} has one witness, so it cannot return to a trust id", machine.id);
+            running.is_superseded |= heard == Some(Heard::Superseded);
+            let is_refused = matches!(heard, Some(Heard::Duplicate(_) | Heard::Wait(_)));
+            assert!(!is_refused, "node {} has one address, so it is no duplicate", machine.id);
             running.reported = heard.map(|_| (version, now));
         }
         if let Some(cluster) =

@@ -94,6 +94,10 @@ faults! {
     BackUp,
     /// Its disk is replaced by the last image.
     RollBack,
+    /// A snapshot of its disk and its memory is taken, if it runs.
+    SaveMemory,
+    /// It goes on from the last snapshot, as soon as its peers can notice that (C8).
+    RestoreMemory,
     /// It is gone until its replicas have been rebuilt elsewhere.
     Lose,
     /// The operator drains it.
@@ -122,7 +126,16 @@ impl Fault {
     /// Whether it can cost a disk something that was acknowledged. The guarantees cover that for one
     /// replica of a chunk at a time.
     pub fn loses_data(self) -> bool {
-        self.damages() || matches!(self, Self::Wipe | Self::BackUp | Self::RollBack | Self::Lose)
+        self.damages()
+            || matches!(
+                self,
+                Self::Wipe
+                    | Self::BackUp
+                    | Self::RollBack
+                    | Self::Lose
+                    | Self::SaveMemory
+                    | Self::RestoreMemory
+            )
     }
 
     fn damages(self) -> bool {
@@ -187,6 +200,9 @@ impl Simulation {
             Fault::Wipe => replace_disk(machine, &Image::default(), rng.random()),
             Fault::BackUp => machine.backup = machine.drive.snapshot(),
             Fault::RollBack => replace_disk(machine, &machine.backup.clone(), rng.random()),
+            Fault::SaveMemory if self.plan.restores_memory() => machine.save_memory(self.world.now()),
+            Fault::SaveMemory => {}
+            Fault::RestoreMemory => machine.restore_memory(),
             Fault::Drain => _ = self.control.decide(|cluster| cluster.set_duty(node, Duty::Drain)),
             Fault::StopManager => self.control.cluster = None,
             Fault::KillGateway
@@ -215,7 +231,7 @@ impl Simulation {
             Fault::Kill | Fault::PowerLoss | Fault::PowerLossInRecovery | Fault::Shutdown => {
                 machine.revive(now)
             }
-            Fault::Wipe | Fault::RollBack | Fault::Lose => machine.revive(now),
+            Fault::Wipe | Fault::RollBack | Fault::RestoreMemory | Fault::Lose => machine.revive(now),
             Fault::Blackout => {
                 for machine in &mut self.machines {
                     machine.revive(now + Duration::from_millis(self.rng.random_range(0..300)));
@@ -249,7 +265,7 @@ impl Simulation {
                 }
             }
             Fault::Reset | Fault::HoldUp | Fault::BadSectors | Fault::FlipData | Fault::FlipMetadata => {}
-            Fault::Inspect | Fault::Verify => {}
+            Fault::Inspect | Fault::Verify | Fault::SaveMemory => {}
             Fault::BackUp | Fault::KillGateway | Fault::TakeOver | Fault::Grow | Fault::ReplaceVolume => {}
         }
     }
@@ -369,5 +385,6 @@ fn replace_disk(machine: &mut Machine, image: &Image, keeps_witness: bool) {
         machine.lose_power()
     }
     machine.drive.restore(image);
+    machine.is_restoring = false;
     machine.is_doubted = true;
 }

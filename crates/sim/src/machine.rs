@@ -6,7 +6,10 @@ use std::time::Duration;
 use parvol_api::Location;
 use parvol_api::reporter::Reporter;
 use parvol_io::Witness;
-use parvol_io::virt::{Drive, DriveConfig, Host, Image, VirtNet, VirtWitness, World};
+use parvol_io::virt::{
+    Drive, DriveConfig, Host, Image, Inputs, Recorded, Recording, SuspendedDrive, SuspendedNet, VirtWitness,
+    World,
+};
 use parvol_node::{CleanMark, Config, Node, OpenError, StoreOptions};
 use parvol_store::OpenError as StoreError;
 use parvol_types::control::{NodeCounters, Orders};
@@ -15,7 +18,7 @@ use parvol_types::{Incarnation, NodeId, Time};
 use rand::Rng as _;
 
 use crate::process::Process;
-use crate::recorder::{act_as, count};
+use crate::recorder::{act_as, count, silently};
 use crate::{Capacity, Plan, Rng, Violation};
 
 pub(crate) const PORT: u16 = 7000;
@@ -32,6 +35,10 @@ pub(crate) struct Machine {
     pub capacity: Capacity,
     /// An image to roll back to.
     pub backup: Image,
+    pub snapshot: Option<Snapshot>,
+    /// Whether its next start goes on from the snapshot.
+    pub is_restoring: bool,
+    old_witness: VirtWitness,
     /// Cut off from the manager.
     pub is_isolated: bool,
     /// Whether its disk may be unable to prove itself, since the last audit.
@@ -42,10 +49,27 @@ pub(crate) struct Machine {
     pub is_damaged: bool,
 }
 
+/// A running machine, as a hypervisor saves it.
+pub(crate) struct Snapshot {
+    taken_at: Time,
+    drive: SuspendedDrive,
+    net: SuspendedNet,
+    node: Recording<Node>,
+    opened_with: (Config, StoreOptions, Time),
+    witness: VirtWitness,
+    process: Process,
+    incarnation: Incarnation,
+    reporter: Reporter,
+    orders: Option<Orders>,
+}
+
 /// One run of a node's process.
 pub(crate) struct Running {
-    pub node: Node,
-    net: VirtNet,
+    pub node: Recorded<Node>,
+    opened_with: (Config, StoreOptions, Time),
+    first_witness: VirtWitness,
+    /// Whether the manager has said that a later copy of its disk has run.
+    pub is_superseded: bool,
     pub process: Process,
     pub incarnation: Incarnation,
     pub reporter: Reporter,
@@ -72,6 +96,9 @@ impl Machine {
             start_at: Some(Time::default()),
             capacity,
             backup: Image::default(),
+            snapshot: None,
+            is_restoring: false,
+            old_witness: VirtWitness::default(),
             is_isolated: false,
             is_doubted: false,
             has_lost_its_store: false,
@@ -87,6 +114,10 @@ impl Machine {
         clean_mark: Option<CleanMark>,
     ) -> Result<(), Violation> {
         act_as("node", self.id.0.into());
+        if self.is_restoring {
+            self.resume_once_noticeable(now, rng);
+            return Ok(());
+        }
         let process = Process::start(plan, rng);
         let options = StoreOptions {
             initial_bytes: MIN_STORE_BYTES,
@@ -96,7 +127,9 @@ impl Machine {
         };
         let config = Config { id: self.id, ..plan.node };
         let errors = self.drive.counts().errors;
-        let opened = Node::open(config, self.drive.open(), self.witness.clone(), options, process.clock(now));
+        let (inputs, clock) = (Inputs::new(plan.restores_memory()), process.clock(now));
+        let first_witness = self.witness.snapshot();
+        let opened = Node::open(config, inputs.disk(self.drive.open()), self.witness.clone(), options, clock);
         self.drive.lose_power_after(None);
         self.start_at = Some(now + RESTART_AFTER);
         match opened {
@@ -113,8 +146,10 @@ impl Machine {
                 };
                 let incarnation = Incarnation(rng.random());
                 self.running = Some(Running {
-                    node,
-                    net: self.host.listen(PORT),
+                    node: Recorded::new(node, self.host.listen(PORT), inputs),
+                    opened_with: (config, options, clock),
+                    first_witness,
+                    is_superseded: false,
                     process,
                     incarnation,
                     reporter: Reporter::new(location, incarnation),
@@ -145,6 +180,82 @@ impl Machine {
         Ok(())
     }
 
+    pub fn save_memory(&mut self, now: Time) {
+        let Some(running) = &mut self.running else { return };
+        self.snapshot = Some(Snapshot {
+            taken_at: now,
+            drive: self.drive.suspend(),
+            net: running.node.net().suspend(),
+            node: running.node.recording(),
+            opened_with: running.opened_with,
+            witness: running.first_witness.snapshot(),
+            process: running.process.clone(),
+            incarnation: running.incarnation,
+            reporter: running.reporter.clone(),
+            orders: running.orders.clone(),
+        });
+    }
+
+    /// Turns it off. Its next start goes on from the snapshot, if there is one.
+    pub fn restore_memory(&mut self) {
+        self.lose_power();
+        self.is_restoring = self.snapshot.is_some();
+    }
+
+    /// C8 excepts a restore that a peer cannot notice: one after which a connection on which the node pings
+    /// that peer goes on as if nothing had happened. The machine stays off for exactly as long as that is so.
+    fn resume_once_noticeable(&mut self, now: Time, rng: &mut Rng) {
+        let snapshot = self.snapshot.as_ref().expect("it is being restored");
+        if self.host.has_intact_call(&snapshot.net) {
+            count("restores that waited until a peer could notice", 1);
+            self.start_at = Some(now + RESTART_AFTER);
+        } else {
+            self.resume(now, rng.random_ratio(3, 4));
+        }
+    }
+
+    /// Goes on from the snapshot, with the clock as it was then or as it is now.
+    pub fn resume(&mut self, now: Time, sets_clock_back: bool) {
+        count("machines restored with their memory", 1);
+        self.is_restoring = false;
+        self.drive.lose_power_after(None);
+        let snapshot = self.snapshot.as_ref().expect("there is a snapshot");
+        let (disk, (config, options, clock)) = (self.drive.resume(&snapshot.drive), snapshot.opened_with);
+        self.witness = snapshot.witness.snapshot();
+        let open = |inputs: &Inputs| {
+            Node::open(config, inputs.disk(disk), self.witness.clone(), options, clock)
+                .expect("it opened before")
+        };
+        let node = silently(|| snapshot.node.replay(self.host.resume(&snapshot.net), open));
+        let mut process = snapshot.process.clone();
+        process.is_paused = false;
+        if sets_clock_back {
+            process.set_clock_back(snapshot.taken_at, now);
+        }
+        self.running = Some(Running {
+            node,
+            opened_with: snapshot.opened_with,
+            first_witness: snapshot.witness.snapshot(),
+            is_superseded: false,
+            process,
+            incarnation: snapshot.incarnation,
+            reporter: snapshot.reporter.clone(),
+            ordered: (0, 0),
+            reported: None,
+            wants_orders: true,
+            has_refused_orders: false,
+            orders: snapshot.orders.clone(),
+        });
+    }
+
+    pub fn move_to_new_machine(&mut self) {
+        self.old_witness = std::mem::take(&mut self.witness);
+    }
+
+    pub fn return_to_old_machine(&mut self) {
+        self.witness = std::mem::take(&mut self.old_witness);
+    }
+
     /// Ends the process at once, and keeps it down.
     pub fn kill(&mut self) {
         self.take_node();
@@ -169,7 +280,7 @@ impl Machine {
     /// Takes the node out of its process, which is gone.
     pub fn take_node(&mut self) -> Option<Node> {
         self.start_at = None;
-        let node = self.running.take()?.node;
+        let node = self.running.take()?.node.into_inner();
         self.host.abort_handshakes();
         tally(node.report().counters);
         Some(node)
@@ -200,15 +311,22 @@ impl Machine {
 
     pub fn next_step(&mut self) -> Option<Time> {
         let Some(running) = &mut self.running else { return self.start_at };
-        running.process.next_step(running.net.has_news() || self.drive.has_news())
+        running.process.next_step(running.node.net().has_news() || self.drive.has_news())
     }
 
     pub fn step(&mut self, now: Time) -> Result<(), Violation> {
-        let Some(Running { node, net, process, .. }) = &mut self.running else { return Ok(()) };
+        let Some(Running { node, process, is_superseded, .. }) = &mut self.running else { return Ok(()) };
         act_as("node", self.id.0.into());
-        let result = node.step(process.clock(now), net);
+        let clock = process.clock(now);
+        let result = node.call(move |node, net| node.step(clock, net));
         process.stepped(now, node.deadline());
-        assert!(!node.is_superseded(), "node {} has one witness, so it cannot return to a trust id", self.id);
+        if node.is_superseded() || *is_superseded {
+            count("old copies that stopped", 1);
+            self.kill();
+            self.forget_witness();
+            self.start_at = Some(now + RESTART_AFTER);
+            return Ok(());
+        }
         if process.is_spinning() {
             return Err(Violation::Spinning(format!("node {}", self.id)));
         }

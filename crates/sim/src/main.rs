@@ -33,6 +33,9 @@ enum Command {
         /// Play only the seeds that begin with a partial failure.
         #[arg(long, conflicts_with = "short_of_space")]
         partial_failures: bool,
+        /// Play only the seeds that begin with a rollback.
+        #[arg(long, conflicts_with_all = ["short_of_space", "partial_failures"])]
+        rollbacks: bool,
     },
     /// Plays one seed again, exactly, and tells all that happens.
     Replay {
@@ -52,11 +55,20 @@ enum Command {
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
-        Command::Soak { seeds, from, threads, most_failures, short_of_space, partial_failures } => {
+        Command::Soak {
+            seeds,
+            from,
+            threads,
+            most_failures,
+            short_of_space,
+            partial_failures,
+            rollbacks,
+        } => {
             let from = from.unwrap_or_else(|| rand::random_range(1..1_000_000) * 1_000_000);
             let is_wanted = |plan: &Plan| {
                 (!short_of_space || plan.is_short_of_space())
                     && (!partial_failures || plan.partial_failure.is_some())
+                    && (!rollbacks || plan.rollback.is_some())
             };
             soak(from..from + seeds, or_all_cores(threads), most_failures, is_wanted)
         }

@@ -125,7 +125,7 @@ impl Simulation {
 
     /// Does what `parvol status` and docs/operate.md tell the operator to do. The first recovery misses `silent`.
     /// Returns whether there was a recovery.
-    fn recover_until_current(&mut self, mut silent: Option<NodeId>) -> Result<bool, Violation> {
+    pub(crate) fn recover_until_current(&mut self, mut silent: Option<NodeId>) -> Result<bool, Violation> {
         let mut has_recovered = false;
         for _ in 0..=MOST_RECOVERIES {
             self.control.hidden = silent.into_iter().collect();

@@ -11,7 +11,7 @@ use parvol_types::limits::{
 };
 use rand::{Rng as _, SeedableRng};
 
-use crate::{Capacity, Fault, MetadataMistake, PartialFailure, Rng, Workload};
+use crate::{Capacity, Fault, MetadataMistake, PartialFailure, Rng, Rollback, Workload};
 
 /// The settings of one run.
 #[derive(Clone, Debug)]
@@ -44,6 +44,8 @@ pub struct Plan {
     pub io_timeout: Option<Duration>,
     /// What the cluster must bear before the first storm.
     pub partial_failure: Option<PartialFailure>,
+    /// What is set back before the first storm.
+    pub rollback: Option<Rollback>,
     /// The faults that are switched on. With all of them at once, each would hide the others' bugs.
     pub faults: Vec<Fault>,
     /// The chance that a fault comes on top of a [`Fault::HoldUp`].
@@ -99,6 +101,7 @@ impl Plan {
             io_timeout: rng.random_ratio(1, 3).then(|| Duration::from_millis(one_of(rng, [5, 100, 1000]))),
             volumes,
             partial_failure: None,
+            rollback: None,
             faults,
             hold_up_chance: one_of(rng, [0.0, 0.3, 0.9]),
             rounds,
@@ -110,6 +113,7 @@ impl Plan {
         match rng.random_range(0..3) {
             0 => plan.short_of_space(rng),
             1 if rng.random() => plan.with_partial_failure(one_of(rng, PartialFailure::ALL)),
+            2 if rng.random() => Self { rollback: Some(one_of(rng, Rollback::ALL)), ..plan },
             _ => plan,
         }
     }
@@ -154,6 +158,11 @@ impl Plan {
         !self.capacities.is_empty()
     }
 
+    /// Whether processes must be recorded, so that their memory can be restored.
+    pub(crate) fn restores_memory(&self) -> bool {
+        self.rollback == Some(Rollback::Memory) || self.faults.contains(&Fault::RestoreMemory)
+    }
+
     /// The settings that ship, on three nodes with one volume of two chunks. Scenarios begin here.
     pub fn plain(seed: u64) -> Self {
         Self {
@@ -181,6 +190,7 @@ impl Plan {
             },
             io_timeout: None,
             partial_failure: None,
+            rollback: None,
             faults: Vec::new(),
             hold_up_chance: 0.0,
             rounds: 0,

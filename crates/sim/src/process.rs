@@ -13,6 +13,7 @@ use crate::{Plan, Rng};
 /// How many steps in a row may ask for another at once.
 const MOST_SPINS: u32 = 20_000;
 
+#[derive(Clone)]
 pub(crate) struct Process {
     rng: Rng,
     offset_nanos: u64,
@@ -28,7 +29,7 @@ pub(crate) struct Process {
 impl Process {
     pub fn start(plan: &Plan, rng: &mut Rng) -> Self {
         Self {
-            offset_nanos: rng.random_range(0..1 << 50),
+            offset_nanos: rng.random_range(1 << 48..1 << 50),
             rate: rng.random_range(1000 - plan.drift..=1000 + plan.drift),
             rng: Rng::from_rng(rng),
             step_time: plan.step_time,
@@ -41,6 +42,12 @@ impl Process {
 
     pub fn clock(&self, now: Time) -> Time {
         Time { nanos: self.offset_nanos + now.nanos * self.rate / 1000 }
+    }
+
+    /// Its clock has stood still since `then`, as that of a machine that is resumed may have.
+    pub fn set_clock_back(&mut self, then: Time, now: Time) {
+        self.offset_nanos -= self.clock(now).nanos - self.clock(then).nanos;
+        self.wake();
     }
 
     /// When it next runs, by the world's clock.

@@ -32,6 +32,15 @@ pub fn record<T>(prints: bool, run: impl FnOnce() -> T) -> (T, Reached) {
     (run(), REACHED.take())
 }
 
+/// Runs something that has been counted and printed once already.
+pub(crate) fn silently<T>(run: impl FnOnce() -> T) -> T {
+    let (prints, reached) = (PRINTS.replace(false), REACHED.take());
+    let result = run();
+    PRINTS.set(prints);
+    REACHED.set(reached);
+    result
+}
+
 pub(crate) fn count(what: &str, times: u64) {
     REACHED.with_borrow_mut(|reached| match reached.get_mut(what) {
         Some(total) => *total += times,

@@ -45,6 +45,9 @@ impl Simulation {
         if let Some(failure) = self.plan.partial_failure {
             self.endure(failure)?;
         }
+        if let Some(rollback) = self.plan.rollback {
+            self.roll_back(rollback)?;
+        }
         for _ in 0..self.plan.rounds {
             self.create_a_volume_if_none()?;
             // No audit finds all damage, so only one disk ever has any.
@@ -58,6 +61,8 @@ impl Simulation {
                 cures: BTreeMap::new(),
             };
             self.inflict(Fault::BackUp, victim);
+            self.machine(victim).snapshot = None;
+            self.inflict(Fault::SaveMemory, victim);
             let metadata = self.control.backup();
             if self.plan.is_short_of_space() && self.rng.random() {
                 self.fill_volumes()?;
@@ -109,9 +114,13 @@ impl Simulation {
             if self.rng.random_ratio(1, 16) {
                 self.disconnect_clients();
             }
+            if self.plan.restores_memory() && self.rng.random_ratio(1, 6) {
+                self.inflict(Fault::SaveMemory, storm.victim);
+            }
             if self.admits(storm, fault, node) {
                 self.inflict(fault, node);
-                storm.has_lost_data |= matches!(fault, Fault::Wipe | Fault::Lose | Fault::RollBack);
+                storm.has_lost_data |=
+                    matches!(fault, Fault::Wipe | Fault::Lose | Fault::RollBack | Fault::RestoreMemory);
                 let lasts = one_of(&mut self.rng, [20, 500, 500, 2500, 9000]);
                 let ends = self.now() + Duration::from_millis(self.rng.random_range(0..lasts));
                 storm.cures.extend((fault != Fault::Lose).then_some(((ends, number), (fault, node))));
@@ -128,6 +137,9 @@ impl Simulation {
     }
 
     fn admits(&mut self, storm: &mut Storm, fault: Fault, node: NodeId) -> bool {
+        if fault == Fault::RestoreMemory {
+            return !storm.is_written_off;
+        }
         if !matches!(fault, Fault::Wipe | Fault::Lose) {
             return fault != Fault::RollBack
                 || !storm.is_written_off && self.machine(node).backup.size_bytes() > 0;
