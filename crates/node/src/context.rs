@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parvol_consensus::Effect;
-use parvol_io::{Disk, Net, Witness};
+use parvol_io::{Disk, Net};
 use parvol_types::{ChunkId, DiskId, NodeId, Time, TrustId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -18,7 +18,7 @@ use crate::schedule::Scheduler;
 use crate::space::{Reservations, Space};
 use crate::{Condition, Config};
 
-pub(crate) type Store = parvol_store::Store<Box<dyn Disk>, Box<dyn Witness>>;
+pub(crate) type Store = parvol_store::Store<Box<dyn Disk>>;
 
 /// Holds the components and decides nothing. Its methods only pass one component what it needs of another.
 pub(crate) struct NodeContext {

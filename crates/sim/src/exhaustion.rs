@@ -20,15 +20,7 @@ impl Simulation {
     pub(crate) fn relieve_exhaustion(&mut self) -> Result<bool, Violation> {
         // A restart of full nodes may find a store too damaged to open, while a full replica is still a suspect.
         let lost = self.machines.iter().find(|machine| machine.has_lost_its_store).map(|machine| machine.id);
-        let occupancy = self.occupancy();
-        let is_any_awaited =
-            |lost| self.suspects_beside(lost).iter().any(|it| self.is_awaited(it.chunk, &occupancy));
-        if let Some(lost) = lost.filter(|&lost| is_any_awaited(lost)) {
-            count("limit of C9: a store was lost beside a suspect", 1);
-            self.machine(lost).has_lost_its_store = false;
-            self.cure(Fault::StopManager, NodeId(1));
-            self.demand_manager()?;
-            self.vouch_for_all_but(Some(lost));
+        if self.end_permitted_waits(lost)? || self.end_permitted_waits(self.broken)? {
             return Ok(true);
         }
         let blocked = self.blocked_volume();
@@ -47,9 +39,9 @@ impl Simulation {
             self.replace_owners()?;
             return Ok(true);
         };
-        if self.has_suspect_to_vouch_for(volume) {
+        if !self.suspects_of(volume).is_empty() {
             count("limit of C11: the operator had to vouch for disks", 1);
-            self.vouch_for_all_but(self.victim);
+            self.trust(self.suspects_of(volume))?;
         } else {
             self.require_every_write(volume)?;
             count("limit of C11: a volume was blocked until a node is enlarged", 1);
@@ -172,20 +164,11 @@ impl Simulation {
             && self.gateways.iter().any(|it| it.is_owed_by(chunk, |other| occupancy.may_stall(other)))
     }
 
-    /// The voters on other nodes that are suspects, in the chunks that have a voter on this node.
-    pub(crate) fn suspects_beside(&self, node: NodeId) -> Vec<ReplicaReport> {
-        let votes_beside = |it: &Group| {
-            let members = it.latest_members();
-            members.has_voter(it.id()) && members.voters.iter().any(|voter| voter.node == node)
-        };
-        let suspects =
-            self.groups().into_values().flatten().filter(|it| it.suspect && it.replica.node != node);
-        suspects.filter(|it| self.group(it.replica.node, it.chunk).is_some_and(votes_beside)).collect()
-    }
-
-    fn has_suspect_to_vouch_for(&self, volume: VolumeId) -> bool {
-        let mut replicas = self.groups().into_values().flatten();
-        replicas.any(|it| it.chunk.volume == volume && it.suspect && Some(it.replica.node) != self.victim)
+    fn suspects_of(&self, volume: VolumeId) -> Vec<ReplicaReport> {
+        let replicas = self.groups().into_values().flatten();
+        replicas
+            .filter(|it| it.chunk.volume == volume && it.suspect && Some(it.replica.node) != self.victim)
+            .collect()
     }
 
     /// The stall was put down to a lack of room, so room must end it, and every byte must then be read back.

@@ -25,7 +25,9 @@ impl Simulation {
     /// and their clients give up the work that they had yet to submit.
     pub(crate) fn demand_answers_to(&mut self, awaited: &'static str) -> Result<(), Violation> {
         if !self.plan.is_short_of_space() {
-            return self.demand(awaited, |simulation| simulation.is_idle());
+            let end = self.now() + PATIENCE;
+            self.run_with_operator(self.broken, |simulation| simulation.is_idle())?;
+            return self.demand_within(end - self.now(), awaited, |simulation| simulation.is_idle());
         }
         act_as("audit", 0);
         tracing::trace!(awaited, "waits");

@@ -28,6 +28,11 @@ pub(crate) struct Gateway {
     /// Writes that go after the script. Their data names them, so it is made when they are issued.
     pub writes: VecDeque<Range>,
     pub has_io_timeout: bool,
+    /// Cut off from the manager.
+    pub is_isolated: bool,
+    /// How many of its chunks have answered since its session with the manager last broke, as far as the
+    /// simulator is sure. It must be able to vouch for their replicas (C9).
+    pub vouches_for_chunks: usize,
     volume: Volume,
     net: VirtNet,
     rng: Rng,
@@ -68,6 +73,8 @@ impl Gateway {
             submitted: 0,
             overdue_trims: Vec::new(),
             has_io_timeout: io_timeout.is_some(),
+            is_isolated: false,
+            vouches_for_chunks: 0,
             volume: Volume::attach(layout, epoch, Options { io_timeout })
                 .expect("the manager's layouts are sound"),
             net: host.start(),
@@ -89,6 +96,12 @@ impl Gateway {
         } else if is_news {
             self.process.wake();
         }
+    }
+
+    /// Cuts it off from the nodes and the manager, or ends that.
+    pub fn isolate(&mut self, is_isolated: bool) {
+        self.host.isolate(is_isolated);
+        self.is_isolated = is_isolated;
     }
 
     /// Changes how many requests it keeps in flight.

@@ -46,6 +46,8 @@ pub struct Plan {
     pub partial_failure: Option<PartialFailure>,
     /// What is set back before the first storm.
     pub rollback: Option<Rollback>,
+    /// Whether one node of the healthy cluster fails before the first storm, and another fails and returns.
+    pub fails_over: bool,
     /// The faults that are switched on. With all of them at once, each would hide the others' bugs.
     pub faults: Vec<Fault>,
     /// The chance that a fault comes on top of a [`Fault::HoldUp`].
@@ -102,6 +104,7 @@ impl Plan {
             volumes,
             partial_failure: None,
             rollback: None,
+            fails_over: false,
             faults,
             hold_up_chance: one_of(rng, [0.0, 0.3, 0.9]),
             rounds,
@@ -114,7 +117,7 @@ impl Plan {
             0 => plan.short_of_space(rng),
             1 if rng.random() => plan.with_partial_failure(one_of(rng, PartialFailure::ALL)),
             2 if rng.random() => Self { rollback: Some(one_of(rng, Rollback::ALL)), ..plan },
-            _ => plan,
+            _ => Self { fails_over: rng.random(), ..plan },
         }
     }
 
@@ -191,6 +194,7 @@ impl Plan {
             io_timeout: None,
             partial_failure: None,
             rollback: None,
+            fails_over: false,
             faults: Vec::new(),
             hold_up_chance: 0.0,
             rounds: 0,

@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
+use parvol_types::limits::REPLICAS;
 use parvol_types::{ChunkId, NodeId};
 use rand::Rng as _;
 use rand::seq::{IteratorRandom, SliceRandom};
 
+use crate::control::Backup;
 use crate::plan::one_of;
 use crate::recorder::count;
 use crate::{Fault, Simulation, Violation};
@@ -56,8 +58,7 @@ impl Simulation {
     /// Plays one rollback in a healthy cluster, then heals it and audits.
     pub(crate) fn roll_back(&mut self, rollback: Rollback) -> Result<(), Violation> {
         self.burst(40);
-        self.demand_answers()?;
-        self.demand("three voters for every chunk", |simulation| simulation.is_whole())?;
+        self.settle()?;
         let (chunk, mut group) = self.groups().into_iter().choose(&mut self.rng).expect("there is a chunk");
         group.shuffle(&mut self.rng);
         let [restored, holder, laggard] = [0, 1, 2].map(|at| group[at].replica.node);
@@ -79,9 +80,6 @@ impl Simulation {
         self.inflict(last_absence, holder);
         let restore = if rollback == Rollback::Memory { Fault::RestoreMemory } else { Fault::RollBack };
         self.inflict(restore, restored);
-        if matches!(rollback, Rollback::MovedStore | Rollback::ReplacedDisk) {
-            self.machine(restored).return_to_old_machine();
-        }
         if rollback == Rollback::DiskAndMetadata {
             self.control.restore(self.now(), Some(metadata));
             // A new manager says little until it has had time to hear from the nodes.
@@ -119,7 +117,7 @@ impl Simulation {
     }
 
     /// Saves what the node will be set back to, and returns the metadata of that moment.
-    fn take_image(&mut self, rollback: Rollback, node: NodeId) -> Result<crate::control::Backup, Violation> {
+    fn take_image(&mut self, rollback: Rollback, node: NodeId) -> Result<Backup, Violation> {
         let faults: &[Fault] = match rollback {
             Rollback::Disk => &[Fault::BackUp],
             Rollback::Memory => &[Fault::SaveMemory],
@@ -129,9 +127,6 @@ impl Simulation {
         };
         faults.iter().for_each(|&fault| self.inflict(fault, node));
         let metadata = self.control.backup();
-        if rollback == Rollback::MovedStore {
-            self.machine(node).move_to_new_machine();
-        }
         self.cure(Fault::Kill, node);
         if matches!(rollback, Rollback::MovedStore | Rollback::ReplacedDisk) {
             // The operator is right: this disk has forgotten nothing yet.
@@ -151,13 +146,12 @@ impl Simulation {
     ) -> Result<(), Violation> {
         self.inflict(Fault::Kill, node);
         self.inflict(Fault::BackUp, node);
-        self.machine(node).move_to_new_machine();
         self.inflict(Fault::Wipe, node);
         self.cure(Fault::Wipe, node);
         let end = self.now() + A_WHILE;
         while self.now() < end
             && let Some(members) = self.group(peer, chunk).map(|group| group.latest_members())
-            && members.voters.len() == parvol_types::limits::REPLICAS
+            && members.voters.len() == REPLICAS
         {
             self.run_for(Duration::from_micros(if members.learners.is_empty() { 1000 } else { 20 }))?;
         }

@@ -12,7 +12,7 @@ use crate::recorder::count;
 use crate::{Fault, Simulation, Violation};
 
 /// Each of these leaves a majority of every chunk healthy.
-const OUTAGES: [Fault; 14] = [
+pub(crate) const OUTAGES: [Fault; 14] = [
     Fault::Kill,
     Fault::Pause,
     Fault::PowerLoss,
@@ -47,6 +47,11 @@ impl Simulation {
         }
         if let Some(rollback) = self.plan.rollback {
             self.roll_back(rollback)?;
+        }
+        if self.plan.fails_over {
+            self.fail_over()?;
+        } else if self.rng.random_ratio(1, 3) && !self.plan.is_short_of_space() {
+            self.settle()?;
         }
         for _ in 0..self.plan.rounds {
             self.create_a_volume_if_none()?;
@@ -105,8 +110,7 @@ impl Simulation {
             if self.plan.is_short_of_space() && self.rng.random_ratio(2, self.plan.faults_per_round) {
                 self.move_data();
             }
-            let fuse = self.plan.net.latency.most + self.plan.drive.latency.most + self.plan.step_time;
-            let fuse = self.rng.random_range(Duration::ZERO..=4 * fuse);
+            let fuse = self.draw_fuse();
             self.run_with_cures(storm, fuse)?;
             if self.machine(storm.victim).is_damaged && self.rng.random() {
                 self.inflict(Fault::Inspect, storm.victim);
@@ -134,6 +138,12 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    /// A time after which the requests of a burst are still under way.
+    pub(crate) fn draw_fuse(&mut self) -> Duration {
+        let hop = self.plan.net.latency.most + self.plan.drive.latency.most + self.plan.step_time;
+        self.rng.random_range(Duration::ZERO..=4 * hop)
     }
 
     fn admits(&mut self, storm: &mut Storm, fault: Fault, node: NodeId) -> bool {
@@ -164,17 +174,17 @@ impl Simulation {
         self.run_for(end - self.now())
     }
 
-    /// With one node broken and the others able to vote, all must work, manager or no manager (C7, C12).
+    /// With one node broken all must work, manager or no manager, once the others may vote (C7, C9, C12).
     fn outlast(&mut self, storm: &Storm) -> Result<(), Violation> {
         let victim = storm.victim;
         if !storm.is_lost {
             self.heal_machine(victim);
             let outage = one_of(&mut self.rng, OUTAGES);
             self.run_for(Duration::ZERO)?;
+            // Replicas that the storm has made suspects may first regain their votes, though not catch up.
+            let most = one_of(&mut self.rng, [Duration::ZERO, Duration::from_secs(5)]);
+            self.run_until(most, |simulation| simulation.suspects_beside(victim).is_empty())?;
             self.inflict(outage, victim);
-        }
-        if self.machines.iter().any(|machine| machine.id != victim && machine.is_doubted) {
-            return Ok(());
         }
         self.demand_answers_to("answers with one node broken")?;
         if self.rng.random() {

@@ -18,7 +18,6 @@ mod signals;
 mod sockets;
 mod tcp;
 mod watch;
-mod witness;
 
 pub use allocation::AllocationError;
 pub use direct::DirectDisk;
@@ -28,4 +27,3 @@ pub use reactor::{Reactor, Waker, now};
 pub use signals::block_stop_signals;
 pub use sockets::Sockets;
 pub use watch::Watched;
-pub use witness::MappedWitness;

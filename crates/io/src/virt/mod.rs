@@ -1,4 +1,4 @@
-//! Disks, witnesses and a network in memory, on one virtual clock, all decided by one seed.
+//! Disks and a network in memory, on one virtual clock, all decided by one seed.
 //!
 //! A [`Drive`] and a [`Host`] are hardware: they outlive the process, and faults are done to them.
 //! A [`VirtDisk`] and a [`VirtNet`] are a process's handles: dropping them is its crash.
@@ -28,7 +28,6 @@ mod image;
 mod medium;
 mod network;
 mod replay;
-mod witness;
 
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
@@ -44,7 +43,6 @@ use parvol_types::Time;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 pub use replay::{Inputs, Recorded, Recording};
-pub use witness::VirtWitness;
 
 type Clock = Rc<Cell<Time>>;
 
