@@ -164,7 +164,6 @@ impl<D: Disk> Store<D> {
     fn commit(&mut self, position: Position) {
         let summary = Summary {
             session: self.session,
-            heir_of: None,
             trust: self.trust,
             position,
             blocks: self.space.total() as u32,

@@ -34,8 +34,3 @@ pub fn open_exclusive(path: &Path, flags: OFlags) -> Result<File, OpenError> {
         }
     }
 }
-
-/// Whether a path is on tmpfs.
-pub fn is_in_memory(path: &Path) -> bool {
-    rustix::fs::statfs(path).is_ok_and(|fs| fs.f_type == libc::TMPFS_MAGIC)
-}
