@@ -210,6 +210,10 @@ impl Control {
                 running.wants_orders = true;
             }
         }
+        for gateway in gateways.iter_mut().filter(|gateway| !gateway.process.is_paused) {
+            let volume = gateway.id;
+            gateway.query_manager(now, |query| self.answer_owner(now, volume, query));
+        }
         for gateway in
             gateways.iter_mut().filter(|gateway| !gateway.process.is_paused && rng.random_ratio(1, 4))
         {
@@ -217,6 +221,19 @@ impl Control {
                 gateway.follow(attachment);
             }
         }
+    }
+
+    fn answer_owner(&mut self, now: Time, volume: VolumeId, query: &OwnerQuery) -> Option<OwnerReply> {
+        let cluster = self.cluster.as_mut()?;
+        let reply = cluster.answer_owner(now, volume, query).ok()?;
+        Some(match self.mistake {
+            Some(MetadataMistake::AnyOwnerConfirmed) if reply.epoch != query.epoch => {
+                let latest = OwnerQuery { epoch: reply.epoch, ..query.clone() };
+                OwnerReply { epoch: query.epoch, is_continued: true, ..cluster.answer_owner(now, volume, &latest).ok()? }
+            }
+            Some(MetadataMistake::AnySessionContinued) => OwnerReply { is_continued: true, ..reply },
+            _ => reply,
+        })
     }
 
     fn visit(&mut self, now: Time, machine: &mut Machine) {

@@ -8,6 +8,7 @@ use parvol_client::{Failure, Options, Reply, Request, RequestId, State, Volume};
 use parvol_io::virt::{Host, VirtNet};
 use parvol_types::control::Layout;
 use parvol_types::limits::SECTOR_BYTES;
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{ChunkId, Epoch, Range, Time, VolumeId};
 use rand::{Rng as _, SeedableRng};
 
@@ -39,6 +40,8 @@ pub(crate) struct Gateway {
     workload: Workload,
     /// Whether the manager tells it of later owners. If not, only nodes do.
     hears_of_owners: bool,
+    /// The outcome of a query of the manager, on its way.
+    late_reply: Option<Option<OwnerReply>>,
     in_flight: BTreeMap<RequestId, InFlight>,
     /// How many of those are stalled for lack of space, and so do not count towards the workload's depth.
     stalled: usize,
@@ -82,6 +85,7 @@ impl Gateway {
             rng: Rng::from_rng(rng),
             workload: plan.workload,
             hears_of_owners: rng.random_ratio(1, 4),
+            late_reply: None,
             in_flight: BTreeMap::new(),
             stalled: 0,
         }
@@ -102,6 +106,24 @@ impl Gateway {
     pub fn isolate(&mut self, is_isolated: bool) {
         self.host.isolate(is_isolated);
         self.is_isolated = is_isolated;
+    }
+
+    /// Has the manager answer the volume's query, if one is due. The reply may arrive only at the next call.
+    pub fn query_manager(&mut self, now: Time, answer: impl FnOnce(&OwnerQuery) -> Option<OwnerReply>) {
+        let clock = self.process.clock(now);
+        if let Some(query) = self.volume.poll_manager_query(clock) {
+            let reply = if self.is_isolated { None } else { answer(&query) };
+            self.late_reply = Some(reply.filter(|reply| self.hears_of_owners || reply.epoch <= self.epoch));
+            if self.rng.random_ratio(1, 4) {
+                return;
+            }
+        }
+        let Some(reply) = self.late_reply.take() else { return };
+        if !reply.as_ref().is_some_and(|reply| reply.is_continued) {
+            self.vouches_for_chunks = 0;
+        }
+        self.volume.handle_manager_reply(clock, reply);
+        self.process.wake();
     }
 
     /// Changes how many requests it keeps in flight.

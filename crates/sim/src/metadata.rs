@@ -44,6 +44,10 @@ pub enum MetadataMistake {
     CountersOnly,
     /// Gateways are told of growth before the volume's nodes have stored it.
     UnconfirmedGrowth,
+    /// The manager lets an owner vouch although it knows of a later one.
+    AnyOwnerConfirmed,
+    /// An owner's session survives a restore of the metadata.
+    AnySessionContinued,
 }
 
 impl Simulation {
