@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use parvol_api::{Attach, Attachment, Create, HEARTBEAT, Heard, Heartbeat, Owner, Rejection};
 use parvol_manager::cluster::{Change, Cluster, Policy, Survey, Topic};
 use parvol_types::control::Layout;
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{ClusterId, MetadataVersion, NodeId, Time, TimelineId, VolumeId};
 use rand::Rng as _;
 
@@ -229,7 +230,11 @@ impl Control {
         Some(match self.mistake {
             Some(MetadataMistake::AnyOwnerConfirmed) if reply.epoch != query.epoch => {
                 let latest = OwnerQuery { epoch: reply.epoch, ..query.clone() };
-                OwnerReply { epoch: query.epoch, is_continued: true, ..cluster.answer_owner(now, volume, &latest).ok()? }
+                OwnerReply {
+                    epoch: query.epoch,
+                    is_continued: true,
+                    ..cluster.answer_owner(now, volume, &latest).ok()?
+                }
             }
             Some(MetadataMistake::AnySessionContinued) => OwnerReply { is_continued: true, ..reply },
             _ => reply,

@@ -378,5 +378,4 @@ fn replace_disk(machine: &mut Machine, image: &Image, keeps_machine: bool) {
     }
     machine.drive.restore(image);
     machine.is_restoring = false;
-    machine.is_doubted = true;
 }

@@ -110,10 +110,12 @@ impl Gateway {
 
     /// Has the manager answer the volume's query, if one is due. The reply may arrive only at the next call.
     pub fn query_manager(&mut self, now: Time, answer: impl FnOnce(&OwnerQuery) -> Option<OwnerReply>) {
+        self.act();
         let clock = self.process.clock(now);
         if let Some(query) = self.volume.poll_manager_query(clock) {
             let reply = if self.is_isolated { None } else { answer(&query) };
-            self.late_reply = Some(reply.filter(|reply| self.hears_of_owners || reply.epoch <= self.epoch));
+            let may_hear = self.hears_of_owners || self.volume.state() == State::Attaching;
+            self.late_reply = Some(reply.filter(|reply| may_hear || reply.epoch <= self.epoch));
             if self.rng.random_ratio(1, 4) {
                 return;
             }
@@ -242,7 +244,7 @@ impl Gateway {
     }
 
     pub fn step(&mut self, now: Time, history: &mut History) -> Result<(), Violation> {
-        act_as("gateway", self.id.0 * 1000 + self.epoch.number);
+        self.act();
         let clock = self.process.clock(now);
         while self.may_submit() {
             let planned = self.script.pop_front().or_else(|| {
@@ -302,6 +304,10 @@ impl Gateway {
 
     pub fn is_hungry(&self) -> bool {
         self.appetite > 0 || !self.script.is_empty() || !self.writes.is_empty()
+    }
+
+    fn act(&self) {
+        act_as("gateway", self.id.0 * 1000 + self.epoch.number);
     }
 
     fn may_submit(&self) -> bool {

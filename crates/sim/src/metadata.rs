@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use parvol_api::{NodeState, Rejection};
 use parvol_manager::cluster::Survey;
+use parvol_types::NodeId;
 use parvol_types::control::NodeReport;
-use parvol_types::{NodeId, Term};
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
 

@@ -12,7 +12,7 @@ use rand::Rng as _;
 use crate::Rng;
 use crate::machine::{Machine, Running};
 use crate::process::Process;
-use crate::recorder::{count, silently};
+use crate::recorder::silently;
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
