@@ -101,7 +101,7 @@ impl Group {
     }
 
     /// The slots that it has applied, or could have before a restart or a rewind.
-    fn maybe_applied(&self) -> Marks<Index> {
+    pub(super) fn maybe_applied(&self) -> Marks<Index> {
         let (mut slots, lineage) = (self.log.applied.clone(), &self.log.accepted.lineage);
         for entry in
             self.log.after(slots.prefix()).take_while(|entry| entry.id.index <= self.log.once_applied)
@@ -164,8 +164,12 @@ impl Group {
             && self.unsaved == 0
             && self.incomplete_after.is_none()
         {
-            let can_seal =
-                |peer: &Progress| peer.diverged.is_none() && links.is_up(peer.id.node) && !peer.is_full;
+            let can_seal = |peer: &Progress| {
+                peer.diverged.is_none()
+                    && links.is_up(peer.id.node)
+                    && !peer.is_full
+                    && peer.incomplete_after.is_none()
+            };
             let Some((to, voter)) = leader.followers.iter().find_map(|peer| Some((peer.id, peer.diverged?)))
             else {
                 return;

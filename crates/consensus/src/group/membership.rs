@@ -1,8 +1,8 @@
 //! The leader moves the group to its target, one voter at a time: learn, promote, remove.
 
-use parvol_types::ReplicaId;
 use parvol_types::control::Target;
 use parvol_types::limits::REPLICAS;
+use parvol_types::{Index, ReplicaId};
 
 use super::Group;
 use super::leadership::{Leader, Progress};
@@ -60,9 +60,14 @@ impl Group {
         }
     }
 
+    /// Whether a replica with this prefix is too far behind a slot to take another's place.
+    pub(super) fn is_far_behind(&self, prefix: Index, slot: Index) -> bool {
+        slot.0.saturating_sub(prefix.0) > self.settings.window / 4
+    }
+
     fn next_step(&self, leader: &Leader, links: &impl Links) -> Option<Step> {
         let members = &leader.members;
-        let is_close = |peer: &Progress| peer.stored.reaches(leader.last, self.settings.window / 4);
+        let is_close = |peer: &Progress| !self.is_far_behind(peer.stored.prefix(), leader.last);
         let is_ready = |id: ReplicaId| {
             leader.progress(id).is_some_and(|peer| peer.is_in_sync(links, self.log.base) && is_close(peer))
         };

@@ -15,7 +15,7 @@ impl World {
     /// If one is fatal, the world is left as that trial ended.
     pub fn try_losing_each_disk(&mut self) -> Result<(), Violation> {
         for lost in 0..self.hosts.len() {
-            if self.hosts[lost].retired || !self.may_lose_data(lost) {
+            if self.hosts[lost].retired || !self.may_destroy_data(lost) {
                 continue;
             }
             let mut trial = self.clone();
@@ -27,6 +27,12 @@ impl World {
         }
         self.sights.note(Sight::OutlastedLoss, self.has_incomplete_replica());
         Ok(())
+    }
+
+    /// Whether a host's data may be lost for good. A reset, which a rollback can still cause, is such a loss too.
+    pub(crate) fn may_destroy_data(&self, at: HostId) -> bool {
+        let mut others = self.hosts_of(self.hosts[at].chunk).into_iter().filter(|&other| other != at);
+        self.may_lose_data(at) && !others.any(|other| self.may_have_diverged(other))
     }
 
     /// A number that changes when a running replica logs or applies a change of members.
@@ -64,6 +70,13 @@ impl World {
 
     /// The operator does all that can be done: every other host runs, has room, and is vouched for if it may be.
     fn recover_without(&mut self, lost: HostId) -> Result<(), Violation> {
+        self.go_on_without(lost)?;
+        self.give_room_and_trust()?;
+        self.take_over_and_read()
+    }
+
+    /// Ends all faults but the loss of one host.
+    pub(super) fn go_on_without(&mut self, lost: HostId) -> Result<(), Violation> {
         // The copies are no longer counted, since one of them is gone.
         self.setup.black_box = true;
         self.step(Step::Crash(lost))?;
@@ -74,7 +87,6 @@ impl World {
             self.step(Step::Link(at, lost, Link::Down))?;
             self.on_process(at, |process| process.group.handle_disconnect(replica(lost).node))?;
         }
-        self.give_room_and_trust()?;
-        self.take_over_and_read()
+        Ok(())
     }
 }
