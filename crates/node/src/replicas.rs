@@ -54,7 +54,21 @@ impl Replicas {
         }
     }
 
-    /// Refuses the requests that waited for replicas that have been destroyed.
+    /// Makes every replica give up its clients and its resyncs. None may be advanced until it is reopened.
+    pub fn stop_all(&mut self, turn: &mut Turn) {
+        self.slots.values_mut().for_each(|slot| slot.replica.stop(turn, &mut self.abandoned));
+        self.answer_abandoned(turn);
+    }
+
+    pub fn reopen_all(&mut self, host: &mut NodeContext) {
+        self.touch_where(|_| true, |replica| replica.reopen(host));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    /// Refuses the requests that waited for replicas that have been destroyed or stopped.
     pub fn answer_abandoned(&mut self, turn: &mut Turn) {
         while let Some(client) = self.abandoned.pop() {
             client.answer(turn, Err(Refusal::NotLeader { leader: None }));
@@ -142,6 +156,28 @@ impl Replicas {
             self.wakeups.first().map(|&(due, _)| due)
         } else {
             Some(Time::default())
+        }
+    }
+
+    pub fn check_invariants(&self, host: &NodeContext) {
+        let retained_bytes: u64 = self.slots.values().map(|slot| slot.retained_bytes).sum();
+        assert_eq!(self.retained_bytes, retained_bytes, "the sum of retained bytes");
+        for (&chunk, slot) in &self.slots {
+            assert_eq!((slot.replica.chunk(), slot.replica.id().node), (chunk, host.config.id));
+            assert!(!slot.is_touched || self.touched.contains(&chunk), "{chunk} will not be advanced");
+            assert!(!slot.is_unreviewed || self.unreviewed.contains(&chunk), "{chunk} will not be reviewed");
+            assert!(
+                slot.wakeup.is_none_or(|due| self.wakeups.contains(&(due, chunk))),
+                "{chunk} will not be woken"
+            );
+            slot.replica.check_invariants(host);
+            if !slot.is_touched {
+                slot.replica.check_advanced(host, slot.wakeup);
+            }
+            // This walks the group's log, so a busy group has it done only once for each review.
+            if !slot.is_touched && !slot.is_unreviewed {
+                host.reservations.check_group(chunk, slot.replica.group());
+            }
         }
     }
 }

@@ -260,7 +260,7 @@ impl Simulation {
     }
 
     fn describe(&self) -> String {
-        let mut text = String::new();
+        let mut text = self.broken.map(|node| format!("  node {node} is broken\n")).unwrap_or_default();
         let occupancy = self.occupancy();
         for gateway in self.gateways.iter().filter(|gateway| !gateway.is_idle()) {
             _ = writeln!(text, "  {}", gateway.describe(self.now()));

@@ -213,7 +213,11 @@ impl Machine {
         };
         act_as("node", self.id.0.into());
         let clock = process.clock(now);
-        let result = node.call(move |node, net| node.step(clock, net));
+        // The world's time stands in for the system's randomness, since no restore repeats it.
+        let result = node.call(move |node, net| node.step(clock, net, || now.nanos));
+        if result.is_ok() {
+            node.check_invariants();
+        }
         process.stepped(now, node.deadline());
         if node.is_superseded() || *is_superseded {
             assert!(*is_restored, "node {} has returned to an old trust id", self.id);
