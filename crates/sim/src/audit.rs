@@ -21,8 +21,6 @@ const PATIENCE_PER_CHUNK: Duration = Duration::from_secs(1);
 const GLANCE: Duration = Duration::from_millis(10);
 /// Longer than any wait that a group keeps no timer for.
 const QUIET_FOR: Duration = Duration::from_secs(6);
-/// How long the operator waits before vouching for a disk.
-const TRUST_AFTER: Duration = Duration::from_secs(15);
 /// What an empty store may still use, beside the 64th of its file that its journal need not sweep.
 const EMPTY_BYTES: u64 = MIB;
 
@@ -67,7 +65,7 @@ impl Simulation {
         PATIENCE + PATIENCE_PER_CHUNK * chunks as u32
     }
 
-    fn demand_within(
+    pub(crate) fn demand_within(
         &mut self,
         patience: Duration,
         awaited: &'static str,
@@ -120,26 +118,6 @@ impl Simulation {
         }
     }
 
-    /// A disk that lost power waits for all its peers, so if one of them has lost data for good, only
-    /// the operator can tell that it is current (C9). Nobody ever vouches for that `victim`.
-    pub(crate) fn recover(&mut self, victim: Option<NodeId>) -> Result<(), Violation> {
-        let Some(victim) = victim else { return Ok(()) };
-        if self.run_until(TRUST_AFTER, |simulation| simulation.is_whole())? {
-            return Ok(());
-        }
-        self.vouch_for_all_but(Some(victim));
-        Ok(())
-    }
-
-    pub(crate) fn vouch_for_all_but(&mut self, victim: Option<NodeId>) {
-        let now = self.now();
-        for machine in self.machines.iter().filter(|machine| Some(machine.id) != victim && machine.is_doubted)
-        {
-            count("disks that the operator vouched for", 1);
-            self.control.decide(|cluster| cluster.trust(now, machine.id));
-        }
-    }
-
     /// Demands all that a healed cluster owes.
     pub fn audit(&mut self) -> Result<(), Violation> {
         self.recover_for_unknown_volumes()?;
@@ -163,10 +141,17 @@ impl Simulation {
         }
         self.compare_replicas()?;
         for machine in &mut self.machines {
-            machine.is_doubted &= machine.running.is_none();
             machine.has_lost_its_store = false;
         }
+        self.expect_owners_to_vouch();
         count("audits", 1);
+        Ok(())
+    }
+
+    /// Runs a cluster without faults until it is whole, and its owners have long been in touch with the manager.
+    pub fn settle(&mut self) -> Result<(), Violation> {
+        self.demand_convergence()?;
+        self.expect_owners_to_vouch();
         Ok(())
     }
 
@@ -275,7 +260,7 @@ impl Simulation {
     }
 
     fn describe(&self) -> String {
-        let mut text = String::new();
+        let mut text = self.broken.map(|node| format!("  node {node} is broken\n")).unwrap_or_default();
         let occupancy = self.occupancy();
         for gateway in self.gateways.iter().filter(|gateway| !gateway.is_idle()) {
             _ = writeln!(text, "  {}", gateway.describe(self.now()));

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use parvol_api::{Attach, Attachment, Create, HEARTBEAT, Heard, Heartbeat, Owner, Rejection};
 use parvol_manager::cluster::{Change, Cluster, Policy, Survey, Topic};
 use parvol_types::control::Layout;
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{ClusterId, MetadataVersion, NodeId, Time, TimelineId, VolumeId};
 use rand::Rng as _;
 
@@ -212,7 +213,7 @@ impl Control {
         }
         for gateway in gateways.iter_mut().filter(|gateway| !gateway.process.is_paused) {
             let volume = gateway.id;
-            gateway.query_manager(now, |query| self.cluster.as_mut()?.answer_owner(now, volume, query).ok());
+            gateway.query_manager(now, |query| self.answer_owner(now, volume, query));
         }
         for gateway in
             gateways.iter_mut().filter(|gateway| !gateway.process.is_paused && rng.random_ratio(1, 4))
@@ -221,6 +222,23 @@ impl Control {
                 gateway.follow(attachment);
             }
         }
+    }
+
+    fn answer_owner(&mut self, now: Time, volume: VolumeId, query: &OwnerQuery) -> Option<OwnerReply> {
+        let cluster = self.cluster.as_mut()?;
+        let reply = cluster.answer_owner(now, volume, query).ok()?;
+        Some(match self.mistake {
+            Some(MetadataMistake::AnyOwnerConfirmed) if reply.epoch != query.epoch => {
+                let latest = OwnerQuery { epoch: reply.epoch, ..query.clone() };
+                OwnerReply {
+                    epoch: query.epoch,
+                    is_continued: true,
+                    ..cluster.answer_owner(now, volume, &latest).ok()?
+                }
+            }
+            Some(MetadataMistake::AnySessionContinued) => OwnerReply { is_continued: true, ..reply },
+            _ => reply,
+        })
     }
 
     fn visit(&mut self, now: Time, machine: &mut Machine) {
@@ -233,7 +251,7 @@ impl Control {
             if !compares {
                 orders.ancestor = MetadataVersion { revision: u64::MAX, ..running.node.report().version };
             }
-            running.has_refused_orders = running.node.obey(orders).is_err();
+            running.has_refused_orders = running.node.call(|node, _| node.obey(orders)).is_err();
             running.process.wake();
         }
         let version = running.node.report_version();
@@ -252,8 +270,9 @@ impl Control {
                 Some(Heard::Resend) => self.hear(now, running.reporter.complete(beat)),
                 heard => heard,
             };
-            let is_refused = matches!(heard, Some(Heard::Superseded | Heard::Duplicate(_) | Heard::Wait(_)));
-            assert!(!is_refused, "node {} has returned to an old trust id", machine.id);
+            running.is_superseded |= heard == Some(Heard::Superseded);
+            let is_refused = matches!(heard, Some(Heard::Duplicate(_) | Heard::Wait(_)));
+            assert!(!is_refused, "node {} has one address, so it is no duplicate", machine.id);
             running.reported = heard.map(|_| (version, now));
         }
         if let Some(cluster) =

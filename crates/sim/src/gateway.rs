@@ -29,12 +29,19 @@ pub(crate) struct Gateway {
     /// Writes that go after the script. Their data names them, so it is made when they are issued.
     pub writes: VecDeque<Range>,
     pub has_io_timeout: bool,
+    /// Cut off from the manager.
+    pub is_isolated: bool,
+    /// How many of its chunks have answered since its session with the manager last broke, as far as the
+    /// simulator is sure. It must be able to vouch for their replicas (C9).
+    pub vouches_for_chunks: usize,
     volume: Volume,
     net: VirtNet,
     rng: Rng,
     workload: Workload,
     /// Whether the manager tells it of later owners. If not, only nodes do.
     hears_of_owners: bool,
+    /// The outcome of a query of the manager, on its way.
+    late_reply: Option<Option<OwnerReply>>,
     in_flight: BTreeMap<RequestId, InFlight>,
     /// How many of those are stalled for lack of space, and so do not count towards the workload's depth.
     stalled: usize,
@@ -69,6 +76,8 @@ impl Gateway {
             submitted: 0,
             overdue_trims: Vec::new(),
             has_io_timeout: io_timeout.is_some(),
+            is_isolated: false,
+            vouches_for_chunks: 0,
             volume: Volume::attach(layout, epoch, Options { io_timeout })
                 .expect("the manager's layouts are sound"),
             net: host.start(),
@@ -76,6 +85,7 @@ impl Gateway {
             rng: Rng::from_rng(rng),
             workload: plan.workload,
             hears_of_owners: rng.random_ratio(1, 4),
+            late_reply: None,
             in_flight: BTreeMap::new(),
             stalled: 0,
         }
@@ -92,13 +102,30 @@ impl Gateway {
         }
     }
 
-    /// Has the manager answer the volume's query, if one is due.
+    /// Cuts it off from the nodes and the manager, or ends that.
+    pub fn isolate(&mut self, is_isolated: bool) {
+        self.host.isolate(is_isolated);
+        self.is_isolated = is_isolated;
+    }
+
+    /// Has the manager answer the volume's query, if one is due. The reply may arrive only at the next call.
     pub fn query_manager(&mut self, now: Time, answer: impl FnOnce(&OwnerQuery) -> Option<OwnerReply>) {
+        self.act();
         let clock = self.process.clock(now);
         if let Some(query) = self.volume.poll_manager_query(clock) {
-            self.volume.handle_manager_reply(clock, answer(&query));
-            self.process.wake();
+            let reply = if self.is_isolated { None } else { answer(&query) };
+            let may_hear = self.hears_of_owners || self.volume.state() == State::Attaching;
+            self.late_reply = Some(reply.filter(|reply| may_hear || reply.epoch <= self.epoch));
+            if self.rng.random_ratio(1, 4) {
+                return;
+            }
         }
+        let Some(reply) = self.late_reply.take() else { return };
+        if !reply.as_ref().is_some_and(|reply| reply.is_continued) {
+            self.vouches_for_chunks = 0;
+        }
+        self.volume.handle_manager_reply(clock, reply);
+        self.process.wake();
     }
 
     /// Changes how many requests it keeps in flight.
@@ -217,7 +244,7 @@ impl Gateway {
     }
 
     pub fn step(&mut self, now: Time, history: &mut History) -> Result<(), Violation> {
-        act_as("gateway", self.id.0 * 1000 + self.epoch.number);
+        self.act();
         let clock = self.process.clock(now);
         while self.may_submit() {
             let planned = self.script.pop_front().or_else(|| {
@@ -277,6 +304,10 @@ impl Gateway {
 
     pub fn is_hungry(&self) -> bool {
         self.appetite > 0 || !self.script.is_empty() || !self.writes.is_empty()
+    }
+
+    fn act(&self) {
+        act_as("gateway", self.id.0 * 1000 + self.epoch.number);
     }
 
     fn may_submit(&self) -> bool {

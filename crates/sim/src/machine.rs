@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parvol_api::Location;
 use parvol_api::reporter::Reporter;
-use parvol_io::virt::{Drive, DriveConfig, Host, Image, VirtNet, World};
+use parvol_io::virt::{Drive, DriveConfig, Host, Image, Inputs, Recorded, World};
 use parvol_node::{Config, Node, OpenError, StoreOptions};
 use parvol_store::OpenError as StoreError;
 use parvol_types::control::{NodeCounters, Orders};
@@ -15,6 +15,7 @@ use rand::Rng as _;
 
 use crate::process::Process;
 use crate::recorder::{act_as, count};
+use crate::snapshot::Snapshot;
 use crate::{Capacity, Plan, Rng, Violation};
 
 pub(crate) const PORT: u16 = 7000;
@@ -30,10 +31,11 @@ pub(crate) struct Machine {
     pub capacity: Capacity,
     /// An image to roll back to.
     pub backup: Image,
+    pub snapshot: Option<Snapshot>,
+    /// Whether its next start goes on from the snapshot.
+    pub is_restoring: bool,
     /// Cut off from the manager.
     pub is_isolated: bool,
-    /// Whether its disk may be unable to prove itself, since the last audit.
-    pub is_doubted: bool,
     /// Whether damage has kept its store from opening since the last audit.
     pub has_lost_its_store: bool,
     /// Whether its disk has ever been damaged, which may keep it from opening.
@@ -42,8 +44,12 @@ pub(crate) struct Machine {
 
 /// One run of a node's process.
 pub(crate) struct Running {
-    pub node: Node,
-    net: VirtNet,
+    pub node: Recorded<Node>,
+    pub opened_with: (Config, StoreOptions, Time),
+    /// Whether it goes on from a snapshot. No other process can return to an old trust id.
+    pub is_restored: bool,
+    /// Whether the manager has said that a later copy of its disk has run.
+    pub is_superseded: bool,
     pub process: Process,
     pub reporter: Reporter,
     /// The version and the time of its last report.
@@ -57,6 +63,30 @@ pub(crate) struct Running {
     pub orders: Option<Orders>,
 }
 
+impl Running {
+    /// It has no connection to a manager yet.
+    pub fn new(
+        node: Recorded<Node>,
+        opened_with: (Config, StoreOptions, Time),
+        process: Process,
+        reporter: Reporter,
+    ) -> Self {
+        Self {
+            node,
+            opened_with,
+            is_restored: false,
+            is_superseded: false,
+            process,
+            reporter,
+            ordered: (0, 0),
+            reported: None,
+            wants_orders: true,
+            has_refused_orders: false,
+            orders: None,
+        }
+    }
+}
+
 impl Machine {
     pub fn new(id: NodeId, world: &World, plan: &Plan) -> Self {
         let capacity = plan.capacities.get(id.0 as usize - 1).copied().unwrap_or(Capacity::AMPLE);
@@ -68,8 +98,9 @@ impl Machine {
             start_at: Some(Time::default()),
             capacity,
             backup: Image::default(),
+            snapshot: None,
+            is_restoring: false,
             is_isolated: false,
-            is_doubted: false,
             has_lost_its_store: false,
             is_damaged: false,
         }
@@ -77,6 +108,10 @@ impl Machine {
 
     pub fn start(&mut self, now: Time, plan: &Plan, rng: &mut Rng) -> Result<(), Violation> {
         act_as("node", self.id.0.into());
+        if self.is_restoring {
+            self.resume_once_noticeable(now, rng);
+            return Ok(());
+        }
         let process = Process::start(plan, rng);
         let options = StoreOptions {
             initial_bytes: MIN_STORE_BYTES,
@@ -85,7 +120,8 @@ impl Machine {
         };
         let config = Config { id: self.id, ..plan.node };
         let errors = self.drive.counts().errors;
-        let opened = Node::open(config, self.drive.open(), options, process.clock(now));
+        let (inputs, clock) = (Inputs::new(plan.restores_memory()), process.clock(now));
+        let opened = Node::open(config, inputs.disk(self.drive.open()), options, clock);
         self.drive.lose_power_after(None);
         self.start_at = Some(now + RESTART_AFTER);
         match opened {
@@ -99,18 +135,9 @@ impl Machine {
                     host: format!("host-{}", self.id),
                     rack: None,
                 };
-                let incarnation = Incarnation(rng.random());
-                self.running = Some(Running {
-                    node,
-                    net: self.host.listen(PORT),
-                    process,
-                    reporter: Reporter::new(location, incarnation),
-                    ordered: (0, 0),
-                    reported: None,
-                    wants_orders: true,
-                    has_refused_orders: false,
-                    orders: None,
-                });
+                let reporter = Reporter::new(location, Incarnation(rng.random()));
+                let node = Recorded::new(node, self.host.listen(PORT), inputs);
+                self.running = Some(Running::new(node, (config, options, clock), process, reporter));
             }
             // Only a file that is yet to be made may fail for lack of space.
             Err(OpenError::Store(StoreError::Io(error)))
@@ -146,8 +173,7 @@ impl Machine {
     /// Takes the node out of its process, which is gone.
     pub fn take_node(&mut self) -> Option<Node> {
         self.start_at = None;
-        let node = self.running.take()?.node;
-        self.is_doubted = true;
+        let node = self.running.take()?.node.into_inner();
         self.host.abort_handshakes();
         tally(node.report().counters);
         Some(node)
@@ -178,18 +204,28 @@ impl Machine {
 
     pub fn next_step(&mut self) -> Option<Time> {
         let Some(running) = &mut self.running else { return self.start_at };
-        running.process.next_step(running.net.has_news() || self.drive.has_news())
+        running.process.next_step(running.node.net().has_news() || self.drive.has_news())
     }
 
     pub fn step(&mut self, now: Time) -> Result<(), Violation> {
-        let Some(Running { node, net, process, .. }) = &mut self.running else { return Ok(()) };
+        let Some(Running { node, process, is_superseded, is_restored, .. }) = &mut self.running else {
+            return Ok(());
+        };
         act_as("node", self.id.0.into());
-        let result = node.step(process.clock(now), net, || now.nanos);
+        let clock = process.clock(now);
+        // The world's time stands in for the system's randomness, since no restore repeats it.
+        let result = node.call(move |node, net| node.step(clock, net, || now.nanos));
         if result.is_ok() {
             node.check_invariants();
         }
         process.stepped(now, node.deadline());
-        assert!(!node.is_superseded(), "node {} has returned to an old trust id", self.id);
+        if node.is_superseded() || *is_superseded {
+            assert!(*is_restored, "node {} has returned to an old trust id", self.id);
+            count("old copies that stopped", 1);
+            self.kill();
+            self.start_at = Some(now + RESTART_AFTER);
+            return Ok(());
+        }
         if process.is_spinning() {
             return Err(Violation::Spinning(format!("node {}", self.id)));
         }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use parvol_api::{NodeState, Rejection};
 use parvol_manager::cluster::Survey;
+use parvol_types::NodeId;
 use parvol_types::control::NodeReport;
-use parvol_types::{NodeId, Term};
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
 
@@ -44,6 +44,10 @@ pub enum MetadataMistake {
     CountersOnly,
     /// Gateways are told of growth before the volume's nodes have stored it.
     UnconfirmedGrowth,
+    /// The manager lets an owner vouch although it knows of a later one.
+    AnyOwnerConfirmed,
+    /// An owner's session survives a restore of the metadata.
+    AnySessionContinued,
 }
 
 impl Simulation {
@@ -78,17 +82,9 @@ impl Simulation {
         self.cure(Fault::TakeOverFromPaused, NodeId(1));
         let silent =
             self.rng.random_bool(0.5).then(|| NodeId(self.rng.random_range(1..=self.plan.nodes as u32)));
-        let has_recovered = self.recover_until_current(silent)?;
+        self.recover_until_current(silent)?;
         self.heal()?;
-        // A recovery cannot know that a founder never made its replica, so it makes that one a suspect.
-        // If another founder's store is lost as well, the chunk waits for the operator (C16).
-        let lost = self.machines.iter().find(|machine| machine.has_lost_its_store).map(|machine| machine.id);
-        for suspect in
-            lost.filter(|_| has_recovered).map(|lost| self.suspects_beside(lost)).unwrap_or_default()
-        {
-            self.machine(suspect.replica.node).is_doubted |= suspect.term == Term(0);
-        }
-        // A disk that the storm damaged may have failed to start again, while another lost its mark.
+        // A disk that the storm damaged may have failed to start again, while another node restarted.
         self.recover(self.machines.iter().find(|machine| machine.is_damaged).map(|machine| machine.id))?;
         self.audit()
     }
@@ -124,9 +120,7 @@ impl Simulation {
     }
 
     /// Does what `parvol status` and docs/operate.md tell the operator to do. The first recovery misses `silent`.
-    /// Returns whether there was a recovery.
-    fn recover_until_current(&mut self, mut silent: Option<NodeId>) -> Result<bool, Violation> {
-        let mut has_recovered = false;
+    pub(crate) fn recover_until_current(&mut self, mut silent: Option<NodeId>) -> Result<(), Violation> {
         for _ in 0..=MOST_RECOVERIES {
             self.control.hidden = silent.into_iter().collect();
             self.run_for(REPORTING + 4 * self.plan.control_pause)?;
@@ -134,7 +128,6 @@ impl Simulation {
             let cluster = self.control.cluster.as_ref().expect("the manager is up");
             let problems = cluster.status(now, String::new()).problems;
             if let Some(advice) = problems.iter().find(|problem| problem.contains("manager recover")) {
-                has_recovered = true;
                 let old = self.control.cluster.take();
                 self.run_for(REPORTING)?;
                 let mut survey = Survey::default();
@@ -152,7 +145,7 @@ impl Simulation {
             } else if silent.is_none()
                 && self.control.has_heard_all(now, self.plan.nodes - self.broken.iter().count())
             {
-                return self.forget_unused_volumes().map(|()| has_recovered);
+                return self.forget_unused_volumes();
             }
             if silent.take().is_some() {
                 self.run_for(REPORTING)?;

@@ -18,7 +18,7 @@ use crate::recorder::count;
 use crate::{Fault, Simulation, Violation};
 
 /// The promise is about 10 s by a process's own clock, which may run 40% slow.
-const ANSWER_WITHIN: Duration = Duration::from_secs(17);
+pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(17);
 /// Long enough for a node that has lost the lead to be offered it again.
 const LASTS_AT_LEAST: Duration = Duration::from_secs(12);
 const PAGE_BYTES: u64 = 16 * KIB;
@@ -195,7 +195,7 @@ impl Simulation {
     }
 
     /// Reads the first page of every chunk, and writes it too if it `writes`.
-    fn ask_every_chunk(&mut self, volume: VolumeId, writes: bool) {
+    pub(crate) fn ask_every_chunk(&mut self, volume: VolumeId, writes: bool) {
         let chunk_bytes = self.plan.workload.chunk_bytes as usize;
         let owner = self.owner(volume);
         let pages = (0..owner.size_bytes()).step_by(chunk_bytes).map(|start| Range::new(start, PAGE_BYTES));

@@ -12,7 +12,7 @@ use crate::recorder::count;
 use crate::{Fault, Simulation, Violation};
 
 /// Each of these leaves a majority of every chunk healthy.
-const OUTAGES: [Fault; 14] = [
+pub(crate) const OUTAGES: [Fault; 14] = [
     Fault::Kill,
     Fault::Pause,
     Fault::PowerLoss,
@@ -45,6 +45,14 @@ impl Simulation {
         if let Some(failure) = self.plan.partial_failure {
             self.endure(failure)?;
         }
+        if let Some(rollback) = self.plan.rollback {
+            self.roll_back(rollback)?;
+        }
+        if self.plan.fails_over {
+            self.fail_over()?;
+        } else if self.rng.random_ratio(1, 3) && !self.plan.is_short_of_space() {
+            self.settle()?;
+        }
         for _ in 0..self.plan.rounds {
             self.create_a_volume_if_none()?;
             // No audit finds all damage, so only one disk ever has any.
@@ -58,6 +66,8 @@ impl Simulation {
                 cures: BTreeMap::new(),
             };
             self.inflict(Fault::BackUp, victim);
+            self.machine(victim).snapshot = None;
+            self.inflict(Fault::SaveMemory, victim);
             let metadata = self.control.backup();
             if self.plan.is_short_of_space() && self.rng.random() {
                 self.fill_volumes()?;
@@ -100,8 +110,7 @@ impl Simulation {
             if self.plan.is_short_of_space() && self.rng.random_ratio(2, self.plan.faults_per_round) {
                 self.move_data();
             }
-            let fuse = self.plan.net.latency.most + self.plan.drive.latency.most + self.plan.step_time;
-            let fuse = self.rng.random_range(Duration::ZERO..=4 * fuse);
+            let fuse = self.draw_fuse();
             self.run_with_cures(storm, fuse)?;
             if self.machine(storm.victim).is_damaged && self.rng.random() {
                 self.inflict(Fault::Inspect, storm.victim);
@@ -109,9 +118,13 @@ impl Simulation {
             if self.rng.random_ratio(1, 16) {
                 self.disconnect_clients();
             }
+            if self.plan.restores_memory() && self.rng.random_ratio(1, 6) {
+                self.inflict(Fault::SaveMemory, storm.victim);
+            }
             if self.admits(storm, fault, node) {
                 self.inflict(fault, node);
-                storm.has_lost_data |= matches!(fault, Fault::Wipe | Fault::Lose | Fault::RollBack);
+                storm.has_lost_data |=
+                    matches!(fault, Fault::Wipe | Fault::Lose | Fault::RollBack | Fault::RestoreMemory);
                 let lasts = one_of(&mut self.rng, [20, 500, 500, 2500, 9000]);
                 let ends = self.now() + Duration::from_millis(self.rng.random_range(0..lasts));
                 storm.cures.extend((fault != Fault::Lose).then_some(((ends, number), (fault, node))));
@@ -127,7 +140,16 @@ impl Simulation {
         Ok(())
     }
 
+    /// A time after which the requests of a burst are still under way.
+    pub(crate) fn draw_fuse(&mut self) -> Duration {
+        let hop = self.plan.net.latency.most + self.plan.drive.latency.most + self.plan.step_time;
+        self.rng.random_range(Duration::ZERO..=4 * hop)
+    }
+
     fn admits(&mut self, storm: &mut Storm, fault: Fault, node: NodeId) -> bool {
+        if fault == Fault::RestoreMemory {
+            return !storm.is_written_off;
+        }
         if !matches!(fault, Fault::Wipe | Fault::Lose) {
             return fault != Fault::RollBack
                 || !storm.is_written_off && self.machine(node).backup.size_bytes() > 0;
@@ -152,17 +174,17 @@ impl Simulation {
         self.run_for(end - self.now())
     }
 
-    /// With one node broken and the others able to vote, all must work, manager or no manager (C7, C12).
+    /// With one node broken all must work, manager or no manager, once the others may vote (C7, C9, C12).
     fn outlast(&mut self, storm: &Storm) -> Result<(), Violation> {
         let victim = storm.victim;
         if !storm.is_lost {
             self.heal_machine(victim);
             let outage = one_of(&mut self.rng, OUTAGES);
             self.run_for(Duration::ZERO)?;
+            // Replicas that the storm has made suspects may first regain their votes, though not catch up.
+            let most = one_of(&mut self.rng, [Duration::ZERO, Duration::from_secs(5)]);
+            self.run_until(most, |simulation| simulation.suspects_beside(victim).is_empty())?;
             self.inflict(outage, victim);
-        }
-        if self.machines.iter().any(|machine| machine.id != victim && machine.is_doubted) {
-            return Ok(());
         }
         self.demand_answers_to("answers with one node broken")?;
         if self.rng.random() {
