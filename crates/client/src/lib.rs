@@ -12,6 +12,7 @@
 //! | `overlap` | holds each piece until the earlier ones that it overlaps allow it to go |
 //! | `session` | numbers it as a command of this owner |
 //! | `router` | repeats it until the chunk's leader has answered |
+//! | `issued` | checks that the answer is to this command, and not to one that a restored gateway has forgotten |
 //! | `links` | picks a connection, and notices nodes that fall silent |
 //!
 //! A write that a chunk keeps refusing is cancelled if nobody waits for it or a trim covers it (`cover`).
@@ -19,6 +20,7 @@
 
 mod classifier;
 mod cover;
+mod issued;
 mod job;
 mod layout;
 mod links;

@@ -83,7 +83,8 @@ pub enum Failure {
         /// and overlapping requests wait for its outcome (C5).
         certain: bool,
     },
-    /// A node holds that a request broke the protocol. It may have taken effect in other chunks.
-    #[error("a node refused a request as invalid; check that all programs are of one version")]
+    /// A node holds that a request broke the protocol, or the gateway was restored from a snapshot. The volume's
+    /// state says which. The request may have taken effect in other chunks.
+    #[error("a node refused a request as invalid, or this gateway was restored from a snapshot")]
     Refused,
 }

@@ -23,6 +23,7 @@ use tracing::warn;
 use self::call::Call;
 use self::route::Route;
 use crate::RequestId;
+use crate::issued::{Issued, Origin};
 use crate::links::{IGNORED_TAG, Lane, Links, WATCH_EVERY};
 use crate::manager_session::Continuity;
 use crate::vouching::{VOUCH_AFTER, Vouching};
@@ -51,6 +52,8 @@ pub(crate) struct Answered {
     pub ask: Ask,
     /// A refusal is `Fenced` or `Invalid`.
     pub result: Result<Answer, Refusal>,
+    /// Whether the chunk has applied commands of another copy of this gateway. The result is then `Invalid`.
+    pub shows_restore: bool,
     pub payload: Payload,
 }
 
@@ -63,6 +66,7 @@ pub(crate) struct Router {
     epoch: Epoch,
     links: Links,
     routes: Vec<Route>,
+    issued: Vec<Issued>,
     calls: BTreeMap<CallId, Call>,
     next_call: CallId,
     /// This call and all later ones have not yet been through `advance`.
@@ -86,6 +90,7 @@ impl Router {
             epoch,
             links: Links::new(layout),
             routes: Vec::new(),
+            issued: Vec::new(),
             calls: BTreeMap::new(),
             next_call: first,
             first_new: first,
@@ -106,6 +111,7 @@ impl Router {
                 Some(route) => route.set_replicas(replicas),
                 None => {
                     self.routes.push(Route::new(replicas));
+                    self.issued.push(Issued::default());
                     self.vouching.add_chunk();
                 }
             }
@@ -118,6 +124,9 @@ impl Router {
     pub fn call(&mut self, request: Option<RequestId>, chunk: usize, ask: Ask, payload: Payload) -> CallId {
         let id = self.next_call;
         self.next_call.0 += 1;
+        if let Ask::Command(command) = &ask {
+            self.issued[chunk].add(command);
+        }
         let message = Request::new(id.0, self.chunk_id(chunk), ask);
         self.calls.insert(id, Call::new(request, message, payload));
         id
@@ -253,7 +262,7 @@ impl Router {
     }
 
     fn response(&mut self, now: Time, net: &mut impl Net, node: NodeId, frame: Frame<Response>) {
-        let Frame { header: Response { tag, term, is_suspect, answer }, payload } = frame;
+        let Frame { header: Response { tag, term, is_suspect, applied, answer }, payload } = frame;
         if tag & PROBE_TAG != 0 {
             let chunk = (tag & !PROBE_TAG) as usize;
             self.vouching.note_response(chunk, is_suspect);
@@ -266,8 +275,12 @@ impl Router {
         let Some(call) = self.calls.get_mut(&CallId(tag)) else { return };
         let route = &mut self.routes[call.chunk()];
         self.vouching.note_response(call.chunk(), is_suspect);
-        // We have vouched for a later term, whose leader may drop whatever this one says.
+        let origin = applied.map_or(Origin::Ours, |it| self.issued[call.chunk()].origin(&it, call.command()));
         let answer = match answer {
+            _ if origin == Origin::Foreign => Err(Refusal::Invalid),
+            // A read is right whoever wrote its data, and asking again could starve it.
+            Ok(_) if origin == Origin::Unknown && call.command().is_some() => Err(Refusal::Busy),
+            // We have vouched for a later term, whose leader may drop whatever this one says.
             Ok(_) if !self.vouching.accepts(call.chunk(), term) => Err(Refusal::Busy),
             Err(Refusal::Fenced { by, certain }) => {
                 Err(Refusal::Fenced { by, certain: certain && self.vouching.accepts(call.chunk(), term) })
@@ -299,7 +312,11 @@ impl Router {
                 let (request, chunk) = (call.request, call.chunk());
                 self.vouching.answered(chunk, &call.message.ask, result.as_ref().ok());
                 self.make_checks();
-                self.answers.push_back(Answered { request, chunk, ask: call.message.ask, result, payload });
+                if let (Some(command), Ok(_)) = (call.command(), &result) {
+                    self.issued[chunk].answered(command);
+                }
+                let (ask, shows_restore) = (call.message.ask, origin == Origin::Foreign);
+                self.answers.push_back(Answered { request, chunk, ask, result, shows_restore, payload });
             }
         }
     }

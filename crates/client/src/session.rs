@@ -8,6 +8,7 @@ use parvol_types::{Epoch, Range, Seq};
 use parvol_wire::{Ask, Payload};
 
 use crate::RequestId;
+use crate::issued::fingerprint;
 use crate::overlap::{Access, Overlaps, Predecessors};
 use crate::router::{CallId, Router};
 
@@ -175,7 +176,9 @@ impl Sessions {
         if let (Some(id), Op::Write(_) | Op::Zero(_)) = (id, op) {
             session.overlaps.numbered(id, seq);
         }
-        self.router.call(id, chunk, Ask::Command(Command { epoch: self.epoch, seq, after, op }), payload)
+        let command =
+            Command { epoch: self.epoch, seq, after, op, fingerprint: fingerprint(seq, op, &payload) };
+        self.router.call(id, chunk, Ask::Command(command), payload)
     }
 
     pub fn answered(&mut self, chunk: usize, seq: Seq) {

@@ -55,6 +55,12 @@ pub enum State {
         /// The chunk that it was for.
         chunk: u32,
     },
+    /// A chunk has applied commands of this epoch that this attachment does not know. So its machine was restored
+    /// from a snapshot, or cloned, and nothing that its clients remember of the volume can be relied on.
+    Restored {
+        /// That chunk.
+        chunk: u32,
+    },
 }
 
 /// What a set of requests holds.
@@ -82,7 +88,7 @@ pub struct Volume {
     manager: ManagerSession,
     /// Whether the reply to the unanswered query can complete the takeover.
     is_confirming_takeover: bool,
-    /// `Fenced` or `Broken`, which are for ever.
+    /// `Fenced`, `Broken` or `Restored`, which are for ever.
     stopped: Option<State>,
     sessions: Sessions,
     jobs: BTreeMap<RequestId, Job>,
@@ -356,6 +362,7 @@ impl Volume {
         }
         // Stopping comes first: a request that waits for a refused command must never be issued.
         match (&answered.result, &answered.ask) {
+            _ if answered.shows_restore => self.stop(State::Restored { chunk: chunk as u32 }),
             (Err(Refusal::Fenced { by, .. }), _) => self.stop(State::Fenced { by: *by }),
             (Err(_), Ask::Fence(_) | Ask::Command(_)) => self.stop(State::Broken { chunk: chunk as u32 }),
             _ => {}

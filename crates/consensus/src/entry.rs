@@ -2,7 +2,7 @@
 
 use parvol_types::limits::{MAX_COUNTER, MAX_REQUEST_BYTES, space_for_entry, space_for_trim};
 use parvol_types::request::Op;
-use parvol_types::{EntryId, Epoch, Range, Seq};
+use parvol_types::{EntryId, Epoch, Fingerprint, Range, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::{Demand, LookBehind, Members};
@@ -22,7 +22,7 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Action {
     /// A command of the owner that the last fence let in.
-    Command(Seq, Op),
+    Command(Seq, Op, Fingerprint),
     /// Shuts out every earlier epoch.
     Fence(Epoch),
     /// Changes the members.
@@ -33,14 +33,14 @@ impl Entry {
     /// The length of the payload that goes with it.
     pub fn payload_bytes(&self) -> u64 {
         match &self.action {
-            Action::Command(_, op) => op.payload_bytes(),
+            Action::Command(_, op, _) => op.payload_bytes(),
             Action::Fence(_) | Action::Members(_) => 0,
         }
     }
 
     pub(crate) fn is_well_formed(&self, chunk_bytes: u64) -> bool {
         let action = match &self.action {
-            Action::Command(_, op) => is_well_formed(op, chunk_bytes),
+            Action::Command(_, op, _) => is_well_formed(op, chunk_bytes),
             Action::Fence(_) => true,
             Action::Members(members) => members.is_well_formed() && members.index == self.id.index,
         };
@@ -54,7 +54,7 @@ impl Action {
     /// The room that it must be given. What adds nothing lasting to a disk needs none, so it works on
     /// a full one.
     pub fn demand(&self) -> Option<Demand> {
-        let Self::Command(_, op) = self else { return None };
+        let Self::Command(_, op, _) = self else { return None };
         match (*op, op.payload_bytes()) {
             (Op::Zero(range), _) if space_for_trim(range) > 0 => {
                 Some(Demand::Headroom(space_for_trim(range)))
@@ -67,14 +67,14 @@ impl Action {
     /// Only these may be applied out of order, or twice. Everything else changes the ledger in ways
     /// that a replay could not repeat, so it is applied exactly when the prefix reaches it.
     pub(crate) fn may_pass_holes(&self) -> bool {
-        matches!(self, Self::Command(_, Op::Write(_) | Op::Zero(_) | Op::Cancel(_)))
+        matches!(self, Self::Command(_, Op::Write(_) | Op::Zero(_) | Op::Cancel(_), _))
     }
 
     /// Later entries wait for this one if they overlap this range.
     pub(crate) fn footprint(&self) -> Range {
         match self {
-            Self::Fence(_) | Self::Command(_, Op::Resolve(..)) => Range::ALL,
-            Self::Command(_, op) => op.range().unwrap_or_default(),
+            Self::Fence(_) | Self::Command(_, Op::Resolve(..), _) => Range::ALL,
+            Self::Command(_, op, _) => op.range().unwrap_or_default(),
             Self::Members(_) => Range::default(),
         }
     }

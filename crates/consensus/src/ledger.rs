@@ -2,12 +2,12 @@
 
 use parvol_types::control::Founding;
 use parvol_types::limits::{MAX_COUNTER, MAX_MARKS_SPAN};
-use parvol_types::request::{BorderId, Command, Decision, Op, Outcome, Refusal};
-use parvol_types::{EntryId, Epoch, Index, Range, Seq};
+use parvol_types::request::{Applied, BorderId, Command, Decision, Op, Outcome, Refusal};
+use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::is_well_formed;
-use crate::{Action, Asked, Effect, Entry, LookBehind, Marks, Members};
+use crate::{Action, Asked, CommandDigest, Effect, Entry, LookBehind, Marks, Members};
 
 /// The ledger once every entry through `index` is applied.
 ///
@@ -28,6 +28,8 @@ impl Checkpoint {
         };
         self.index.0 <= MAX_COUNTER
             && self.ledger.members.is_well_formed()
+            && self.ledger.digest.is_well_formed()
+            && self.ledger.previous_digest.is_well_formed()
             && self.ledger.members.index <= self.index
             && self.ledger.intent.is_none_or(fits)
     }
@@ -42,11 +44,13 @@ pub struct Intent {
     pub range: Range,
     /// The entry that holds the payload. It is kept, and sent with a copy, until it is resolved.
     pub entry: EntryId,
+    /// That entry's, so that it can be made again exactly.
+    pub fingerprint: Fingerprint,
 }
 
 impl Intent {
     pub(crate) fn to_entry(self) -> Entry {
-        let action = Action::Command(self.border.seq, Op::Prepare(self.border, self.range));
+        let action = Action::Command(self.border.seq, Op::Prepare(self.border, self.range), self.fingerprint);
         Entry { id: self.entry, look_behind: LookBehind::BARRIER, action }
     }
 }
@@ -61,6 +65,10 @@ pub struct Ledger {
     /// The same for the last earlier owner that did anything, so that it can be told the truth.
     /// An owner whose successor has the same epoch number is recorded even if it did nothing.
     pub previous: Option<(Epoch, Marks<Seq>)>,
+    /// What the commands in `done` were.
+    pub digest: CommandDigest,
+    /// The same for `previous`.
+    pub previous_digest: CommandDigest,
     /// The write across the upper border that awaits its decision.
     pub intent: Option<Intent>,
     /// The last write across the lower border that was decided here. The next cannot be prepared
@@ -78,6 +86,8 @@ impl Ledger {
             epoch: founding.epoch,
             done: Marks::default(),
             previous: None,
+            digest: CommandDigest::default(),
+            previous_digest: CommandDigest::default(),
             intent: None,
             decision: None,
             last_write: Index(0),
@@ -93,19 +103,21 @@ impl Ledger {
     /// Applies an entry, and gives what it does to the blocks.
     pub(crate) fn apply(&mut self, entry: &Entry) -> Option<Effect> {
         match &entry.action {
-            Action::Command(seq, op) => {
-                if self.done.reaches(*seq, MAX_MARKS_SPAN) {
+            Action::Command(seq, op, fingerprint) => {
+                if self.done.reaches(*seq, MAX_MARKS_SPAN) && !self.done.contains(*seq) {
                     self.done.insert(*seq);
+                    self.digest.add(*seq, *fingerprint, matches!(op, Op::Cancel(_)), self.done.last());
                 }
                 if op.payload_bytes() > 0 {
                     self.last_write = self.last_write.max(entry.id.index);
                 }
-                return self.apply_op(entry.id, *op);
+                return self.apply_op(entry.id, *op, *fingerprint);
             }
             Action::Fence(epoch) => {
                 let done = std::mem::take(&mut self.done);
                 if done != Marks::default() || epoch.number == self.epoch.number {
                     self.previous = Some((self.epoch, done));
+                    self.previous_digest = std::mem::take(&mut self.digest);
                 }
                 self.epoch = *epoch;
             }
@@ -114,14 +126,14 @@ impl Ledger {
         None
     }
 
-    fn apply_op(&mut self, id: EntryId, op: Op) -> Option<Effect> {
+    fn apply_op(&mut self, id: EntryId, op: Op, fingerprint: Fingerprint) -> Option<Effect> {
         let store = |entry, range| Effect::Store { entry, range, stamp: id.index };
         match op {
             Op::Write(range) => Some(store(id, range)),
             Op::Zero(range) => Some(Effect::Zero { range, stamp: id.index }),
             Op::Cancel(_) => None,
             Op::Prepare(border, range) => {
-                self.intent = Some(Intent { border, range, entry: id });
+                self.intent = Some(Intent { border, range, entry: id, fingerprint });
                 None
             }
             Op::Decide(border, range) => self.decide(border, Decision::Commit).then(|| store(id, range)),
@@ -149,7 +161,7 @@ impl Ledger {
     /// the host remembers its caller until then. One that a later decision had overtaken has stored nothing.
     pub(crate) fn answer(&self, action: &Action) -> Option<Effect> {
         let (asked, outcome) = match action {
-            Action::Command(seq, op) => {
+            Action::Command(seq, op, _) => {
                 let outcome = self.outcome(self.epoch, op).unwrap_or(Outcome::Decided(Decision::Abort));
                 (Asked::Command(self.epoch, *seq), outcome)
             }
@@ -161,6 +173,20 @@ impl Ledger {
 
     pub(crate) fn owned(&self) -> Outcome {
         Outcome::Owned { intent: self.intent.map(|intent| intent.border) }
+    }
+
+    /// What an owner is told with the answer to a read or to a repeated command, if the ledger recalls that owner.
+    pub fn applied(&self, epoch: Epoch, command: Option<Seq>) -> Option<Applied> {
+        let (done, digest) = match &self.previous {
+            _ if epoch == self.epoch => (&self.done, &self.digest),
+            Some((previous, done)) if epoch == *previous => (done, &self.previous_digest),
+            _ => return None,
+        };
+        Some(Applied {
+            done: done.clone(),
+            sum: digest.sum,
+            is_cancelled: command.is_some_and(|seq| digest.is_cancelled(seq)),
+        })
     }
 
     /// The answer to a command whose fate is already final.

@@ -9,6 +9,7 @@
 #[macro_use]
 mod planted;
 
+mod command_digest;
 mod effect;
 mod entry;
 mod group;
@@ -22,7 +23,9 @@ mod peer_copies;
 mod provenance;
 mod settings;
 mod v3;
+mod v4;
 
+pub use command_digest::CommandDigest;
 pub use effect::{Admission, Asked, Demand, Effect, Links, Room, State, Timer};
 pub use entry::{Action, Entry};
 pub use group::{Group, Recovered};
@@ -39,4 +42,5 @@ pub use planted::Fault;
 pub use provenance::Provenance;
 pub use settings::{Ordering, Settings};
 pub use v3::V3;
+pub use v4::V4;
 pub use vouch::{ChunkStatus, Expected, Identity, Receipts, Vouch};

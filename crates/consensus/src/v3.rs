@@ -2,24 +2,20 @@
 //!
 //! It is frozen: see [`parvol_types::format`]. Messages are encoded by serde, and may change without it.
 
+use parvol_types::format::Codec;
 use parvol_types::request::{BorderId, Decision, Op};
 use parvol_types::{EntryId, Epoch, Index, Range, ReplicaId, Seq, Term, layout};
 
 use crate::{
-    Action, Checkpoint, Entry, Intent, Ledger, Lineage, LookBehind, Marks, Members, PeerCopies, State,
+    Action, Checkpoint, Entry, Intent, Ledger, Lineage, LookBehind, Marks, Members, PeerCopies, State, V4,
 };
 
 /// Version 3 of what a node stores beside payloads.
 pub struct V3;
 
-layout!([V3] {
+layout!([V3, V4] {
     struct Entry { id: EntryId, look_behind: LookBehind, action: Action };
     struct LookBehind { depth: u16, overlaps: [u16; 3] };
-    enum Action {
-        0 => Command(seq: Seq, op: Op),
-        1 => Fence(epoch: Epoch),
-        2 => Members(members: Box<Members>),
-    };
     enum Op {
         0 => Write(range: Range),
         1 => Zero(range: Range),
@@ -34,6 +30,18 @@ layout!([V3] {
     enum Decision { 0 => Commit, 1 => Abort };
     struct Members { index: Index, generation: u64, voters: Vec<ReplicaId>, learners: Vec<ReplicaId> };
 
+    struct Lineage { terms: Vec<(Term, Index)>, skipped: Vec<Index> };
+    struct Checkpoint { index: Index, ledger: Ledger };
+    struct PeerCopies { 0: Vec<(ReplicaId, Index)> };
+});
+
+layout!([V3] {
+    enum ActionV3 {
+        0 => Command(seq: Seq, op: Op),
+        1 => Fence(epoch: Epoch),
+        2 => Members(members: Box<Members>),
+    };
+    struct Intent { border: BorderId, range: Range, entry: EntryId } without { fingerprint: Default::default() };
     struct State {
         term: Term,
         suspect: bool,
@@ -43,8 +51,6 @@ layout!([V3] {
         incomplete_after: Option<Index>,
         peer_copies: PeerCopies,
     } without { foreign: None };
-    struct Lineage { terms: Vec<(Term, Index)>, skipped: Vec<Index> };
-    struct Checkpoint { index: Index, ledger: Ledger };
     struct Ledger {
         epoch: Epoch,
         done: Marks<Seq>,
@@ -53,10 +59,34 @@ layout!([V3] {
         decision: Option<(BorderId, Decision)>,
         last_write: Index,
         members: Members,
-    };
-    struct Intent { border: BorderId, range: Range, entry: EntryId };
-    struct PeerCopies { 0: Vec<(ReplicaId, Index)> };
+    } without { digest: Default::default(), previous_digest: Default::default() };
 });
+
+/// An action without a fingerprint. No owner whose commands were stored like this outlives the upgrade.
+enum ActionV3 {
+    Command(Seq, Op),
+    Fence(Epoch),
+    Members(Box<Members>),
+}
+
+impl Codec<V3> for Action {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        let action = match self.clone() {
+            Self::Command(seq, op, _) => ActionV3::Command(seq, op),
+            Self::Fence(epoch) => ActionV3::Fence(epoch),
+            Self::Members(members) => ActionV3::Members(members),
+        };
+        action.encode(bytes);
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        Some(match ActionV3::decode(bytes)? {
+            ActionV3::Command(seq, op) => Self::Command(seq, op, Default::default()),
+            ActionV3::Fence(epoch) => Self::Fence(epoch),
+            ActionV3::Members(members) => Self::Members(members),
+        })
+    }
+}
 
 #[cfg(test)]
 mod tests;

@@ -61,4 +61,15 @@ pub enum Loss {
         /// The chunk that the request was for.
         chunk: u32,
     },
+    /// Another copy of this process has written to the volume.
+    #[error(
+        "chunk {chunk} of {name} has writes of this attachment that it does not remember, so this machine was restored \
+         from a snapshot or cloned; stop whatever uses the volume, and attach again"
+    )]
+    Restored {
+        /// The volume's name.
+        name: String,
+        /// A chunk that the other copy wrote to.
+        chunk: u32,
+    },
 }

@@ -139,7 +139,8 @@ impl<F: FrontEnd> EventLoop<F> {
             Message::Deleted => return Err(Error::Deleted(self.name.clone())),
             Message::ManagerReply(reply) => volume.handle_manager_reply(now, reply),
             Message::Measure(reply) => {
-                let (uptime, broken) = (now - self.began, matches!(self.state, State::Broken { .. }));
+                let (uptime, broken) =
+                    (now - self.began, matches!(self.state, State::Broken { .. } | State::Restored { .. }));
                 reply
                     .send(GatewayReport { epoch: self.epoch, uptime, broken, meters: volume.meters(now) })
                     .ok();
@@ -182,6 +183,7 @@ impl<F: FrontEnd> EventLoop<F> {
         match self.state {
             State::Attaching | State::Ready => None,
             State::Fenced { by } => Some(Loss::Fenced { name: self.name.clone(), by }),
+            State::Restored { chunk } => Some(Loss::Restored { name: self.name.clone(), chunk }),
             State::Broken { chunk } => Some(Loss::Broken { name: self.name.clone(), chunk }),
         }
     }

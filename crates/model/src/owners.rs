@@ -283,7 +283,7 @@ impl Owners {
         let after = self.predecessors(epoch, chunk, touches).iter().map(|earlier| earlier.0).collect();
         let seq = &mut self.owner(epoch).numbered[chunk];
         *seq = seq.next();
-        let command = Some(Command { epoch, seq: *seq, after, op });
+        let command = Some(Command { epoch, seq: *seq, after, op, fingerprint: Default::default() });
         self.open.push((self.requests.len(), touches));
         self.requests.push(Request { epoch, chunk, command, write });
         self.requests.len() - 1

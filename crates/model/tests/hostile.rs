@@ -145,7 +145,13 @@ impl Bedlam {
         ];
         let more = [Op::Decide(border, range), Op::Abort(border), Op::Resolve(resolved, Decision::Commit)];
         let op = *[&ops[..], &more].concat().choose(&mut self.random)?;
-        let command = self.tamper(Command { epoch, seq, after: [ledger.done.prefix()][..].into(), op })?;
+        let command = self.tamper(Command {
+            epoch,
+            seq,
+            after: [ledger.done.prefix()][..].into(),
+            op,
+            fingerprint: Default::default(),
+        })?;
         let (epoch, range) = self.tamper((epoch, range))?;
         let group = &mut self.groups[at];
         let _ = (group.submit(&command, &mut AllUp), group.read(epoch, range), group.fence(epoch));

@@ -5,7 +5,7 @@ mod v3;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use parvol_consensus::{State, V3};
+use parvol_consensus::{State, V3, V4};
 use parvol_types::control::NodeAddress;
 use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
@@ -13,7 +13,7 @@ use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
 use crate::disk_history::DiskHistory;
 
 /// Raise the store's version with it. This one is read only after the clean mark is used up and the disk is written.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// Goes before the node's state, or stands alone, on a disk that a manager has refused as a duplicate.
 pub(crate) const REFUSED: &[u8] = &[u8::MAX];
 
@@ -52,10 +52,14 @@ pub(crate) struct SavedReplica {
     pub metadata: MetadataCopy,
 }
 
-pub(crate) fn encode(value: &impl Codec<V3>) -> Bytes {
+pub(crate) fn encode(value: &impl Codec<V4>) -> Bytes {
     encode_after(&[VERSION], value).into()
 }
 
-pub(crate) fn decode<T: Codec<V3>>(bytes: &[u8]) -> Option<T> {
-    decode_all(bytes.strip_prefix(&[VERSION])?)
+pub(crate) fn decode<T: Codec<V3> + Codec<V4>>(bytes: &[u8]) -> Option<T> {
+    match bytes.split_first()? {
+        (3, rest) => decode_all::<V3, T>(rest),
+        (&VERSION, rest) => decode_all::<V4, T>(rest),
+        _ => None,
+    }
 }

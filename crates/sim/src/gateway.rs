@@ -254,6 +254,7 @@ impl Gateway {
         self.volume.step(clock, &mut self.net);
         match self.volume.state() {
             State::Ready => history.owned(self.epoch),
+            State::Restored { chunk } => panic!("chunk {chunk} has commands that its owner did not send"),
             State::Broken { chunk } => panic!("a node refused a command for chunk {chunk} as invalid"),
             State::Attaching | State::Fenced { .. } => {}
         }

@@ -56,6 +56,8 @@ newtypes! {
     Index(u64);
     /// Numbers one owner's commands to one chunk: 1, 2, 3 and on, without gaps.
     Seq(u64);
+    /// A hash of a command and its payload, or the sum of several. Only the command's owner computes it.
+    Fingerprint(u64);
     /// A storage node: one process and one disk.
     NodeId(u32);
     /// A volume. It is counted from a random [`TimelineId`], so it is not used twice even if the
@@ -76,6 +78,14 @@ newtypes! {
 }
 
 counters!(Term, Index, Seq);
+
+impl Fingerprint {
+    /// Adds two, in any order.
+    #[must_use]
+    pub fn plus(self, other: Self) -> Self {
+        Self(self.0.wrapping_add(other.0))
+    }
+}
 
 /// A period in which a volume has one owner. No two attachments have the same epoch, even if old
 /// metadata repeats a number, and any two epochs are ordered. The default precedes every owner's.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Epoch, NodeId, Range, Seq};
+use crate::{Epoch, Fingerprint, Marks, NodeId, Range, Seq};
 
 /// A change to a chunk. It may be sent any number of times, to any replica, and takes effect once.
 ///
@@ -20,6 +20,20 @@ pub struct Command {
     pub after: SmallVec<[Seq; 2]>,
     /// What to do.
     pub op: Op,
+    /// Tells it from another command with the same number. Cancelling it does not change this.
+    pub fingerprint: Fingerprint,
+}
+
+/// Which of an owner's commands a chunk has applied. An owner that was restored with its memory finds some that
+/// it does not know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    /// Their numbers.
+    pub done: Marks<Seq>,
+    /// The sum of their fingerprints.
+    pub sum: Fingerprint,
+    /// Whether the command that is being answered took effect as an [`Op::Cancel`].
+    pub is_cancelled: bool,
 }
 
 /// What a command does.

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use parvol_types::limits::HELLO_TRUST_IDS;
-use parvol_types::request::{Command, Outcome, Refusal};
+use parvol_types::request::{Applied, Command, Outcome, Refusal};
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, Term, TrustId, VolumeId,
@@ -136,6 +136,8 @@ pub struct Response {
     pub term: Term,
     /// Whether that replica was a suspect, which the owner may be able to vouch for.
     pub is_suspect: bool,
+    /// Comes with the answer to a read, and to a command whose number the leader already knew.
+    pub applied: Option<Applied>,
     /// What became of it.
     pub answer: Result<Answer, Refusal>,
 }

@@ -18,7 +18,13 @@ fn frames() -> impl Strategy<Value = Frame<Request>> {
     (any::<[u64; 3]>(), vec(any::<u64>(), 0..40), vec(any::<u8>(), 0..600)).prop_map(|(n, after, data)| {
         let op = Op::Write(Range::new(n[1], data.len() as u64));
         let after = after.into_iter().map(Seq).collect();
-        let ask = Ask::Command(Command { epoch: Epoch::new(1), seq: Seq(n[2]), after, op });
+        let ask = Ask::Command(Command {
+            epoch: Epoch::new(1),
+            seq: Seq(n[2]),
+            after,
+            op,
+            fingerprint: Default::default(),
+        });
         Frame { header: Request::new(n[0], ChunkId::default(), ask), payload: Payload::new(data.into()) }
     })
 }
@@ -110,6 +116,7 @@ fn the_most_extents_fit_a_header() {
         tag: u64::MAX,
         term: u64::MAX.into(),
         is_suspect: false,
+        applied: None,
         answer: Ok(Answer::Extents { written, through: u64::MAX }),
     };
     assert!(encode_head(&response, &Payload::EMPTY).len() as u64 <= MAX_HEADER_BYTES);

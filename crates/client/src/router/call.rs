@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parvol_io::{Conn, Net};
 use parvol_types::limits::{KIB, MAX_EXTENTS, SECTOR_BYTES};
-use parvol_types::request::{Op, Outcome};
+use parvol_types::request::{Command, Op, Outcome};
 use parvol_types::{NodeId, Range, Time, TrafficClass};
 use parvol_wire::{Answer, Ask, Payload, Request};
 
@@ -84,6 +84,10 @@ impl Call {
 
     pub fn chunk(&self) -> usize {
         self.message.chunk.index as usize
+    }
+
+    pub fn command(&self) -> Option<&Command> {
+        if let Ask::Command(command) = &self.message.ask { Some(command) } else { None }
     }
 
     /// The node that owes the answer.

@@ -180,7 +180,7 @@ impl Script {
         wire::send_with(
             net,
             *conn,
-            &Response { tag: request.tag, term: self.term, is_suspect, answer },
+            &Response { tag: request.tag, term: self.term, is_suspect, applied: None, answer },
             &Payload::new(data.into()),
         );
         true

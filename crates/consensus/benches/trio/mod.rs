@@ -121,8 +121,13 @@ impl Trio {
         let range = page(&mut self.random);
         let after = self.unanswered.iter().rev().filter(|open| *open.1 == range).map(|open| *open.0).take(1);
         self.issued = self.issued.next();
-        let command =
-            Command { epoch: Epoch::new(1), seq: self.issued, after: after.collect(), op: Op::Write(range) };
+        let command = Command {
+            epoch: Epoch::new(1),
+            seq: self.issued,
+            after: after.collect(),
+            op: Op::Write(range),
+            fingerprint: Default::default(),
+        };
         self.unanswered.insert(self.issued, range);
         self.take(0, Input::Command(command));
     }

@@ -12,7 +12,7 @@ use crate::{Action, Admission, Entry, Links, LookBehind, Marks};
 impl Group {
     /// Takes a command. After [`Refusal::Busy`] it is worth trying again after any poll.
     pub fn submit(&mut self, command: &Command, links: &mut impl Links) -> Result<Admission, Refusal> {
-        let Command { epoch, seq, ref after, op } = *command;
+        let Command { epoch, seq, ref after, op, fingerprint } = *command;
         if !self.is_well_formed(command) {
             return Err(Refusal::Invalid);
         }
@@ -44,7 +44,7 @@ impl Group {
         {
             return Err(Refusal::Busy);
         }
-        let action = Action::Command(seq, op);
+        let action = Action::Command(seq, op, fingerprint);
         if matches!(op, Op::Zero(_)) && self.has_outrun_incomplete_voter(links) {
             return Err(Refusal::Busy);
         }
@@ -58,7 +58,7 @@ impl Group {
 
     /// Whether an owner may send this command, whatever the state of the chunk.
     pub fn is_well_formed(&self, command: &Command) -> bool {
-        let Command { epoch, seq, ref after, op } = *command;
+        let Command { epoch, seq, ref after, op, .. } = *command;
         let is_ordered = after.len() <= MAX_PREDECESSORS && after.iter().all(|&earlier| earlier < seq);
         // A decision named for a later epoch would overtake every border write of the owners until then.
         let is_own_border = match op {
@@ -136,7 +136,7 @@ impl Group {
         leader.last = id.index;
 
         match &action {
-            Action::Command(seq, op) => {
+            Action::Command(seq, op, _) => {
                 leader.admitted.insert(*seq);
                 if let Op::Prepare(..) = op {
                     leader.last_prepare = id.index;

@@ -26,7 +26,7 @@ impl Group {
     /// assumes that it may have applied any entry that it holds.
     pub fn note_highest_stamp(&mut self, stamp: Index) {
         // Not every command leaves a stamp.
-        let is_done = |entry: &&Entry| matches!(entry.action, Action::Command(seq, _) if self.ledger.done.contains(seq));
+        let is_done = |entry: &&Entry| matches!(entry.action, Action::Command(seq, _, _) if self.ledger.done.contains(seq));
         let last_done = self.log.after(self.log.applied.prefix()).filter(is_done).last();
         let highest = last_done.map_or(stamp, |entry| entry.id.index.max(stamp));
         self.log.once_applied = self.log.once_applied.min(highest);

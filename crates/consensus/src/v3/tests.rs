@@ -28,7 +28,11 @@ fn an_entry_and_each_action() {
     let look_behind = LookBehind { depth: 305, overlaps: [1, 306, 0] };
     assert_golden(
         V3,
-        Entry { id: ID, look_behind, action: Action::Command(Seq(307), Op::Write(RANGE)) },
+        Entry {
+            id: ID,
+            look_behind,
+            action: Action::Command(Seq(307), Op::Write(RANGE), Default::default()),
+        },
         "8080808020ac02b10201b2020000b302008080808010808001",
     );
     assert_golden(V3, Action::Fence(EPOCH), "01ad028080808080808002");
@@ -50,8 +54,10 @@ fn a_state() {
         epoch: EPOCH.next(),
         done,
         previous: Some((EPOCH, Marks::through(Seq(5)))),
-        intent: Some(Intent { border: WRITE, range: RANGE, entry: ID }),
+        intent: Some(Intent { border: WRITE, range: RANGE, entry: ID, fingerprint: Default::default() }),
         decision: Some((WRITE, Decision::Abort)),
+        digest: Default::default(),
+        previous_digest: Default::default(),
         last_write: Index(308),
         members: members(),
     };

@@ -99,9 +99,10 @@ impl Stage {
 
     pub fn submit(&mut self, who: usize, seq: u64, after: &[u64], op: Op) -> Result<Admission, Refusal> {
         let after = after.iter().copied().map(Seq).collect();
-        self.replicas[who]
-            .group
-            .submit(&Command { epoch: Epoch::new(1), seq: Seq(seq), after, op }, &mut self.up)
+        self.replicas[who].group.submit(
+            &Command { epoch: Epoch::new(1), seq: Seq(seq), after, op, fingerprint: Default::default() },
+            &mut self.up,
+        )
     }
 
     /// Has a leader make an entry that overlaps no other.

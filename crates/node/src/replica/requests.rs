@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_consensus::{Action, Admission, Asked, Expected, Round};
+use parvol_consensus::{Action, Admission, Asked, Expected, Ledger, Round};
 use parvol_io::Conn;
 use parvol_store::ReadId;
 use parvol_types::access::Standing;
 use parvol_types::limits::{
     CLIENT_UNSENT_BYTES, MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS, SECTOR_BYTES,
 };
-use parvol_types::request::{Command, Outcome, Refusal};
+use parvol_types::request::{Applied, Command, Outcome, Refusal};
 use parvol_types::{Epoch, Incarnation, NodeId, Range, Term, Time};
 use parvol_wire::{Answer, Ask, Payload, Response};
 
@@ -53,7 +53,19 @@ impl Client {
     }
 
     pub fn response(self, answer: Result<Answer, Refusal>) -> Response {
-        Response { tag: self.tag, term: self.term, is_suspect: self.is_suspect, answer }
+        Response { tag: self.tag, term: self.term, is_suspect: self.is_suspect, applied: None, answer }
+    }
+
+    /// The entry of a repeated command may have come from another copy of the owner, which only the owner can tell.
+    fn acknowledge(self, turn: &mut Turn, ledger: &Ledger, asked: Asked, outcome: Outcome, is_repeat: bool) {
+        let mut response = self.response(Ok(Answer::Outcome(outcome)));
+        if let (Asked::Command(epoch, seq), true) = (asked, is_repeat) {
+            response.applied = ledger.applied(epoch, Some(seq));
+            if response.applied.is_none() {
+                response.answer = Err(Refusal::Fenced { by: ledger.epoch, certain: false });
+            }
+        }
+        parvol_wire::send(turn.net, self.conn, &response);
     }
 }
 
@@ -76,6 +88,7 @@ struct Read {
     request: Request,
     round: Round,
     answer: Answer,
+    applied: Option<Applied>,
     /// Absent once the blocks are here, as the request's payload.
     blocks: Option<ReadId>,
 }
@@ -87,7 +100,8 @@ impl Read {
             Answer::Checked(status) => status.done.heap_bytes(),
             _ => 0,
         };
-        self.request.held_bytes() + answer_bytes as u64
+        self.request.held_bytes()
+            + (answer_bytes + self.applied.as_ref().map_or(0, |it| it.done.heap_bytes())) as u64
     }
 }
 
@@ -96,7 +110,8 @@ pub(super) struct Requests {
     /// The last incarnation of this replica that an owner vouched for.
     vouched_as: Option<Incarnation>,
     parked: VecDeque<Request>,
-    admitted: BTreeMap<Asked, Client>,
+    /// Who waits for each entry, and whether an earlier request made it.
+    admitted: BTreeMap<Asked, (Client, bool)>,
     reads: VecDeque<Read>,
     confirmed: Round,
     /// The epoch of the last new fence that was asked for, and until when it has priority if it has no slot yet.
@@ -157,7 +172,8 @@ impl Replica {
             Ok(None) => {}
             Ok(Some((round, answer, blocks))) => {
                 let request = Request { payload: Payload::EMPTY, ..request };
-                let read = Read { request, round, answer, blocks };
+                let applied = request.ask.epoch().and_then(|epoch| self.group.ledger().applied(epoch, None));
+                let read = Read { request, round, answer, applied, blocks };
                 turn.host.scheduler.hold(read.held_bytes());
                 self.requests.reads.push_back(read);
             }
@@ -247,7 +263,7 @@ impl Replica {
             turn,
             &self.info(),
             &mut self.group,
-            &Action::Command(command.seq, command.op),
+            &Action::Command(command.seq, command.op, command.fingerprint),
         )?;
         let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
         self.note_standby_bytes(turn.host);
@@ -289,7 +305,9 @@ impl Replica {
         payload: &Payload,
     ) {
         match admission {
-            Admission::Answered(outcome) => return client.answer(turn, Ok(Answer::Outcome(outcome))),
+            Admission::Answered(outcome) => {
+                return client.acknowledge(turn, self.group.ledger(), asked, outcome, true);
+            }
             Admission::Pending => {}
             Admission::Appended(id) => {
                 turn.host.meters.counters.write_bytes += payload.len() as u64;
@@ -298,7 +316,7 @@ impl Replica {
                 self.store_payload(turn, payload);
             }
         }
-        self.requests.admitted.insert(asked, client);
+        self.requests.admitted.insert(asked, (client, admission == Admission::Pending));
     }
 
     fn start_read(&mut self, host: &mut NodeContext, epoch: Epoch, range: Range) -> Result<Started, Refusal> {
@@ -400,10 +418,10 @@ impl Requests {
         }
     }
 
-    pub fn on_answer(&mut self, turn: &mut Turn, asked: Asked, outcome: Outcome) {
-        if let Some(client) = self.admitted.remove(&asked) {
+    pub fn on_answer(&mut self, turn: &mut Turn, ledger: &Ledger, asked: Asked, outcome: Outcome) {
+        if let Some((client, is_repeat)) = self.admitted.remove(&asked) {
             turn.host.meters.record_write(turn.host.now - client.asked_at);
-            client.answer(turn, Ok(Answer::Outcome(outcome)));
+            client.acknowledge(turn, ledger, asked, outcome, is_repeat);
         }
     }
 
@@ -440,7 +458,7 @@ impl Requests {
             return false;
         }
         turn.host.scheduler.release(self.reads[at].held_bytes());
-        let Read { request: Request { client, payload, .. }, answer, .. } =
+        let Read { request: Request { client, payload, .. }, answer, applied, .. } =
             self.reads.remove(at).expect("it was just seen");
         // Closing the inbox is not enough: a few bytes that were taken before can ask for gigabytes.
         if turn.net.unsent_bytes(client.conn) as u64 > CLIENT_UNSENT_BYTES {
@@ -451,14 +469,19 @@ impl Requests {
             turn.host.meters.record_read(turn.host.now - client.asked_at);
         }
         turn.host.meters.counters.read_bytes += payload.len() as u64;
-        parvol_wire::send_with(turn.net, client.conn, &client.response(Ok(answer)), &payload);
+        parvol_wire::send_with(
+            turn.net,
+            client.conn,
+            &Response { applied, ..client.response(Ok(answer)) },
+            &payload,
+        );
         true
     }
 
     /// Rounds are numbered within a term, so none may outlive it.
     pub fn on_deposed(&mut self, turn: &mut Turn, leader: Option<NodeId>) {
         self.confirmed = Round::default();
-        for client in std::mem::take(&mut self.admitted).into_values() {
+        for (client, _) in std::mem::take(&mut self.admitted).into_values() {
             client.answer(turn, Err(Refusal::NotLeader { leader }));
         }
         for read in std::mem::take(&mut self.reads) {
@@ -472,7 +495,7 @@ impl Requests {
     }
 
     pub fn abandon(self, host: &mut NodeContext, abandoned: &mut Vec<Client>) {
-        abandoned.extend(self.admitted.into_values());
+        abandoned.extend(self.admitted.into_values().map(|(client, _)| client));
         let parked = self.parked.iter().map(|request| (request.client, request.held_bytes()));
         for (client, bytes) in
             parked.chain(self.reads.iter().map(|read| (read.request.client, read.held_bytes())))

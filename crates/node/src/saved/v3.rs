@@ -1,18 +1,19 @@
-//! The layout of a node's state and of a replica's, in version 3. That of a group's own part is with [`V3`].
+//! The layout of a node's state and of a replica's, in versions 3 and 4. That of a group's own part is with [`V3`]
+//! and [`V4`].
 //!
 //! It is frozen: see [`parvol_types::format`].
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use parvol_consensus::{State, V3};
+use parvol_consensus::{State, V3, V4};
 use parvol_types::control::NodeAddress;
 use parvol_types::{ClusterId, DiskId, MetadataVersion, NodeId, ReplicaId, TrustId, layout};
 
 use super::{MetadataCopy, SavedNode, SavedReplica};
 use crate::disk_history::DiskHistory;
 
-layout!([V3] {
+layout!([V3, V4] {
     struct SavedNode {
         id: NodeId,
         cluster: ClusterId,

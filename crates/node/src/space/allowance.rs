@@ -40,7 +40,7 @@ pub(crate) fn may_accept(turn: &mut Turn, replica: &ReplicaInfo, group: &mut Gro
 }
 
 fn may_apply(host: &mut NodeContext, replica: &ReplicaInfo, action: &Action) -> bool {
-    let Action::Command(_, Op::Zero(range)) = action else { return true };
+    let Action::Command(_, Op::Zero(range), _) = action else { return true };
     // The group refuses a malformed range.
     !range.is_sectors_within(replica.chunk_bytes) || host.store.has_room_for_trim(replica.chunk, *range)
 }

@@ -13,6 +13,7 @@ mod outrun_copies;
 mod partial_faults;
 mod removed_replicas;
 mod replaced_disk;
+mod restored_gateway;
 mod slow_disks;
 mod slow_links;
 mod space;

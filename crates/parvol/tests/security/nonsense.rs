@@ -44,7 +44,13 @@ fn ask(rng: &mut StdRng, epoch: Epoch, seq: u64) -> Ask {
         _ => Op::Write(range),
     };
     let predecessors = *[0, 0, 0, 0, 0, 1, 2, 40].choose(rng).unwrap();
-    Ask::Command(Command { epoch, seq: near(rng), after: (0..predecessors).map(|_| near(rng)).collect(), op })
+    Ask::Command(Command {
+        epoch,
+        seq: near(rng),
+        after: (0..predecessors).map(|_| near(rng)).collect(),
+        op,
+        fingerprint: Default::default(),
+    })
 }
 
 #[test]

@@ -83,7 +83,13 @@ fn an_owner_cannot_invent_an_epoch_or_touch_another_volume() {
     let mut owner = Intruder::call(&cluster, load(&client).client_config(), grant.as_ref(), as_user_of(mine));
     let (invalid, range) = (Some(Err(Refusal::Invalid)), Range::new(0, 512));
     let asks = |epoch| {
-        let zero = Command { epoch, seq: Seq(1), after: Default::default(), op: Op::Zero(range) };
+        let zero = Command {
+            epoch,
+            seq: Seq(1),
+            after: Default::default(),
+            op: Op::Zero(range),
+            fingerprint: Default::default(),
+        };
         [Ask::Fence(epoch), Ask::Command(zero), Ask::Read { epoch, range }, Ask::Extents { epoch, range }]
     };
     for (granted, invented) in asks(epoch).into_iter().zip(asks(Epoch { number: 1000, ..epoch })) {

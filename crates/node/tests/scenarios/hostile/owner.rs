@@ -125,7 +125,13 @@ impl HostileOwner {
     }
 
     pub fn command(&self, seq: u64, op: Op) -> Ask {
-        Ask::Command(Command { epoch: self.epoch, seq: Seq(seq), after: Default::default(), op })
+        Ask::Command(Command {
+            epoch: self.epoch,
+            seq: Seq(seq),
+            after: Default::default(),
+            op,
+            fingerprint: Default::default(),
+        })
     }
 
     /// Sends requests all at once, and repeats those that a gateway would, for at most this long.

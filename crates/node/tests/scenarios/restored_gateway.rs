@@ -1,0 +1,122 @@
+//! A gateway is restored with its memory, and gives new commands the numbers of some that it has forgotten (C1).
+
+use parvol_client::{Failure, Reply, Request, State};
+use parvol_types::Range;
+use parvol_types::limits::{MIB, MIN_CHUNK_BYTES};
+
+use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::{answers, idle};
+
+fn write(offset: u64, fill: u8) -> Request {
+    Request::Write { offset, data: vec![fill; PAGE as usize].into() }
+}
+
+/// With no manager, only the answers to its own requests can show the gateway that it was restored.
+fn in_use() -> Cluster {
+    let mut cluster = Cluster::start(2, |_| {});
+    cluster.gateway_has_manager = false;
+    for request in [write(0, 1), write(MIN_CHUNK_BYTES - 512, 1), Request::Zero(Range::new(PAGE, PAGE))] {
+        answers(&mut cluster, request, "a request before the snapshot");
+    }
+    cluster
+}
+
+/// A second run up to the snapshot stands for the restored memory, since runs are deterministic.
+fn restored(until_snapshot: fn() -> Cluster, forgotten: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = until_snapshot();
+    forgotten(&mut cluster);
+    cluster.volume = until_snapshot().volume;
+    // Each call resets one of its few connections, chosen at random.
+    (0..100).for_each(|_| _ = cluster.gateway().reset_one());
+    cluster
+}
+
+fn next_result(cluster: &mut Cluster) -> Result<Reply, Failure> {
+    let mut completion = None;
+    cluster.run_until(|cluster| {
+        completion = cluster.volume.poll();
+        completion.is_some()
+    });
+    completion.unwrap().result
+}
+
+#[track_caller]
+fn assert_it_stops(cluster: &mut Cluster) {
+    assert_eq!(next_result(cluster).map(drop), Err(Failure::Refused));
+    assert_eq!(cluster.volume.state(), State::Restored { chunk: 0 });
+}
+
+#[test]
+fn a_change_with_the_number_of_a_forgotten_one_is_not_acknowledged() {
+    let across = |fill| write(MIN_CHUNK_BYTES - 512, fill);
+    let zero = |page| Request::Zero(Range::new(page * PAGE, PAGE));
+    for (forgotten, new) in [
+        (write(0, 2), write(0, 3)),
+        (write(0, 2), write(PAGE, 2)),
+        (zero(1), zero(0)),
+        (across(2), across(3)),
+    ] {
+        let mut cluster = restored(in_use, |cluster| answers(cluster, forgotten, "the forgotten request"));
+        cluster.submit(new);
+        assert_it_stops(&mut cluster);
+    }
+}
+
+#[test]
+fn nodes_that_have_restarted_still_tell_the_two_writes_apart() {
+    // The forgotten write is still in the log, or only in the saved state.
+    for seconds in [0, 10] {
+        let mut cluster = restored(in_use, |cluster| {
+            answers(cluster, write(0, 2), "the forgotten write");
+            idle(cluster, seconds);
+        });
+        (0..3).for_each(|at| cluster.kill(at));
+        (0..3).for_each(|at| cluster.boot(at));
+        cluster.submit(write(0, 3));
+        assert_it_stops(&mut cluster);
+    }
+}
+
+#[test]
+fn a_read_does_not_return_what_the_gateway_has_forgotten_writing() {
+    let mut cluster = restored(in_use, |cluster| answers(cluster, write(0, 2), "the forgotten write"));
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert_it_stops(&mut cluster);
+}
+
+#[test]
+fn an_idle_gateway_stops_when_it_arms_its_chunks() {
+    let mut cluster = restored(in_use, |cluster| answers(cluster, write(0, 2), "the forgotten write"));
+    cluster.gateway_has_manager = true;
+    cluster.run_until(|cluster| cluster.volume.state() == State::Restored { chunk: 0 });
+}
+
+#[test]
+fn a_write_that_the_gateway_has_forgotten_cancelling_is_not_acknowledged() {
+    let with_a_stalled_write = || {
+        let mut cluster = Cluster::with_capacities(1, [32; 3]);
+        cluster.gateway_has_manager = false;
+        answers(&mut cluster, Request::Zero(Range::new(0, PAGE)), "a trim");
+        cluster.submit(Request::Write { offset: 0, data: vec![1; 32 * MIB as usize].into() });
+        idle(&mut cluster, 2);
+        cluster
+    };
+    let mut cluster = restored(with_a_stalled_write, |cluster| {
+        cluster.volume.abandon(parvol_client::RequestId(1));
+        cluster.run_until(|cluster| cluster.volume.is_idle());
+    });
+    assert_it_stops(&mut cluster);
+}
+
+#[test]
+fn a_gateway_that_has_forgotten_only_an_answer_goes_on() {
+    let with_a_write_in_flight = || {
+        let mut cluster = in_use();
+        cluster.submit(write(0, 2));
+        cluster
+    };
+    let mut cluster = restored(with_a_write_in_flight, |cluster| drop(next_result(cluster)));
+    assert_eq!(next_result(&mut cluster), Ok(Reply::Done));
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(next_result(&mut cluster) == Ok(Reply::Data(vec![2; PAGE as usize].into())));
+}
