@@ -48,8 +48,12 @@ pub fn quick() -> Vec<Search> {
         checkpoints("checkpoints", Budget { elections: 1, cuts: 1, crashes: 1, interruptions: 1, ..NONE }),
         members("members", Budget { elections: 1, cuts: 3, losses: 1, ..NONE }),
         rollback("rollback", Budget { elections: 1, cuts: ANY, rollbacks: 1, reads: 1, ..NONE }),
-        vouching("vouching", &WRITES[..1], Budget { cuts: 2, rollbacks: 1, ..VOUCH }),
-        setback("setback", Budget { cuts: 1, setbacks: 1, ..VOUCH }),
+        vouching("vouching", &[WRITES[0], Deed::TakeOver], Budget { cuts: 2, rollbacks: 1, ..VOUCH }),
+        setback(
+            "setback",
+            &[WRITES[0], Deed::TakeOver],
+            Budget { vouches: 0, cuts: 2, setbacks: 1, ..VOUCH },
+        ),
         vouching_owners(
             "vouching-owners",
             Budget { cuts: 2, rollbacks: 1, metadata_rollbacks: 1, reads: 1, ..VOUCH },
@@ -100,7 +104,7 @@ pub fn large() -> Vec<Search> {
             Budget { cuts: 2, rollbacks: 1, ..VOUCH },
         ),
         vouching_copies("vouching-copies", Budget { cuts: 2, losses: 1, rollbacks: 1, ..VOUCH }),
-        setback("setback-large", Budget { cuts: 2, setbacks: 1, ..VOUCH }),
+        setback("setback-large", &WRITES[..2], Budget { cuts: 2, setbacks: 1, ..VOUCH }),
         promotion("promotion-large", Budget { elections: 2, cuts: 1, losses: 1, delays: 1, ..NONE }),
         border("border-large", Budget { elections: 2, cuts: 2, reads: 1, ..NONE }),
         border("border-crash", Budget { elections: 1, cuts: 2, crashes: 1, ..NONE }),
@@ -199,11 +203,8 @@ fn vouching(name: &'static str, script: &[Deed], budget: Budget) -> Search {
     Search { opening: arm_the_owner, ..search(name, script, budget, &sights) }
 }
 
-fn setback(name: &'static str, budget: Budget) -> Search {
-    Search {
-        sights: vec![Sight::Forgot, Sight::Resumed, Sight::Vouched],
-        ..vouching(name, &WRITES[..2], budget)
-    }
+fn setback(name: &'static str, script: &[Deed], budget: Budget) -> Search {
+    Search { sights: vec![Sight::Forgot, Sight::Resumed, Sight::Cleared], ..vouching(name, script, budget) }
 }
 
 /// Either of two owners vouches, and the disk and the metadata may forget the second.
