@@ -13,7 +13,6 @@ mod blocks;
 mod config;
 mod context;
 mod continuity;
-mod detour;
 mod disk_history;
 mod duplicates;
 mod health;

@@ -1,10 +1,11 @@
 //! The connections to other nodes, and who is alive: once for each pair of nodes, never per group.
 //!
 //! A node sends only on connections that it dialled. The answer to a ping vouches for both directions
-//! and for the peer's disk. It pings a peer often only while they talk so much that pings cost little
-//! beside it, or when a group misses its leader; `journal/pings.md` says why.
+//! and for the peer's disk. [`Peers`] does the I/O, and each peer's components decide.
 
-mod fitness;
+mod channels;
+mod detour;
+mod pings;
 mod turns;
 
 use std::cell::LazyCell;
@@ -15,123 +16,36 @@ use std::time::Duration;
 use parvol_consensus::{Body, Message};
 use parvol_io::{Conn, Net};
 use parvol_types::control::NodeAddress;
-use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_WRITE_BYTES, SPARE_BACKLOG_BYTES};
+use parvol_types::limits::PEER_BACKLOG_BYTES;
 use parvol_types::{ChunkId, NodeId, Time, TrafficClass};
-use parvol_wire::{Caller, DiskIdentity, Hello, PathCheck, Payload};
+use parvol_wire::{Caller, DiskIdentity, Hello, Payload};
 
-use self::fitness::Probation;
-use self::turns::Turns;
+pub(crate) use self::channels::Lane;
+use self::channels::PeerChannels;
+use self::pings::{IDLE_PING, PingSchedule, hang_up_after};
 use crate::continuity::Continuity;
-use crate::detour::Detour;
+use crate::health::{PeerChange, PeerHealth};
 use crate::space::Credit;
-use crate::{Condition, Config, PeerMessage, Recognition, Talk};
+use crate::{Config, PeerMessage, Recognition, Talk};
 
-const BUSY_PING: Duration = Duration::from_millis(50);
-const IDLE_PING: Duration = Duration::from_secs(2);
-/// Each message warms a link by this much, and time cools it: heat builds above 200 messages a second.
-const MESSAGE_HEAT: Duration = Duration::from_millis(5);
-const HOT: Duration = Duration::from_millis(250);
-/// It leaves a busy link hot for a second after the peer's silence has stopped the traffic.
-const HOTTEST: Duration = Duration::from_millis(1250);
-/// After this long without an answer, TCP has backed off so far that a new connection is quicker.
-const HANG_UP_AFTER: Duration = Duration::from_secs(2);
-const FIRST_REDIAL: Duration = Duration::from_millis(10);
-const LAST_REDIAL: Duration = Duration::from_secs(2);
 /// What a node that was itself held up allows for answers that it has yet to read.
 const GRACE: Duration = Duration::from_millis(100);
+const RECONNECT_EVERY: Duration = Duration::from_secs(3);
 
 /// How many peers are pinged at once to prove a new connection. One answer is enough.
 const PROOF_PINGS: usize = 3;
 
-/// TCP delivers in order, so each kind of traffic has its own connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
-    /// Everything without a payload. The receiver never pushes back on it.
-    Control,
-    Urgent,
-    Page,
-    Large,
-    Repair,
-    /// Where acks go during a [`Detour`].
-    SpareAcks,
-    /// The same for urgent entries.
-    SpareUrgent,
-}
-
-const LANES: usize = Lane::SpareUrgent as usize + 1;
-
-impl Lane {
-    pub fn for_payload(payload: &Payload) -> Self {
-        match (Self::by_size(payload.len() as u64), payload.class()) {
-            (Self::Control, _) => Self::Control,
-            (_, TrafficClass::Urgent) => Self::Urgent,
-            (Self::Urgent, TrafficClass::Bulk) => Self::Page,
-            (lane, TrafficClass::Bulk) => lane,
-        }
-    }
-
-    /// The lane on which room is reserved for an entry. A group does not know its entries' classes.
-    fn by_size(bytes: u64) -> Self {
-        match bytes {
-            0 => Self::Control,
-            _ if bytes <= SMALL_WRITE_BYTES => Self::Urgent,
-            _ if bytes <= PAGE_LANE_BYTES => Self::Page,
-            _ => Self::Large,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Health {
-    Up,
-    /// It answers pings, but its disk is stuck or a check of the path has failed.
-    Stalled,
-    Silent,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum PeerChange {
-    /// It is no longer stalled. Nothing that was sent to it meanwhile was dropped.
-    Recovered,
-    /// Any other change of its health, or a connection has broken.
-    Disrupted,
-}
-
 struct Peer {
     address: SocketAddr,
-    lanes: [Option<Conn>; LANES],
-    acks: Detour,
-    urgent_entries: Detour,
-    health: Health,
-    /// When the unanswered ping left.
-    asked: Option<Time>,
-    next_ping: Time,
-    /// When the link's heat will have gone.
-    cold_at: Time,
-    redial_after: Duration,
-    /// The payload of entries that groups were allowed to send and that is not yet queued, by lane.
-    reserved: [u64; LANES],
-    turns: [Turns; LANES],
+    channels: PeerChannels,
+    pings: PingSchedule,
+    health: PeerHealth,
     credit: Credit,
     /// Whether its last pong said that it has durably stored this disk's trust id.
     has_stored_trust_id: bool,
     /// Whether the unanswered ping left before this node drew that id.
     was_asked_under_old_id: bool,
-    /// As of its last pong.
-    condition: Condition,
-    path: PathCheck,
-    /// Whether its last check of the path or this node's had failed, at its last pong.
-    is_path_down: bool,
-    probation: Probation,
     may_reconnect_at: Time,
-    /// The payload that each lane has been given.
-    queued_bytes: [u64; LANES],
-    /// The connections that had a queue at the last pong, and how much of that payload had left.
-    backed_up: [Option<(Conn, u64)>; LANES],
-    /// A little after such a queue was last seen to move.
-    draining_until: Time,
-    /// Whether the last pong came before that.
-    is_draining: bool,
 }
 
 pub(crate) struct Peers {
@@ -139,6 +53,8 @@ pub(crate) struct Peers {
     /// Nothing is dialled until the node knows its cluster.
     hello: Option<Hello>,
     peers: BTreeMap<NodeId, Peer>,
+    /// The health of every node that is not a peer.
+    unknown: PeerHealth,
     dialled: BTreeMap<Conn, NodeId>,
     /// The connections of the path checks, as of the last [`Self::advance`].
     checked: Vec<Conn>,
@@ -153,9 +69,10 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(config: &Config) -> Self {
         Self {
-            continuity: Continuity::new(config.host, IDLE_PING, HANG_UP_AFTER.max(config.peer_timeout)),
+            continuity: Continuity::new(config.host, IDLE_PING, hang_up_after(config.peer_timeout)),
             hello: None,
             peers: BTreeMap::new(),
+            unknown: PeerHealth::unknown(),
             dialled: BTreeMap::new(),
             checked: Vec::new(),
             unwanted: Vec::new(),
@@ -185,10 +102,11 @@ impl Peers {
             *disk = identity;
         }
         for peer in self.peers.values_mut() {
-            (peer.has_stored_trust_id, peer.was_asked_under_old_id) = (false, peer.asked.is_some());
-            if let Some(conn) = peer.lanes[Lane::Control as usize] {
+            (peer.has_stored_trust_id, peer.was_asked_under_old_id) =
+                (false, peer.pings.unanswered_since().is_some());
+            if let Some(conn) = peer.channels.conn(Lane::Control) {
                 parvol_wire::send(net, conn, &PeerMessage::Reopened(Box::new(identity)));
-                peer.next_ping = now;
+                peer.pings.hurry(now);
             }
         }
         self.next_due = Some(now);
@@ -210,13 +128,13 @@ impl Peers {
                 before.remove(&node).expect("it was just seen")
             } else {
                 self.changed.push((node, PeerChange::Disrupted));
-                Peer::new(address, now)
+                Peer::new(node, address, now)
             };
             self.peers.insert(node, peer);
         }
         for (node, peer) in before {
             self.continuity.forget(node);
-            self.unwanted.extend(peer.lanes.into_iter().flatten().chain(peer.path.conn()));
+            self.unwanted.extend(peer.channels.conns().chain(peer.health.path_check.conn()));
             self.changed.push((node, PeerChange::Disrupted));
         }
         self.next_due = Some(now);
@@ -226,18 +144,37 @@ impl Peers {
         self.next_due.into_iter().chain(self.continuity.deadline()).min()
     }
 
-    pub fn is_up(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.health == Health::Up)
+    pub fn health(&self, node: NodeId) -> &PeerHealth {
+        self.peers.get(&node).map_or(&self.unknown, |peer| &peer.health)
     }
 
-    /// Whether a peer answers pings.
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.health(node).is_up()
+    }
+
+    pub fn is_stalled(&self, node: NodeId) -> bool {
+        self.health(node).is_stalled()
+    }
+
     pub fn is_reachable(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.health != Health::Silent)
+        self.health(node).is_reachable()
+    }
+
+    pub fn is_any_busy(&self) -> bool {
+        self.peers.values().any(|peer| peer.health.is_up() && peer.health.is_busy())
+    }
+
+    /// Starts to check the path to a peer, unless that has just been done.
+    pub fn check_path(&mut self, node: NodeId, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.health.is_reachable()) {
+            peer.health.path_check.request(now);
+            self.next_due = self.next_due.into_iter().chain(peer.health.path_check.deadline()).min();
+        }
     }
 
     /// In ascending order.
     pub fn reachable(&self) -> impl Iterator<Item = NodeId> {
-        self.peers.iter().filter(|(_, peer)| peer.health != Health::Silent).map(|(&node, _)| node)
+        self.peers.iter().filter(|(_, peer)| peer.health.is_reachable()).map(|(&node, _)| node)
     }
 
     pub fn count(&self) -> usize {
@@ -279,21 +216,16 @@ impl Peers {
 
     /// Pings a peer in this step or the next, unless a ping is unanswered.
     pub fn ping_now(&mut self, node: NodeId, now: Time) {
-        if let Some(peer) =
-            self.peers.get_mut(&node).filter(|peer| peer.asked.is_none() && peer.next_ping > now)
-        {
-            peer.next_ping = now;
+        if self.peers.get_mut(&node).is_some_and(|peer| peer.pings.hurry(now)) {
             self.next_due = Some(now);
         }
     }
 
     /// Whether all entries that were sent to a peer have left.
     pub fn is_drained(&self, net: &dyn Net, node: NodeId) -> bool {
-        self.peers.get(&node).is_none_or(|peer| {
-            let for_entries = peer.lanes[..Lane::Repair as usize].iter();
-            peer.reserved == [0; LANES]
-                && for_entries.map(|&conn| self.continuity.unsent_bytes(net, conn)).sum::<u64>() == 0
-        })
+        self.peers
+            .get(&node)
+            .is_none_or(|peer| peer.channels.is_drained(|conn| self.continuity.unsent_bytes(net, conn)))
     }
 
     /// The room that a peer keeps from writes, as of its last grant.
@@ -311,13 +243,7 @@ impl Peers {
         payload_bytes: u64,
     ) -> bool {
         let Some(peer) = self.peers.get_mut(&node) else { return false };
-        let lane = Lane::by_size(payload_bytes) as usize;
-        let unsent = self.continuity.unsent_bytes(net, peer.lanes[lane]);
-        let fits = peer.turns[lane].admit(chunk, unsent + peer.reserved[lane], now);
-        if fits {
-            peer.reserved[lane] += payload_bytes;
-        }
-        fits
+        peer.channels.reserve(chunk, payload_bytes, |conn| self.continuity.unsent_bytes(net, conn), now)
     }
 
     /// Queues a message, or drops it if this node is isolated, or the peer is silent or far behind with reading.
@@ -330,17 +256,15 @@ impl Peers {
         message: &PeerMessage,
         payload: &Payload,
     ) {
-        let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.health != Health::Silent) else { return };
+        let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.health.is_reachable()) else { return };
         if self.continuity.is_isolated() {
             return;
         }
-        peer.cold_at = (peer.cold_at.max(now) + MESSAGE_HEAT).min(now + HOTTEST);
-        if (peer.is_hot(now) || misses_a_leader(message)) && peer.next_ping > now + BUSY_PING {
-            peer.next_ping = on_the_beat(now, BUSY_PING);
+        if peer.pings.note_message(misses_a_leader(message), now) {
             self.next_due = Some(now);
         }
-        let way = peer.spare_for(net, &self.continuity, now, lane, message).unwrap_or(lane);
-        peer.queued_bytes[way as usize] += payload.len() as u64;
+        let way =
+            peer.channels.route(lane, message, payload, |conn| self.continuity.unsent_bytes(net, conn), now);
         if let Some(conn) = self.dial(net, to, way)
             && (lane != Lane::Control || self.continuity.unsent_bytes(net, Some(conn)) <= PEER_BACKLOG_BYTES)
         {
@@ -350,44 +274,41 @@ impl Peers {
 
     /// The lane for an entry that has room reserved: that of its class, unless that one is backed up.
     pub fn lane_for_entry(&self, net: &dyn Net, to: NodeId, payload: &Payload) -> Lane {
-        let lane = Lane::for_payload(payload);
-        let conn = self.peers.get(&to).and_then(|peer| peer.lanes[lane as usize]);
-        let is_backed_up = self.continuity.unsent_bytes(net, conn) >= PEER_BACKLOG_BYTES;
-        if is_backed_up { Lane::by_size(payload.len() as u64) } else { lane }
+        let Some(peer) = self.peers.get(&to) else { return Lane::for_payload(payload) };
+        peer.channels.lane_for_entry(payload, |conn| self.continuity.unsent_bytes(net, conn))
     }
 
     /// An urgent entry may be waiting for a lost packet. Those that follow take the other connection.
     pub fn divert_entries(&mut self, node: NodeId, now: Time) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.urgent_entries.switch(now);
+            peer.channels.divert_entries(now);
         }
     }
 
     /// The same for acks.
     pub fn divert_acks(&mut self, node: NodeId, now: Time) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.acks.switch(now);
+            peer.channels.divert_acks(now);
         }
     }
 
     /// The payload of the entries of this size that have room [reserved](Self::reserve) and are not yet queued.
     pub fn reserved_bytes(&self, node: NodeId, payload_bytes: u64) -> u64 {
-        self.peers.get(&node).map_or(0, |peer| peer.reserved[Lane::by_size(payload_bytes) as usize])
+        self.peers.get(&node).map_or(0, |peer| peer.channels.reserved_bytes(payload_bytes))
     }
 
     /// An entry for which room was [reserved](Self::reserve) is queued, or never will be.
     pub fn unreserve(&mut self, node: NodeId, payload_bytes: u64) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            let reserved = &mut peer.reserved[Lane::by_size(payload_bytes) as usize];
-            *reserved = reserved.saturating_sub(payload_bytes);
+            peer.channels.unreserve(payload_bytes);
         }
     }
 
     /// The peer has called, so there is no point in waiting to call it.
     pub fn on_hello(&mut self, conn: Conn, node: NodeId, now: Time) {
         self.continuity.on_hello(conn, node, now);
-        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.health == Health::Silent) {
-            (peer.next_ping, peer.redial_after) = (now, FIRST_REDIAL);
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.health.is_reachable()) {
+            peer.pings.redial_now(now);
             self.next_due = Some(now);
         }
     }
@@ -402,7 +323,7 @@ impl Peers {
             if let Some(peer) = self.checked_on(conn)
                 && let Ok(Some(echo)) = parvol_wire::receive::<PeerMessage>(net, conn)
             {
-                peer.path.on_echo(now, net, &echo.payload);
+                peer.health.path_check.on_echo(now, net, &echo.payload);
             }
             return;
         };
@@ -420,7 +341,6 @@ impl Peers {
             if node != from {
                 return self.hang_up(net, now, from);
             }
-            (peer.asked, peer.redial_after) = (None, FIRST_REDIAL);
             peer.credit.on_grant(grant);
             if !peer.was_asked_under_old_id {
                 peer.has_stored_trust_id = recognition == Recognition::Stored;
@@ -429,11 +349,15 @@ impl Peers {
             if !self.is_superseded {
                 self.continuity.on_pong(net, from, host);
             }
-            let stalled = condition.stalled_for.is_some() || peer.health == Health::Stalled;
-            let is_busy =
-                peer.is_hot(now) || stalled || peer.credit.is_unsettled() || !peer.has_stored_trust_id;
-            peer.next_ping = on_the_beat(now, if is_busy { BUSY_PING } else { IDLE_PING });
-            self.judge(net, now, from, condition, own_wait);
+            let is_stalled = condition.stalled_for.is_some() || peer.health.is_stalled();
+            peer.pings.on_pong(is_stalled || peer.credit.is_unsettled() || !peer.has_stored_trust_id, now);
+            let was_path_down = peer.health.is_path_down();
+            let change = peer.health.on_pong(condition, peer.channels.has_moving_queue(net), own_wait, now);
+            // TCP may have backed off for minutes on the connections that the fault held up.
+            if was_path_down && !peer.health.is_path_down() {
+                self.close_data_lanes(net, from);
+            }
+            self.changed.extend(change.map(|change| (from, change)));
             self.next_due = Some(now);
         }
     }
@@ -442,19 +366,16 @@ impl Peers {
         if self.checked.contains(&conn)
             && let Some(peer) = self.checked_on(conn)
         {
-            peer.path.on_closed(now);
+            peer.health.path_check.on_closed(now);
             self.next_due = Some(now);
         }
         let Some(node) = self.dialled.remove(&conn) else { return };
         self.continuity.on_closed(conn);
         let Some(peer) = self.peers.get_mut(&node) else { return };
-        match peer.lanes.iter().position(|&lane| lane == Some(conn)) {
-            Some(lane) if lane == Lane::Control as usize => self.hang_up(net, now, node),
-            Some(lane) => {
-                peer.lanes[lane] = None;
-                self.changed.push((node, PeerChange::Disrupted));
-            }
-            None => {}
+        if peer.channels.conn(Lane::Control) == Some(conn) {
+            self.hang_up(net, now, node);
+        } else if peer.channels.forget(conn) {
+            self.changed.push((node, PeerChange::Disrupted));
         }
     }
 
@@ -473,26 +394,28 @@ impl Peers {
             self.close(net, conn);
         }
         if now - due > GRACE {
-            self.peers.values_mut().filter_map(|peer| peer.asked.as_mut()).for_each(|asked| *asked = now);
-            self.peers.values_mut().for_each(|peer| peer.path.cancel(net));
+            for peer in self.peers.values_mut() {
+                peer.pings.restart_wait(now);
+                peer.health.path_check.cancel(net);
+            }
         }
         let reservations = LazyCell::new(reservations);
         let overdue = self.peers.iter().filter(|(_, peer)| peer.due(timeout) <= now);
-        for (node, asked) in overdue.map(|(&node, peer)| (node, peer.asked)).collect::<Vec<_>>() {
+        for (node, asked) in
+            overdue.map(|(&node, peer)| (node, peer.pings.unanswered_since())).collect::<Vec<_>>()
+        {
             match asked {
                 None => self.ping(net, now, node, reservations.get(&node).copied().unwrap_or(0)),
-                Some(asked) if now - asked < HANG_UP_AFTER.max(timeout) => {
-                    self.set_health(now, node, Health::Silent)
-                }
+                Some(asked) if now - asked < hang_up_after(timeout) => self.note_silence(now, node),
                 Some(_) => self.hang_up(net, now, node),
             }
         }
         self.advance_path_checks(net, now);
-        self.checked = self.peers.values().filter_map(|peer| peer.path.conn()).collect();
+        self.checked = self.peers.values().filter_map(|peer| peer.health.path_check.conn()).collect();
         self.next_due = self
             .peers
             .values()
-            .flat_map(|peer| peer.path.deadline().into_iter().chain([peer.due(timeout)]))
+            .flat_map(|peer| peer.health.path_check.deadline().into_iter().chain([peer.due(timeout)]))
             .min();
     }
 
@@ -515,14 +438,15 @@ impl Peers {
             && let Some(peer) = self.peers.get_mut(&node)
         {
             parvol_wire::send(net, conn, &PeerMessage::Ping(peer.credit.claim(reserved_bytes)));
-            (peer.asked, peer.was_asked_under_old_id) = (Some(now), false);
+            peer.pings.on_ping_sent(now);
+            peer.was_asked_under_old_id = false;
             self.continuity.on_ping_sent(node);
         }
     }
 
     fn dial(&mut self, net: &mut dyn Net, node: NodeId, lane: Lane) -> Option<Conn> {
         let (peer, hello) = (self.peers.get_mut(&node)?, self.hello.as_ref()?);
-        Some(*peer.lanes[lane as usize].get_or_insert_with(|| {
+        Some(peer.channels.conn_or_dial(lane, || {
             let conn = net.connect_node(node, peer.address);
             if matches!(lane, Lane::Urgent | Lane::SpareUrgent) {
                 net.set_class(conn, TrafficClass::Urgent);
@@ -536,39 +460,78 @@ impl Peers {
 
     fn hang_up(&mut self, net: &mut dyn Net, now: Time, node: NodeId) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
-        let lanes = std::mem::take(&mut peer.lanes);
         peer.credit = Credit::default();
-        let waited = peer.asked.take().map_or(Duration::ZERO, |asked| now - asked);
-        peer.next_ping = now + peer.redial_after.saturating_sub(waited);
-        peer.redial_after = (peer.redial_after * 2).min(LAST_REDIAL);
-        lanes.into_iter().flatten().for_each(|conn| self.close(net, conn));
+        peer.pings.on_hang_up(now);
+        peer.channels.take_all().for_each(|conn| self.close(net, conn));
         self.continuity.on_hang_up(node);
-        self.set_health(now, node, Health::Silent);
+        self.note_silence(now, node);
         self.next_due = Some(now);
     }
 
-    fn set_health(&mut self, now: Time, node: NodeId, health: Health) {
-        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.health != health) {
-            let was_stalled = std::mem::replace(&mut peer.health, health) == Health::Stalled;
-            if was_stalled {
-                peer.probation.start(now);
-            }
-            tracing::info!(peer = %node, ?health, "a peer's health changed");
-            let has_recovered = was_stalled && health == Health::Up;
-            self.changed
-                .push((node, if has_recovered { PeerChange::Recovered } else { PeerChange::Disrupted }));
+    fn note_silence(&mut self, now: Time, node: NodeId) {
+        let change = self.peers.get_mut(&node).and_then(|peer| peer.health.on_silence(now));
+        self.changed.extend(change.map(|change| (node, change)));
+    }
+
+    /// Replaces the connections to a peer, in case one of them is dead. Many groups may ask for that at once.
+    pub fn reconnect(&mut self, net: &mut dyn Net, now: Time, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.may_reconnect_at <= now) {
+            peer.may_reconnect_at = now + RECONNECT_EVERY;
+            tracing::info!(peer = %node, "replacing the connections to a peer that stores nothing");
+            self.close_data_lanes(net, node);
         }
+    }
+
+    pub fn close_all_data_lanes(&mut self, net: &mut dyn Net) {
+        for node in Vec::from_iter(self.peers.keys().copied()) {
+            self.close_data_lanes(net, node);
+        }
+    }
+
+    /// Closes all connections to a peer but the one for pings. They are dialled again on demand.
+    fn close_data_lanes(&mut self, net: &mut dyn Net, node: NodeId) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        for conn in peer.channels.take_all_but_control() {
+            self.close(net, conn);
+        }
+        self.changed.push((node, PeerChange::Disrupted));
+    }
+
+    fn advance_path_checks(&mut self, net: &mut dyn Net, now: Time) {
+        let Some(hello) = &self.hello else { return };
+        for (&node, peer) in &mut self.peers {
+            if !peer.health.is_reachable() {
+                // The check would fail for that reason alone, and hold up the peer's return.
+                peer.health.path_check.cancel(net);
+            }
+            let had_failed = peer.health.path_check.has_failed();
+            peer.health.path_check.advance(now, net, |net, payload| {
+                let conn = net.connect_node(node, peer.address);
+                parvol_wire::send(net, conn, hello);
+                parvol_wire::send_with(net, conn, &PeerMessage::Echo, payload);
+                conn
+            });
+            if peer.health.path_check.has_failed() && !had_failed {
+                tracing::warn!(peer = %node, "a peer answers pings, but no large message on a new connection");
+                peer.pings.hurry(now);
+            }
+        }
+    }
+
+    /// The peer whose path check uses a connection.
+    fn checked_on(&mut self, conn: Conn) -> Option<&mut Peer> {
+        self.peers.values_mut().find(|peer| peer.health.path_check.conn() == Some(conn))
     }
 
     /// `entry_read_bytes` gives the payload that the store is reading for entries to a peer.
     pub fn check_invariants(&self, entry_read_bytes: impl Fn(NodeId) -> u64) {
         let mut open = 0;
         for (&node, peer) in &self.peers {
-            for conn in peer.lanes.iter().flatten() {
-                assert_eq!(self.dialled.get(conn), Some(&node), "a connection's peer");
+            for conn in peer.channels.conns() {
+                assert_eq!(self.dialled.get(&conn), Some(&node), "a connection's peer");
                 open += 1;
             }
-            let reserved_bytes: u64 = peer.reserved.iter().sum();
+            let reserved_bytes = peer.channels.all_reserved_bytes();
             assert!(
                 reserved_bytes == 0 || reserved_bytes <= entry_read_bytes(node),
                 "room in the queue to {node} is reserved for nothing"
@@ -580,71 +543,25 @@ impl Peers {
 }
 
 impl Peer {
-    /// A new peer is believed to be up, so that nothing waits for a first ping.
-    fn new(address: SocketAddr, now: Time) -> Self {
+    fn new(node: NodeId, address: SocketAddr, now: Time) -> Self {
         Self {
             address,
-            lanes: [None; LANES],
-            acks: Detour::default(),
-            urgent_entries: Detour::default(),
-            health: Health::Up,
-            asked: None,
-            next_ping: now,
-            cold_at: now,
-            redial_after: FIRST_REDIAL,
-            reserved: [0; LANES],
-            turns: Default::default(),
+            channels: PeerChannels::default(),
+            pings: PingSchedule::new(now),
+            health: PeerHealth::new(node),
             credit: Credit::default(),
             has_stored_trust_id: false,
             was_asked_under_old_id: false,
-            condition: Condition::default(),
-            path: PathCheck::default(),
-            is_path_down: false,
-            probation: Probation::default(),
             may_reconnect_at: now,
-            queued_bytes: [0; LANES],
-            backed_up: [None; LANES],
-            draining_until: now,
-            is_draining: false,
         }
-    }
-
-    fn spare_for(
-        &self,
-        net: &dyn Net,
-        continuity: &Continuity,
-        now: Time,
-        lane: Lane,
-        message: &PeerMessage,
-    ) -> Option<Lane> {
-        let spare = match lane {
-            Lane::Control if self.acks.is_taken(now) && message.is_ack() => Lane::SpareAcks,
-            Lane::Urgent if self.urgent_entries.is_taken(now) => Lane::SpareUrgent,
-            _ => return None,
-        };
-        let unsent = continuity.unsent_bytes(net, self.lanes[spare as usize]);
-        (unsent <= SPARE_BACKLOG_BYTES).then_some(spare)
-    }
-
-    fn is_hot(&self, now: Time) -> bool {
-        self.cold_at >= now + HOT
     }
 
     fn due(&self, timeout: Duration) -> Time {
-        match self.asked {
-            None => self.next_ping,
-            Some(asked) if self.health == Health::Silent => asked + HANG_UP_AFTER.max(timeout),
-            Some(asked) => asked + timeout,
-        }
+        self.pings.due(timeout, self.health.is_reachable())
     }
 }
 
 /// Whether the sender is checking on its leader, or has given up on it.
 fn misses_a_leader(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Group { talk: Talk::Consensus(Message { body: Body::Poll(_), .. }), .. })
-}
-
-/// The next multiple of `period`, so that one wake-up serves all peers.
-fn on_the_beat(now: Time, period: Duration) -> Time {
-    Time { nanos: (now.nanos + 1).next_multiple_of(period.as_nanos() as u64) }
 }

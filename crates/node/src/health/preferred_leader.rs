@@ -71,9 +71,11 @@ impl PreferredLeader {
             let (now, peers) = (host.now, &mut host.peers);
             // A transfer ends every resync, and would make a long one start again. A full successor
             // would hand back.
-            if !is_resyncing && !peers.is_full(successor.node) && peers.probation_ends(successor.node) <= now
+            if !is_resyncing
+                && !peers.is_full(successor.node)
+                && !peers.health(successor.node).is_on_probation(now)
             {
-                if !peers.has_passed_path_check(successor.node, now) {
+                if !peers.health(successor.node).path_check.has_passed(now) {
                     peers.check_path(successor.node, now);
                     self.transfer_at = now + PATH_CHECK_POLL;
                     return;

@@ -75,7 +75,7 @@ impl Watchdog {
                     peers.check_path(node, turn.host.now);
                     // A quiet link's pongs are too rare to say whether the peer is busy.
                     peers.ping_now(node, turn.host.now);
-                    idle_periods = if peers.is_busy(node) { 0 } else { earlier.idle_periods + 1 };
+                    idle_periods = if peers.health(node).is_busy() { 0 } else { earlier.idle_periods + 1 };
                 }
                 earlier => is_any_storing |= earlier.is_some(),
             }
@@ -103,14 +103,14 @@ fn holds_up_sound_voters(turn: &mut Turn, chunk: ChunkId, group: &Group) -> bool
 /// Whether a successor would wait just as long: for a voter's resync, for room, or for a busy peer.
 fn has_reason_to_wait(host: &NodeContext, group: &Group, resyncs: &ResyncSender) -> bool {
     let peers = &host.peers;
-    let has_path = |node| peers.is_reachable(node) && !peers.is_path_down(node);
+    let has_path = |node| peers.is_reachable(node) && !peers.health(node).is_path_down();
     let is_resync_slow = |to: ReplicaId| {
         group.latest_members().has_voter(to)
             && (resyncs.is_catching_up(host, to) || has_path(to.node) && peers.is_full(to.node))
     };
     // A suspect that lacks a path to a voter would not serve however fast the others were.
     let could_serve = !group.is_suspect() || group.has_quorum(has_path);
-    let is_busy = |peer: ReplicaId| peers.is_reachable(peer.node) && peers.is_busy(peer.node);
+    let is_busy = |peer: ReplicaId| peers.is_reachable(peer.node) && peers.health(peer.node).is_busy();
     resyncs.followers().any(is_resync_slow) || could_serve && group.peers().any(is_busy)
 }
 
@@ -121,7 +121,10 @@ fn transfer_if_overloaded(turn: &mut Turn, chunk: ChunkId, group: &mut Group) {
         let mut successors: Vec<ReplicaId> =
             group.report(&turn.links(chunk)).map_or(Vec::new(), |report| report.in_sync);
         successors.retain(|&voter| voter != group.id());
-        let is_light = |peer: &ReplicaId| turn.host.peers.disk_load(peer.node) == Some(DiskLoad::Light);
+        let peers = &turn.host.peers;
+        let is_light = |peer: &ReplicaId| {
+            peers.knows(peer.node) && peers.health(peer.node).disk_load() == DiskLoad::Light
+        };
         if successors.len() >= 2 && successors.iter().all(is_light) {
             group.transfer(successors[chunk.index as usize % successors.len()]);
         }
@@ -132,7 +135,7 @@ fn transfer_if_overloaded(turn: &mut Turn, chunk: ChunkId, group: &mut Group) {
 /// and helps to elect another only once its own path is down too.
 fn check_paths_of_resyncs(turn: &mut Turn, group: &Group, resyncs: &ResyncSender) {
     let peers = &mut turn.host.peers;
-    if resyncs.is_active() && group.peers().any(|peer| peers.is_path_down(peer.node)) {
+    if resyncs.is_active() && group.peers().any(|peer| peers.health(peer.node).is_path_down()) {
         resyncs.followers().for_each(|to| peers.check_path(to.node, turn.host.now));
     }
 }

@@ -111,7 +111,7 @@ impl ResyncSender {
                     tracing::info!(%chunk, %to, "a resync failed, and will start again");
                     turn.host.peers.check_path(to.node, now);
                     let was_silent = resync.due - now <= STALLED_AFTER - SILENT_AFTER;
-                    if was_silent && !turn.host.peers.is_busy(to.node) {
+                    if was_silent && !turn.host.peers.health(to.node).is_busy() {
                         turn.host.peers.reconnect(turn.net, now, to.node);
                     }
                     let (_, record) = pass.end(&mut turn.host.resync_pacer);

@@ -1,0 +1,177 @@
+//! The connections to one peer: which carries what, and how much each has queued.
+
+use parvol_io::{Conn, Net};
+use parvol_types::limits::{PAGE_LANE_BYTES, PEER_BACKLOG_BYTES, SMALL_WRITE_BYTES, SPARE_BACKLOG_BYTES};
+use parvol_types::{ChunkId, Time, TrafficClass};
+use parvol_wire::Payload;
+
+use super::detour::Detour;
+use super::turns::Turns;
+use crate::PeerMessage;
+
+/// TCP delivers in order, so each kind of traffic has its own connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// Everything without a payload. The receiver never pushes back on it.
+    Control,
+    Urgent,
+    Page,
+    Large,
+    Repair,
+    /// Where acks go during a [`Detour`].
+    SpareAcks,
+    /// The same for urgent entries.
+    SpareUrgent,
+}
+
+const LANES: usize = Lane::SpareUrgent as usize + 1;
+
+impl Lane {
+    pub fn for_payload(payload: &Payload) -> Self {
+        match (Self::by_size(payload.len() as u64), payload.class()) {
+            (Self::Control, _) => Self::Control,
+            (_, TrafficClass::Urgent) => Self::Urgent,
+            (Self::Urgent, TrafficClass::Bulk) => Self::Page,
+            (lane, TrafficClass::Bulk) => lane,
+        }
+    }
+
+    /// The lane on which room is reserved for an entry. A group does not know its entries' classes.
+    fn by_size(bytes: u64) -> Self {
+        match bytes {
+            0 => Self::Control,
+            _ if bytes <= SMALL_WRITE_BYTES => Self::Urgent,
+            _ if bytes <= PAGE_LANE_BYTES => Self::Page,
+            _ => Self::Large,
+        }
+    }
+}
+
+/// Where a method takes `unsent`, that gives the bytes that wait on a connection, or 0 if there is none.
+#[derive(Default)]
+pub(super) struct PeerChannels {
+    conns: [Option<Conn>; LANES],
+    acks: Detour,
+    urgent_entries: Detour,
+    /// The payload of entries that groups were allowed to send and that is not yet queued.
+    reserved: [u64; LANES],
+    turns: [Turns; LANES],
+    /// The payload that each has been given.
+    queued_bytes: [u64; LANES],
+    /// The connections that had a queue at the last look, and how much of that payload had left.
+    backed_up: [Option<(Conn, u64)>; LANES],
+}
+
+impl PeerChannels {
+    pub fn conn(&self, lane: Lane) -> Option<Conn> {
+        self.conns[lane as usize]
+    }
+
+    pub fn conns(&self) -> impl Iterator<Item = Conn> + use<> {
+        self.conns.into_iter().flatten()
+    }
+
+    pub fn conn_or_dial(&mut self, lane: Lane, dial: impl FnOnce() -> Conn) -> Conn {
+        *self.conns[lane as usize].get_or_insert_with(dial)
+    }
+
+    /// Forgets all connections, and returns them to be closed.
+    pub fn take_all(&mut self) -> impl Iterator<Item = Conn> + use<> {
+        std::mem::take(&mut self.conns).into_iter().flatten()
+    }
+
+    /// The same for all but the one that carries pings.
+    pub fn take_all_but_control(&mut self) -> impl Iterator<Item = Conn> + use<> {
+        let control = self.conns[Lane::Control as usize].take();
+        let others = self.take_all();
+        self.conns[Lane::Control as usize] = control;
+        others
+    }
+
+    /// Forgets a connection that has closed. Returns whether it was one of these.
+    pub fn forget(&mut self, conn: Conn) -> bool {
+        self.conns.iter_mut().any(|open| open.take_if(|open| *open == conn).is_some())
+    }
+
+    /// Chooses between a lane and its spare for a message, and counts the payload as queued there.
+    pub fn route(
+        &mut self,
+        lane: Lane,
+        message: &PeerMessage,
+        payload: &Payload,
+        unsent: impl Fn(Option<Conn>) -> u64,
+        now: Time,
+    ) -> Lane {
+        let spare = match lane {
+            Lane::Control if self.acks.is_taken(now) && message.is_ack() => Some(Lane::SpareAcks),
+            Lane::Urgent if self.urgent_entries.is_taken(now) => Some(Lane::SpareUrgent),
+            _ => None,
+        };
+        let chosen = spare.filter(|&spare| unsent(self.conn(spare)) <= SPARE_BACKLOG_BYTES).unwrap_or(lane);
+        self.queued_bytes[chosen as usize] += payload.len() as u64;
+        chosen
+    }
+
+    /// The lane for an entry that has room reserved: that of its class, unless that one is backed up.
+    pub fn lane_for_entry(&self, payload: &Payload, unsent: impl Fn(Option<Conn>) -> u64) -> Lane {
+        let lane = Lane::for_payload(payload);
+        if unsent(self.conn(lane)) >= PEER_BACKLOG_BYTES { Lane::by_size(payload.len() as u64) } else { lane }
+    }
+
+    pub fn divert_entries(&mut self, now: Time) {
+        self.urgent_entries.switch(now);
+    }
+
+    pub fn divert_acks(&mut self, now: Time) {
+        self.acks.switch(now);
+    }
+
+    pub fn reserve(
+        &mut self,
+        chunk: ChunkId,
+        payload_bytes: u64,
+        unsent: impl Fn(Option<Conn>) -> u64,
+        now: Time,
+    ) -> bool {
+        let lane = Lane::by_size(payload_bytes) as usize;
+        let fits = self.turns[lane].admit(chunk, unsent(self.conns[lane]) + self.reserved[lane], now);
+        if fits {
+            self.reserved[lane] += payload_bytes;
+        }
+        fits
+    }
+
+    /// Some entries are sent without a reservation, so there may be less to give back.
+    pub fn unreserve(&mut self, payload_bytes: u64) {
+        let reserved = &mut self.reserved[Lane::by_size(payload_bytes) as usize];
+        *reserved = reserved.saturating_sub(payload_bytes);
+    }
+
+    pub fn reserved_bytes(&self, payload_bytes: u64) -> u64 {
+        self.reserved[Lane::by_size(payload_bytes) as usize]
+    }
+
+    pub fn all_reserved_bytes(&self) -> u64 {
+        self.reserved.iter().sum()
+    }
+
+    pub fn is_drained(&self, unsent: impl Fn(Option<Conn>) -> u64) -> bool {
+        self.reserved == [0; LANES]
+            && self.conns[..Lane::Repair as usize].iter().all(|&conn| unsent(conn) == 0)
+    }
+
+    /// Whether a connection that had a queue at the last call still has one, and has sent some of it.
+    pub fn has_moving_queue(&mut self, net: &dyn Net) -> bool {
+        let mut has_moved = false;
+        for (lane, conn) in self.conns.iter().enumerate() {
+            let unsent_bytes = conn.map_or(0, |conn| net.unsent_bytes(conn) as u64);
+            let sent_bytes = self.queued_bytes[lane].saturating_sub(unsent_bytes);
+            // A socket takes the first bytes whether or not any get through, so it must have been full before.
+            let after = conn.filter(|_| unsent_bytes > 0).map(|conn| (conn, sent_bytes));
+            let before = std::mem::replace(&mut self.backed_up[lane], after);
+            has_moved |=
+                before.zip(after).is_some_and(|(before, after)| before.0 == after.0 && before.1 < after.1);
+        }
+        has_moved
+    }
+}

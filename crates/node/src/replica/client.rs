@@ -1,0 +1,46 @@
+//! A gateway's request, and where its answer goes.
+
+use parvol_consensus::Expected;
+use parvol_io::Conn;
+use parvol_types::request::Refusal;
+use parvol_types::{Term, Time};
+use parvol_wire::{Answer, Ask, Payload, Response};
+
+use super::reads::Read;
+use crate::context::Turn;
+
+/// Where an answer goes.
+#[derive(Clone, Copy)]
+pub(crate) struct Client {
+    pub conn: Conn,
+    pub tag: u64,
+    pub asked_at: Time,
+    /// The term in which the request was last tried. No request that has started outlives its term.
+    pub term: Term,
+    /// Whether the replica was a suspect then.
+    pub is_suspect: bool,
+}
+
+impl Client {
+    pub fn answer(self, turn: &mut Turn, answer: Result<Answer, Refusal>) {
+        parvol_wire::send(turn.net, self.conn, &self.response(answer));
+    }
+
+    pub fn response(self, answer: Result<Answer, Refusal>) -> Response {
+        Response { tag: self.tag, term: self.term, is_suspect: self.is_suspect, answer }
+    }
+}
+
+pub(super) struct Request {
+    pub client: Client,
+    pub ask: Ask,
+    pub expected: Expected,
+    pub payload: Payload,
+}
+
+impl Request {
+    /// The memory that it takes while it waits.
+    pub fn held_bytes(&self) -> u64 {
+        (size_of::<Read>() + self.expected.acked.heap_bytes() + self.payload.len()) as u64
+    }
+}

@@ -1,0 +1,229 @@
+//! Clients' reads. One is answered when the disk has returned its blocks and its round has confirmed the leader.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use parvol_consensus::{Group, Round};
+use parvol_store::ReadId;
+use parvol_types::limits::{
+    CLIENT_UNSENT_BYTES, MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS, SECTOR_BYTES,
+};
+use parvol_types::request::Refusal;
+use parvol_types::{Epoch, Range};
+use parvol_wire::{Answer, Payload};
+
+use super::ReplicaInfo;
+use super::block_repair::BlockRepair;
+use super::client::Request;
+use super::digest::digest_of;
+use crate::context::{NodeContext, Turn};
+use crate::schedule::{ReadPurpose, Scheduler};
+
+/// A read whose blocks are chosen, and that waits for them or for its round.
+pub(super) struct Read {
+    request: Request,
+    round: Round,
+    answer: Answer,
+    /// Absent once the blocks are here, as the request's payload.
+    blocks: Option<ReadId>,
+}
+
+impl Read {
+    fn held_bytes(&self) -> u64 {
+        let answer_bytes = match &self.answer {
+            Answer::Extents { written, .. } => written.capacity() * size_of::<Range>(),
+            Answer::Checked(status) => status.done.heap_bytes(),
+            _ => 0,
+        };
+        self.request.held_bytes() + answer_bytes as u64
+    }
+}
+
+/// A read's round, its answer but for the blocks, and the store's read of those.
+pub(super) type Started = (Round, Answer, Option<ReadId>);
+
+#[derive(Default)]
+pub(super) struct ClientReads {
+    reads: VecDeque<Read>,
+    confirmed: Round,
+}
+
+impl ClientReads {
+    pub fn start_read(
+        &self,
+        host: &mut NodeContext,
+        replica: &ReplicaInfo,
+        group: &mut Group,
+        repair: &BlockRepair,
+        epoch: Epoch,
+        range: Range,
+    ) -> Result<Started, Refusal> {
+        // A fenced owner must not be left waiting for damaged blocks, which may never be repaired.
+        self.may_read(host, replica, repair, range)
+            .map_err(|refusal| group.fenced_read(epoch).unwrap_or(refusal))?;
+        let round = group.read(epoch, range)?;
+        host.scheduler.note_awaited(host.now);
+        Ok((round, Answer::Data, Some(replica.read_blocks(host, range, ReadPurpose::Client))))
+    }
+
+    /// Starts the round of a read that fetches no blocks.
+    fn start_round(
+        &self,
+        host: &NodeContext,
+        group: &mut Group,
+        epoch: Epoch,
+        range: Range,
+    ) -> Result<Round, Refusal> {
+        if self.reads.len() >= REPLICA_REQUESTS || host.scheduler.held_bytes() >= NODE_HELD_BYTES / 2 {
+            return Err(Refusal::Busy);
+        }
+        group.read(epoch, range)
+    }
+
+    pub fn start_check(
+        &self,
+        host: &NodeContext,
+        group: &mut Group,
+        epoch: Epoch,
+    ) -> Result<Started, Refusal> {
+        let round = self.start_round(host, group, epoch, Range::new(0, SECTOR_BYTES))?;
+        Ok((round, Answer::Checked(Box::new(group.status())), None))
+    }
+
+    pub fn start_extents(
+        &self,
+        host: &mut NodeContext,
+        replica: &ReplicaInfo,
+        group: &mut Group,
+        epoch: Epoch,
+        range: Range,
+    ) -> Result<Started, Refusal> {
+        let round = self.start_round(host, group, epoch, range)?;
+        let walk = host.store.extents(replica.chunk, range);
+        if walk.resume == Some(range.offset) {
+            return Err(Refusal::Busy);
+        }
+        let mut written = walk.found;
+        let through = written.get(MAX_EXTENTS).map_or(walk.resume.unwrap_or(range.end()), |cut| cut.offset);
+        written.truncate(MAX_EXTENTS);
+        Ok((round, Answer::Extents { written, through }, None))
+    }
+
+    /// A digest is this replica's own word, so it waits for no round.
+    pub fn start_digest(
+        &self,
+        host: &mut NodeContext,
+        replica: &ReplicaInfo,
+        group: &Group,
+        repair: &BlockRepair,
+        range: Range,
+    ) -> Result<Started, Refusal> {
+        self.may_read(host, replica, repair, range)?;
+        let after =
+            host.store.extents(replica.chunk, Range::new(range.end(), replica.chunk_bytes - range.end()));
+        let answer = Answer::Digest {
+            replica: replica.id,
+            digest: 0,
+            applied: group.blocks_through(),
+            stamp: host.store.max_stamp(replica.chunk, range),
+            next_written: after.found.first().map(|written| written.offset).or(after.resume),
+        };
+        Ok((Round::default(), answer, Some(replica.read_blocks(host, range, ReadPurpose::Client))))
+    }
+
+    fn may_read(
+        &self,
+        host: &NodeContext,
+        replica: &ReplicaInfo,
+        repair: &BlockRepair,
+        range: Range,
+    ) -> Result<(), Refusal> {
+        if range.len > MAX_REQUEST_BYTES || !range.is_sectors_within(replica.chunk_bytes) {
+            return Err(Refusal::Invalid);
+        }
+        let crowded = self.reads.len() >= REPLICA_REQUESTS || host.scheduler.held_bytes() >= NODE_HELD_BYTES;
+        if crowded || repair.overlaps(range) { Err(Refusal::Busy) } else { Ok(()) }
+    }
+
+    /// Keeps a request that one of the `start_` methods has accepted.
+    pub fn push(&mut self, scheduler: &mut Scheduler, request: Request, (round, answer, blocks): Started) {
+        let read = Read { request: Request { payload: Payload::EMPTY, ..request }, round, answer, blocks };
+        scheduler.hold(read.held_bytes());
+        self.reads.push_back(read);
+    }
+
+    pub fn on_confirmed(&mut self, turn: &mut Turn, round: Round) {
+        assert!(round >= self.confirmed, "a term's rounds are confirmed in order");
+        self.confirmed = round;
+        let mut at = 0;
+        while at < self.reads.len() {
+            at += usize::from(!self.finish_read(turn, at));
+        }
+    }
+
+    /// Without `bytes` the blocks were damaged, and the request is returned.
+    pub fn on_read(&mut self, turn: &mut Turn, id: ReadId, bytes: Option<Bytes>) -> Option<Request> {
+        let at = self.reads.iter().position(|read| read.blocks == Some(id))?;
+        let Some(bytes) = bytes else {
+            let read = self.reads.remove(at).expect("it was just seen");
+            turn.host.scheduler.release(read.held_bytes());
+            return Some(read.request);
+        };
+        let read = &mut self.reads[at];
+        read.blocks = None;
+        if let Answer::Digest { digest, .. } = &mut read.answer {
+            *digest = digest_of(&bytes);
+        } else {
+            turn.host.scheduler.hold(bytes.len() as u64);
+            read.request.payload = Payload::new(bytes);
+        }
+        self.finish_read(turn, at);
+        None
+    }
+
+    fn finish_read(&mut self, turn: &mut Turn, at: usize) -> bool {
+        if self.reads[at].blocks.is_some() || self.reads[at].round > self.confirmed {
+            return false;
+        }
+        turn.host.scheduler.release(self.reads[at].held_bytes());
+        let Read { request: Request { client, payload, .. }, answer, .. } =
+            self.reads.remove(at).expect("it was just seen");
+        // Closing the inbox is not enough: a few bytes that were taken before can ask for gigabytes.
+        if turn.net.unsent_bytes(client.conn) as u64 > CLIENT_UNSENT_BYTES {
+            client.answer(turn, Err(Refusal::Busy));
+            return true;
+        }
+        if answer == Answer::Data {
+            turn.host.meters.record_read(turn.host.now - client.asked_at);
+        }
+        turn.host.meters.counters.read_bytes += payload.len() as u64;
+        parvol_wire::send_with(turn.net, client.conn, &client.response(Ok(answer)), &payload);
+        true
+    }
+
+    pub fn cancel_oldest(&mut self, scheduler: &mut Scheduler) -> Option<Request> {
+        let read = self.reads.pop_front()?;
+        scheduler.release(read.held_bytes());
+        Some(Request { payload: Payload::EMPTY, ..read.request })
+    }
+
+    pub fn shrink(&mut self) {
+        self.reads.shrink_to(1);
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.reads.iter().map(Read::held_bytes).sum()
+    }
+
+    pub fn awaits_round(&self) -> bool {
+        self.reads.iter().any(|read| read.round > self.confirmed)
+    }
+
+    pub fn check_invariants(&self, scheduler: &Scheduler) {
+        assert!(self.reads.len() <= REPLICA_REQUESTS, "too many reads wait");
+        for read in &self.reads {
+            let is_waiting = read.blocks.map_or(read.round > self.confirmed, |id| scheduler.is_reading(id));
+            assert!(is_waiting, "a read waits neither for the disk nor for its round");
+        }
+    }
+}
