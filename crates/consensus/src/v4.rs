@@ -2,7 +2,7 @@
 //! has their digests, and the state says which blocks came from another replica.
 
 use parvol_types::request::{BorderId, Decision, Op};
-use parvol_types::{EntryId, Epoch, Fingerprint, Index, Seq, Term, layout};
+use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq, Term, layout};
 
 use crate::{
     Action, Checkpoint, CommandDigest, Intent, Ledger, Lineage, Marks, Members, PeerCopies, Provenance, State,

@@ -5,7 +5,6 @@ use std::fs;
 use anyhow::Result;
 use crc_fast::crc32_iscsi;
 use parvol_io::Reactor;
-use parvol_io::virt::VirtWitness;
 use parvol_manager::metadata::{Embedded, Entry, Op, Store as _, Transaction};
 use parvol_store::{Options, Store};
 use parvol_types::limits::MIB;
@@ -50,7 +49,7 @@ fn a_store_is_refused_if_either_superblock_is_later() {
 fn edit_replica_state(image: &Image, edit: impl FnOnce(&mut [u8])) -> Result<()> {
     let mut reactor = Reactor::new()?;
     let disk = reactor.open_disk(&image.path("node-1/store"))?;
-    let (mut store, found) = Store::open(disk, VirtWitness::default(), Options::new(256 * MIB, 1))?;
+    let (mut store, found) = Store::open(disk, Options::new(256 * MIB, 1))?;
     let mut state = found.chunks[0].state.to_vec();
     edit(&mut state);
     store.save(found.chunks[0].chunk, state.into(), true);

@@ -5,7 +5,7 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use parvol_consensus::{Action, Recovered, State};
-use parvol_io::virt::{self, Drive, DriveConfig, VirtWitness, World};
+use parvol_io::virt::{self, Drive, DriveConfig, World};
 use parvol_store::{Options, Store};
 use parvol_types::limits::MIB;
 use parvol_types::request::{BorderId, Op};
@@ -26,8 +26,7 @@ fn drive(image: &Image, node: u32) -> Result<Drive> {
 fn chunks(image: &Image) -> Result<Vec<Vec<Replica>>> {
     let mut chunks = BTreeMap::<_, Vec<_>>::new();
     for node in 1..=3 {
-        let (_, found) =
-            Store::open(drive(image, node)?.open(), VirtWitness::default(), Options::new(256 * MIB, 1))?;
+        let (_, found) = Store::open(drive(image, node)?.open(), Options::new(256 * MIB, 1))?;
         for replica in found.chunks {
             chunks
                 .entry(replica.chunk)
@@ -41,7 +40,9 @@ fn chunks(image: &Image) -> Result<Vec<Vec<Replica>>> {
 /// The latest cross-chunk write for which any of these replicas holds an entry of one kind.
 fn latest(replicas: &[Replica], kind: fn(Op) -> Option<BorderId>) -> Option<BorderId> {
     let entries = replicas.iter().flat_map(|(_, entries)| entries);
-    entries.filter_map(|it| if let Action::Command(_, op) = it.entry.action { kind(op) } else { None }).max()
+    entries
+        .filter_map(|it| if let Action::Command(_, op, _) = it.entry.action { kind(op) } else { None })
+        .max()
 }
 
 /// The crash comes at a random moment. If a new release's image fails this, make that image again.
