@@ -71,7 +71,7 @@ audit: ## An independent recorder and checker, through every fault    ARGS="--se
 	scripts/need e2fsprogs etcd-server iproute2 libfaketime libnbd-bin mount nbdkit nftables python3 util-linux
 	scripts/need fdisk fio qemu-utils xfsprogs
 	$(RELEASE)
-	exec audit/audit run target/audit $(ARGS)
+	exec testing/audit/audit run target/audit $(ARGS)
 
 soak: ## New seeds for the simulator, on all cores                   SEEDS=1000
 	cargo run --locked --package parvol-sim -- soak --seeds $(SEEDS)

@@ -1,6 +1,6 @@
 # An independent audit
 
-[The audit](../audit/README.md) records what clients send and get back while nodes fail, and checks the record against each promise of the brief and
+[The audit](../testing/audit/README.md) records what clients send and get back while nodes fail, and checks the record against each promise of the brief and
 the documents. Its author wrote none of the system. `make audit` repeats it, and prints the table below.
 [The first audit](#the-first-audit), under a light load, is now its part `script`.
 
@@ -128,7 +128,7 @@ The checker rejects 22 planted violations, and accepts a twin of each. It also a
 ## The first audit
 
 The fault tests were written with the system, and may share its blind spots. So the promises were listed again from the
-documents, and checked with [a recorder and a checker](../audit/README.md) that were written without reading the
+documents, and checked with [a recorder and a checker](../testing/audit/README.md) that were written without reading the
 implementation or its tests. Code was read only to diagnose the finding and to plant a fault, after the checker was done.
 
 ### The promises, and how each was tried

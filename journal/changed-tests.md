@@ -227,7 +227,7 @@ leaf's changes count towards the budget, and if the first or every read error pa
 | `model`: `is_at_a_limit` | It no longer excuses a rollback beside an incomplete replica that is ahead of every complete one. It now excuses two voters that are both full and behind, of which one was rolled back. | The first passed chunks that had been destroyed. The second is a stated limit of C11, and now waits for room: the rolled-back voter used to be cut short and cleared while what it had forgotten was on one disk. |
 | `wire`: `forged_prefix` | has version 3 | Acks, notices and the end of a copy that is cut short have new fields. |
 | `model`: copies | A block may use the headroom when `copy_may_use_headroom` says so, and a receiver with no more than its headroom counts as lacking room. | The node does both. The seeds are the same, but those that are short of space run different histories. |
-| `model`: `a_suspect_that_has_caught_up_lets_the_copy_to_a_full_voter_be_cut_short` | The copy's blocks are held back and the copy is paused by hand. The assertion is the same. | The copy would now finish in the headroom. |
+| `model`: `an_untrusted_replica_that_has_caught_up_lets_the_copy_to_a_full_voter_be_cut_short` | The copy's blocks are held back and the copy is paused by hand. The assertion is the same. | The copy would now finish in the headroom. |
 | `consensus`: `a_term_whose_start_the_leader_has_forgotten_is_restored_whole` | Removed with the function that it tested. | A leader no longer forgets a term that an incomplete replica needs. `scenarios/old_terms.rs` tests that. |
 
 The review of the model's changes is [below](#changed-with-the-trial-loss-of-each-disk). Another found that `forged_prefix` differs only in its version.

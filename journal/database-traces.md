@@ -10,7 +10,7 @@ and `make bench ARGS="postgresql mariadb"` replays them.
 
 ```
 make trace-databases ARGS="--clients 16 --dir /dev/shm"
-cp target/*.writes crates/bench/traces
+cp target/*.writes testing/bench/traces
 ```
 
 Each database runs on new ext4, on the `fuse` driver, on a volume. nbdkit stands between nbdfuse and the gateway, and logs
@@ -67,7 +67,7 @@ The tables hold about 256 MiB, and the database's cache 64 MiB. PostgreSQL 15 ra
 
 ## The replay
 
-`crates/bench/traces` keeps each write's time, place, size and depth. Its **depth** is how many writes of its stream were in flight
+`testing/bench/traces` keeps each write's time, place, size and depth. Its **depth** is how many writes of its stream were in flight
 once it had been issued. The log is one stream, and the data and the journal are the other. Each has its own connection, as in `steady`.
 A write is issued at its recorded time, or when fewer writes than its depth are in flight, whichever is later. The share
 delivered is that of the writes due in a run which were issued in it. A run longer than 10 s repeats the trace.

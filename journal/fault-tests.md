@@ -1,6 +1,6 @@
 # Fault tests: derive the order, and make holes on purpose
 
-`crates/faults` was written as an independent check, from the promises and not from the code. It uses none of parvol's
+`testing/faults` was written as an independent check, from the promises and not from the code. It uses none of parvol's
 crates: only the command line, and an NBD client of its own. Every number here was taken on a 32-core machine that was
 very busy with other work, with a load average of 40 to 400.
 
@@ -84,7 +84,7 @@ No run showed wrong data. The other findings were against the tests:
 ## Nodes that fail in part
 
 The random faults last at most five seconds unless service is demanded, and none of them left a node that answers pings and does no work.
-`make faults` now also has four rounds of such faults (`crates/faults/src/partial.rs`). They are rounds of their own, so the seeds of the
+`make faults` now also has four rounds of such faults (`testing/faults/src/partial.rs`). They are rounds of their own, so the seeds of the
 others mean what they did, and `--short` has none. Each fault strikes a leader. For at least 12 s every chunk must answer each read and write within 40 s,
 and a node that is of no use for good must be replaced within 90 s. Slow and hung disks need control groups that can limit I/O.
 

@@ -9,7 +9,7 @@ worse by sending it everything again.
 ## Options
 
 Only the last was built; the others fail on a case that is now a test in
-`crates/client/tests/volume/failover.rs`.
+`crates/gateway/client/tests/volume/failover.rs`.
 
 | Option | What goes wrong |
 |---|---|

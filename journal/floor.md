@@ -11,8 +11,8 @@ reproduce those ratios. `make bench` also measured a store that had just been fi
 
 | | For | Against |
 |---|---|---|
-| Keep `crates/io/examples/relay.rs` | it existed | it ran on parvol's event loop, so the reference would change with what it measures; one thread carried both pages and appends; it did not hold pages back |
-| **A relay in `crates/bench` with plain sockets and four polling threads for each connection** | it shares only the submission of disk writes with parvol | it needs eight cores under `steady` |
+| Keep `crates/base/io/examples/relay.rs` | it existed | it ran on parvol's event loop, so the reference would change with what it measures; one thread carried both pages and appends; it did not hold pages back |
+| **A relay in `testing/bench` with plain sockets and four polling threads for each connection** | it shares only the submission of disk writes with parvol | it needs eight cores under `steady` |
 
 Only the second was built and measured. It runs as a child process, so that its failure cannot skip the benchmark's
 clean-up.

@@ -22,7 +22,7 @@ lets runs share it: `terms` went from 7.3 s to 4.7 s on one core.
 ## What was found
 
 No check has found a wrong answer in the unmodified code. The walks found these stalls, and each has
-a scenario in `crates/model/tests/scenarios` or `crates/consensus/tests/interleavings`.
+a scenario in `testing/model/tests/scenarios` or `crates/storage/consensus/tests/interleavings`.
 
 | Found | Mended by |
 |---|---|

@@ -8,7 +8,7 @@ and must not hurt on two cores, beside a database, or with a hundred nodes on on
 
 ## How it was measured
 
-`crates/io/examples/relay.rs` (since replaced by [the floor](floor.md)) was the loop alone: an NBD sink with a gateway, a leader and two followers,
+`crates/base/io/examples/relay.rs` (since replaced by [the floor](floor.md)) was the loop alone: an NBD sink with a gateway, a leader and two followers,
 which answers after two synced copies. fio drove it with new random data, in the `commit` and `steady`
 workloads of `make bench`. It cannot be read back, so its data was not verified. The machine had 32 virtual
 cores (AMD EPYC), one virtio disk, and nothing else to do; fewer cores are by `taskset`. Figures are the

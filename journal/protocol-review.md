@@ -1,6 +1,6 @@
 # An independent review of the protocol
 
-Bounded search finds short executions. This review looked for long ones: it read `crates/consensus`
+Bounded search finds short executions. This review looked for long ones: it read `crates/storage/consensus`
 and `docs/protocol.md`, took each argument in turn, and tried to build an execution that breaks it.
 Every finding below was then played against the real `Group`
 (`cargo test -p parvol-consensus --test interleavings`), where it failed before its fix and passes

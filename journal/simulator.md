@@ -1,6 +1,6 @@
 # The simulator
 
-`crates/sim` runs the client, node, store and manager code that ships, on the virtual network, clock and
+`testing/sim` runs the client, node, store and manager code that ships, on the virtual network, clock and
 drives of `io::virt`. `make soak` plays new seeds, and `cargo run -p parvol-sim -- replay SEED` tells the
 story of one. A seed replays exactly on the commit that it failed on, and on no other, so each bug
 becomes a scenario and no seed is pinned.
@@ -41,7 +41,7 @@ The same faults, but for the load, also strike at random in the storms. [36b](bu
 
 | | Bug | Mend | Kept out by |
 |---|---|---|---|
-| 1 | **Replicas diverged for good.** A follower in the midst of a copy found a new piece damaged and mended it from the third replica, which lagged. The copy then vouched for the old bytes. | During a copy the source must have applied all that the range shows. | `a_mend_does_not_undo_what_a_copy_has_brought` |
+| 1 | **Replicas diverged for good.** A follower in the midst of a copy found a new piece damaged and mended it from the third replica, which lagged. The copy then vouched for the old bytes. | During a copy the source must have applied all that the range shows. | `a_repair_does_not_undo_what_a_copy_has_brought` |
 | 2 | A dead voter's replacement that died as it was promoted left two of four: a stall for good, with two sound replicas. It was known and thought rare, and was most of the 16 failures in the first 1,600 seeds. | Four voters count as the old three *and* the new three. Removing the dead voter first was the other choice; it stalls instead if that voter was only late. | `a_replacement_that_dies_as_it_is_promoted_…` |
 | 3 | A damaged leader that could reach only a laggard could neither mend nor copy, and kept the lead. | It steps down and lets the others stand first. | `a_damaged_leader_that_reaches_only_a_laggard_gives_way` |
 | 4 | A leader whose every read failed mended for ever. Giving way only when the *same* range failed again was not enough: one seed took 28 s and one never ended. | It gives way on any damage within a second of a mend. | `a_leader_that_can_read_nothing_gives_way` |

@@ -17,7 +17,7 @@ frames and the simulator know nothing of them.
 ## What it costs
 
 This kernel has no kernel TLS. The measure is the processor time of one hop, both ends and the kernel
-included, with random data over loopback (`cost_of_one_hop` in `crates/tls/tests`). These are medians and
+included, with random data over loopback (`cost_of_one_hop` in `crates/base/tls/tests`). These are medians and
 ranges of five runs. **The machine was very busy**, with a load of about 85 on 32 cores.
 
 | Design | 4 KiB, one at a time, µs | 16 KiB, 16 at a time, µs |

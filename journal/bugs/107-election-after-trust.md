@@ -15,6 +15,6 @@ voted as a suspect, and forgets that when the peer shows otherwise (`node/src/re
 The trusted replica also stops following a stalled leader at once. An independent review found that it went on doing so for up to 6 s.
 
 ## Test
-`an_election_beside_a_hung_voter_ends_once_the_suspect_is_vouched_for` and `a_former_suspect_that_only_a_hung_voter_backs_gives_way` in
+`an_election_beside_a_hung_voter_ends_once_the_untrusted_replica_is_vouched_for` and `a_former_untrusted_that_only_a_hung_voter_backs_gives_way` in
 `node/tests/scenarios/slow_disks.rs`. Each elected no leader without its part of the fix.
-`followers_replace_a_hung_leader_as_soon_as_the_suspect_is_vouched_for` in `giving_way.rs` fails without the last part.
+`followers_replace_a_hung_leader_as_soon_as_the_untrusted_replica_is_vouched_for` in `giving_way.rs` fails without the last part.

@@ -14,5 +14,5 @@ With four, the leaving voter was a possible successor, so the leader stayed.
 While a voter is behind, an incomplete leader does not count on a suspect for its seal. Nothing changes for a group of three voters.
 
 ## Test
-`an_incomplete_leader_of_four_voters_gives_way_when_its_seal_needs_a_suspect` in `model/tests/scenarios/full.rs`. Without the fix, it fails with
+`a_log_only_leader_of_four_voters_gives_way_when_its_seal_needs_an_untrusted_replica` in `model/tests/scenarios/full.rs`. Without the fix, it fails with
 "no leader serves with all four voters up".

@@ -20,6 +20,6 @@ also with trims in flight when the voter failed. It restarted the leaders on sto
 Such floods do overdraw the spare room, so a takeover can wait for the absent voter, which is bug 88.
 
 ## Test
-`a_flood_of_short_trims_does_not_overrun_the_journal_of_an_incomplete_replica` in `node/tests/scenarios/full_and_failed.rs`. Without the fix, the node stops with that error.
+`a_flood_of_short_trims_does_not_overrun_the_journal_of_a_log_only_replica` in `node/tests/scenarios/full_and_failed.rs`. Without the fix, the node stops with that error.
 `floods_of_short_trims_from_two_leaders_leave_room_for_a_takeover`, in the same file. Without the fix, the takeover gets no answer.
 `floods_of_short_trims_from_eight_leaders_do_not_stop_a_full_node`, in the same file. Without the fix, the node stops.

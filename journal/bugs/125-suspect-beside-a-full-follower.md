@@ -19,7 +19,7 @@ Not fixed. Nothing is lost, and the chunk goes on when the full node is given ro
 but it is right only if that disk was not restored from a copy.
 
 ## Test
-`known_issue_a_suspect_is_not_cleared_beside_a_full_follower_that_lacks_undecided_writes` in `node/tests/scenarios/suspect_and_full.rs`.
+`known_issue_an_untrusted_replica_is_not_cleared_beside_a_full_follower_that_lacks_undecided_writes` in `node/tests/scenarios/suspect_and_full.rs`.
 Three tests beside it end the same stall, by a trim of another chunk, by a larger capacity and by trust, and read the writes back.
 
 ## What did not work

@@ -12,4 +12,4 @@ One could, but a hand-over needs the seal.
 An incomplete leader also gives way when the followers that its log can reach make no majority with it (`lacks_a_successor`).
 
 ## Test
-`an_incomplete_leader_gives_way_when_its_seal_needs_a_copy` in `model/tests/scenarios/two_copies.rs`. Without the fix it ends with "C leads for ever".
+`a_log_only_leader_gives_way_when_its_seal_needs_a_copy` in `model/tests/scenarios/two_copies.rs`. Without the fix it ends with "C leads for ever".

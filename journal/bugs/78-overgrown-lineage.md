@@ -14,5 +14,5 @@ copy of some entries. So the leader adds no more terms that have entries.
 Not fixed. Nothing is lost, and the chunk goes on when either follower has caught up or is replaced.
 
 ## Test
-`known_issue_a_takeover_beside_an_incomplete_replica_waits_once_the_lineage_is_overgrown` in `model/tests/scenarios/known_issues.rs`.
+`known_issue_a_takeover_beside_a_log_only_replica_waits_once_the_term_history_is_overgrown` in `model/tests/scenarios/known_issues.rs`.
 Walk 2,000,001,981 reaches the form with a rollback. The model's `awaits_rolled_back_voter` lets that pass, if the run is sound once there is room.

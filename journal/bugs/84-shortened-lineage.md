@@ -13,5 +13,5 @@ An overgrown lineage is shortened only once that majority has durably applied *e
 entry that the third voter acknowledges later, and that voter first saves its own checkpoint.
 
 ## Test
-`an_overgrown_lineage_is_not_shortened_on_the_strength_of_a_voter_that_is_behind` in `model/tests/scenarios/old_terms.rs`. Without the fix it ends with
+`an_overgrown_term_history_is_not_shortened_on_the_strength_of_a_voter_that_is_behind` in `model/tests/scenarios/old_terms.rs`. Without the fix it ends with
 "with the disk of host 0 lost: chunk 0 does not have one leader".

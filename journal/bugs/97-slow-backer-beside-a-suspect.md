@@ -13,4 +13,4 @@ A replica that is suspect, or has had a suspect's vote in this election, ignores
 That ends when the suspect is trusted ([bug 107](107-election-after-trust.md)).
 
 ## Test
-`a_slow_voter_can_back_a_candidate_beside_a_suspect` in `node/tests/scenarios/slow_disks.rs`. Without the fix no leader was elected.
+`a_slow_voter_can_back_a_candidate_beside_an_untrusted_replica` in `node/tests/scenarios/slow_disks.rs`. Without the fix no leader was elected.

@@ -16,10 +16,10 @@ A suspect no longer counts itself, and a leader no longer counts a suspect follo
 again without it as soon as a sound peer polls, or after twice that time.
 
 ## Test
-In `node/tests/scenarios/slow_disks.rs`, `a_slow_candidate_is_elected_beside_a_suspect` elected no leader without the fix, and neither did about half of the cases with writes
-of 5 s or more in `an_election_beside_a_suspect_ends_whichever_disks_are_slow`.
+In `node/tests/scenarios/slow_disks.rs`, `a_slow_candidate_is_elected_beside_an_untrusted_replica` elected no leader without the fix, and neither did about half of the cases with writes
+of 5 s or more in `an_election_beside_an_untrusted_replica_ends_whichever_disks_are_slow`.
 
 ## What did not work
 Counting the time without a leader while a peer was absent left two followers with a hung leader after they had found each other
 (`followers_replace_a_hung_leader_as_soon_as_they_reach_each_other`). Starting the count again whenever both peers were stalled let it never end
-(`the_elections_of_several_chunks_end_beside_a_slow_suspect`).
+(`the_elections_of_several_chunks_end_beside_a_slow_untrusted`).

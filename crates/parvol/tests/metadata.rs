@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use harness::{Attachment, Cluster, Etcd, Process, Signal, qemu_io, wait_until};
 use parvol_api::remote::Managers;
-use parvol_api::{Health, Tag};
-use parvol_manager::metadata::{self, Op, Store, Transaction};
+use parvol_api::{Health, WatchCursor};
+use parvol_manager::metadata::{self, MetadataStore, Op, Transaction};
 use parvol_types::NodeId;
 use serde_json::Value;
 
@@ -70,7 +70,7 @@ impl Cluster {
 
     fn managers(&self) -> Managers {
         let config = fs::read_to_string(self.path("client.toml")).unwrap();
-        Managers::new(vec![config.split('"').nth(1).unwrap().into()]).with_patience(Duration::from_secs(60))
+        Managers::new(vec![config.split('"').nth(1).unwrap().into()]).with_retry_for(Duration::from_secs(60))
     }
 
     fn replicas(&self) -> u64 {
@@ -337,8 +337,8 @@ fn an_attached_volume_whose_nodes_missed_a_recovery_goes_on_working() {
     cluster.wait_for_status("the nodes report", |status| status["nodes"]["up"] == 6);
 
     let holder = NodeId(holders[0].trim_start_matches("node-").parse().unwrap());
-    let (_, orders) = cluster.managers().orders(holder, Tag::default()).unwrap().unwrap();
-    assert!(orders.peers.is_empty() && orders.keep_peers);
+    let (_, node_spec) = cluster.managers().node_spec(holder, WatchCursor::default()).unwrap().unwrap();
+    assert!(node_spec.peers.is_empty() && node_spec.keep_peers);
     qemu_io(&owner.uri, &["write -P 1 0 8k", "read -P 1 0 8k"]);
 }
 
@@ -576,7 +576,7 @@ fn a_clean_restart_during_a_recovery_keeps_the_nodes_vote() {
     // It goes on waiting for node 3.
     let mut command = cluster.command("manager recover --wait 1h --config");
     let _recovery = Process::spawn(command.arg(cluster.path("manager.toml")), cluster.path("recovery.log"));
-    let managers = cluster.managers().with_patience(Duration::ZERO);
+    let managers = cluster.managers().with_retry_for(Duration::ZERO);
     wait_until("it has begun", || {
         managers.cluster().is_err_and(|it| it.to_string().contains("being recovered"))
     });

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use parvol_api::Status;
 use parvol_api::remote::Managers;
-use parvol_manager::server::Window;
+use parvol_manager::server::DashboardProxy;
 use serde_json::json;
 
 use crate::cli::Global;
@@ -22,7 +22,7 @@ use crate::output::report;
 use crate::{process, security};
 
 /// Long enough for a standby manager to take over and hear from the nodes.
-pub const PATIENCE: Duration = Duration::from_secs(6);
+pub const TIMEOUT: Duration = Duration::from_secs(6);
 
 pub struct Admin {
     pub managers: Managers,
@@ -34,7 +34,7 @@ impl Admin {
         let (config, base) = global.load::<ClientConfig>()?;
         let credential = security::load(base, config.credential.as_deref())?;
         Ok(Self {
-            managers: config::managers(config.managers, credential)?.with_patience(PATIENCE),
+            managers: config::managers(config.managers, credential)?.with_retry_for(TIMEOUT),
             json: global.json,
         })
     }
@@ -43,9 +43,13 @@ impl Admin {
         self.managers.status()?;
         let mut signals = process::stop_signals(false)?;
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port.unwrap_or(0)));
-        let window =
-            Window::open(listener.context("cannot listen there; choose another --port")?, self.managers)?;
-        report(self.json, &json!({ "url": window.url }), |_| format!("Open {} until Ctrl-C.", window.url))?;
+        let dashboard_proxy = DashboardProxy::open(
+            listener.context("cannot listen there; choose another --port")?,
+            self.managers,
+        )?;
+        report(self.json, &json!({ "url": dashboard_proxy.url }), |_| {
+            format!("Open {} until Ctrl-C.", dashboard_proxy.url)
+        })?;
         signals.forever().next();
         Ok(())
     }

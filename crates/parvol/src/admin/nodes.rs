@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use parvol_api::{Duty, NodeState, NodeView, Reserve};
+use parvol_api::{AdminState, NodeState, NodeView, Reserve};
 use parvol_types::NodeId;
 use serde_json::json;
 
@@ -51,15 +51,15 @@ impl Admin {
     }
 
     pub fn drain(&self, evacuation: &Evacuation) -> Result<()> {
-        self.evacuate(evacuation, Duty::Drain, "is drained, and can be stopped")
+        self.evacuate(evacuation, AdminState::Drain, "is drained, and can be stopped")
     }
 
     pub fn remove(&self, evacuation: &Evacuation) -> Result<()> {
-        self.evacuate(evacuation, Duty::Leave, "is removed")
+        self.evacuate(evacuation, AdminState::Leave, "is removed")
     }
 
     pub fn resume(&self, id: NodeId) -> Result<()> {
-        self.managers.set_duty(id, Duty::Serve)?;
+        self.managers.set_admin_state(id, AdminState::Serve)?;
         report(self.json, &json!({ "id": id }), |_| format!("Node {id} may hold replicas again."))
     }
 
@@ -94,9 +94,9 @@ impl Admin {
         })
     }
 
-    fn evacuate(&self, evacuation: &Evacuation, duty: Duty, done: &str) -> Result<()> {
+    fn evacuate(&self, evacuation: &Evacuation, admin_state: AdminState, done: &str) -> Result<()> {
         let id = NodeId(evacuation.id);
-        self.managers.set_duty(id, duty)?;
+        self.managers.set_admin_state(id, admin_state)?;
         let left = if evacuation.no_wait { self.replicas_left(id)? } else { self.watch_it_empty(id)? };
         report(self.json, &json!({ "id": id, "replicas": left }), |_| match left {
             0 => format!("Node {id} {done}."),

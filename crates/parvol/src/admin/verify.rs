@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use parvol_api::Tag;
+use parvol_api::WatchCursor;
 use parvol_api::remote::Managers;
 use parvol_client::{Finding, Verifier};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, now};
-use parvol_tls::{Callers, Role, Shield};
+use parvol_tls::{Callers, Role, TlsTransport};
 use parvol_types::control::Layout;
 use parvol_types::{NodeId, ReplicaId};
 use serde_json::{Value, json};
@@ -53,7 +53,7 @@ impl Admin {
 
 fn compare(managers: &Managers, name: &str) -> Result<Verifier> {
     let mut reactor = Reactor::new().context("cannot start the event loop")?;
-    let mut shield = Shield::new(managers.credential().cloned(), None, Callers::Anyone);
+    let mut tls_transport = TlsTransport::new(managers.credential().cloned(), None, Callers::Anyone);
     let (layout, first_voters) = voters(managers, name)?;
     let mut verifier = Verifier::new(layout.clone())?;
     verifier.set_voters(now(), &layout, &first_voters)?;
@@ -68,13 +68,13 @@ fn compare(managers: &Managers, name: &str) -> Result<Verifier> {
     let bar = ProgressBar::new(verifier.progress().total_bytes).with_style(style);
     loop {
         layouts.try_iter().try_for_each(|(layout, voters)| verifier.set_voters(now(), &layout, &voters))?;
-        verifier.step(now(), &mut shield.over(reactor.net()));
+        verifier.step(now(), &mut tls_transport.over(reactor.net()));
         bar.set_position(verifier.progress().done_bytes);
         if verifier.is_done() {
             bar.finish_and_clear();
             return Ok(verifier);
         }
-        shield.wait(&mut reactor, verifier.deadline());
+        tls_transport.wait(&mut reactor, verifier.deadline());
     }
 }
 
@@ -82,7 +82,7 @@ fn compare(managers: &Managers, name: &str) -> Result<Verifier> {
 fn voters(managers: &Managers, name: &str) -> Result<(Layout, Vec<Vec<ReplicaId>>)> {
     for _ in 0..ATTEMPTS {
         let volume = managers.volume(name)?;
-        let edition = managers.layout(volume.summary.id, Tag::default())?;
+        let edition = managers.layout(volume.summary.id, WatchCursor::default())?;
         let layout = edition.context("the manager sent no layout")?.1.layout;
         let voters: Vec<_> = volume.chunks.into_iter().map(|chunk| chunk.voters).collect();
         // The volume may have grown, or a move may have ended, between the two answers.

@@ -21,7 +21,7 @@ use tracing::warn;
 
 use self::layout::Layout;
 use self::processes::Processes;
-use crate::admin::{self, PATIENCE};
+use crate::admin::{self, TIMEOUT};
 use crate::cli::Dev;
 use crate::config::{self, ClientConfig};
 use crate::process::{self, PidFile};
@@ -79,7 +79,7 @@ impl Launcher {
         config::write(&client, &self.client_config())?;
 
         let dashboard =
-            self.managers.with_patience(PATIENCE).status().map(|status| admin::dashboard(&status).to_owned());
+            self.managers.with_retry_for(TIMEOUT).status().map(|status| admin::dashboard(&status).to_owned());
         println!(
             "A cluster of {} nodes is running in {}. Ctrl-C stops it.\n",
             self.layout.nodes.len(),
@@ -156,7 +156,7 @@ impl Launcher {
                 chunk_size: DEFAULT_CHUNK_BYTES,
                 token: rand::random(),
             };
-            self.managers.with_patience(PATIENCE).create(&request)?;
+            self.managers.with_retry_for(TIMEOUT).create(&request)?;
         }
         let socket = self.dir.join(format!("{name}.sock"));
         let socket = socket.to_str().context("the directory's name must be UTF-8")?;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use parvol_manager::cluster::Findings;
-use parvol_manager::metadata::{Embedded, Etcd, Store, StoreError, check_version};
+use parvol_manager::metadata::{Embedded, Etcd, MetadataStore, StoreError, check_version};
 use parvol_manager::server::{Recovery, Server};
 use parvol_tls::{Credential, Grant, Role};
 use serde_json::json;
@@ -71,7 +71,7 @@ impl Setup {
 pub fn run(global: &Global) -> Result<()> {
     let mut signals = process::stop_signals(global.supervised)?;
     let Setup { config, credential, address, place, listener, _pid_file } = Setup::new(global)?;
-    let store: Arc<dyn Store> = match place {
+    let store: Arc<dyn MetadataStore> = match place {
         Place::File(path) => Arc::new(open_file(&path)?),
         Place::Etcd(etcd) => Arc::new(etcd),
     };

@@ -13,10 +13,10 @@ use parvol_api::{Attachment, Release};
 use parvol_tls::manager_name;
 use parvol_types::limits::{
     CALLER_CONNECTIONS, CLIENT_UNSENT_BYTES, CREDENTIAL_CONNECTIONS, MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES,
-    NBD_STRANGERS, STRANGERS,
+    NBD_UNAUTHENTICATED_CONNECTIONS, UNAUTHENTICATED_CALLERS,
 };
 use parvol_types::{ChunkId, Range};
-use parvol_wire::{Ask, Payload, Request, Response};
+use parvol_wire::{Payload, Request, RequestBody, Response};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use rustls::{ClientConnection, StreamOwned};
 
@@ -53,7 +53,7 @@ fn flood(address: SocketAddr, openings: &[Vec<u8>], made: &AtomicUsize, stop: &A
         rustix::net::sockopt::set_socket_linger(&socket, Some(Default::default())).unwrap();
         socket.write_all(opening).ok();
         open.push_back(socket);
-        open.drain(..open.len().saturating_sub(2 * STRANGERS));
+        open.drain(..open.len().saturating_sub(2 * UNAUTHENTICATED_CALLERS));
         made.fetch_add(1, Ordering::Relaxed);
     }
 }
@@ -85,16 +85,18 @@ fn strangers_at_every_door_keep_nobody_out() {
     let mut nbd: Vec<_> = tls.iter().map(|rest| [&[0, 0, 0, 1], &option(5)[..], rest].concat()).collect();
     nbd.extend([Vec::new(), [vec![0, 0, 0, 1], option(3).repeat(1024)].concat()]);
     let doors = [
-        (cluster.pid("node-1").unwrap(), cluster.address("node-1"), &tls[..], STRANGERS),
-        (cluster.pid("manager").unwrap(), cluster.address("manager"), &tls[..], STRANGERS),
-        (gateway.pid(), port, &nbd[..], NBD_STRANGERS),
+        (cluster.pid("node-1").unwrap(), cluster.address("node-1"), &tls[..], UNAUTHENTICATED_CALLERS),
+        (cluster.pid("manager").unwrap(), cluster.address("manager"), &tls[..], UNAUTHENTICATED_CALLERS),
+        (gateway.pid(), port, &nbd[..], NBD_UNAUTHENTICATED_CONNECTIONS),
     ];
     for (pid, address, openings, tolerated) in doors {
         let (made, stop, peak_before) = (AtomicUsize::new(0), AtomicBool::new(false), peak_mib(pid));
         thread::scope(|scope| {
             let _stop = StopOnDrop(&stop);
             scope.spawn(|| flood(address, openings, &made, &stop));
-            wait_until("the flood is past every limit", || made.load(Ordering::Relaxed) > 10 * STRANGERS);
+            wait_until("the flood is past every limit", || {
+                made.load(Ordering::Relaxed) > 10 * UNAUTHENTICATED_CALLERS
+            });
             load.wait_for_progress();
             // Each of these is a newcomer: to the manager, to every node, and to the gateway.
             cluster.run("volume verify served");
@@ -138,7 +140,7 @@ fn a_greedy_credential_crowds_out_only_itself() {
     let admin = load(&cluster.path("tls/admin"));
     let successor = cluster.take(&cluster.path("tls/admin"), "disk").unwrap().grant;
     let mut owner = Intruder::call(&cluster, admin.client_config(), successor.as_ref(), as_user_of(key));
-    assert!(owner.ask(key.volume, Ask::Ping).is_some());
+    assert!(owner.ask(key.volume, RequestBody::Ping).is_some());
 
     // The deposed owner begins a frame of the greatest length on each connection, and ends none.
     let head = parvol_wire::encode_head(&(), &Payload::new(vec![0; MAX_PAYLOAD_BYTES as usize].into()));
@@ -147,14 +149,14 @@ fn a_greedy_credential_crowds_out_only_itself() {
     let peak_before = peak_mib(node);
     let hog = |_| {
         let mut intruder = Intruder::call(&cluster, tls.clone(), grant.as_ref(), as_user_of(key));
-        assert!(intruder.ask(key.volume, Ask::Ping).is_some());
+        assert!(intruder.ask(key.volume, RequestBody::Ping).is_some());
         intruder.stream.write_all(&unfinished).unwrap();
         intruder.stream.sock
     };
     let hogs: Vec<_> = (0..connections).map(hog).collect();
     wait_until("the oldest are closed", || hogs.iter().filter(|it| is_open(it)).count() < CALLER_CONNECTIONS);
     assert!(peak_mib(node) - peak_before < connections as u64, "it was sent twice as many MiB");
-    assert!(owner.ask(key.volume, Ask::Ping).is_some());
+    assert!(owner.ask(key.volume, RequestBody::Ping).is_some());
 
     let dawdle = |tls| {
         let socket = TcpStream::connect(cluster.address("manager")).unwrap();
@@ -186,11 +188,11 @@ fn an_owner_that_asks_for_much_and_reads_nothing_is_sent_little() {
     let mut index = 0;
     wait_until("it owns a chunk that node 1 leads", || {
         index = (index + 1) % 6;
-        deaf.send(&request(index, Ask::Fence(epoch)));
+        deaf.send(&request(index, RequestBody::Fence(epoch)));
         deaf.receive::<Response>().unwrap().answer.is_ok()
     });
 
-    let read = request(index, Ask::Read { epoch, range: Range::new(0, MAX_REQUEST_BYTES) });
+    let read = request(index, RequestBody::Read { epoch, range: Range::new(0, MAX_REQUEST_BYTES) });
     let sent = || cluster.json("node list")[0]["counters"]["read_bytes"].as_u64().unwrap();
     deaf.stream.write_all(&parvol_wire::encode_head(&read, &Payload::EMPTY).repeat(256)).unwrap();
     wait_until("the node has answered some", || sent() > 0);

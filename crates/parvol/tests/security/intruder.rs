@@ -12,9 +12,9 @@ use parvol_api::remote::{CallError, Managers};
 use parvol_api::{Attach, Attachment, Owner};
 use parvol_tls::{Authority, Credential, Grant, Role, Terms, node_name};
 use parvol_types::access::VolumeKey;
-use parvol_types::request::Refusal;
+use parvol_types::request::RequestError;
 use parvol_types::{ChunkId, NodeId, VolumeId};
-use parvol_wire::{Answer, Ask, Caller, Decoded, Hello, Payload, Request, Response};
+use parvol_wire::{Caller, Decoded, Hello, Payload, Request, RequestBody, Response, ResponseBody};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
@@ -169,12 +169,12 @@ impl Intruder {
     }
 
     /// Asks about a volume's first chunk.
-    pub fn ask(&mut self, volume: VolumeId, ask: Ask) -> Option<Result<Answer, Refusal>> {
+    pub fn ask(&mut self, volume: VolumeId, ask: RequestBody) -> Option<Result<ResponseBody, RequestError>> {
         self.send(&Request::new(1, ChunkId { volume, index: 0 }, ask));
         self.receive::<Response>().map(|response| response.answer)
     }
 
     pub fn gets_in(mut self) -> bool {
-        self.ask(VolumeId(0), Ask::Ping).is_some()
+        self.ask(VolumeId(0), RequestBody::Ping).is_some()
     }
 }

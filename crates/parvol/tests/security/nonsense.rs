@@ -2,9 +2,9 @@
 
 use std::io::Write;
 
-use parvol_types::request::{BorderId, Command, Decision, Op, Outcome};
+use parvol_types::request::{Command, CrossChunkId, Decision, Op, Outcome};
 use parvol_types::{ChunkId, Epoch, Range, Seq};
-use parvol_wire::{Answer, Ask, Payload, Request, Response};
+use parvol_wire::{Payload, Request, RequestBody, Response, ResponseBody};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -21,7 +21,7 @@ fn number(rng: &mut StdRng, usual: u64) -> u64 {
     if rng.random_ratio(1, 8) { *edges.choose(rng).unwrap() } else { usual }
 }
 
-fn ask(rng: &mut StdRng, epoch: Epoch, seq: u64) -> Ask {
+fn ask(rng: &mut StdRng, epoch: Epoch, seq: u64) -> RequestBody {
     let len = 512 * rng.random_range(1..9);
     let offset = *[0, 512, 4096, CHUNK - len].choose(rng).unwrap();
     let range = Range { offset: number(rng, offset), len: number(rng, len) };
@@ -29,11 +29,11 @@ fn ask(rng: &mut StdRng, epoch: Epoch, seq: u64) -> Ask {
         let usual = (seq + 1).saturating_sub(rng.random_range(0..4));
         Seq(number(rng, usual))
     };
-    let border = BorderId { epoch: Epoch { number: number(rng, epoch.number), ..epoch }, seq: near(rng) };
+    let border = CrossChunkId { epoch: Epoch { number: number(rng, epoch.number), ..epoch }, seq: near(rng) };
     let op = match rng.random_range(0..12) {
-        0 => return Ask::Read { epoch, range },
-        1 => return Ask::Extents { epoch, range },
-        2 => return Ask::Fence(epoch),
+        0 => return RequestBody::Read { epoch, range },
+        1 => return RequestBody::Extents { epoch, range },
+        2 => return RequestBody::Fence(epoch),
         3 => Op::Zero(range),
         4 => Op::Prepare(border, range),
         5 => Op::Decide(border, range),
@@ -44,7 +44,7 @@ fn ask(rng: &mut StdRng, epoch: Epoch, seq: u64) -> Ask {
         _ => Op::Write(range),
     };
     let predecessors = *[0, 0, 0, 0, 0, 1, 2, 40].choose(rng).unwrap();
-    Ask::Command(Command {
+    RequestBody::Command(Command {
         epoch,
         seq: near(rng),
         after: (0..predecessors).map(|_| near(rng)).collect(),
@@ -69,21 +69,23 @@ fn an_owner_that_talks_nonsense_harms_no_other_volume() {
         let mut owner = Intruder::call(&cluster, tls, attachment.grant.as_ref(), as_user_of(key));
         let chunk = |index| ChunkId { volume: key.volume, index };
         for index in 0..CHUNKS {
-            owner.send(&Request::new(1, chunk(index), Ask::Fence(attachment.epoch)));
+            owner.send(&Request::new(1, chunk(index), RequestBody::Fence(attachment.epoch)));
             owner.receive::<Response>().expect("the node lives");
         }
         for turn in 0..60 {
             for index in 0..=CHUNKS {
                 let ask = ask(&mut rng, attachment.epoch, turn / 4);
-                let wanted = if let Ask::Command(command) = &ask { command.op.payload_bytes() } else { 0 };
+                let wanted =
+                    if let RequestBody::Command(command) = &ask { command.op.payload_bytes() } else { 0 };
                 let payload = Payload::new(vec![1; number(&mut rng, wanted) as usize % 8192].into());
                 let head = parvol_wire::encode_head(&Request::new(2, chunk(index), ask), &payload);
                 owner.stream.write_all(&[&head[..], payload.bytes()].concat()).expect("the node lives");
             }
-            owner.send(&Request::new(3, chunk(0), Ask::Ping));
+            owner.send(&Request::new(3, chunk(0), RequestBody::Ping));
             let answers = std::iter::repeat_with(|| owner.receive::<Response>().expect("the node lives"));
             let answers = answers.take_while(|response| response.tag != 3);
-            taken += answers.filter(|it| matches!(it.answer, Ok(Answer::Outcome(Outcome::Done)))).count();
+            taken +=
+                answers.filter(|it| matches!(it.answer, Ok(ResponseBody::Outcome(Outcome::Done)))).count();
         }
     }
     assert!(taken > 100, "only {taken} commands took effect, which tests little");

@@ -6,13 +6,13 @@ use std::net::TcpStream;
 use std::path::Path;
 
 use parvol_api::remote::CallError;
-use parvol_api::{Heartbeat, Location, Owner, Reserve, Tag};
+use parvol_api::{Heartbeat, Location, Owner, Reserve, WatchCursor};
 use parvol_node::PeerMessage;
 use parvol_tls::{Grant, Role};
 use parvol_types::control::NodeReport;
-use parvol_types::request::{Command, Op, Refusal};
+use parvol_types::request::{Command, Op, RequestError};
 use parvol_types::{Epoch, Incarnation, NodeId, Range, Seq};
-use parvol_wire::{Ask, Caller, Hello, Payload};
+use parvol_wire::{Caller, Hello, Payload, RequestBody};
 
 use crate::clients::{program, script};
 use crate::harness::{Cluster, qemu_io, succeed, wait_until};
@@ -81,7 +81,7 @@ fn an_owner_cannot_invent_an_epoch_or_touch_another_volume() {
     let grant = cluster.take(&client, "mine").unwrap().grant;
     let epoch = grant.as_ref().unwrap().epoch;
     let mut owner = Intruder::call(&cluster, load(&client).client_config(), grant.as_ref(), as_user_of(mine));
-    let (invalid, range) = (Some(Err(Refusal::Invalid)), Range::new(0, 512));
+    let (invalid, range) = (Some(Err(RequestError::Invalid)), Range::new(0, 512));
     let asks = |epoch| {
         let zero = Command {
             epoch,
@@ -90,22 +90,31 @@ fn an_owner_cannot_invent_an_epoch_or_touch_another_volume() {
             op: Op::Zero(range),
             fingerprint: Default::default(),
         };
-        [Ask::Fence(epoch), Ask::Command(zero), Ask::Read { epoch, range }, Ask::Extents { epoch, range }]
+        [
+            RequestBody::Fence(epoch),
+            RequestBody::Command(zero),
+            RequestBody::Read { epoch, range },
+            RequestBody::Extents { epoch, range },
+        ]
     };
     for (granted, invented) in asks(epoch).into_iter().zip(asks(Epoch { number: 1000, ..epoch })) {
-        assert_ne!(owner.ask(mine.volume, granted.clone()).unwrap(), Err(Refusal::Invalid), "{granted:?}");
+        assert_ne!(
+            owner.ask(mine.volume, granted.clone()).unwrap(),
+            Err(RequestError::Invalid),
+            "{granted:?}"
+        );
         assert_eq!(owner.ask(mine.volume, invented), invalid);
         assert_eq!(owner.ask(theirs.volume, granted), invalid);
     }
     for in_another_timeline in asks(Epoch::new(epoch.number)) {
         assert_eq!(owner.ask(mine.volume, in_another_timeline), invalid);
     }
-    assert_eq!(owner.ask(mine.volume, Ask::Digest { range }), invalid);
+    assert_eq!(owner.ask(mine.volume, RequestBody::Digest { range }), invalid);
 
     let admin = load(&cluster.path("tls/admin"));
     let mut admin = Intruder::call(&cluster, admin.client_config(), None, as_user_of(mine));
-    assert!(admin.ask(mine.volume, Ask::Digest { range }).unwrap().is_ok());
-    assert_eq!(admin.ask(mine.volume, Ask::Fence(Epoch::new(1000))), invalid);
+    assert!(admin.ask(mine.volume, RequestBody::Digest { range }).unwrap().is_ok());
+    assert_eq!(admin.ask(mine.volume, RequestBody::Fence(Epoch::new(1000))), invalid);
     // Had a fence of epoch 1000 been taken, epoch 2 would be shut out.
     qemu_io(&cluster.attach("mine", "--force").uri, &["write -P 1 0 4k", "read -P 1 0 4k"]);
 }
@@ -116,10 +125,10 @@ fn a_fenced_owner_cannot_move_the_leadership() {
     let (mine, client) = (cluster.key("mine"), cluster.issue("client", "client mine"));
     let grant = cluster.take(&client, "mine").unwrap().grant;
     let mut owner = Intruder::call(&cluster, load(&client).client_config(), grant.as_ref(), as_user_of(mine));
-    assert_eq!(owner.ask(mine.volume, Ask::Lead), Some(Err(Refusal::Busy)));
+    assert_eq!(owner.ask(mine.volume, RequestBody::Lead), Some(Err(RequestError::Busy)));
     let _successor = cluster.attach("mine", "--force");
     wait_until("the request is refused", || {
-        matches!(owner.ask(mine.volume, Ask::Lead), Some(Err(Refusal::Fenced { .. })))
+        matches!(owner.ask(mine.volume, RequestBody::Lead), Some(Err(RequestError::Fenced { .. })))
     });
 }
 
@@ -159,7 +168,7 @@ fn only_a_node_speaks_as_that_node() {
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
         is_isolated: false,
-        is_saving_orders: false,
+        is_saving_node_spec: false,
         is_volatile: false,
         counters: Default::default(),
         meters: Default::default(),
@@ -174,11 +183,11 @@ fn only_a_node_speaks_as_that_node() {
         is_last: false,
         report,
     };
-    assert!(cluster.managers(&second).orders(NodeId(2), Tag::default()).is_ok());
+    assert!(cluster.managers(&second).node_spec(NodeId(2), WatchCursor::default()).is_ok());
     for impostor in [&second, &client, &cluster.path("tls/admin")] {
         let managers = || cluster.managers(impostor);
         assert_forbidden(managers().heartbeat(&empty_disk));
-        assert_forbidden(managers().orders(NodeId(3), Tag::default()));
+        assert_forbidden(managers().node_spec(NodeId(3), WatchCursor::default()));
     }
 }
 
@@ -210,12 +219,12 @@ fn a_manager_keeps_each_role_to_its_own_business() {
     let (managers, theirs) = (|| cluster.managers(&client), cluster.key("theirs").volume);
     let nobody = Owner { name: "an intruder".into(), token: 0 };
     assert_forbidden(managers().volume("theirs"));
-    assert_forbidden(managers().layout(theirs, Tag::default()));
+    assert_forbidden(managers().layout(theirs, WatchCursor::default()));
     assert_forbidden(managers().release(theirs, Epoch::new(0)));
     assert_forbidden(managers().renew_grant(theirs, &nobody));
     let mine = cluster.take(&client, "mine").unwrap().layout.volume;
     assert_eq!(managers().renew_grant(mine, &nobody), Ok(None), "only the owner's grant is renewed");
-    assert_eq!(managers().layout(mine, Tag::default()).unwrap().unwrap().1.grant, None);
+    assert_eq!(managers().layout(mine, WatchCursor::default()).unwrap().unwrap().1.grant, None);
 
     cluster.run("volume delete mine --force --yes");
     cluster.run("volume create mine --size 64M");

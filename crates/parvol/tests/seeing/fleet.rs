@@ -8,7 +8,9 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parvol_api::remote::Managers;
-use parvol_api::{Attach, Create, GatewayReport, HEARTBEAT, Heard, Heartbeat, Location, Owner, Tag};
+use parvol_api::{
+    Attach, Create, GatewayReport, HEARTBEAT, Heartbeat, HeartbeatReply, Location, Owner, WatchCursor,
+};
 use parvol_types::control::{Assignment, LeaderReport, NodeReport, ReplicaReport};
 use parvol_types::limits::GIB;
 use parvol_types::{Histogram, NodeId, ReplicaId};
@@ -51,7 +53,7 @@ impl Fleet {
         let mut command = std::process::Command::new(PARVOL);
         let manager =
             Process::spawn(command.args(["manager", "run", "--config"]).arg(config), dir.path().join("log"));
-        let managers = Managers::new(vec![address.clone()]).with_patience(LIMIT).with_timeout(LIMIT);
+        let managers = Managers::new(vec![address.clone()]).with_retry_for(LIMIT).with_timeout(LIMIT);
         let mut fleet = Self {
             address,
             managers,
@@ -133,7 +135,7 @@ fn first_beat(id: u32) -> Heartbeat {
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
         is_isolated: false,
-        is_saving_orders: false,
+        is_saving_node_spec: false,
         is_volatile: false,
         counters: Default::default(),
         meters: Default::default(),
@@ -152,19 +154,19 @@ fn first_beat(id: u32) -> Heartbeat {
 fn report_as_node(managers: &Managers, beat: &mut Heartbeat, placed: bool, uptime: Duration) {
     let report = &mut beat.report;
     if placed && beat.version == 0 {
-        let (_, orders) = managers.orders(report.node, Tag::default()).unwrap().unwrap();
-        report.replicas = orders.assignments.iter().map(obeyed).collect();
+        let (_, node_spec) = managers.node_spec(report.node, WatchCursor::default()).unwrap().unwrap();
+        report.replicas = node_spec.assignments.iter().map(reconciled).collect();
         beat.version = 1;
     }
     let writes = 200 + u64::from(report.node.0).pow(3) % 2579;
     report.meters.uptime = uptime;
     report.counters.write_bytes += record(&mut report.meters.writes, writes, 300);
     report.meters.store.written_bytes += record(&mut report.meters.store.syncs, writes, 120);
-    assert_eq!(managers.heartbeat(beat).unwrap(), Heard::Current);
+    assert_eq!(managers.heartbeat(beat).unwrap(), HeartbeatReply::Current);
     (beat.since, beat.report.replicas) = (Some(beat.version), Vec::new());
 }
 
-fn obeyed(assignment: &Assignment) -> ReplicaReport {
+fn reconciled(assignment: &Assignment) -> ReplicaReport {
     let voters = assignment.target.voters.clone();
     let in_sync: Vec<ReplicaId> = voters.iter().copied().filter(|voter| !is_doomed(voter.node)).collect();
     let leader = assignment.preferred_leader.filter(|it| in_sync.contains(it)).or(in_sync.first().copied());
@@ -182,7 +184,7 @@ fn obeyed(assignment: &Assignment) -> ReplicaReport {
         chunk: assignment.chunk,
         replica: assignment.replica,
         term: 1.into(),
-        suspect: false,
+        untrusted: false,
         data_bytes: 0,
         leading,
         newest: Default::default(),

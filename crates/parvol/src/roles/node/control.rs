@@ -10,10 +10,10 @@ use std::time::Duration;
 use anyhow::Result;
 use parvol_api::remote::{CallError, Managers};
 use parvol_api::reporter::Reporter;
-use parvol_api::{HEARTBEAT, Heard, Heartbeat, Tag};
+use parvol_api::{HEARTBEAT, Heartbeat, HeartbeatReply, WatchCursor};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_types::NodeId;
-use parvol_types::control::{Inventory, NodeReport, Orders};
+use parvol_types::control::{Inventory, NodeReport, NodeSpec};
 use tracing::{info, warn};
 
 /// The least pause between two reports, in which changes gather.
@@ -25,7 +25,7 @@ const LAST_TIMEOUT: Duration = Duration::from_secs(1);
 /// What the event loop is asked.
 pub enum Request {
     /// Drop the sender once the node has taken the orders.
-    Obey(Box<Orders>, SyncSender<()>),
+    Reconcile(Box<NodeSpec>, SyncSender<()>),
     /// Answer with [`Control::deliver`].
     Report,
     /// The same, for a scrape.
@@ -63,10 +63,14 @@ impl Control {
 }
 
 /// Sends a report as a heartbeat, in full if the manager asks for that.
-pub fn send(managers: &Managers, reporter: &mut Reporter, report: NodeReport) -> Result<Heard, CallError> {
+pub fn send(
+    managers: &Managers,
+    reporter: &mut Reporter,
+    report: NodeReport,
+) -> Result<HeartbeatReply, CallError> {
     let beat = reporter.next(report);
     match managers.heartbeat(&beat)? {
-        Heard::Resend => managers.heartbeat(&reporter.complete(beat)),
+        HeartbeatReply::Resend => managers.heartbeat(&reporter.complete(beat)),
         heard => Ok(heard),
     }
 }
@@ -95,16 +99,16 @@ fn report(
     {
         let id = report.node;
         let error = match send(managers, &mut reporter, report) {
-            Ok(Heard::Superseded) => {
+            Ok(HeartbeatReply::Superseded) => {
                 mailbox.send(Request::Replaced);
                 return;
             }
-            Ok(Heard::Duplicate(address)) => {
+            Ok(HeartbeatReply::Duplicate(address)) => {
                 mailbox.send(Request::Duplicate(address));
                 return;
             }
-            Ok(Heard::Wait(address)) => Some(CallError::TooEarly(may_be_running(address))),
-            Ok(Heard::SendInventory) => mailbox
+            Ok(HeartbeatReply::Wait(address)) => Some(CallError::TooEarly(may_be_running(address))),
+            Ok(HeartbeatReply::SendInventory) => mailbox
                 .ask(Request::Inventory)
                 .and_then(|inventory| managers.send_inventory(reporter.location(), &inventory).err()),
             heard => heard.err(),
@@ -139,14 +143,14 @@ fn report(
 /// `hearings` tells of each report that a manager has taken. A new manager is then asked at once, since
 /// only its orders let this node notice if the metadata is later set back (C16).
 fn follow(managers: &Managers, id: NodeId, mailbox: &Mailbox<Request>, hearings: &Receiver<()>) {
-    let mut seen = Tag::default();
+    let mut seen = WatchCursor::default();
     loop {
-        match managers.orders(id, seen) {
+        match managers.node_spec(id, seen) {
             Ok(None) => {}
-            Ok(Some((tag, orders))) => {
+            Ok(Some((tag, node_spec))) => {
                 seen = tag;
                 let (pending, taken) = mpsc::sync_channel(0);
-                if !mailbox.send(Request::Obey(Box::new(orders), pending)) {
+                if !mailbox.send(Request::Reconcile(Box::new(node_spec), pending)) {
                     return;
                 }
                 // Changes gather at the manager meanwhile, so orders come no faster than the disk saves them.

@@ -17,12 +17,12 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail};
 use parvol_api::reporter::Reporter;
-use parvol_api::{Heard, Location};
+use parvol_api::{HeartbeatReply, Location};
 use parvol_io::mailbox::Mailbox;
 use parvol_io::{Reactor, now};
 use parvol_manager::metrics::{NodeFigures, Page};
-use parvol_node::{Disobeyed, Node};
-use parvol_tls::{Callers, Role, Shield};
+use parvol_node::{Node, SpecError};
+use parvol_tls::{Callers, Role, TlsTransport};
 use parvol_types::Incarnation;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -72,7 +72,7 @@ pub fn run(global: &Global, replace: bool, retired_dir: Option<&Path>) -> Result
     let listening = reactor.net().listen_tcp(config.listen);
     listening.with_context(|| format!("cannot listen on {}", config.listen))?;
     let mut reporter = Reporter::new(location.clone(), incarnation);
-    if let Some(Heard::Duplicate(address)) =
+    if let Some(HeartbeatReply::Duplicate(address)) =
         start::register(&node, &managers, &mut reporter, node.may_be_clone(), go_on)?
     {
         return start::stop_duplicate(node, address);
@@ -85,8 +85,8 @@ pub fn run(global: &Global, replace: bool, retired_dir: Option<&Path>) -> Result
     let control = Control::start(managers.clone(), reporter, mailbox)?;
 
     let failed = |error| retirement.note(&error);
-    let shield = Shield::new(credential, None, Callers::Cluster);
-    let end = serve(&mut node, &mut reactor, shield, &requests, &control).map_err(failed)?;
+    let tls_transport = TlsTransport::new(credential, None, Callers::Cluster);
+    let end = serve(&mut node, &mut reactor, tls_transport, &requests, &control).map_err(failed)?;
     if let End::Duplicate(address) = end {
         drop(reactor);
         return start::stop_duplicate(node, address);
@@ -116,16 +116,16 @@ fn fresh_seed() -> u64 {
 fn serve(
     node: &mut Node,
     reactor: &mut Reactor,
-    mut shield: Shield,
+    mut tls_transport: TlsTransport,
     requests: &Receiver<Request>,
     control: &Control,
 ) -> io::Result<End> {
     let mut announced = node.report_version();
-    let mut pending_orders = None;
+    let mut pending_node_spec = None;
     loop {
         while let Ok(request) = requests.try_recv() {
             match request {
-                Request::Obey(orders, sender) => pending_orders = Some((orders, sender)),
+                Request::Reconcile(node_spec, sender) => pending_node_spec = Some((node_spec, sender)),
                 Request::Report => control.deliver(node.report()),
                 Request::Measure(reply) => _ = reply.send(node.report()),
                 Request::Inventory(reply) => _ = reply.send(node.inventory()),
@@ -134,13 +134,13 @@ fn serve(
                 Request::Duplicate(address) => return Ok(End::Duplicate(address)),
             }
         }
-        if let Some((orders, _sender)) = pending_orders.take_if(|_| node.is_ready_for_orders()) {
-            match node.obey(*orders) {
-                Ok(()) | Err(Disobeyed::Stale) => {}
-                Err(disobeyed) => error!("{disobeyed}"),
+        if let Some((node_spec, _sender)) = pending_node_spec.take_if(|_| node.is_ready_for_node_spec()) {
+            match node.reconcile(*node_spec) {
+                Ok(()) | Err(SpecError::Stale) => {}
+                Err(spec_error) => error!("{spec_error}"),
             }
         }
-        node.step(now(), &mut shield.over(reactor.net()), fresh_seed)?;
+        node.step(now(), &mut tls_transport.over(reactor.net()), fresh_seed)?;
         if node.is_superseded() {
             return Ok(End::Replaced);
         }
@@ -148,7 +148,7 @@ fn serve(
             control.announce();
         }
         reactor.set_long_turns(node.is_streaming());
-        let has_orders = pending_orders.is_some() && node.is_ready_for_orders();
-        shield.wait(reactor, if has_orders { Some(now()) } else { node.deadline() });
+        let has_node_spec = pending_node_spec.is_some() && node.is_ready_for_node_spec();
+        tls_transport.wait(reactor, if has_node_spec { Some(now()) } else { node.deadline() });
     }
 }

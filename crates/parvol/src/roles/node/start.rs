@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use parvol_api::Heard;
+use parvol_api::HeartbeatReply;
 use parvol_api::remote::Managers;
 use parvol_api::reporter::Reporter;
 use parvol_io::{Disk, Reactor, now};
@@ -63,12 +63,12 @@ pub fn register(
     reporter: &mut Reporter,
     needs_answer: bool,
     mut go_on: impl FnMut() -> bool,
-) -> Result<Option<Heard>> {
+) -> Result<Option<HeartbeatReply>> {
     let managers = managers.with_timeout(REGISTER_TIMEOUT);
     let mut is_waiting = false;
     loop {
         let reason = match control::send(&managers, reporter, node.report()) {
-            Ok(Heard::Wait(address)) => control::may_be_running(address),
+            Ok(HeartbeatReply::Wait(address)) => control::may_be_running(address),
             Err(error) if is_waiting || needs_answer => {
                 format!("this disk has been moved or copied, and {error}")
             }

@@ -1,0 +1,138 @@
+//! One socket, what waits on either side of it, and what is known of its readiness.
+
+use std::collections::VecDeque;
+use std::os::fd::OwnedFd;
+
+use bytes::BytesMut;
+use parvol_types::limits::INBOX_BYTES;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::io::Errno;
+
+use super::inbox::{Blocks, Received};
+use super::io_budget::{self, IoBudget};
+use super::outbox::Outbox;
+use crate::{Conn, NetEvent, Remote};
+
+pub const READABLE: EventFlags = EventFlags::IN.union(EventFlags::RDHUP).union(EventFlags::ET);
+
+#[derive(Default)]
+pub struct Connection {
+    pub id: u64,
+    /// `None` once `Closed` is on its way to the owner.
+    pub socket: Option<OwnedFd>,
+    pub inbox: BytesMut,
+    pub expected_bytes: usize,
+    pub outbox: Outbox,
+    /// The socket may hold bytes, and epoll will not say so again.
+    pub readable: bool,
+    /// It is in `Sockets::active`.
+    pub active: bool,
+    /// The peer has finished or failed, so read on until the socket says which.
+    pub hung_up: bool,
+    /// The end of its input does not close it. This is withdrawn once the peer is known to be gone.
+    pub may_half_close: bool,
+    pub has_received_all: bool,
+    /// A send failed. What has arrived is still delivered.
+    pub broken: bool,
+    /// Waiting for room in the socket.
+    pub blocked: bool,
+    /// It is in `Sockets::unflushed`.
+    pub unflushed: bool,
+    /// A flush has left bytes behind, so the owner is owed `Drained`.
+    pub behind: bool,
+    /// What it received last was bulk, as the next is likely to be.
+    pub brings_bulk: bool,
+    /// None of its transfers count as bulk.
+    pub is_urgent: bool,
+    /// We made it, so its owner can make another.
+    pub dialled: bool,
+    /// It is in `Sockets::watched`.
+    pub watched: bool,
+}
+
+impl Connection {
+    fn room(&self) -> usize {
+        self.expected_bytes.max(INBOX_BYTES).saturating_sub(self.inbox.len())
+    }
+
+    pub fn mark_readable(&mut self, active: &mut Vec<Conn>) {
+        self.readable = self.socket.is_some();
+        if !std::mem::replace(&mut self.active, true) {
+            active.push(Conn(self.id));
+        }
+    }
+
+    pub fn mark_unflushed(&mut self, unflushed: &mut VecDeque<Conn>) {
+        if !std::mem::replace(&mut self.unflushed, true) {
+            unflushed.push_back(Conn(self.id));
+        }
+    }
+
+    pub fn remote(&self) -> Remote {
+        match self.hung_up {
+            false => Remote::Open,
+            true if self.broken || !self.may_half_close => Remote::Gone,
+            true if self.has_received_all => Remote::Finished,
+            true => Remote::HalfClosed,
+        }
+    }
+
+    /// Whether a transfer of this length waits for its share of a turn.
+    pub fn is_bulk(&self, bytes: usize) -> bool {
+        !self.is_urgent && io_budget::is_bulk(bytes)
+    }
+
+    pub fn can_receive(&self) -> bool {
+        self.readable && self.room() > 0
+    }
+
+    pub fn stays_active(&mut self) -> bool {
+        if self.inbox.is_empty() {
+            self.inbox = BytesMut::new();
+            self.active = self.readable;
+        }
+        self.active
+    }
+
+    pub fn receive(&mut self, blocks: &mut Blocks, io_budget: &mut IoBudget) -> Option<NetEvent> {
+        let room = self.room();
+        let socket = self.socket.as_ref().filter(|_| self.can_receive())?;
+        match blocks.receive(socket, &mut self.inbox, room, io_budget.turn_bytes()) {
+            Ok(Received { bytes: bytes @ 1.., more }) => {
+                io_budget.note(bytes, self.brings_bulk);
+                self.brings_bulk = self.is_bulk(bytes) || self.brings_bulk && more;
+                self.readable = more || self.hung_up;
+                Some(NetEvent::Received(Conn(self.id)))
+            }
+            Ok(_) if self.may_half_close && !self.broken => {
+                (self.readable, self.hung_up) = (false, true);
+                (!std::mem::replace(&mut self.has_received_all, true))
+                    .then_some(NetEvent::Received(Conn(self.id)))
+            }
+            Err(Errno::AGAIN) if !self.broken => {
+                self.readable = false;
+                None
+            }
+            _ => {
+                (self.socket, self.readable) = (None, false);
+                Some(NetEvent::Closed(Conn(self.id)))
+            }
+        }
+    }
+
+    pub fn send(&mut self, epoll: &OwnedFd, turn_bytes: usize) -> Result<(), Errno> {
+        let Some(socket) = &self.socket else { return Ok(()) };
+        // With room for the headers that passing on a turn's worth adds.
+        let is_full = match self.outbox.send(socket, 2 * turn_bytes) {
+            Err(Errno::AGAIN) => true,
+            result => result?,
+        };
+        // Room is asked about only when it is awaited, since a Unix socket reports it on every read
+        // by the peer.
+        if std::mem::replace(&mut self.blocked, is_full) || is_full {
+            let interest = if is_full { READABLE | EventFlags::OUT } else { READABLE };
+            epoll::modify(epoll, socket, EventData::new_u64(self.id), interest)?;
+        }
+        Ok(())
+    }
+}

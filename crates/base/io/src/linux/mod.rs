@@ -1,0 +1,31 @@
+//! The seam's Linux side: sockets under epoll, disks under io_uring, one thread waiting for both.
+
+mod allocation;
+mod connection;
+mod direct;
+mod error;
+mod inbox;
+mod io_budget;
+mod listener;
+mod lock;
+mod outbox;
+mod polling;
+mod reactor;
+mod ring;
+mod shutdown;
+mod signals;
+mod sockets;
+mod tcp;
+mod volatile;
+mod watch;
+
+pub use allocation::AllocationError;
+pub use direct::DirectDisk;
+pub use error::OpenError;
+pub use polling::Polling;
+pub use reactor::{Reactor, Waker, now};
+pub use shutdown::shut_down_file_system;
+pub use signals::block_stop_signals;
+pub use sockets::Sockets;
+pub use volatile::volatile_backing;
+pub use watch::Watched;

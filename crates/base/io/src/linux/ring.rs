@@ -1,0 +1,292 @@
+//! One file's operations, through an io_uring of its own.
+#![allow(unsafe_code)]
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::fs::FileExt;
+
+use io_uring::types::{Fd, FsyncFlags, Timespec};
+use io_uring::{IoUring, opcode, squeue};
+use parvol_types::limits::DISK_DEPTH;
+use slab::Slab;
+
+use super::io_budget::{self, IoBudget};
+use crate::{Completion, DiskOp};
+
+/// Small, because a ring counts against `ulimit -l`, which all of a user's nodes share.
+const SUBMISSION_SLOTS: u32 = 64;
+
+/// On tmpfs, up to this much is copied on the spot. io_uring would hand it to a thread, and waking
+/// that takes longer than the copy.
+const COPY_INLINE_BYTES: usize = 1 << 20;
+
+/// How long an operation that the kernel did not carry out waits before it is submitted again.
+static RETRY_PAUSE: Timespec = Timespec::new().nsec(1_000_000);
+/// After about half a minute of that, the error is reported. Peers do without the node much sooner.
+const MOST_RETRIES: u32 = 30_000;
+
+struct Job {
+    token: u64,
+    op: DiskOp,
+    /// A short transfer is continued, which either finishes it or brings out the reason.
+    done_bytes: usize,
+    retries: u32,
+    /// Whether its entry is the pause before a retry. A pause in the ring wakes the loop as any
+    /// completion does, and keeps it from spinning.
+    is_pausing: bool,
+}
+
+impl Job {
+    fn new(token: u64, op: DiskOp) -> Self {
+        Self { token, op, done_bytes: 0, retries: 0, is_pausing: false }
+    }
+
+    /// Whether an error says only that the kernel did not carry the operation out: it was interrupted, was
+    /// short of resources, or could not start a worker thread (ECANCELED).
+    ///
+    /// A write is repeated with its data, so its success is real. A sync has no data to repeat, and the
+    /// kernel reports a failed write-back only once. io_uring always runs a sync where it may block, so
+    /// its EAGAIN comes from the file system or the device, and counts as a failed sync (C10).
+    fn may_retry(&self, errno: i32) -> bool {
+        let is_transient = match errno {
+            libc::EINTR | libc::ECANCELED => true,
+            libc::EAGAIN => !matches!(self.op, DiskOp::Sync),
+            _ => false,
+        };
+        is_transient && self.retries < MOST_RETRIES
+    }
+
+    fn len(&self) -> usize {
+        match &self.op {
+            DiskOp::Read { buffer, .. } => buffer.len(),
+            DiskOp::Write { bytes, .. } => bytes.len(),
+            DiskOp::Allocate { .. } | DiskOp::Sync => 0,
+        }
+    }
+
+    fn entry(&mut self, fd: Fd) -> squeue::Entry {
+        if self.is_pausing {
+            return opcode::Timeout::new(&RETRY_PAUSE).build();
+        }
+        let done = self.done_bytes;
+        let len = u32::try_from(self.len() - done).unwrap_or(1 << 30);
+        match &mut self.op {
+            DiskOp::Read { offset, buffer } => {
+                opcode::Read::new(fd, buffer[done..].as_mut_ptr(), len).offset(*offset + done as u64).build()
+            }
+            DiskOp::Write { offset, bytes, sync } => opcode::Write::new(fd, bytes[done..].as_ptr(), len)
+                .offset(*offset + done as u64)
+                .rw_flags(if *sync { libc::RWF_DSYNC } else { 0 })
+                .build(),
+            DiskOp::Allocate { offset, len } => opcode::Fallocate::new(fd, *len).offset(*offset).build(),
+            DiskOp::Sync => opcode::Fsync::new(fd).flags(FsyncFlags::DATASYNC).build(),
+        }
+    }
+}
+
+pub struct Ring {
+    ring: IoUring,
+    file: File,
+    size_bytes: u64,
+    in_memory: bool,
+    waiting: VecDeque<Job>,
+    /// They join `waiting` when the loop's ration allows.
+    long_writes: Vec<Job>,
+    /// Owns the memory that the kernel is using.
+    flying: Slab<Job>,
+    done: VecDeque<Completion>,
+}
+
+impl Ring {
+    pub fn new(file: File, size_bytes: u64, in_memory: bool) -> io::Result<Self> {
+        let mut builder = IoUring::builder();
+        builder.setup_cqsize(DISK_DEPTH as u32);
+        // The loop makes system calls all the time, so a completion need not interrupt it. Kernels
+        // before 5.19 cannot be told so.
+        let cooperative = builder.clone().setup_coop_taskrun().build(SUBMISSION_SLOTS);
+        let ring = cooperative.or_else(|_| builder.build(SUBMISSION_SLOTS))?;
+        let (waiting, long_writes, flying, done) = Default::default();
+        Ok(Self { ring, file, size_bytes, in_memory, waiting, long_writes, flying, done })
+    }
+
+    /// As of the writes that have finished. Asking the kernel would make it stamp the next write
+    /// with a finer time, which takes that write through the file system's journal.
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub fn truncate(&mut self) -> io::Result<()> {
+        self.file.set_len(0)?;
+        self.size_bytes = 0;
+        Ok(())
+    }
+
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
+    pub fn available_bytes(&self) -> u64 {
+        rustix::fs::fstatvfs(&self.file).map_or(0, |system| system.f_bavail.saturating_mul(system.f_frsize))
+    }
+
+    pub fn queue(&mut self, token: u64, op: DiskOp) {
+        let job = Job::new(token, op);
+        if matches!(job.op, DiskOp::Write { .. }) && io_budget::is_bulk(job.len()) {
+            self.long_writes.push(job);
+        } else {
+            self.waiting.push_back(job);
+        }
+    }
+
+    pub fn has_long_writes(&self) -> bool {
+        !self.long_writes.is_empty()
+    }
+
+    /// Lets the next turn start the long writes, unless the loop has done enough bulk for now.
+    pub fn admit_long_writes(&mut self, io_budget: &mut IoBudget) {
+        if self.has_long_writes() && io_budget.may_write() {
+            io_budget.note(self.long_writes.iter().map(Job::len).sum(), true);
+            self.waiting.extend(self.long_writes.drain(..));
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.flying.is_empty()
+    }
+
+    /// Starts what is waiting. True if there is a completion to poll.
+    pub fn turn(&mut self) -> bool {
+        self.reap();
+        while self.flying.len() < DISK_DEPTH && !self.waiting.is_empty() {
+            self.fill();
+            self.enter(0);
+            self.reap();
+        }
+        !self.done.is_empty()
+    }
+
+    pub fn poll(&mut self) -> Option<Completion> {
+        if self.done.is_empty() {
+            self.reap();
+        }
+        self.done.pop_front()
+    }
+
+    pub fn wait(&mut self) -> Option<Completion> {
+        self.waiting.extend(self.long_writes.drain(..));
+        while !self.turn() && self.is_busy() {
+            self.enter(1);
+        }
+        self.done.pop_front()
+    }
+
+    fn fill(&mut self) {
+        while self.flying.len() < DISK_DEPTH
+            && !self.ring.submission().is_full()
+            && let Some(job) = self.waiting.pop_front()
+        {
+            if self.in_memory && job.len() <= COPY_INLINE_BYTES && !matches!(job.op, DiskOp::Allocate { .. })
+            {
+                self.copy_inline(job);
+                continue;
+            }
+            let key = self.flying.insert(job);
+            let entry = self.flying[key].entry(Fd(self.file.as_raw_fd())).user_data(key as u64);
+            // SAFETY: the entry points at a static, or into heap memory that `flying` owns and nothing touches
+            // or frees until its completion has been reaped; `drop` waits for that.
+            unsafe { self.ring.submission().push(&entry) }.expect("the queue is not full");
+        }
+    }
+
+    fn copy_inline(&mut self, mut job: Job) {
+        let result = match &mut job.op {
+            DiskOp::Read { offset, buffer } => self.file.read_exact_at(buffer, *offset),
+            DiskOp::Write { offset, bytes, .. } => self.file.write_all_at(bytes, *offset),
+            DiskOp::Sync => Ok(()),
+            DiskOp::Allocate { .. } => unreachable!("an allocation is left to the kernel's threads"),
+        };
+        self.finish(job, result);
+    }
+
+    /// Submits everything, and blocks until that many completions are there.
+    fn enter(&mut self, completions: usize) {
+        loop {
+            match self.ring.submit_and_wait(completions) {
+                Ok(_) if self.ring.submission().is_empty() => return,
+                Ok(_) => {}
+                Err(error) if matches!(error.raw_os_error(), Some(libc::EINTR | libc::EAGAIN)) => {}
+                Err(error) => panic!("io_uring refused a well-formed call: {error}"),
+            }
+        }
+    }
+
+    fn reap(&mut self) {
+        loop {
+            let Some(entry) = self.ring.completion().next() else { return };
+            let job = self.flying.remove(entry.user_data() as usize);
+            self.complete(job, entry.result());
+        }
+    }
+
+    /// Finishes a job or queues its next step, given the number of bytes moved or a negated errno.
+    fn complete(&mut self, mut job: Job, result: i32) {
+        let is_read = matches!(job.op, DiskOp::Read { .. });
+        match usize::try_from(result) {
+            _ if job.is_pausing => job.is_pausing = false,
+            Err(_) if job.may_retry(-result) => (job.is_pausing, job.retries) = (true, job.retries + 1),
+            Err(_) if -result == libc::EOPNOTSUPP => {
+                return self.finish(job, Err(io::ErrorKind::Unsupported.into()));
+            }
+            Err(_) => return self.finish(job, Err(io::Error::from_raw_os_error(-result))),
+            Ok(len) if job.done_bytes + len == job.len() => return self.finish(job, Ok(())),
+            Ok(len) if is_read && (len == 0 || len % 512 != 0) => {
+                return self.finish(job, Err(io::ErrorKind::UnexpectedEof.into()));
+            }
+            Ok(0) => return self.finish(job, Err(io::ErrorKind::WriteZero.into())),
+            Ok(len) => job.done_bytes += len,
+        }
+        self.waiting.push_front(job);
+    }
+
+    fn finish(&mut self, job: Job, result: io::Result<()>) {
+        let result = result.map(|()| match job.op {
+            DiskOp::Read { buffer, .. } => Some(buffer),
+            DiskOp::Write { offset, bytes, .. } => {
+                self.size_bytes = self.size_bytes.max(offset + bytes.len() as u64);
+                None
+            }
+            DiskOp::Allocate { offset, len } => {
+                self.size_bytes = self.size_bytes.max(offset + len);
+                None
+            }
+            DiskOp::Sync => None,
+        });
+        self.done.push_back(Completion { token: job.token, result });
+    }
+}
+
+impl AsFd for Ring {
+    /// Readable when there is a completion.
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        // SAFETY: the ring keeps its descriptor open for as long as it is borrowed.
+        unsafe { BorrowedFd::borrow_raw(self.ring.as_raw_fd()) }
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        // Should `enter` panic, the buffers leak rather than being freed under the kernel.
+        let mut flying = std::mem::ManuallyDrop::new(std::mem::take(&mut self.flying));
+        while !flying.is_empty() {
+            self.enter(1);
+            self.ring.completion().for_each(|entry| drop(flying.remove(entry.user_data() as usize)));
+        }
+        drop(std::mem::ManuallyDrop::into_inner(flying));
+    }
+}
+
+#[cfg(test)]
+#[path = "ring_tests.rs"]
+mod tests;

@@ -1,0 +1,107 @@
+//! Byte streams that never block.
+
+use std::net::SocketAddr;
+
+use bytes::{Bytes, BytesMut};
+use parvol_types::access::Principal;
+use parvol_types::{NodeId, TrafficClass};
+
+/// One connection. A later one is greater. Calls that name a closed one do nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Conn(pub u64);
+
+/// News of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NetEvent {
+    /// Someone connected to a listener of this process.
+    Accepted(Conn),
+    /// The inbox has grown, or [will grow no more](Remote::Finished).
+    Received(Conn),
+    /// Everything queued has left, after a flush that left some behind.
+    Drained(Conn),
+    /// It failed, was refused, or was closed by the other end. Follows any last `Received`.
+    /// Once this has been polled the connection is gone, with its inbox.
+    Closed(Conn),
+}
+
+impl NetEvent {
+    /// The connection that it is about.
+    pub fn conn(self) -> Conn {
+        let (Self::Accepted(conn) | Self::Received(conn) | Self::Drained(conn) | Self::Closed(conn)) = self;
+        conn
+    }
+}
+
+/// The state of a connection's other end. The middle two need [`Net::allow_half_close`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Remote {
+    /// It may send more.
+    Open,
+    /// It will send no more, but may still receive.
+    HalfClosed,
+    /// The same, and all that it sent has reached the inbox.
+    Finished,
+    /// It has closed or failed.
+    Gone,
+}
+
+/// A process's connections. Encryption belongs below this seam.
+pub trait Net {
+    /// Starts to connect. Bytes may be queued at once, and a failure arrives as `Closed`.
+    fn connect(&mut self, address: SocketAddr) -> Conn;
+
+    /// The same, to a node. Under TLS no byte passes unless that very node answers.
+    fn connect_node(&mut self, _node: NodeId, address: SocketAddr) -> Conn {
+        self.connect(address)
+    }
+
+    /// What the other end has proved. Under TLS that is settled before its first byte is shown.
+    fn principal(&self, _conn: Conn) -> Principal {
+        Principal::Unchecked
+    }
+
+    /// Answers a [`Principal::Stranger`] that has asked in the clear for TLS. What is queued still
+    /// leaves in the clear, and what is in the inbox is taken for the start of the handshake.
+    fn start_tls(&mut self, _conn: Conn) {}
+
+    /// Says what a connection carries from now on. An urgent one is served first, in both directions.
+    /// Otherwise only its short transfers are.
+    fn set_class(&mut self, _conn: Conn, _class: TrafficClass) {}
+
+    /// Queues a copy of a few bytes. What is queued leaves together, on `flush`.
+    fn send_copy(&mut self, conn: Conn, bytes: &[u8]);
+
+    /// Queues bytes without copying them.
+    fn send(&mut self, conn: Conn, bytes: Bytes);
+
+    /// Hands what is queued to the sockets, though much may take several turns. The event loop also
+    /// does so each time it turns.
+    fn flush(&mut self);
+
+    /// How many queued bytes the socket has not taken. The caller bounds this.
+    fn unsent_bytes(&self, conn: Conn) -> usize;
+
+    /// The bytes received and not yet consumed. The caller splits off what it uses.
+    fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut>;
+
+    /// Receiving pauses while the inbox is full, which is how a slow consumer pushes back. It is
+    /// full at a modest default size, or at `bytes` if that is more: say so to await a long message.
+    /// It holds until the next call.
+    fn expect(&mut self, conn: Conn, bytes: usize);
+
+    /// Whether bytes have arrived that have yet to reach the inbox. This may take a system call.
+    fn has_unread_input(&mut self, conn: Conn) -> bool;
+
+    /// What the other end is known to have done. `Closed` does not come while the inbox is full.
+    fn remote(&self, conn: Conn) -> Remote;
+
+    /// From now on, a connection that the other end shuts down for sending stays open for replies, and
+    /// its owner must close it. Over TCP a full close looks the same, until something is sent.
+    fn allow_half_close(&mut self, conn: Conn);
+
+    /// Sends what the socket takes at once, then closes. No event follows.
+    fn close(&mut self, conn: Conn);
+
+    /// The next piece of news.
+    fn poll(&mut self) -> Option<NetEvent>;
+}

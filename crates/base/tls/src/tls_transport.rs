@@ -1,0 +1,341 @@
+//! Mutual TLS as a wrapper around a [`Net`], with the same bounds and the same back-pressure.
+//!
+//! Bytes are encrypted only as the socket takes them, and decrypted only as the inbox has room, so a
+//! connection holds at most one more turn's worth each way than it would in the clear. Nothing that
+//! a caller sends is passed up before its standing is known.
+
+mod admission;
+mod session;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use parvol_io::{Conn, Net, NetEvent, Reactor, Remote};
+use parvol_types::access::Principal;
+use parvol_types::limits::{HANDSHAKES_PER_TURN, SEAL_BYTES, SOCKET_TURN_BYTES};
+use parvol_types::{NodeId, Time, TrafficClass};
+
+pub use self::admission::Callers;
+use self::admission::Refused;
+use self::session::Session;
+use crate::{Credential, Grant, node_name};
+
+/// Anyone can cause a refusal, so they cannot all be logged.
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
+/// The TLS state of one event loop's connections. The default one has no credential, and passes
+/// everything through.
+#[derive(Default)]
+pub struct TlsTransport {
+    credential: Option<Credential>,
+    grant: Option<Grant>,
+    callers: Callers,
+    sessions: BTreeMap<Conn, Box<Session>>,
+    /// Sessions with something to encrypt.
+    unsealed: BTreeSet<Conn>,
+    /// Sessions with something to decrypt, once their inboxes have room.
+    unopened: BTreeSet<Conn>,
+    /// Sessions whose inboxes hold memory.
+    holding: BTreeSet<Conn>,
+    /// Unauthenticated callers whose handshakes wait for a turn, so that a crowd of them cannot hold up the loop.
+    queue: VecDeque<Conn>,
+    /// Sessions to be closed, because a renewal has withdrawn the trust in their other ends.
+    distrusted: Vec<Conn>,
+    handshakes_this_turn: usize,
+    events: VecDeque<NetEvent>,
+    quiet_until: Option<Time>,
+}
+
+impl TlsTransport {
+    /// With a credential, every call to a node is encrypted, and `callers` says who may call.
+    pub fn new(credential: Option<Credential>, grant: Option<Grant>, callers: Callers) -> Self {
+        let callers = if credential.is_some() { callers } else { Callers::Anyone };
+        Self { credential, grant, callers, ..Self::default() }
+    }
+
+    /// Who may call.
+    pub fn callers(&self) -> Callers {
+        self.callers
+    }
+
+    /// Changes what later connections show. Those that are open go on, unless an authority is no longer trusted
+    /// and they have not shown a certificate of one that is. The next poll closes those.
+    pub fn renew(&mut self, credential: Credential, grant: Grant) {
+        if self.credential.as_ref().is_some_and(|old| !credential.trusts_all_of(old)) {
+            let distrusted = self.sessions.iter().filter(|(_, session)| !session.is_trusted_by(&credential));
+            self.distrusted.extend(distrusted.map(|(&conn, _)| conn));
+        }
+        (self.credential, self.grant) = (Some(credential), Some(grant));
+    }
+
+    /// The network to use in place of `net`, which must be the same one each time.
+    pub fn over<'a, N: Net>(&'a mut self, net: &'a mut N) -> TlsNet<'a, N> {
+        TlsNet { tls_transport: self, net }
+    }
+
+    /// In place of [`Reactor::wait`], which knows nothing of the work that is left here.
+    pub fn wait(&mut self, reactor: &mut Reactor, deadline: Option<Time>) {
+        let has_work = !self.sessions.is_empty() && self.end_turn(reactor.net());
+        reactor.wait(if has_work { Some(parvol_io::now()) } else { deadline });
+    }
+
+    /// Gives whether there is more to do without news from the network.
+    fn end_turn(&mut self, net: &mut impl Net) -> bool {
+        self.over(net).flush();
+        self.handshakes_this_turn = 0;
+        self.holding.retain(|conn| self.sessions.get_mut(conn).is_some_and(|session| session.holds_memory()));
+        !self.events.is_empty()
+            || !self.distrusted.is_empty()
+            || !self.queue.is_empty()
+            || self.unopened.iter().any(|conn| self.sessions[conn].has_room())
+            || self.unsealed.iter().any(|&conn| net.unsent_bytes(conn) == 0)
+    }
+
+    fn forget(&mut self, conn: Conn) -> Option<Box<Session>> {
+        self.unsealed.remove(&conn);
+        self.unopened.remove(&conn);
+        self.sessions.remove(&conn)
+    }
+}
+
+/// A [`Net`] seen through a [`TlsTransport`].
+pub struct TlsNet<'a, N> {
+    tls_transport: &'a mut TlsTransport,
+    net: &'a mut N,
+}
+
+impl<N: Net> TlsNet<'_, N> {
+    /// Turns the news of the socket into news of what is above it.
+    fn translate(&mut self, event: NetEvent) -> Option<NetEvent> {
+        let conn = event.conn();
+        match (event, self.tls_transport.sessions.get_mut(&conn)) {
+            (NetEvent::Accepted(_), _) if self.tls_transport.callers == Callers::Cluster => {
+                self.start_tls(conn)
+            }
+            (NetEvent::Received(_), Some(session)) if session.principal == Principal::Unauthenticated => {
+                if !std::mem::replace(&mut session.queued, true) {
+                    self.tls_transport.queue.push_back(conn);
+                }
+                return None;
+            }
+            (NetEvent::Received(_), Some(_)) => return self.open(conn),
+            (NetEvent::Drained(_), Some(session)) => {
+                // If more is to be encrypted, it is `flush` that will tell of the end.
+                session.backed_up = session.unsealed_bytes() > 0;
+                return (!session.backed_up).then_some(event);
+            }
+            (NetEvent::Closed(_), Some(_)) => drop(self.tls_transport.forget(conn)),
+            _ => {}
+        }
+        Some(event)
+    }
+
+    /// Decrypts what there is room for, and admits an unauthenticated caller that has now said enough.
+    fn open(&mut self, conn: Conn) -> Option<NetEvent> {
+        let tls_transport = &mut *self.tls_transport;
+        let is_finished = self.net.remote(conn) == Remote::Finished;
+        let (session, sealed) = (tls_transport.sessions.get_mut(&conn)?, self.net.inbox(conn)?);
+        let was_unauthenticated = session.principal == Principal::Unauthenticated;
+        let opened = session.open(sealed).and_then(|grown| {
+            if was_unauthenticated {
+                let credential = tls_transport.credential.as_ref().expect("a session has a credential");
+                session.principal = tls_transport.callers.admit(session, credential)?;
+            }
+            Ok(grown && session.principal != Principal::Unauthenticated && !session.inbox.is_empty())
+        });
+        session.has_opened_all = is_finished && sealed.is_empty();
+        if sealed.is_empty() {
+            tls_transport.unopened.remove(&conn);
+        } else {
+            tls_transport.unopened.insert(conn);
+        }
+        if session.can_seal() {
+            tls_transport.unsealed.insert(conn);
+        }
+        tls_transport.holding.insert(conn);
+        match opened {
+            Ok(grown) => (grown || session.has_opened_all).then_some(NetEvent::Received(conn)),
+            Err(refused) => Some(self.refuse(conn, &refused)),
+        }
+    }
+
+    fn refuse(&mut self, conn: Conn, refused: &Refused) -> NetEvent {
+        let now = parvol_io::now();
+        if self.tls_transport.quiet_until.is_none_or(|until| until <= now) {
+            self.tls_transport.quiet_until = Some(now + WARN_EVERY);
+            tracing::warn!("closing a connection: {refused}");
+        }
+        self.close(conn);
+        NetEvent::Closed(conn)
+    }
+
+    fn queue(&mut self, conn: Conn, add: impl FnOnce(&mut Session)) {
+        let session = self.tls_transport.sessions.get_mut(&conn).expect("the caller has looked");
+        add(session);
+        if session.can_seal() {
+            self.tls_transport.unsealed.insert(conn);
+        }
+    }
+}
+
+impl<N: Net> Net for TlsNet<'_, N> {
+    fn connect(&mut self, address: SocketAddr) -> Conn {
+        assert!(self.tls_transport.credential.is_none(), "under TLS a caller must say which node it means");
+        self.net.connect(address)
+    }
+
+    fn connect_node(&mut self, node: NodeId, address: SocketAddr) -> Conn {
+        let conn = self.net.connect(address);
+        if let Some(credential) = &self.tls_transport.credential {
+            let session = Session::calling(credential, node_name(node), Principal::Node(node));
+            self.tls_transport.sessions.insert(conn, Box::new(session));
+            let preamble = admission::preamble(self.tls_transport.grant.as_ref());
+            self.queue(conn, |session| session.push_copy(&preamble));
+        }
+        conn
+    }
+
+    fn principal(&self, conn: Conn) -> Principal {
+        match self.tls_transport.sessions.get(&conn) {
+            Some(session) => session.principal,
+            None if self.tls_transport.callers == Callers::Anyone => Principal::Unchecked,
+            None => Principal::Unauthenticated,
+        }
+    }
+
+    fn start_tls(&mut self, conn: Conn) {
+        let Some(credential) =
+            self.tls_transport.credential.as_ref().filter(|_| self.net.inbox(conn).is_some())
+        else {
+            return;
+        };
+        self.tls_transport
+            .sessions
+            .entry(conn)
+            .or_insert_with(|| Box::new(Session::answering(credential, self.tls_transport.callers)));
+        if self.net.inbox(conn).is_some_and(|early| !early.is_empty()) {
+            self.translate(NetEvent::Received(conn));
+        }
+    }
+
+    fn set_class(&mut self, conn: Conn, class: TrafficClass) {
+        self.net.set_class(conn, class);
+    }
+
+    fn send_copy(&mut self, conn: Conn, bytes: &[u8]) {
+        if self.tls_transport.sessions.contains_key(&conn) {
+            self.queue(conn, |session| session.push_copy(bytes));
+        } else {
+            self.net.send_copy(conn, bytes);
+        }
+    }
+
+    fn send(&mut self, conn: Conn, bytes: Bytes) {
+        if self.tls_transport.sessions.contains_key(&conn) {
+            self.queue(conn, |session| session.push(bytes));
+        } else {
+            self.net.send(conn, bytes);
+        }
+    }
+
+    fn flush(&mut self) {
+        let Self { tls_transport: TlsTransport { sessions, unsealed, events, .. }, net } = self;
+        unsealed.retain(|&conn| {
+            let session = sessions.get_mut(&conn).expect("a session is forgotten everywhere");
+            for _ in 0..SOCKET_TURN_BYTES / SEAL_BYTES {
+                if !session.can_seal() || net.unsent_bytes(conn) > 0 {
+                    break;
+                }
+                // One at a time, so that the first is on its way while the next is encrypted.
+                net.send(conn, session.seal());
+                net.flush();
+            }
+            let is_left = session.unsealed_bytes() > 0 || net.unsent_bytes(conn) > 0;
+            if std::mem::replace(&mut session.backed_up, is_left) && !is_left {
+                events.push_back(NetEvent::Drained(conn));
+            }
+            session.can_seal()
+        });
+        net.flush();
+    }
+
+    fn unsent_bytes(&self, conn: Conn) -> usize {
+        self.net.unsent_bytes(conn)
+            + self.tls_transport.sessions.get(&conn).map_or(0, |it| it.unsealed_bytes())
+    }
+
+    fn has_unread_input(&mut self, conn: Conn) -> bool {
+        let is_encrypted = self.tls_transport.sessions.contains_key(&conn);
+        is_encrypted && self.net.inbox(conn).is_some_and(|sealed| !sealed.is_empty())
+            || self.net.has_unread_input(conn)
+    }
+
+    fn remote(&self, conn: Conn) -> Remote {
+        match self.net.remote(conn) {
+            Remote::Finished
+                if self.tls_transport.sessions.get(&conn).is_some_and(|it| !it.has_opened_all) =>
+            {
+                Remote::HalfClosed
+            }
+            remote => remote,
+        }
+    }
+
+    fn allow_half_close(&mut self, conn: Conn) {
+        self.net.allow_half_close(conn);
+    }
+
+    fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut> {
+        match self.tls_transport.sessions.get_mut(&conn) {
+            Some(session) if session.principal == Principal::Unauthenticated => Some(&mut session.nothing),
+            Some(session) => Some(&mut session.inbox),
+            None => self.net.inbox(conn),
+        }
+    }
+
+    fn expect(&mut self, conn: Conn, bytes: usize) {
+        match self.tls_transport.sessions.get_mut(&conn) {
+            Some(session) => session.expected_bytes = bytes,
+            None => self.net.expect(conn, bytes),
+        }
+    }
+
+    fn close(&mut self, conn: Conn) {
+        if let Some(session) = self.tls_transport.forget(conn) {
+            self.net.send(conn, session.finish());
+        }
+        self.net.close(conn);
+    }
+
+    fn poll(&mut self) -> Option<NetEvent> {
+        loop {
+            let tls_transport = &mut *self.tls_transport;
+            // What has arrived is decrypted first, since the socket's `Closed` takes it away.
+            let event = if let Some(conn) = tls_transport.distrusted.pop() {
+                tls_transport.sessions.contains_key(&conn).then(|| self.refuse(conn, &Refused::Authority))
+            } else if let Some(event) = tls_transport.events.pop_front() {
+                tls_transport.sessions.contains_key(&event.conn()).then_some(event)
+            } else if let Some(&conn) =
+                tls_transport.unopened.iter().find(|conn| tls_transport.sessions[conn].has_room())
+            {
+                self.open(conn)
+            } else if tls_transport.handshakes_this_turn < HANDSHAKES_PER_TURN
+                && let Some(conn) = tls_transport.queue.pop_front()
+            {
+                if let Some(session) = tls_transport.sessions.get_mut(&conn) {
+                    session.queued = false;
+                    tls_transport.handshakes_this_turn += 1;
+                }
+                self.open(conn)
+            } else {
+                let event = self.net.poll()?;
+                self.translate(event)
+            };
+            if event.is_some() {
+                return event;
+            }
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! One encrypted connection: what waits to be encrypted, and what has been decrypted.
+
+use std::collections::VecDeque;
+use std::io::{BufRead, IoSlice, Write};
+
+use bytes::{Buf, Bytes, BytesMut};
+use parvol_types::access::Principal;
+use parvol_types::limits::{INBOX_BYTES, SEAL_BYTES};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{ClientConnection, Connection, ServerConnection};
+
+use super::admission::{Callers, Refused};
+use crate::Credential;
+
+/// The most pieces that are encrypted at a time.
+const PIECES: usize = 128;
+/// More than the framing of all the records of one batch.
+const FRAMING_BYTES: usize = 512;
+
+pub struct Session {
+    tls: Connection,
+    began: UnixTime,
+    pub principal: Principal,
+    pub inbox: BytesMut,
+    /// The inbox as it is shown until the caller has been admitted.
+    pub nothing: BytesMut,
+    pub expected_bytes: usize,
+    /// Whether it is in the queue for handshakes.
+    pub queued: bool,
+    /// Whether a `Drained` is owed.
+    pub backed_up: bool,
+    /// Whether the other end has half-closed the connection, and all that it sent is decrypted.
+    pub has_opened_all: bool,
+    /// Still to be encrypted: these, and then `copied`.
+    pieces: VecDeque<Bytes>,
+    piece_bytes: usize,
+    copied: BytesMut,
+}
+
+impl Session {
+    /// Nothing is sent or received until the other end has shown that it has this name.
+    pub fn calling(credential: &Credential, name: ServerName<'static>, principal: Principal) -> Self {
+        let tls = ClientConnection::new(credential.client_config(), name).expect("the settings are ours");
+        Self::new(tls.into(), principal)
+    }
+
+    pub fn answering(credential: &Credential, callers: Callers) -> Self {
+        let config = match callers {
+            Callers::UsersOf(_) => credential.nbd_server_config(),
+            Callers::Anyone | Callers::Cluster => credential.server_config(),
+        };
+        let tls = ServerConnection::new(config).expect("the settings are ours");
+        Self::new(tls.into(), Principal::Unauthenticated)
+    }
+
+    fn new(mut tls: Connection, principal: Principal) -> Self {
+        // All that it is given is taken out again at once.
+        tls.set_buffer_limit(None);
+        Self {
+            tls,
+            began: UnixTime::now(),
+            principal,
+            inbox: BytesMut::new(),
+            nothing: BytesMut::new(),
+            expected_bytes: 0,
+            queued: false,
+            backed_up: false,
+            has_opened_all: false,
+            pieces: VecDeque::new(),
+            piece_bytes: 0,
+            copied: BytesMut::new(),
+        }
+    }
+
+    /// The other end's certificate, once it has been verified and its key has been proved.
+    pub fn certificate(&self) -> Option<&CertificateDer<'static>> {
+        self.tls.peer_certificates().filter(|_| !self.tls.is_handshaking())?.first()
+    }
+
+    /// Whether the other end has shown a certificate that `credential` would have accepted. It may have expired since.
+    pub fn is_trusted_by(&self, credential: &Credential) -> bool {
+        let chain = self.tls.peer_certificates().filter(|_| !self.tls.is_handshaking());
+        chain.and_then(<[_]>::split_first).is_some_and(|(certificate, intermediates)| {
+            credential.verifier.verify_client_cert(certificate, intermediates, self.began).is_ok()
+        })
+    }
+
+    pub fn push_copy(&mut self, bytes: &[u8]) {
+        self.copied.extend_from_slice(bytes);
+    }
+
+    pub fn push(&mut self, bytes: Bytes) {
+        for piece in [self.copied.split().freeze(), bytes].into_iter().filter(|piece| !piece.is_empty()) {
+            self.piece_bytes += piece.len();
+            self.pieces.push_back(piece);
+        }
+    }
+
+    pub fn unsealed_bytes(&self) -> usize {
+        self.piece_bytes + self.copied.len()
+    }
+
+    /// Whether [`Self::seal`] would give anything.
+    pub fn can_seal(&self) -> bool {
+        self.tls.wants_write() || (self.unsealed_bytes() > 0 && !self.tls.is_handshaking())
+    }
+
+    /// The next bytes for the socket. Small pieces share a record.
+    pub fn seal(&mut self) -> Bytes {
+        if self.tls.is_handshaking() {
+            return self.take_records(0);
+        }
+        self.push(Bytes::new());
+        let (mut slices, mut count, mut total) = ([IoSlice::new(&[]); PIECES], 0, 0);
+        for piece in self.pieces.iter().take(PIECES) {
+            slices[count] = IoSlice::new(&piece[..piece.len().min(SEAL_BYTES - total)]);
+            total += slices[count].len();
+            count += 1;
+            if total == SEAL_BYTES {
+                break;
+            }
+        }
+        // It fails only once the session has, and then these bytes have nowhere to go.
+        let mut taken = self.tls.writer().write_vectored(&slices[..count]).unwrap_or(total);
+        self.piece_bytes -= taken;
+        while let Some(piece) = self.pieces.front_mut().filter(|_| taken > 0) {
+            let part = taken.min(piece.len());
+            piece.advance(part);
+            taken -= part;
+            if piece.is_empty() {
+                self.pieces.pop_front();
+            }
+        }
+        if self.pieces.is_empty() && self.copied.capacity() > FRAMING_BYTES {
+            self.copied = BytesMut::new();
+        }
+        self.take_records(total)
+    }
+
+    /// The last bytes for the socket, which tell the other end why if it was refused.
+    pub fn finish(mut self) -> Bytes {
+        let last = self.seal();
+        if self.unsealed_bytes() == 0 {
+            self.tls.send_close_notify();
+        }
+        [last, self.take_records(0)].concat().into()
+    }
+
+    fn take_records(&mut self, about_bytes: usize) -> Bytes {
+        let mut records = Vec::with_capacity(about_bytes + FRAMING_BYTES);
+        while self.tls.wants_write() {
+            self.tls.write_tls(&mut records).expect("it writes to memory");
+        }
+        records.into()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.inbox.len() < self.expected_bytes.max(INBOX_BYTES)
+    }
+
+    /// Decrypts until `sealed` is empty or the inbox is full. Gives whether the inbox has grown.
+    pub fn open(&mut self, sealed: &mut BytesMut) -> Result<bool, Refused> {
+        let before = self.inbox.len();
+        while !sealed.is_empty() && self.has_room() {
+            let read_bytes = match self.tls.read_tls(&mut &sealed[..])? {
+                // The other end has said goodbye, and its socket will follow.
+                0 => sealed.len(),
+                read => read,
+            };
+            sealed.advance(read_bytes);
+            let opened_bytes = self.tls.process_new_packets()?.plaintext_bytes_to_read();
+            if self.inbox.capacity() - self.inbox.len() < opened_bytes {
+                self.inbox.reserve(opened_bytes + sealed.len());
+            }
+            let mut reader = self.tls.reader();
+            while let Ok(opened @ [_, ..]) = reader.fill_buf() {
+                self.inbox.extend_from_slice(opened);
+                let len = opened.len();
+                reader.consume(len);
+            }
+        }
+        Ok(self.inbox.len() > before)
+    }
+
+    /// An empty inbox lets go of its memory here, so that an idle connection holds none.
+    pub fn holds_memory(&mut self) -> bool {
+        if self.inbox.is_empty() {
+            self.inbox = BytesMut::new();
+        }
+        !self.inbox.is_empty()
+    }
+}

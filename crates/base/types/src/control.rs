@@ -1,0 +1,272 @@
+//! What managers, nodes and gateways tell each other. None of it is on the data path.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::meters::NodeMeters;
+use crate::{
+    ChunkId, ClusterId, DiskId, Epoch, Index, MetadataVersion, NodeId, ReplicaId, Term, TrustId, VolumeId,
+};
+
+/// Where a node listens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct NodeAddress {
+    /// The node.
+    pub node: NodeId,
+    /// Its data port, for peers and gateways alike.
+    #[cfg_attr(feature = "schema", schema(value_type = String))]
+    pub address: SocketAddr,
+}
+
+/// All that a gateway needs to use a volume, with or without a manager.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Layout {
+    /// The cluster, which nodes check when a gateway connects.
+    pub cluster: ClusterId,
+    /// The volume.
+    pub volume: VolumeId,
+    /// Its size. The last chunk may be partly outside it.
+    pub size_bytes: u64,
+    /// The size of each chunk.
+    pub chunk_bytes: u64,
+    /// For each chunk, the nodes that may hold a replica, the likeliest leader first.
+    pub chunks: Vec<Vec<NodeId>>,
+    /// Every node named above.
+    pub nodes: Vec<NodeAddress>,
+}
+
+/// What the manager wants of one node. Obeying the same orders twice changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSpec {
+    /// The cluster. A disk belongs for ever to the first one whose orders it obeys.
+    pub cluster: ClusterId,
+    /// The disk that these orders are for. Any other ignores them.
+    pub disk: DiskId,
+    /// The metadata that they come from.
+    pub version: MetadataVersion,
+    /// A version in an earlier timeline that this metadata includes. A node obeys only if the last
+    /// orders that it obeyed are within this version or within `version`.
+    pub ancestor: MetadataVersion,
+    /// A copy of the manager's record of this node. See [`Inventory`].
+    pub record: Vec<u8>,
+    /// Replicas that the node should hold: all of them in its first orders, and from then on at least
+    /// those that have changed. Leaving one out says nothing about it.
+    pub assignments: Vec<Assignment>,
+    /// Replicas to destroy. They are named, so that no gap in the metadata can destroy data.
+    pub removals: Vec<(ChunkId, ReplicaId)>,
+    /// Every node that shares a group with this one.
+    pub peers: Vec<NodeAddress>,
+    /// Whether the node also keeps the peers that it has, because it may hold a volume that the metadata lacks.
+    pub keep_peers: bool,
+    /// Whether the disk had no replica to hold a moment ago. A node that holds none then has forgotten none.
+    pub is_first: bool,
+    /// The operator vouches that the disk was current when it drew this.
+    pub trusted: Option<TrustId>,
+    /// Whether clients' writes may use the reserve: the part of the capacity that the node otherwise
+    /// keeps from them, so that an operator can end a stall in a full cluster.
+    pub reserve_released: bool,
+}
+
+/// One replica that a node should hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The chunk.
+    pub chunk: ChunkId,
+    /// The chunk's size.
+    pub chunk_bytes: u64,
+    /// The member that this node is.
+    pub replica: ReplicaId,
+    /// The disk's trust when the replica was assigned. Under any other, a disk that lacks the
+    /// replica may have forgotten it, and so makes it as untrusted.
+    pub trust: TrustId,
+    /// How the group began. Every replica is told, also one that joins later.
+    pub initial_config: InitialConfig,
+    /// The three voters that the group should have. Its leader gets there one step at a time.
+    pub target: Target,
+    /// Members that the target leaves out and that are not yet retired. The group may need their votes.
+    pub leaving: Vec<ReplicaId>,
+    /// The voter that should lead when it can.
+    pub preferred_leader: Option<ReplicaId>,
+    /// A new voter that, on the operator's word, counts without the one that it replaces on the same node.
+    pub vouched_successor: Option<ReplicaId>,
+    /// The size of the whole volume.
+    pub volume_bytes: u64,
+    /// A copy of the manager's records of the volume and the chunk. See [`Inventory`].
+    pub record: Vec<u8>,
+}
+
+/// A group's state before its first entry.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct InitialConfig {
+    /// The first voters. Of two equally good candidates, the earlier one wins.
+    pub voters: Vec<ReplicaId>,
+    /// The volume's epoch when the chunk was made.
+    pub epoch: Epoch,
+}
+
+/// The voters that a group should have.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Target {
+    /// Rises with each new target of a chunk, from 0 for the founders. A group never goes back.
+    pub generation: u64,
+    /// Three replicas. One that an earlier target left out counts only if it is still a voter.
+    pub voters: Vec<ReplicaId>,
+}
+
+/// What a node says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The node.
+    pub node: NodeId,
+    /// The cluster that its disk belongs to, once it has obeyed orders.
+    pub cluster: Option<ClusterId>,
+    /// Its disk. If this changes, every replica that the node had is lost.
+    pub disk: DiskId,
+    /// Its disk's present trust.
+    pub trust: TrustId,
+    /// The version of the last orders that it has obeyed and stored durably.
+    pub version: MetadataVersion,
+    /// Whether it has obeyed orders of a later version, which a crash would still make it forget.
+    pub is_saving_node_spec: bool,
+    /// Whether its store is in memory, so that nothing on it survives a restart of its machine.
+    pub is_volatile: bool,
+    /// The most that its store may grow to.
+    pub capacity_bytes: u64,
+    /// How much of that cannot be reused.
+    pub used_bytes: u64,
+    /// How much more clients' writes may add before it is full. This leaves out the reserve, unless
+    /// that is released.
+    pub room_bytes: u64,
+    /// How much of the reserve it still keeps from clients' writes. Zero while the reserve is released.
+    pub reserve_bytes: u64,
+    /// Whether it is turning writes away for lack of space.
+    pub full: bool,
+    /// Its replicas.
+    pub replicas: Vec<ReplicaReport>,
+    /// The peers that answer its pings. They tell a node that is down from one that only the manager misses.
+    pub reachable_peers: Vec<NodeId>,
+    /// Whether its replicas are stopped until it reaches a peer. It will then draw another trust id.
+    pub is_isolated: bool,
+    /// What it has done since it started.
+    pub counters: NodeCounters,
+    /// How that went.
+    pub meters: NodeMeters,
+}
+
+/// What a node says of one replica. Only its size changes while the group is healthy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    /// The chunk.
+    pub chunk: ChunkId,
+    /// The member.
+    pub replica: ReplicaId,
+    /// Its term. Of two that claim to lead, the one with the higher term does.
+    pub term: Term,
+    /// Whether it may not vote until it is shown to have forgotten nothing.
+    pub untrusted: bool,
+    /// About how much space its blocks take, which is what a new replica would need.
+    pub data_bytes: u64,
+    /// Present if it leads and serves.
+    pub leading: Option<LeaderReport>,
+    /// The latest decisions that it knows of.
+    pub newest: Newest,
+}
+
+/// The highest values that a replica has seen of what the manager counts. The manager compares them
+/// with its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Newest {
+    /// The volume's epoch.
+    pub epoch: Epoch,
+    /// The generation of the chunk's target.
+    pub generation: u64,
+    /// The size of the volume.
+    pub volume_bytes: u64,
+    /// The serial of a voter.
+    pub voter_serial: u32,
+    /// Whether the voter that this one replaces is still a voter too.
+    pub is_replacing: bool,
+}
+
+/// What a node holds of the metadata, from which `parvol manager recover` rebuilds it. The node
+/// stores the copies of the manager's records without interpreting them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// Its report, with every replica.
+    pub report: NodeReport,
+    /// The last [`NodeSpec::record`].
+    pub record: Vec<u8>,
+    /// The last [`NodeSpec::peers`].
+    pub peers: Vec<NodeAddress>,
+    /// One for each replica in the report, in the same order.
+    pub replicas: Vec<ReplicaInventory>,
+}
+
+/// What one replica holds of the metadata.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaInventory {
+    /// The last [`Assignment::record`].
+    pub record: Vec<u8>,
+    /// The generation of the latest members in its log.
+    pub generation: u64,
+    /// Those members, the voters first.
+    pub members: Vec<ReplicaId>,
+}
+
+/// A group, as its leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderReport {
+    /// The entry that made these the members for good. Later members have a higher one.
+    pub members_index: Index,
+    /// The generation of the target that those members were a step towards. Once it is the
+    /// manager's own and `voters` are the target's, every other replica may be destroyed.
+    pub generation: u64,
+    /// The voters.
+    pub voters: Vec<ReplicaId>,
+    /// The members that are catching up to become voters.
+    pub learners: Vec<ReplicaId>,
+    /// The voters that are reachable, cleared and following the log, the leader included.
+    pub in_sync: Vec<ReplicaId>,
+    /// The members that do not follow the log and are not being caught up, for a reason other than space.
+    pub stuck: Vec<ReplicaId>,
+    /// What streamed copies from this leader have left to send, roughly.
+    pub copy_bytes_left: u64,
+}
+
+/// What a node has done since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct NodeCounters {
+    /// Commands answered as leader.
+    pub writes: u64,
+    /// Their payload.
+    pub write_bytes: u64,
+    /// Reads answered.
+    pub reads: u64,
+    /// Their payload.
+    pub read_bytes: u64,
+    /// Elections won.
+    pub elections: u64,
+    /// Those whose merge met a hole.
+    pub elections_with_holes: u64,
+    /// Holes that a merge filled with a voter's entry.
+    pub holes_filled: u64,
+    /// Slots that a merge made no-ops.
+    pub holes_skipped: u64,
+    /// Entries that became durable here while an earlier one was not.
+    pub entries_past_holes: u64,
+    /// Entries read back from the log for another replica.
+    pub entries_resent: u64,
+    /// Passes of streamed copies finished as the source.
+    pub copies: u64,
+    /// Their payload.
+    pub copy_bytes: u64,
+    /// Damaged ranges and entries found.
+    pub damage_found: u64,
+    /// Damaged ranges rewritten from another replica.
+    #[serde(rename = "damage_mended")]
+    pub damage_repaired: u64,
+}

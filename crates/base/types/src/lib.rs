@@ -1,0 +1,24 @@
+//! The names, limits and plain data that every other crate shares.
+
+pub mod access;
+pub mod control;
+pub mod format;
+mod histogram;
+mod ids;
+mod index_set;
+pub mod limits;
+pub mod meters;
+pub mod ownership;
+mod range;
+pub mod request;
+pub mod text;
+mod time;
+mod traffic;
+pub mod vouch;
+
+pub use histogram::Histogram;
+pub use ids::*;
+pub use index_set::IndexSet;
+pub use range::Range;
+pub use time::Time;
+pub use traffic::TrafficClass;

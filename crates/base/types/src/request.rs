@@ -1,0 +1,146 @@
+//! What a volume's owner asks of one chunk, and what it is told. Ranges are relative to the chunk.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Epoch, Fingerprint, IndexSet, NodeId, Range, Seq};
+
+/// A change to a chunk. It may be sent any number of times, to any replica, and takes effect once.
+///
+/// An owner never abandons a command: it repeats it until it is answered or the owner is fenced.
+/// It may cancel one that carries a payload, by repeating it with another `op`: see [`Op::cancelled`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Command {
+    /// The owner's epoch, which must already have fenced the chunk.
+    pub epoch: Epoch,
+    /// With the epoch, the command's identity.
+    pub seq: Seq,
+    /// Earlier overlapping commands that were unanswered when this one was issued. It takes effect
+    /// after them or not at all. One that another of them already follows may be left out.
+    pub after: SmallVec<[Seq; 2]>,
+    /// What to do.
+    pub op: Op,
+    /// Tells it from another command with the same number. Cancelling it does not change this.
+    pub fingerprint: Fingerprint,
+}
+
+/// Which of an owner's commands a chunk has applied. An owner that was restored with its memory finds some that
+/// it does not know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    /// Their numbers.
+    pub done: IndexSet<Seq>,
+    /// The sum of their fingerprints.
+    pub sum: Fingerprint,
+    /// Whether the command that is being answered took effect as an [`Op::Cancel`].
+    pub is_cancelled: bool,
+}
+
+/// What a command does.
+///
+/// A write across a border is a `Prepare` in the lower chunk, then a `Decide` in the upper one, then
+/// a `Resolve` in the lower one. All writes across one border overlap, so they go one at a time, and
+/// a chunk needs room for just one intent and one decision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Op {
+    /// Stores the payload.
+    Write(Range),
+    /// Makes the range read as zeroes and frees its space.
+    Zero(Range),
+    /// Keeps the payload aside as the chunk's intent. The range cannot be read until it is resolved.
+    Prepare(CrossChunkId, Range),
+    /// Stores the payload and commits the cross-chunk write, unless it was aborted first.
+    Decide(CrossChunkId, Range),
+    /// Aborts the cross-chunk write, unless it was committed first.
+    Abort(CrossChunkId),
+    /// Stores or drops the intent, as the deciding chunk said.
+    Resolve(CrossChunkId, Decision),
+    /// Changes nothing, and is ordered like a write of the range. Later commands may have named the
+    /// cancelled write in place of the earlier ones that it follows, so it must still follow them.
+    Cancel(Range),
+}
+
+impl Op {
+    /// The length of the payload that goes with it.
+    pub fn payload_bytes(&self) -> u64 {
+        match self {
+            Self::Write(range) | Self::Prepare(_, range) | Self::Decide(_, range) => range.len,
+            Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) => 0,
+        }
+    }
+
+    /// The range that it names.
+    pub fn range(&self) -> Option<Range> {
+        match *self {
+            Self::Write(range) | Self::Zero(range) | Self::Cancel(range) => Some(range),
+            Self::Prepare(_, range) | Self::Decide(_, range) => Some(range),
+            Self::Abort(_) | Self::Resolve(..) => None,
+        }
+    }
+
+    /// The operation that needs no space and that an owner may send in this one's place, with the same
+    /// number and predecessors. Exactly one of the two takes effect, and both get the same answer.
+    /// A `Decide` may be cancelled only if no command names it as a predecessor.
+    pub fn cancelled(&self) -> Option<Self> {
+        match *self {
+            Self::Write(range) | Self::Prepare(_, range) => Some(Self::Cancel(range)),
+            Self::Zero(range) if crate::limits::space_for_trim(range) > 0 => Some(Self::Cancel(range)),
+            Self::Decide(border, _) => Some(Self::Abort(border)),
+            Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) => None,
+        }
+    }
+}
+
+/// Names a cross-chunk write by its `Prepare` command. Later writes across one border have greater names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CrossChunkId {
+    /// The epoch of the `Prepare`.
+    pub epoch: Epoch,
+    /// The number of the `Prepare`.
+    pub seq: Seq,
+}
+
+/// The fate of a cross-chunk write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Decision {
+    /// Both halves are stored.
+    Commit,
+    /// Neither is.
+    Abort,
+}
+
+/// A command or a fence has taken effect, durably.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Answers `Write`, `Zero`, `Prepare`, `Resolve` and `Cancel`.
+    Done,
+    /// Answers `Decide` and `Abort`: the first decision, whichever command made it.
+    Decided(Decision),
+    /// Answers a fence: older epochs are shut out.
+    Owned {
+        /// A cross-chunk write that an earlier owner left prepared here. Before it uses the volume, the
+        /// new owner sends `Abort` to the next chunk, and `Resolve` here with what that answers.
+        intent: Option<CrossChunkId>,
+    },
+}
+
+/// Why a request was not served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RequestError {
+    /// Ask elsewhere. A command may still take effect.
+    NotLeader {
+        /// Where this replica believes the leader is.
+        leader: Option<NodeId>,
+    },
+    /// Ask again shortly: the leader is not ready, has no room, or is waiting for a predecessor.
+    Busy,
+    /// The volume has a later owner.
+    Fenced {
+        /// That owner's epoch.
+        by: Epoch,
+        /// Whether the command certainly never took effect. A chunk remembers one owner back.
+        certain: bool,
+    },
+    /// The request breaks the protocol, and always will.
+    Invalid,
+}

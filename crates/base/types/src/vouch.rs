@@ -1,0 +1,178 @@
+//! A volume's owner vouches for replicas that may have been restored, so that two can elect without the third.
+//!
+//! This is the owner's side, and `consensus::group::vouching` is the replicas'. The owner knows every command that it was
+//! promised. It does not see every election, so it also picks a term above any that a replica may have forgotten.
+
+use serde::{Deserialize, Serialize};
+
+use crate::control::Target;
+use crate::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN, REPLICAS};
+use crate::{Epoch, Incarnation, IndexSet, ReplicaId, Seq, Term};
+
+/// Terms are divided into *eras* of this many. Each vouch starts one.
+const ERA_TERMS: u64 = 1 << 20;
+/// The most elections that a replica may have forgotten while neither the owner nor its partner heard of any.
+const UNHEARD_TERMS: u64 = ERA_TERMS / 2;
+/// Each epoch number has this many terms to vouch in, above those of all lower numbers.
+const EPOCH_TERMS: u64 = 1 << 36;
+/// The most replicas that one vouch names: the voters, while one of them is being replaced.
+const MAX_NAMED: usize = REPLICAS + 1;
+
+/// The era that a term is in.
+pub fn era(term: Term) -> u64 {
+    term.0 / ERA_TERMS
+}
+
+/// The terms in which an epoch's owner may vouch. Half of all terms are left for elections, whatever it does.
+pub fn terms_of(epoch: Epoch) -> std::ops::Range<Term> {
+    let start = |number: u64| Term(number.saturating_mul(EPOCH_TERMS).min(MAX_COUNTER / 2));
+    start(epoch.number)..start(epoch.number.saturating_add(1))
+}
+
+/// Whether some replicas include a majority of a target's voters. Every later majority then includes one of them.
+pub fn covers(target: &Target, includes: impl Fn(ReplicaId) -> bool) -> bool {
+    target.voters.iter().filter(|&&id| includes(id)).count() > REPLICAS / 2
+}
+
+/// What a replica tells an owner that may vouch for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Identity {
+    /// The replica that answered.
+    pub replica: ReplicaId,
+    /// A vouch holds only while the replica runs under this.
+    pub incarnation: Incarnation,
+    /// Its term.
+    pub term: Term,
+    /// Whether it may have forgotten something.
+    pub untrusted: bool,
+}
+
+/// An owner's permission for some replicas to count as trusted in an election, if they hold all that it was promised.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vouch {
+    /// The owner's. A manager confirmed it after the replicas had named their incarnations.
+    pub epoch: Epoch,
+    /// The commands that the owner knows to be done.
+    pub acked: IndexSet<Seq>,
+    /// The highest term in which it was answered.
+    pub heard: Term,
+    /// The vouch holds for elections in this term and later ones.
+    pub term: Term,
+    /// The replicas that it is for.
+    pub replicas: Vec<(ReplicaId, Incarnation)>,
+    /// The voters that the same manager wanted the chunk to have.
+    pub target: Target,
+    /// The latest generation of targets that the chunk itself has told the owner of.
+    pub generation: u64,
+}
+
+impl Vouch {
+    /// Whether an owner may send it, whatever the state of the chunk.
+    pub fn is_well_formed(&self) -> bool {
+        let voters = &self.target.voters;
+        terms_of(self.epoch).contains(&self.term)
+            && self.replicas.len() <= MAX_NAMED
+            && voters.len() == REPLICAS
+            && (1..REPLICAS).all(|at| !voters[..at].contains(&voters[at]))
+    }
+}
+
+/// What an owner demands of the leader that serves a request.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Expected {
+    /// The owner ignores answers from lower terms.
+    pub floor: Term,
+    /// The commands that it knows to be done.
+    pub acked: IndexSet<Seq>,
+}
+
+/// What a leader adds to the answer of a read, for an owner that cannot be sure of its own memory or its manager's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChunkStatus {
+    /// The owner's commands that are done.
+    pub done: IndexSet<Seq>,
+    /// The generation of the latest target that the leader knows.
+    pub generation: u64,
+}
+
+/// What an owner remembers of one chunk's answers within its epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Receipts {
+    expected: Expected,
+    heard: Term,
+    generation: u64,
+    /// The replicas of the vouch that set the floor.
+    named: Vec<(ReplicaId, Incarnation)>,
+}
+
+impl Receipts {
+    /// What to send with a request.
+    pub fn expected(&self) -> Expected {
+        self.expected.clone()
+    }
+
+    /// Takes the term of an answer, and returns whether the answer counts. One from below the floor does not,
+    /// because the vouched election may drop its command. The owner then asks again.
+    #[must_use]
+    pub fn accept(&mut self, term: Term) -> bool {
+        let counts = term >= self.expected.floor;
+        if counts {
+            self.heard = self.heard.max(term);
+        }
+        counts
+    }
+
+    /// Notes a command whose answer was [accepted](Self::accept).
+    pub fn acknowledge(&mut self, seq: Seq) {
+        assert!(
+            self.expected.acked.reaches(seq, MAX_INDEX_SET_SPAN),
+            "an owner numbers its commands without gaps"
+        );
+        self.expected.acked.insert(seq);
+    }
+
+    /// Notes a leader's status when it took a read whose answer was [accepted](Self::accept).
+    pub fn acknowledge_all(&mut self, status: &ChunkStatus) {
+        self.expected.acked.extend(&status.done);
+        self.generation = self.generation.max(status.generation);
+    }
+
+    /// Makes a vouch for these replicas, and raises the floor to its term. There is none if the chunk has never
+    /// answered, if a vouch would not help, or if the epoch's terms are used up.
+    ///
+    /// The caller has collected the identities, and *then* had a manager confirm the epoch and name the target, on a
+    /// connection that was already open when the chunk last gave its [status](ChunkStatus).
+    pub fn vouch(&mut self, epoch: Epoch, identities: &[Identity], target: &Target) -> Option<Vouch> {
+        let mut identities = identities.to_vec();
+        identities.sort_by_key(|it| (!target.voters.contains(&it.replica), it.replica));
+        identities.truncate(MAX_NAMED);
+        let could_help = identities.iter().any(|it| it.untrusted)
+            && covers(target, |id| identities.iter().any(|it| it.replica == id));
+        if !could_help || self.heard == Term(0) {
+            return None;
+        }
+        let replicas: Vec<_> = identities.iter().map(|it| (it.replica, it.incarnation)).collect();
+        // Those that have run since the last vouch have forgotten no later term.
+        let is_repeat = replicas.iter().all(|it| self.named.contains(it));
+        let Expected { floor, acked } = self.expected();
+        let highest = identities.iter().map(|it| it.term).fold(self.heard.max(floor), Term::max);
+        let unheard = highest.max(terms_of(epoch).start).0.checked_add(UNHEARD_TERMS)?;
+        let term = if is_repeat { floor } else { Term(unheard.checked_next_multiple_of(ERA_TERMS)?) };
+        let vouch = Vouch {
+            epoch,
+            acked,
+            heard: self.heard,
+            term,
+            replicas,
+            target: target.clone(),
+            generation: self.generation,
+        };
+        if !vouch.is_well_formed() {
+            return None;
+        }
+        if !is_repeat {
+            (self.expected.floor, self.named) = (term, vouch.replicas.clone());
+        }
+        Some(vouch)
+    }
+}

@@ -1,0 +1,17 @@
+//! Checksummed frames, and the messages between gateways and nodes.
+//!
+//! A connection carries [`Frame`]s: a header of any serde type, and a [`Payload`] that is never
+//! copied. The caller speaks first, with a [`Hello`], and does not wait for a reply. After that a
+//! gateway sends [`Request`]s and a node sends [`Response`]s, in any order.
+
+mod frame;
+mod message;
+mod path_check;
+mod payload;
+mod stream;
+
+pub use frame::{Decoded, Frame, FrameError, PREFIX_BYTES, VERSION, decode, encode_head};
+pub use message::{Caller, DiskIdentity, Hello, Request, RequestBody, Response, ResponseBody};
+pub use path_check::PathCheck;
+pub use payload::Payload;
+pub use stream::{receive, receive_hello, send, send_with};

@@ -1,0 +1,178 @@
+//! What callers say first, and what gateways and nodes say after that. Ranges are relative to the chunk.
+
+use std::net::SocketAddr;
+
+use parvol_types::limits::HELLO_TRUST_IDS;
+use parvol_types::request::{Applied, Command, Outcome, RequestError};
+use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
+use parvol_types::{
+    ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, Term, TrustId, VolumeId,
+};
+use serde::{Deserialize, Serialize};
+
+/// The first frame of every connection. It has no reply: a node that dislikes it hangs up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The cluster that the caller means to reach.
+    pub cluster: ClusterId,
+    /// Who is calling, which decides what the later frames are.
+    pub from: Caller,
+}
+
+/// Who opened a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Caller {
+    /// Another node.
+    Node {
+        /// Which one.
+        node: NodeId,
+        /// Which copy of which disk it runs on.
+        disk: DiskIdentity,
+    },
+    /// A gateway, or a tool such as `volume verify`.
+    Client {
+        /// The only volume that its requests may name.
+        volume: VolumeId,
+    },
+}
+
+/// What lets a node's peers recognise an old copy of its disk (C9).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskIdentity {
+    /// The same in every copy.
+    pub disk: DiskId,
+    /// The trust id under which it runs.
+    pub trust: TrustId,
+    /// Those under which this copy ran before, newest first.
+    pub earlier: [Option<TrustId>; HELLO_TRUST_IDS - 1],
+    /// The address at which this copy is called, as it tells the managers.
+    pub address: Option<SocketAddr>,
+}
+
+/// From a client to a node. It may be repeated at any time, on any connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The client's own name for it, which the response repeats.
+    pub tag: u64,
+    /// The chunk that it is about.
+    pub chunk: ChunkId,
+    /// What is wanted.
+    pub ask: RequestBody,
+    /// What the owner had been promised when it sent this copy. A leader that lacks it does not serve the request.
+    pub expected: Expected,
+}
+
+impl Request {
+    /// The request of a client that has been promised nothing.
+    pub fn new(tag: u64, chunk: ChunkId, ask: RequestBody) -> Self {
+        Self { tag, chunk, ask, expected: Expected::default() }
+    }
+}
+
+/// What a client wants. The chunk's leader serves it, unless it says otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RequestBody {
+    /// Shuts out older epochs. Answered by [`Outcome::Owned`].
+    Fence(Epoch),
+    /// A change, with its data as the payload. Only its latest copy is answered.
+    Command(Command),
+    /// The bytes of a range, as they were at one moment. Answered by [`ResponseBody::Data`].
+    Read {
+        /// The owner's epoch.
+        epoch: Epoch,
+        /// At most the largest request.
+        range: Range,
+    },
+    /// Which parts of a range are written. Answered by [`ResponseBody::Extents`].
+    Extents {
+        /// The owner's epoch.
+        epoch: Epoch,
+        /// Of any length.
+        range: Range,
+    },
+    /// A digest of a range, which any replica makes from its own blocks.
+    Digest {
+        /// At most the largest request.
+        range: Range,
+    },
+    /// Tells a slow request from a dead node: the event loop answers at once, whatever the chunk.
+    /// The answer echoes any payload, for a [`PathCheck`](crate::PathCheck). An echo is
+    /// [`RequestError::Busy`] if the node's disk, or a peer's, is behind.
+    Ping,
+    /// The client cannot reach the leader, though this replica can, and asks it to request the
+    /// leadership. Answered by [`RequestError::Busy`], or by [`RequestError::Fenced`] if the caller's grant is for an
+    /// earlier owner.
+    Lead,
+    /// Whether the chunk serves this owner. It is confirmed like a read, and answered by [`ResponseBody::Checked`].
+    Check(Epoch),
+    /// Any replica answers this at once, by [`ResponseBody::Identity`].
+    Identify,
+    /// The owner's word that some replicas may elect without the others. Each of them answers at once, by
+    /// [`ResponseBody::Identity`].
+    Vouch(Box<Vouch>),
+}
+
+impl RequestBody {
+    /// The epoch of the owner in whose name it is made.
+    pub fn epoch(&self) -> Option<Epoch> {
+        match *self {
+            Self::Fence(epoch)
+            | Self::Check(epoch)
+            | Self::Read { epoch, .. }
+            | Self::Extents { epoch, .. } => Some(epoch),
+            Self::Command(ref command) => Some(command.epoch),
+            Self::Vouch(ref vouch) => Some(vouch.epoch),
+            Self::Digest { .. } | Self::Ping | Self::Lead | Self::Identify => None,
+        }
+    }
+}
+
+/// From a node to a client, on the connection that carried the request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Response {
+    /// The request's tag.
+    pub tag: u64,
+    /// The term in which a replica took the request, or zero if none did.
+    pub term: Term,
+    /// Whether that replica was untrusted, which the owner may be able to vouch for.
+    pub is_untrusted: bool,
+    /// Comes with the answer to a read, and to a command whose number the leader already knew.
+    pub applied: Option<Applied>,
+    /// What became of it.
+    pub answer: Result<ResponseBody, RequestError>,
+}
+
+/// What a request was served with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResponseBody {
+    /// A fence or a command has taken effect.
+    Outcome(Outcome),
+    /// The payload is the range that was read.
+    Data,
+    /// The written parts of the beginning of a range.
+    Extents {
+        /// In order, without overlaps, and at most `MAX_EXTENTS`. All else reads as zeroes.
+        written: Vec<Range>,
+        /// The offset at which the account stops: past the range's start, perhaps short of its end.
+        through: u64,
+    },
+    /// One replica's account of a range.
+    Digest {
+        /// The replica that made it.
+        replica: ReplicaId,
+        /// Equal for equal bytes, and as good as never for others.
+        digest: u128,
+        /// Every entry up to this one is in the blocks that were digested.
+        applied: Index,
+        /// No entry after this one has touched the range.
+        stamp: Index,
+        /// The first written offset at or after the range's end.
+        next_written: Option<u64>,
+    },
+    /// Answers a ping.
+    Pong,
+    /// The chunk serves this owner.
+    Checked(Box<ChunkStatus>),
+    /// The replica that answers.
+    Identity(Identity),
+}

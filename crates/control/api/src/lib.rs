@@ -1,0 +1,423 @@
+//! What a manager is asked and what it answers. Nodes speak postcard, and everyone else JSON.
+//!
+//! Nodes, gateways and the command line call the managers through [`remote`]. Nothing here depends on the server.
+
+pub mod checksum;
+mod health;
+pub mod https;
+mod overview;
+mod preconditions;
+mod rejection;
+pub mod remote;
+pub mod reporter;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use parvol_tls::Grant;
+use parvol_types::control::{Layout, NodeCounters, NodeReport};
+use parvol_types::limits::MAX_NAME_BYTES;
+use parvol_types::text::escape;
+use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, NodeId, ReplicaId, VolumeId};
+use serde::{Deserialize, Deserializer, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+pub use self::health::{GatewayState, Health, Obstacle};
+pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
+pub use self::preconditions::{NodeSeen, VolumeIdentity, VolumeSeen};
+pub use self::rejection::Rejection;
+
+/// How often a node reports when nothing changes.
+pub const HEARTBEAT: Duration = Duration::from_secs(1);
+/// A gateway that has not reported for this long is silent.
+pub const GATEWAY_SILENCE: Duration = HEARTBEAT.saturating_mul(4);
+/// How long a manager holds a long poll that has no news.
+pub const LONG_POLL: Duration = Duration::from_secs(5);
+
+/// A response header: the manager cannot reach its metadata, so it may have been deposed without knowing.
+/// The caller should try the other managers first next time.
+pub const CUT_OFF: &str = "parvol-cut-off";
+
+/// A header of requests and responses, which holds [`VERSION`].
+pub const VERSION_HEADER: &str = "parvol-version";
+/// The version of everything in this module, and of the orders and reports that it carries.
+pub const VERSION: &str = "4";
+
+/// What a caller is told of a manager of another version.
+pub fn other_version(manager: &str) -> String {
+    format!(
+        "{manager} is not of this version of parvol, and versions cannot be mixed, so nothing was changed; run \
+         the same version everywhere"
+    )
+}
+
+/// Where a node is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Location {
+    /// Its data port.
+    #[schema(value_type = String)]
+    pub address: SocketAddr,
+    /// Its machine.
+    #[serde(deserialize_with = "escaped")]
+    pub host: String,
+    /// Its rack. A host with none is a rack by itself.
+    #[serde(default, deserialize_with = "escaped_if_any")]
+    pub rack: Option<String>,
+}
+
+/// A name that a node or a gateway chose is escaped as it is decoded, so no view, log or error can show
+/// it raw. The decision that stores it then refuses one that is too long.
+fn escaped<'de, D: Deserializer<'de>>(decoder: D) -> Result<String, D::Error> {
+    String::deserialize(decoder).map(|name| escape(&name))
+}
+
+fn escaped_if_any<'de, D: Deserializer<'de>>(decoder: D) -> Result<Option<String>, D::Error> {
+    Ok(Option::<String>::deserialize(decoder)?.map(|name| escape(&name)))
+}
+
+/// A node's sign of life. The first one registers it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// Where the node is.
+    pub location: Location,
+    /// This run of its process.
+    pub incarnation: Incarnation,
+    /// Changes whenever its replicas' reports do.
+    pub version: u64,
+    /// An earlier version, if `report.replicas` holds only those that are new or different since.
+    pub since: Option<u64>,
+    /// The replicas that it has destroyed since that version.
+    pub gone: Vec<(ChunkId, ReplicaId)>,
+    /// Whether the process is shutting down. The node then counts as down at once.
+    pub is_last: bool,
+    /// What it says of itself.
+    pub report: NodeReport,
+}
+
+/// Answers a [`Heartbeat`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HeartbeatReply {
+    /// The manager knows this version of the replicas.
+    Current,
+    /// It does not know the version that the changes are from: send a complete report.
+    Resend,
+    /// Another copy of this disk has run as the node since, so this one may lack acknowledged writes. It
+    /// must be opened under a new trust id before it serves.
+    Superseded,
+    /// The node is running at that address, on another disk or another copy of this one. This one must
+    /// never serve, unless the operator says so.
+    Duplicate(SocketAddr),
+    /// The node may still be running at that address. This one must not serve yet, and should keep asking.
+    Wait(SocketAddr),
+    /// The metadata is being rebuilt: send an inventory.
+    SendInventory,
+    /// It would change the node's record, and may be a late one from a run that has ended. Send it again
+    /// with this as [`NodeSeen::revision`].
+    Repeat(u64),
+}
+
+/// Names one edition of something that is long-polled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams)]
+pub struct WatchCursor {
+    /// The timeline of the manager that issued it. Zero before the first answer.
+    #[serde(default)]
+    #[serde(rename = "tenure")]
+    pub manager_term: u64,
+    /// Counts changes within that tenure.
+    #[serde(default)]
+    pub edition: u64,
+    /// The revision of the orders that it came with.
+    #[serde(default)]
+    pub revision: u64,
+}
+
+/// A volume's name goes into URLs and NBD export names unescaped.
+pub fn check_name(name: &str) -> Result<(), Rejection> {
+    let valid = name.len() <= MAX_NAME_BYTES
+        && name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+    if valid { Ok(()) } else { Err(Rejection::BadName) }
+}
+
+/// Makes a volume.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Create {
+    /// Its name.
+    pub name: String,
+    /// Its size in bytes.
+    pub size: u64,
+    /// The size of its chunks in bytes.
+    pub chunk_size: u64,
+    /// Drawn at random, so that a repeat of this request is recognised. It is refused with any other contents.
+    pub token: u64,
+}
+
+/// Grows a volume.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Resize {
+    /// Its new size in bytes.
+    pub size: u64,
+}
+
+/// Deletes a volume.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+pub struct Delete {
+    /// Even if it has an owner.
+    #[serde(default)]
+    pub force: bool,
+}
+
+/// Makes a gateway the owner of a volume.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Attach {
+    /// The gateway.
+    pub owner: Owner,
+    /// Even if the volume has an owner.
+    pub force: bool,
+}
+
+/// A gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Owner {
+    /// How an operator would find it. Control characters in it are replaced with their escapes.
+    #[serde(deserialize_with = "escaped")]
+    pub name: String,
+    /// Drawn at random, so that a repeat of its request is recognised. While it owns a volume, it is refused
+    /// with any other name or volume.
+    pub token: u64,
+}
+
+/// A volume's layout and its latest epoch, read at one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Attachment {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Who holds it, unless it was released.
+    pub owner: Option<String>,
+    /// The layout.
+    pub layout: Layout,
+    /// The smallest reserve of the volume's nodes: how much more it can be sent once they are full.
+    pub reserve_bytes: u64,
+    /// What nodes ask for under TLS. Only the owner is sent it, when it attaches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub grant: Option<Grant>,
+}
+
+/// A volume's layout, and the tag to wait for the next one with.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Edition {
+    /// The tag.
+    pub tag: WatchCursor,
+    /// The layout and the epoch.
+    pub attachment: Attachment,
+}
+
+/// Gives up a volume. It does nothing if the volume has had a later owner.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Release {
+    /// The owner's epoch.
+    pub epoch: Epoch,
+}
+
+/// What becomes of the space that a node keeps for ending a stall in a full cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Reserve {
+    /// Clients' writes leave it free.
+    Held,
+    /// They may use it.
+    Released,
+}
+
+/// What the operator wants of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum AdminState {
+    /// Hold a share of the replicas.
+    Serve,
+    /// Hand them all to other nodes.
+    Drain,
+    /// The same, and leave the cluster.
+    Leave,
+}
+
+/// The cluster on one screen.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// In one word.
+    pub health: Health,
+    /// The dashboard's URL.
+    pub dashboard: String,
+    /// The cluster's identity.
+    pub cluster: ClusterId,
+    /// Its chunks.
+    pub chunks: ChunkCounts,
+    /// Its nodes.
+    pub nodes: NodeCounts,
+    /// How many volumes it has.
+    pub volumes: usize,
+    /// The capacity of the nodes that are up.
+    pub capacity_bytes: u64,
+    /// How much of that is in use.
+    pub used_bytes: u64,
+    /// What the copies under way have left to send.
+    pub copy_bytes_left: u64,
+    /// Present while replicas are being rebuilt, moved or caught up.
+    pub repair: Option<Repair>,
+    /// What is wrong and what is being done about it, a sentence each, the worst first.
+    pub problems: Vec<String>,
+    /// What needs attention soon and does not affect `health` yet, a sentence each.
+    pub warnings: Vec<String>,
+}
+
+/// How many chunks are in each condition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChunkCounts {
+    /// All of them.
+    pub total: usize,
+    /// Those that no leader with a majority serves.
+    pub leaderless: usize,
+    /// Those whose leader, if they have one, does not reach the manager or is too new to have reported.
+    pub unknown: usize,
+    /// Those that serve with fewer than three replicas in sync.
+    pub degraded: usize,
+    /// Those that are having a replica replaced.
+    pub moving: usize,
+}
+
+/// How many nodes are in each condition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeCounts {
+    /// All that have not been removed.
+    pub total: usize,
+    /// Those that report.
+    pub up: usize,
+    /// Those that have stopped, or that their peers cannot reach either.
+    pub down: usize,
+    /// Those that do not report, and may be running.
+    pub unknown: usize,
+}
+
+/// A node in one word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// It reports, and takes replicas.
+    Up,
+    /// It has shut down, or neither the manager nor its peers can reach it.
+    Down,
+    /// It does not report, and may be running: a peer reaches it, or no peer reports either.
+    Unknown,
+    /// It reports, but its replicas stay out of sync, as with a hung disk or a blocked data port.
+    Failing,
+    /// Its replicas are moving to other nodes.
+    Draining,
+    /// It holds nothing and takes nothing.
+    Drained,
+    /// It leaves the cluster once its replicas have been rebuilt elsewhere.
+    Removing,
+    /// It has left.
+    Removed,
+}
+
+/// One node.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NodeView {
+    /// Its number.
+    pub id: NodeId,
+    /// In one word.
+    pub state: NodeState,
+    /// Where it is.
+    #[serde(flatten)]
+    pub location: Location,
+    /// The cell whose chunks it shares.
+    pub cell: u32,
+    /// How many groups count it as a member.
+    pub replicas: usize,
+    /// How many of them it leads.
+    pub leaders: usize,
+    /// How many of its replicas may not vote yet.
+    #[serde(rename = "suspects")]
+    pub untrusted_replicas: usize,
+    /// The most that its store may grow to.
+    pub capacity_bytes: u64,
+    /// How much of that is in use.
+    pub used_bytes: u64,
+    /// Whether writes may use its reserve.
+    pub reserve: Reserve,
+    /// Whether it has no room for new writes.
+    pub full: bool,
+    /// Whether it has used enough of its space for a warning.
+    pub nearly_full: bool,
+    /// Whether it last reported that its store is in memory, and so not durable.
+    pub volatile: bool,
+    /// What it has done since it started.
+    pub counters: NodeCounters,
+    /// Changes with every command to it, and with its disk or its trust id. See [`NodeSeen`].
+    pub revision: u64,
+}
+
+/// One volume, without its chunks.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct VolumeSummary {
+    /// Its name.
+    pub name: String,
+    /// Its number.
+    pub id: VolumeId,
+    /// Its size in bytes.
+    pub size: u64,
+    /// The size of its chunks in bytes.
+    pub chunk_size: u64,
+    /// The epoch of its latest owner.
+    pub epoch: Epoch,
+    /// Its owner, if it is attached.
+    pub owner: Option<String>,
+    /// What its owner says of its I/O, if it is attached.
+    pub gateway: Option<GatewayState>,
+    /// The worst of its chunks' health and its gateway's.
+    pub health: Health,
+    /// Why that is not ok, a sentence each, the worst first.
+    pub problems: Vec<String>,
+}
+
+/// One volume.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct VolumeView {
+    /// All but its chunks.
+    #[serde(flatten)]
+    pub summary: VolumeSummary,
+    /// Its chunks.
+    pub chunks: Vec<ChunkView>,
+}
+
+/// One chunk.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ChunkView {
+    /// Its position in the volume.
+    pub index: u32,
+    /// In one word.
+    pub health: Health,
+    /// The node that serves it.
+    pub leader: Option<NodeId>,
+    /// The three nodes that should hold it, in ascending order.
+    pub replicas: Vec<NodeId>,
+    /// The nodes whose replicas follow the log.
+    pub in_sync: Vec<NodeId>,
+    /// The nodes whose replicas are being replaced.
+    pub leaving: Vec<NodeId>,
+    /// The replicas that vote. While one is being replaced and no leader reports, all that may.
+    pub voters: Vec<ReplicaId>,
+}
+
+/// The body of every answer that is not a success.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Failure {
+    /// One sentence for the operator.
+    pub error: String,
+}

@@ -1,0 +1,104 @@
+//! Why a request is turned down, in words for the operator.
+
+use parvol_types::NodeId;
+use parvol_types::limits::{
+    CAPACITY_PER_REPLICA_BYTES, GIB, KIB, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB,
+    MIN_CHUNK_BYTES, NODE_REPLICAS,
+};
+
+/// A request that cannot be granted. Repeating it unchanged will not help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Rejection {
+    #[error("this credential does not allow that; use one that names this volume or node, or an admin's")]
+    Forbidden,
+    #[error("there is no volume named {0}; `parvol volume list` shows those that exist")]
+    NoSuchVolume(String),
+    #[error("the volume has been deleted")]
+    VolumeGone,
+    #[error("the metadata has no record of that volume; check that it was not restored from an old backup")]
+    VolumeUnknown,
+    #[error(
+        "the metadata is older than what node {0} has seen, as after a restore from a backup; attached volumes \
+         go on working; stop every manager and run `parvol manager recover`"
+    )]
+    Outdated(NodeId),
+    #[error(
+        "the metadata is empty, but node {0} belongs to an existing cluster; if the metadata was lost, stop every \
+         manager and run `parvol manager recover`, and otherwise stop that node"
+    )]
+    EmptyMetadata(NodeId),
+    /// The only one that goes away by itself.
+    #[error(
+        "the manager has not yet heard from two of the nodes of the volume's chunk 0, so it cannot tell whether \
+         its record of the volume is current; `parvol status` names the nodes that are down"
+    )]
+    Unconfirmed,
+    #[error(
+        "the last recovery found no replica of the volume's chunk {0}; start the nodes that hold it, or if no node \
+         does, delete the volume or run `parvol manager recover --no-other-nodes`, which makes it again, empty"
+    )]
+    ChunkUnknown(u32),
+    #[error("a volume named {0} exists already; choose another name")]
+    NameTaken(String),
+    #[error("a request with this token made a volume that has since been deleted; send a new token")]
+    TokenUsed,
+    #[error("this token was used by a request with other contents, so nothing was changed; send a new token")]
+    TokenReused,
+    #[error(
+        "the volume was attached again while this request was on its way; `parvol volume list` names its owner"
+    )]
+    EpochChanged,
+    #[error(
+        "a name must be 1 to {MAX_NAME_BYTES} letters, digits, dots, dashes and underscores, and start with \
+         a letter or a digit"
+    )]
+    BadName,
+    #[error("an owner's name may have {} bytes once its control characters are escaped; shorten it", 2 * MAX_NAME_BYTES)]
+    BadOwner,
+    #[error("a volume's size must be a positive multiple of 512 bytes")]
+    BadSize,
+    #[error("a chunk's size must be a whole number of MiB from {}M to {}G", MIN_CHUNK_BYTES / MIB, MAX_CHUNK_BYTES / GIB)]
+    BadChunkSize,
+    #[error(
+        "that needs {0} chunks and a volume may have {MAX_VOLUME_CHUNKS}; choose a smaller size, or larger \
+         chunks for a new volume"
+    )]
+    TooManyChunks(u64),
+    #[error(
+        "that needs {wanted} more chunks and the nodes can take {placed}, since a node holds one replica for each \
+         {}K of its capacity and at most {NODE_REPLICAS}; choose a smaller size or a larger --chunk-size, delete a \
+         volume, or start or add nodes",
+        CAPACITY_PER_REPLICA_BYTES / KIB
+    )]
+    ReplicaLimit { wanted: u64, placed: u64 },
+    #[error("a volume can only grow; give a size of at least its present {0} bytes")]
+    Shrinks(u64),
+    #[error("volume {volume} is attached by {owner}; stop that attachment, or pass --force to override it")]
+    Owned { volume: String, owner: String },
+    #[error("a chunk needs three nodes on distinct hosts, two of them up; start or add nodes and try again")]
+    TooFewNodes,
+    #[error(
+        "the nodes have fewer than three host names, so one machine's loss could lose data; add a machine, give \
+         each machine's nodes their own `host`, or set `allow_shared_hosts = true` for the managers"
+    )]
+    TooFewHosts,
+    #[error("there is no node {0}; `parvol node list` shows those that exist")]
+    NoSuchNode(NodeId),
+    #[error("node {0} is not reporting; start it and try again")]
+    NodeDown(NodeId),
+    #[error("node {0} reaches none of its peers; start one of them or repair the network, and try again")]
+    NodeIsolated(NodeId),
+    #[error("node {0} changed while this request was on its way; check `parvol node list`, and try again")]
+    NodeChanged(NodeId),
+    #[error(
+        "the other nodes could not hold three copies on distinct hosts without node {0}; add a node first"
+    )]
+    Indispensable(NodeId),
+    #[error("node {0}'s disk belongs to another cluster; point it at that cluster's managers, or empty it")]
+    ForeignDisk(NodeId),
+    #[error("a node needs a capacity, and names of 1 to {MAX_NAME_BYTES} bytes for its host and rack")]
+    BadNode,
+    #[error("node {0} reports more than a node can have: too many replicas, peers or members of a group")]
+    OversizedReport(NodeId),
+}

@@ -1,0 +1,436 @@
+//! Calling the managers, from an ordinary thread. It needs no runtime, so an idle node stays small.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parvol_tls::{Credential, Grant};
+use parvol_types::control::{Inventory, NodeSpec};
+use parvol_types::limits::{MAX_CONTROL_BYTES, MAX_MESSAGE_BYTES};
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::text::printable;
+use parvol_types::{ClusterId, Epoch, NodeId, VolumeId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
+
+use crate::{
+    AdminState, Attach, Attachment, CUT_OFF, Create, Edition, Failure, GatewayReport, Heartbeat,
+    HeartbeatReply, LONG_POLL, Location, NodeView, Overview, Owner, Rejection, Release, Reserve, Resize,
+    Status, VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, WatchCursor, check_name,
+    checksum, https, other_version,
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How often a request is sent while what it is about keeps changing under it.
+const RACES: usize = 8;
+
+/// Why a call failed, by what the caller does next.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The volume or node does not exist.
+    #[error("{0}")]
+    NotFound(String),
+    /// The active manager said no.
+    #[error("{0}")]
+    Rejected(String),
+    /// The volume or node changed after the caller had read it.
+    #[error("{0}")]
+    Changed(String),
+    /// The active manager must hear from some nodes first, and has not within the caller's patience.
+    #[error("{0}")]
+    TooEarly(String),
+    /// No manager would answer. A change that was asked for may still have been made.
+    #[error(
+        "no manager could answer ({0}); check that one is running, can reach its metadata, and has a credential of the same authority if either end has one"
+    )]
+    Unreachable(String),
+}
+
+/// A cluster's managers. Clones share connections, and what they learn of which one is active.
+#[derive(Clone, Debug)]
+pub struct Managers {
+    addresses: Arc<[String]>,
+    active: Arc<AtomicUsize>,
+    /// For each address, whether its last answer was from this version of parvol.
+    is_compatible: Arc<[AtomicBool]>,
+    agent: ureq::Agent,
+    credential: Option<Credential>,
+    retry_for: Duration,
+    timeout: Duration,
+}
+
+impl Managers {
+    /// From `host:port` addresses. Each call tries each of them once.
+    pub fn new(addresses: Vec<String>) -> Self {
+        let (active, retry_for) = (Arc::default(), Duration::ZERO);
+        Self {
+            is_compatible: addresses.iter().map(|_| AtomicBool::new(false)).collect(),
+            addresses: addresses.into(),
+            active,
+            agent: https::agent(None, None),
+            credential: None,
+            retry_for,
+            timeout: ANSWER_TIMEOUT,
+        }
+    }
+
+    /// With a credential, calls use mutual TLS, and only a manager's certificate may answer.
+    #[must_use]
+    pub fn with_credential(&self, credential: Option<Credential>) -> Self {
+        let agent = https::agent(credential.as_ref(), Some(parvol_tls::manager_name()));
+        Self { agent, credential, ..self.clone() }
+    }
+
+    /// The credential that calls are made with.
+    pub fn credential(&self) -> Option<&Credential> {
+        self.credential.as_ref()
+    }
+
+    /// Calls go on trying for this long, which rides out a change of active manager.
+    #[must_use]
+    pub fn with_retry_for(&self, retry_for: Duration) -> Self {
+        Self { retry_for, ..self.clone() }
+    }
+
+    /// Calls wait this long for each manager.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Succeeds if a manager is active and can reach its metadata.
+    pub fn ping(&self) -> Result<(), CallError> {
+        self.with_timeout(CONNECT_TIMEOUT).get("ping")
+    }
+
+    /// Which cluster they manage.
+    pub fn cluster(&self) -> Result<ClusterId, CallError> {
+        self.get("cluster")
+    }
+
+    /// The cluster on one screen.
+    pub fn status(&self) -> Result<Status, CallError> {
+        self.get("status")
+    }
+
+    /// The status, the rates of every node and volume, and recent events.
+    pub fn overview(&self) -> Result<Overview, CallError> {
+        self.get("overview")
+    }
+
+    /// Every volume.
+    pub fn volumes(&self) -> Result<Vec<VolumeSummary>, CallError> {
+        self.get("volumes")
+    }
+
+    /// One volume.
+    pub fn volume(&self, name: &str) -> Result<VolumeView, CallError> {
+        self.get(&volume_path(name)?)
+    }
+
+    /// Makes a volume.
+    pub fn create(&self, request: &Create) -> Result<(), CallError> {
+        self.post("volumes", request)
+    }
+
+    /// Grows a volume.
+    pub fn resize(&self, name: &str, size: u64) -> Result<(), CallError> {
+        self.post(&format!("{}/resize?id={}", volume_path(name)?, self.identify(name)?.id), &Resize { size })
+    }
+
+    /// Deletes a volume.
+    pub fn delete(&self, name: &str, force: bool) -> Result<(), CallError> {
+        self.delete_exactly(name, self.identify(name)?.id, force)
+    }
+
+    /// Deletes the volume that had this name when the caller read `id`.
+    pub fn delete_exactly(&self, name: &str, id: VolumeId, force: bool) -> Result<(), CallError> {
+        from_json(&self.call(
+            &Method::DELETE,
+            &format!("{}?id={id}&force={force}", volume_path(name)?),
+            None,
+        )?)
+    }
+
+    /// Takes a volume's next epoch. If another attachment comes first, this one is asked for again.
+    pub fn attach(&self, name: &str, request: &Attach) -> Result<Attachment, CallError> {
+        let seen = self.identify(name)?;
+        let mut answer = self.attach_exactly(name, seen, request);
+        for _ in 1..RACES {
+            let Err(CallError::Changed(_)) = answer else { break };
+            answer =
+                self.attach_exactly(name, VolumeIdentity { id: seen.id, ..self.identify(name)? }, request);
+        }
+        answer
+    }
+
+    /// Takes the epoch after the one `seen`, or none.
+    pub fn attach_exactly(
+        &self,
+        name: &str,
+        seen: VolumeIdentity,
+        request: &Attach,
+    ) -> Result<Attachment, CallError> {
+        self.post(&format!("{}/attach?id={}&epoch={}", volume_path(name)?, seen.id, seen.epoch), request)
+    }
+
+    /// A new grant for the caller's credential, if `owner` still owns the volume. It takes no epoch.
+    pub fn renew_grant(&self, volume: VolumeId, owner: &Owner) -> Result<Option<Grant>, CallError> {
+        self.post(&format!("layouts/{volume}/grant"), owner)
+    }
+
+    /// Gives a volume up.
+    pub fn release(&self, volume: VolumeId, epoch: Epoch) -> Result<(), CallError> {
+        self.post(&format!("layouts/{volume}/release"), &Release { epoch })
+    }
+
+    /// Waits a while for a layout other than the one `seen`. The default tag gets one at once.
+    pub fn layout(
+        &self,
+        volume: VolumeId,
+        seen: WatchCursor,
+    ) -> Result<Option<(WatchCursor, Attachment)>, CallError> {
+        let edition: Option<Edition> = from_json(&self.long_poll(&format!("layouts/{volume}"), seen)?)?;
+        Ok(edition.map(|edition| (edition.tag, edition.attachment)))
+    }
+
+    /// Reports as a volume's gateway. Gives a chunk that the manager cannot see, for the gateway to check.
+    pub fn report(&self, volume: VolumeId, report: &GatewayReport) -> Result<Option<u32>, CallError> {
+        self.post_packed(&format!("layouts/{volume}/report"), report)
+    }
+
+    /// Continues an owner's session.
+    pub fn query_as_owner(&self, volume: VolumeId, query: &OwnerQuery) -> Result<OwnerReply, CallError> {
+        self.post_packed(&format!("layouts/{volume}/session"), query)
+    }
+
+    /// Every node.
+    pub fn nodes(&self) -> Result<Vec<NodeView>, CallError> {
+        self.get("nodes")
+    }
+
+    /// One node, removed or not.
+    pub fn node(&self, node: NodeId) -> Result<NodeView, CallError> {
+        self.get(&format!("nodes/{node}"))
+    }
+
+    /// Drains a node, removes it, or puts it back to work.
+    pub fn set_admin_state(&self, node: NodeId, admin_state: AdminState) -> Result<(), CallError> {
+        self.command_node(node, "duty", &admin_state)
+    }
+
+    /// Releases a node's reserve, or holds it again.
+    pub fn set_reserve(&self, node: NodeId, reserve: Reserve) -> Result<(), CallError> {
+        self.command_node(node, "reserve", &reserve)
+    }
+
+    /// Vouches for a node's disk.
+    pub fn trust(&self, node: NodeId) -> Result<(), CallError> {
+        self.command_node(node, "trust", &())
+    }
+
+    /// Reports as a node.
+    pub fn heartbeat(&self, beat: &Heartbeat) -> Result<HeartbeatReply, CallError> {
+        let mut heard = self.post_packed("heartbeats", beat)?;
+        for _ in 1..RACES {
+            let HeartbeatReply::Repeat(revision) = heard else { return Ok(heard) };
+            heard = self.post_packed(&format!("heartbeats?revision={revision}"), beat)?;
+        }
+        Err(CallError::Changed(Rejection::NodeChanged(beat.report.node).to_string()))
+    }
+
+    /// Answers [`HeartbeatReply::SendInventory`].
+    pub fn send_inventory(&self, location: &Location, inventory: &Inventory) -> Result<(), CallError> {
+        self.post_packed("inventories", &(location, inventory))
+    }
+
+    /// Waits a while for orders other than those `seen`. The default tag gets some at once.
+    pub fn node_spec(
+        &self,
+        node: NodeId,
+        seen: WatchCursor,
+    ) -> Result<Option<(WatchCursor, NodeSpec)>, CallError> {
+        unpack(&self.long_poll(&format!("nodes/{node}/orders"), seen)?)
+    }
+
+    fn identify(&self, name: &str) -> Result<VolumeIdentity, CallError> {
+        self.get(&format!("{}/identity", volume_path(name)?))
+    }
+
+    fn command_node(&self, node: NodeId, command: &str, body: &impl Serialize) -> Result<(), CallError> {
+        self.post(&format!("nodes/{node}/{command}?revision={}", self.node(node)?.revision), body)
+    }
+
+    fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, CallError> {
+        from_json(&self.call(&Method::GET, path, None)?)
+    }
+
+    fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, CallError> {
+        let body = serde_json::to_vec(body).expect("requests serialise");
+        from_json(&self.call(&Method::POST, path, Some(("application/json", &body)))?)
+    }
+
+    fn post_packed<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, CallError> {
+        let body = postcard::to_stdvec(body).expect("requests serialise");
+        unpack(&self.call(&Method::POST, path, Some(("application/octet-stream", &body)))?)
+    }
+
+    fn long_poll(&self, path: &str, seen: WatchCursor) -> Result<Vec<u8>, CallError> {
+        let WatchCursor { manager_term, edition, revision } = seen;
+        let path = format!("{path}?tenure={manager_term}&edition={edition}&revision={revision}");
+        self.with_timeout(self.timeout + LONG_POLL).call(&Method::GET, &path, None)
+    }
+
+    /// Whatever the active manager serves at a path that begins with a slash.
+    pub fn page(&self, path: &str) -> Result<Response<Vec<u8>>, CallError> {
+        self.exchange(&Method::GET, path, None)
+    }
+
+    fn call(&self, method: &Method, path: &str, body: Option<(&str, &[u8])>) -> Result<Vec<u8>, CallError> {
+        let response = self.exchange(method, &format!("/v1/{path}"), body)?;
+        match response.status() {
+            StatusCode::OK => Ok(response.into_body()),
+            StatusCode::NOT_FOUND => Err(CallError::NotFound(reason(response.body()))),
+            StatusCode::TOO_EARLY => Err(CallError::TooEarly(reason(response.body()))),
+            StatusCode::PRECONDITION_FAILED => Err(CallError::Changed(reason(response.body()))),
+            _ => Err(CallError::Rejected(reason(response.body()))),
+        }
+    }
+
+    fn exchange(
+        &self,
+        method: &Method,
+        path: &str,
+        body: Option<(&str, &[u8])>,
+    ) -> Result<Response<Vec<u8>>, CallError> {
+        let deadline = Instant::now() + self.retry_for;
+        'rounds: loop {
+            let (first, count) = (self.active.load(Ordering::Relaxed), self.addresses.len());
+            // A manager of another version or cluster is believed only if no other answers.
+            let (mut excuses, mut refusal) = (Vec::new(), None);
+            for turn in (first..first + count).map(|turn| turn % count) {
+                let address = &self.addresses[turn];
+                match self.attempt_if_compatible(turn, method, path, body) {
+                    Ok(None) => refusal = Some(other_version(&format!("the server at {address}"))),
+                    Ok(Some(response)) if response.status() == StatusCode::MISDIRECTED_REQUEST => {
+                        refusal = Some(reason(response.body()))
+                    }
+                    Ok(Some(response)) if response.status() == StatusCode::SERVICE_UNAVAILABLE => {
+                        excuses.push(format!("{address}: {}", reason(response.body())))
+                    }
+                    Err(error) => {
+                        excuses.push(format!("{address}: {}", error.to_string().trim_start_matches("io: ")))
+                    }
+                    Ok(Some(response)) => {
+                        let next = turn + usize::from(response.headers().contains_key(CUT_OFF));
+                        self.active.store(next % count, Ordering::Relaxed);
+                        if response.status() != StatusCode::TOO_EARLY || Instant::now() >= deadline {
+                            return Ok(response);
+                        }
+                        thread::sleep(RETRY_PAUSE);
+                        continue 'rounds;
+                    }
+                }
+            }
+            if Instant::now() >= deadline || excuses.is_empty() {
+                return Err(
+                    refusal.map_or_else(|| CallError::Unreachable(excuses.join("; ")), CallError::Rejected)
+                );
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    /// Gives `None` if that manager is of another version. An early one would act without checking, so no
+    /// change is sent to an address until it has answered as this version.
+    fn attempt_if_compatible(
+        &self,
+        turn: usize,
+        method: &Method,
+        path: &str,
+        body: Option<(&str, &[u8])>,
+    ) -> Result<Option<Response<Vec<u8>>>, ureq::Error> {
+        let is_compatible = &self.is_compatible[turn];
+        let needs_check = method != Method::GET && !is_compatible.load(Ordering::Relaxed);
+        if needs_check && self.attempt_if_compatible(turn, &Method::GET, "/v1/cluster", None)?.is_none() {
+            return Ok(None);
+        }
+        let is_ours = |response: &Response<_>| is_this_version(response.headers());
+        let response =
+            self.attempt(method, &self.addresses[turn], path, body).map(|it| Some(it).filter(is_ours));
+        is_compatible.store(matches!(response, Ok(Some(_))), Ordering::Relaxed);
+        response
+    }
+
+    fn attempt(
+        &self,
+        method: &Method,
+        address: &str,
+        path: &str,
+        body: Option<(&str, &[u8])>,
+    ) -> Result<Response<Vec<u8>>, ureq::Error> {
+        let (kind, body) = body.unwrap_or(("text/plain", &[]));
+        let request = Request::builder().method(method).uri(format!("http://{address}{path}"));
+        let request = request
+            .header(header::CONTENT_TYPE, kind)
+            .header(VERSION_HEADER, VERSION)
+            .header(checksum::HEADER, checksum::of_request(method, path, body))
+            .body(body)?;
+        // A timeout that covers the look-up costs a thread, so only a name gets one.
+        let is_name = address.parse::<SocketAddr>().is_err();
+        let request = self
+            .agent
+            .configure_request(request)
+            .timeout_resolve(is_name.then_some(self.timeout))
+            .timeout_connect(Some(CONNECT_TIMEOUT.min(self.timeout)))
+            .timeout_send_request(Some(self.timeout))
+            .timeout_send_body(Some(self.timeout))
+            .timeout_recv_response(Some(self.timeout))
+            .timeout_recv_body(Some(self.timeout))
+            .build();
+        let mut response = self.agent.run(request)?;
+        let body = response.body_mut().with_config().limit(MAX_CONTROL_BYTES as u64).read_to_vec()?;
+        if checksum::is_damaged(response.headers(), &checksum::of_answer(response.status(), &body)) {
+            return Err(std::io::Error::other("its answer was damaged on the way").into());
+        }
+        // A damaged path matches no route, so nothing has checked it. That must not pass for a missing volume.
+        let is_unchecked = path.starts_with("/v1/") && !response.headers().contains_key(checksum::HEADER);
+        if is_unchecked && response.status() == StatusCode::NOT_FOUND && is_this_version(response.headers()) {
+            return Err(std::io::Error::other("the request was damaged on its way").into());
+        }
+        Ok(response.map(|_| body))
+    }
+}
+
+fn is_this_version(headers: &HeaderMap) -> bool {
+    headers.get(VERSION_HEADER).is_some_and(|version| version == VERSION)
+}
+
+fn volume_path(name: &str) -> Result<String, CallError> {
+    check_name(name).map_err(|rejection| CallError::Rejected(rejection.to_string()))?;
+    Ok(format!("volumes/{name}"))
+}
+
+fn reason(body: &[u8]) -> String {
+    from_json::<Failure>(body)
+        .map_or_else(|error| error.to_string(), |failure| printable(&failure.error, MAX_MESSAGE_BYTES))
+}
+
+fn from_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, CallError> {
+    serde_json::from_slice(body).map_err(|_| garbled())
+}
+
+fn unpack<T: DeserializeOwned>(body: &[u8]) -> Result<T, CallError> {
+    postcard::from_bytes(body).map_err(|_| garbled())
+}
+
+fn garbled() -> CallError {
+    CallError::Rejected(
+        "the answer is garbled; check that the address is a manager of this version of parvol".into(),
+    )
+}

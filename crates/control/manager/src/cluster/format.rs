@@ -1,0 +1,126 @@
+//! The layout of the manager's records, in the metadata and in the copies that nodes keep for a recovery.
+//!
+//! It is frozen: see [`parvol_types::format`]. The versions differ only in [`VolumeRecord`].
+
+use std::net::SocketAddr;
+
+use parvol_api::{AdminState, Location, Owner, Reserve};
+use parvol_types::control::InitialConfig;
+use parvol_types::format::{Codec, decode_all, encode_after};
+use parvol_types::{
+    ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, TimelineId, TrustId, VolumeId, layout,
+};
+
+use super::records::{ChunkCopy, Member, NodeCopy};
+use super::{Change, ChunkRecord, NodeRecord, Timeline, VolumeRecord};
+use crate::metadata::schema::{Head, Holder};
+
+/// The oldest version that is read.
+pub const OLDEST: u8 = 3;
+/// The version that is written.
+pub const CURRENT: u8 = 4;
+
+/// Written by 0.1.0.
+pub struct V3;
+/// Written by 0.2.0.
+pub struct V4;
+
+/// What has a layout in every version that is read.
+pub trait Record: Codec<V3> + Codec<V4> {}
+
+impl<T: Codec<V3> + Codec<V4>> Record for T {}
+
+/// `prefix`, and then the record in the [`CURRENT`] version.
+pub fn encode(prefix: &[u8], record: &impl Record) -> Vec<u8> {
+    encode_after::<V4, _>(prefix, record)
+}
+
+/// `None` if the version is unknown, or if the bytes are not one whole record.
+pub fn decode<T: Record>(version: u8, bytes: &[u8]) -> Option<T> {
+    match version {
+        3 => decode_all::<V3, T>(bytes),
+        4 => decode_all::<V4, T>(bytes),
+        _ => None,
+    }
+}
+
+layout!([V3] {
+    struct VolumeRecord {
+        name: String,
+        size_bytes: u64,
+        chunk_bytes: u64,
+        assigned_chunks: u32,
+        epoch: Epoch,
+        owner: Option<Owner>,
+        token: u64,
+        created: u64,
+    } without { grown_from_bytes: None };
+});
+
+layout!([V4] {
+    struct VolumeRecord {
+        name: String,
+        size_bytes: u64,
+        chunk_bytes: u64,
+        assigned_chunks: u32,
+        epoch: Epoch,
+        owner: Option<Owner>,
+        token: u64,
+        created: u64,
+        grown_from_bytes: Option<u64>,
+    };
+});
+
+/// What a node of 0.1.0 left at a clean shutdown. It is skipped.
+type ShutdownMark = (DiskId, (Incarnation, Vec<u64>));
+
+layout!([V3, V4] {
+    struct Holder { cluster: ClusterId, address: String, timeline: TimelineId };
+    struct Head { cluster: ClusterId, revision: u64, digest: u64 };
+
+    enum Change {
+        0 => Node(id: NodeId, record: NodeRecord),
+        1 => Volume(id: VolumeId, record: VolumeRecord),
+        2 => Founded(first: ChunkId, records: Vec<ChunkRecord>),
+        3 => Chunk(id: ChunkId, record: ChunkRecord),
+        4 => Deleted(id: VolumeId, token: u64),
+        5 => Timeline(timeline: Timeline),
+        6 => Outdated(node: NodeId),
+    };
+    struct Timeline { id: TimelineId, first_revision: u64, is_recovery: bool };
+    struct Owner { name: String, token: u64 };
+
+    struct NodeRecord {
+        location: Location,
+        cell: u32,
+        admin_state: AdminState,
+        reserve: Reserve,
+        capacity_bytes: u64,
+        disk: DiskId,
+        trust: TrustId,
+        trusted: Option<TrustId>; unused (Option<ShutdownMark>, (Vec<Incarnation>, Option<ShutdownMark>)),
+        revision: u64,
+        earlier: Vec<(DiskId, TrustId)>,
+    };
+    struct Location { address: SocketAddr, host: String, rack: Option<String> };
+    enum AdminState { 0 => Serve, 1 => Drain, 2 => Leave };
+    enum Reserve { 0 => Held, 1 => Released };
+
+    struct ChunkRecord {
+        initial_config: InitialConfig,
+        generation: u64,
+        target: Vec<Member>,
+        leaving: Vec<Member>,
+        preferred_leader: ReplicaId,
+        vouched_successor: Option<ReplicaId>,
+        unverified: bool,
+    };
+    struct InitialConfig { voters: Vec<ReplicaId>, epoch: Epoch };
+    struct Member { replica: ReplicaId, disk: DiskId, trust: TrustId };
+
+    struct NodeCopy { cell: u32, admin_state: AdminState };
+    struct ChunkCopy { volume: VolumeRecord, chunk: ChunkRecord };
+});
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,135 @@
+//! The bytes of each record: version 3 as 0.1.0 writes it, and version 4. They must never be edited.
+
+use parvol_types::format::assert_golden;
+
+use super::*;
+
+const VOLUME: VolumeId = VolumeId(1 << 50);
+const CHUNK: ChunkId = ChunkId { volume: VOLUME, index: 300 };
+const EPOCH: Epoch = Epoch { number: 301, timeline: TimelineId(302) };
+
+#[track_caller]
+fn assert_golden_in_both(record: impl Record + Clone + std::fmt::Debug, hex: &str) {
+    assert_golden(V3, record.clone(), hex);
+    assert_golden(V4, record, hex);
+}
+
+fn volume() -> VolumeRecord {
+    VolumeRecord {
+        name: "db".into(),
+        size_bytes: 2 << 40,
+        chunk_bytes: 10 << 30,
+        assigned_chunks: 205,
+        epoch: EPOCH,
+        owner: Some(Owner { name: "sql".into(), token: 303 }),
+        token: 304,
+        created: 305,
+        grown_from_bytes: None,
+    }
+}
+
+fn chunk() -> ChunkRecord {
+    let replica = |serial| ReplicaId { node: NodeId(200 + serial), serial };
+    let member = |serial| Member { replica: replica(serial), disk: DiskId(306), trust: TrustId(307) };
+    ChunkRecord {
+        initial_config: InitialConfig { voters: [1, 2, 3].map(replica).into(), epoch: EPOCH },
+        generation: 308,
+        target: [2, 3, 4].map(member).into(),
+        leaving: vec![member(1)],
+        preferred_leader: replica(2),
+        vouched_successor: Some(replica(4)),
+        unverified: true,
+    }
+}
+
+#[test]
+fn records_of_the_cluster() {
+    let (cluster, timeline) = (ClusterId(u64::MAX), TimelineId(309));
+    assert_golden_in_both(
+        Holder { cluster, address: "127.0.0.1:7000".into(), timeline },
+        "ffffffffffffffffff010e3132372e302e302e313a37303030b502",
+    );
+    assert_golden_in_both(Head { cluster, revision: 310, digest: 311 }, "ffffffffffffffffff01b602b702");
+    assert_golden_in_both(
+        Change::Timeline(Timeline { id: timeline, first_revision: 312, is_recovery: true }),
+        "05b502b80201",
+    );
+    assert_golden_in_both(Change::Outdated(NodeId(313)), "06b902");
+}
+
+#[test]
+fn records_of_a_node() {
+    let node = NodeRecord {
+        location: Location {
+            address: "127.0.0.1:7001".parse().unwrap(),
+            host: "h".into(),
+            rack: Some("r".into()),
+        },
+        cell: 314,
+        admin_state: AdminState::Leave,
+        reserve: Reserve::Released,
+        capacity_bytes: 4 << 40,
+        disk: DiskId(315),
+        trust: TrustId(316),
+        trusted: Some(TrustId(317)),
+        revision: 318,
+        earlier: vec![(DiskId(319), TrustId(320))],
+    };
+    assert_golden_in_both(
+        Change::Node(NodeId(321), node),
+        "00c102007f000001d9360168010172ba02020180808080808001bb02bc0201bd02000000be0201bf02c002",
+    );
+    assert_golden_in_both(Reserve::Held, "00");
+    assert_golden_in_both(NodeCopy { cell: 314, admin_state: AdminState::Serve }, "ba0200");
+    assert_golden_in_both(NodeCopy { cell: 0, admin_state: AdminState::Drain }, "0001");
+}
+
+#[test]
+fn records_of_a_volume() {
+    assert_golden(
+        V3,
+        Change::Volume(VOLUME, volume()),
+        "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf02b002b102",
+    );
+    assert_golden(
+        V3,
+        ChunkCopy { volume: volume(), chunk: chunk() },
+        "0264628080808080408080808028cd01ad02ae02010373716caf02b002b10203c90101ca0102cb0103ad02ae02b4\
+         0203ca0102b202b302cb0103b202b302cc0104b202b30201c90101b202b302ca010201cc010401",
+    );
+    let grown = VolumeRecord { grown_from_bytes: Some(1 << 40), ..volume() };
+    assert_golden(
+        V4,
+        Change::Volume(VOLUME, grown),
+        "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf02b002b102018080808080\
+         20",
+    );
+    assert_golden_in_both(
+        Change::Founded(CHUNK, vec![chunk()]),
+        "028080808080808002ac020103c90101ca0102cb0103ad02ae02b40203ca0102b202b302cb0103b202b302cc0104\
+         b202b30201c90101b202b302ca010201cc010401",
+    );
+    assert_golden_in_both(
+        Change::Chunk(CHUNK, chunk()),
+        "038080808080808002ac0203c90101ca0102cb0103ad02ae02b40203ca0102b202b302cb0103b202b302cc0104b2\
+         02b30201c90101b202b302ca010201cc010401",
+    );
+    assert_golden_in_both(Change::Deleted(VOLUME, 304), "048080808080808002b002");
+}
+
+#[test]
+fn copies_on_nodes_are_read_with_a_version_and_without() {
+    let copy = ChunkCopy { volume: volume(), chunk: chunk() };
+    let current = ChunkCopy::encode(&copy.volume, &copy.chunk);
+    assert_eq!(current, encode_after::<V4, _>(&[0, 4], &copy));
+    assert_eq!(ChunkCopy::decode(&current), Some(copy.clone()));
+    assert_eq!(ChunkCopy::decode(&encode_after::<V3, _>(&[], &copy)), Some(copy.clone()));
+    assert_eq!(ChunkCopy::decode(&encode(&[0, CURRENT + 1], &copy)), None);
+    for (cell, admin_state) in
+        [0, 1, 128].into_iter().flat_map(|cell| [(cell, AdminState::Serve), (cell, AdminState::Leave)])
+    {
+        let copy = NodeCopy { cell, admin_state };
+        assert_eq!(NodeCopy::decode(&encode_after::<V3, _>(&[], &copy)), Some(copy));
+        assert_eq!(NodeCopy::decode(&encode(&[0, CURRENT], &copy)), Some(copy));
+    }
+}

@@ -1,0 +1,87 @@
+//! What the reports say of one chunk's group.
+
+use parvol_types::control::{LeaderReport, ReplicaReport};
+use parvol_types::limits::REPLICAS;
+use parvol_types::{ChunkId, NodeId, ReplicaId, Time};
+
+use super::records::Member;
+use super::{ChunkRecord, Cluster};
+
+/// A group that has a leader with a majority.
+#[derive(Clone, Copy)]
+pub(super) struct Serving<'a> {
+    pub leader: NodeId,
+    pub report: &'a LeaderReport,
+    /// How many members follow the log.
+    pub in_sync: usize,
+}
+
+impl Serving<'_> {
+    /// Whether a member was reinstated too late: the group had just removed it, and takes nobody back.
+    pub fn has_refused(&self, record: &ChunkRecord, member: &Member) -> bool {
+        let mut members = self.report.voters.iter().chain(&self.report.learners);
+        self.report.generation == record.generation && members.all(|&other| other != member.replica)
+    }
+
+    pub fn has_reached(&self, record: &ChunkRecord) -> bool {
+        self.report.generation == record.generation
+            && self.report.voters.len() == record.target.len()
+            && record.target.iter().all(|member| self.report.voters.contains(&member.replica))
+    }
+}
+
+impl Cluster {
+    /// Whether the member's disk has been replaced. If that disk returns, the member is merely late.
+    pub(super) fn is_lost(&self, member: &Member) -> bool {
+        self.nodes[&member.replica.node].record.disk != member.disk
+    }
+
+    /// What a member says of itself, if its node is up and has made it.
+    pub(super) fn word_of(&self, now: Time, chunk: ChunkId, member: &Member) -> Option<&ReplicaReport> {
+        self.nodes[&member.replica.node].live(now)?.replicas.get(&(chunk, member.replica))
+    }
+
+    pub(super) fn serving(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> Option<Serving<'_>> {
+        let claims = record.members().filter_map(|member| self.word_of(now, chunk, member));
+        let claim = claims.filter(|claim| claim.leading.is_some()).max_by_key(|claim| claim.term)?;
+        let report = claim.leading.as_ref()?;
+        let in_sync = self.in_sync(record, report).count();
+        let votes = |voter: &&ReplicaId| {
+            record.members().filter(|member| member.replica == **voter).any(|member| {
+                if report.in_sync.contains(voter) {
+                    !self.is_lost(member)
+                } else {
+                    self.votes_although_full(now, chunk, member, claim)
+                }
+            })
+        };
+        // Of four voters, the two that stay come first. They are a majority of the old three and of the new.
+        let has_majority = 2 * report.voters.iter().filter(votes).count() > report.voters.len()
+            || report.voters.iter().take(REPLICAS - 1).filter(votes).count() == REPLICAS - 1;
+        has_majority.then_some(Serving { leader: claim.replica.node, report, in_sync })
+    }
+
+    /// A voter that is behind because it is full still helps its leader to commit all but writes,
+    /// including the change of members that replaces a lost replica.
+    fn votes_although_full(
+        &self,
+        now: Time,
+        chunk: ChunkId,
+        member: &Member,
+        leader: &ReplicaReport,
+    ) -> bool {
+        let node = member.replica.node;
+        let heard = self.nodes[&leader.replica.node].live(now);
+        self.nodes[&node].is_full(now)
+            && heard.is_some_and(|heard| heard.report.reachable_peers.contains(&node))
+            && self.word_of(now, chunk, member).is_some_and(|own| own.term == leader.term && !own.untrusted)
+    }
+
+    pub(super) fn in_sync<'a>(
+        &'a self,
+        record: &'a ChunkRecord,
+        report: &'a LeaderReport,
+    ) -> impl Iterator<Item = &'a Member> {
+        record.members().filter(|member| report.in_sync.contains(&member.replica) && !self.is_lost(member))
+    }
+}

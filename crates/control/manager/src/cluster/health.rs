@@ -1,0 +1,306 @@
+//! Decides the health of nodes, chunks and volumes (C18). Every view is made from an [`Assessment`].
+//!
+//! Silence alone proves nothing, since the data path needs no manager (C12). So a node that does not
+//! report is down only if its peers miss it too, and I/O is unavailable only on the word of a gateway or
+//! of the chunk's own nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use parvol_api::{AdminState, ChunkCounts, GatewayState, Health, NodeState};
+use parvol_types::limits::REPLICAS;
+use parvol_types::{ChunkId, DiskId, NodeId, Time, VolumeId};
+
+use super::groups::Serving;
+use super::nodes::{DOWN_AFTER, Node};
+use super::records::Member;
+use super::space::Space;
+use super::succession::Voters;
+use super::views::nodes_of;
+use super::{ChunkRecord, Cluster};
+
+const MAJORITY: usize = REPLICAS / 2 + 1;
+/// From this share of its space for writes on, a node is nearly full. `monitoring/alerts.yml` has the same figure.
+const NEARLY_FULL_PERCENT: u64 = 80;
+
+/// Why a chunk is not ok, the worst first.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Fault {
+    /// The last recovery found no replica of it.
+    NotFound,
+    /// A majority's disks were replaced.
+    Lost(Vec<(NodeId, DiskId)>),
+    /// It has a voter on both the old and the new disk of this node, and lacks one of its other two.
+    BothDisks(NodeId),
+    /// One voter's disk was replaced, and another voter is down.
+    LostAndDown {
+        lost: Vec<(NodeId, DiskId)>,
+        down: Vec<NodeId>,
+    },
+    /// A majority is up, but not a majority that may vote (C9).
+    Untrusted {
+        untrusted_replicas: Vec<NodeId>,
+        down: Vec<NodeId>,
+    },
+    Down(Vec<NodeId>),
+    /// It has a leader, and too few followers with room to keep up.
+    NoRoom(Vec<NodeId>),
+    Electing,
+    /// A node that does not report may be leading it.
+    Unseen,
+    /// It served a moment ago, and its next leader may have yet to report.
+    ChangingLeaders,
+    /// A growth added it, and it is not made until that is confirmed. No gateway knows of it.
+    Unassigned,
+    /// It serves with fewer than three replicas in sync.
+    OutOfSync,
+    /// It serves, and a replica is on a node that has no room for new writes.
+    OnFullNode,
+    /// It serves, and a replica is on a node that does not report.
+    OnSilentNode,
+    /// It serves, and would have no majority without this host.
+    OnOneHost(String),
+}
+
+impl Fault {
+    pub fn health(&self) -> Health {
+        match self {
+            Self::Unassigned
+            | Self::OutOfSync
+            | Self::OnFullNode
+            | Self::OnSilentNode
+            | Self::OnOneHost(_) => Health::Degraded,
+            Self::Unseen | Self::ChangingLeaders => Health::Unknown,
+            _ => Health::Unavailable,
+        }
+    }
+}
+
+/// The chunks that share a fault.
+#[derive(Clone, Copy)]
+pub(super) struct Affected {
+    pub first: ChunkId,
+    pub count: usize,
+}
+
+/// What is known of one volume, or of several together.
+#[derive(Default)]
+pub(super) struct Findings {
+    pub chunks: ChunkCounts,
+    pub faults: BTreeMap<Fault, Affected>,
+    /// The gateways that are not simply serving, each with its silence or its oldest request's wait.
+    pub gateways: Vec<(VolumeId, GatewayState, Duration)>,
+    pub copy_bytes_left: u64,
+}
+
+impl Findings {
+    pub fn health(&self) -> Health {
+        let gateways = self.gateways.iter().map(|(_, state, _)| state.health());
+        self.faults.keys().map(Fault::health).chain(gateways).max().unwrap_or(Health::Ok)
+    }
+}
+
+/// The cluster at one moment.
+pub(super) struct Assessment<'a> {
+    pub cluster: &'a Cluster,
+    pub now: Time,
+    /// The nodes that do not report and may be running.
+    unknown: BTreeSet<NodeId>,
+}
+
+impl<'a> Assessment<'a> {
+    pub fn new(cluster: &'a Cluster, now: Time) -> Self {
+        let any_reports = cluster.nodes.values().any(|node| node.live(now).is_some());
+        let may_be_running = |id: &NodeId, node: &Node| {
+            let mut peers = node.peers.keys().filter_map(|peer| cluster.nodes[peer].live(now)).peekable();
+            match peers.peek() {
+                Some(_) => peers.any(|peer| peer.report.reachable_peers.contains(id)),
+                None => node.is_silent(now) && !(any_reports && node.peers.is_empty()),
+            }
+        };
+        // A node that shut down may have been started without a manager. Its peers need a moment to miss it.
+        let has_been_missed = |node| cluster.downtime(now, node).is_some_and(|down| down >= DOWN_AFTER);
+        let silent = cluster.nodes.iter().filter(|(_, node)| node.is_silent(now) || has_been_missed(node));
+        let unknown = silent.filter(|(id, node)| may_be_running(id, node)).map(|(&id, _)| id).collect();
+        Self { cluster, now, unknown }
+    }
+
+    pub fn is_unknown(&self, id: NodeId) -> bool {
+        self.unknown.contains(&id)
+    }
+
+    pub fn node_state(&self, id: NodeId, node: &Node) -> NodeState {
+        match node.record.admin_state {
+            AdminState::Leave if node.is_removed() => NodeState::Removed,
+            AdminState::Leave => NodeState::Removing,
+            AdminState::Drain if node.chunks.is_empty() => NodeState::Drained,
+            _ if self.is_unknown(id) => NodeState::Unknown,
+            _ if node.live(self.now).is_none() => NodeState::Down,
+            AdminState::Drain => NodeState::Draining,
+            AdminState::Serve if node.is_failing() => NodeState::Failing,
+            AdminState::Serve => NodeState::Up,
+        }
+    }
+
+    /// Walks these volumes' chunks.
+    pub fn findings(&self, volumes: impl IntoIterator<Item = VolumeId>) -> Findings {
+        let mut found = Findings::default();
+        for volume in volumes {
+            let gateway = self.cluster.gateway(self.now, volume);
+            let troubled = gateway.filter(|(state, _)| *state != GatewayState::Serving);
+            found.gateways.extend(troubled.map(|(state, time)| (volume, state, time)));
+            for (chunk, record) in self.cluster.chunks_of(volume) {
+                let (serving, fault) = self.chunk(chunk, record);
+                let copying = serving.map_or(0, |serving| serving.report.copy_bytes_left);
+                found.copy_bytes_left = found.copy_bytes_left.saturating_add(copying);
+                found.chunks.total += 1;
+                found.chunks.moving += usize::from(!record.leaving.is_empty());
+                let Some(fault) = fault else { continue };
+                found.chunks.leaderless += usize::from(fault.health() == Health::Unavailable);
+                found.chunks.unknown += usize::from(fault.health() == Health::Unknown);
+                found.chunks.degraded += usize::from(fault == Fault::OutOfSync);
+                found.faults.entry(fault).or_insert(Affected { first: chunk, count: 0 }).count += 1;
+            }
+        }
+        found
+    }
+
+    /// The chunk's leader if it has a majority, and what is wrong with the chunk.
+    pub fn chunk(&self, chunk: ChunkId, record: &ChunkRecord) -> (Option<Serving<'a>>, Option<Fault>) {
+        let Self { cluster, now, .. } = *self;
+        let serving = cluster.serving(now, chunk, record);
+        let reports = record.members().map(|member| cluster.nodes[&member.replica.node].live(now));
+        let is_withheld = chunk.index >= cluster.volumes[&chunk.volume].record.assigned_chunks;
+        let fault = match serving {
+            None if is_withheld && !record.unverified => Some(Fault::Unassigned),
+            None if self.may_serve_unseen(chunk, record) => Some(Fault::Unseen),
+            None if record.is_unknown() => Some(Fault::NotFound),
+            None => Some(match self.stall(chunk, record) {
+                Fault::Electing if cluster.handovers.may_have_new_leader(now, chunk) => {
+                    Fault::ChangingLeaders
+                }
+                fault => fault,
+            }),
+            Some(serving) if serving.in_sync < REPLICAS => Some(Fault::OutOfSync),
+            Some(serving) => reports
+                .filter_map(|heard| match heard {
+                    Some(heard) => heard.report.full.then_some(Fault::OnFullNode),
+                    None => Some(Fault::OnSilentNode),
+                })
+                .min()
+                .or_else(|| cluster.indispensable_host(serving).map(Fault::OnOneHost)),
+        };
+        (serving, fault)
+    }
+
+    /// Whether a chunk that no reporting node leads may be served all the same.
+    fn may_serve_unseen(&self, chunk: ChunkId, record: &ChunkRecord) -> bool {
+        let Self { cluster, now, .. } = *self;
+        let present = || record.members().filter(|member| !cluster.is_lost(member));
+        let running = present().map(|member| member.replica.node);
+        let running = running.filter(|&id| self.is_unknown(id) || cluster.nodes[&id].live(now).is_some());
+        let (unknown, up): (Vec<_>, Vec<_>) = running.partition(|&id| self.is_unknown(id));
+        // A majority that everyone else misses may be across a partition, together with the gateway.
+        let gateway_may_reach = cluster.has_silent_majority(now, record)
+            && cluster.gateway(now, chunk.volume).is_some_and(|(state, _)| state != GatewayState::Stalled);
+        gateway_may_reach || (!unknown.is_empty() && unknown.len() + up.len() >= MAJORITY)
+    }
+
+    fn stall(&self, chunk: ChunkId, record: &ChunkRecord) -> Fault {
+        let Self { cluster, now, .. } = *self;
+        let reporting = record.target.iter().filter(|member| cluster.word_of(now, chunk, member).is_some());
+        if cluster.awaits_word(now, chunk, record) && reporting.count() >= MAJORITY {
+            return Fault::BothDisks(record.newest().replica.node);
+        }
+        let mut oldest: Vec<_> = record.members().copied().collect();
+        oldest.sort_by_key(|member| member.replica.serial);
+        oldest.truncate(REPLICAS);
+        let (old, new) = (|| self.stall_among(chunk, &oldest), || self.stall_among(chunk, &record.target));
+        match cluster.voters(now, chunk, record) {
+            Voters::Old => old(),
+            Voters::New => new(),
+            // What the new three lack is named first, since the old voter may be gone for good.
+            Voters::Both => match (new(), old()) {
+                (mild @ (Fault::NoRoom(_) | Fault::Electing), old) => mild.min(old),
+                // No trust makes up for old voters that are absent.
+                (
+                    Fault::Untrusted { .. },
+                    old @ (Fault::Lost(_) | Fault::LostAndDown { .. } | Fault::Down(_)),
+                ) => old,
+                (fault, _) => fault,
+            },
+        }
+    }
+
+    /// What keeps these three voters from being a majority that serves.
+    fn stall_among(&self, chunk: ChunkId, voters: &[Member]) -> Fault {
+        let Self { cluster, now, .. } = *self;
+        let voters = || voters.iter();
+        let node = |member: &Member| &cluster.nodes[&member.replica.node];
+        let word = |member: &Member| cluster.word_of(now, chunk, member);
+        let lost = voters().filter(|member| cluster.is_lost(member));
+        let lost = Vec::from_iter(BTreeSet::from_iter(lost.map(|member| (member.replica.node, member.disk))));
+        let down = nodes_of(voters().filter(|m| !cluster.is_lost(m) && node(m).live(now).is_none()));
+        let untrusted_replicas =
+            nodes_of(voters().filter(|member| word(member).is_some_and(|word| word.untrusted)));
+        let full = nodes_of(voters().filter(|member| node(member).is_full(now)));
+        let is_led = voters().filter_map(word).any(|word| word.leading.is_some());
+        let (absent, spare) = (lost.len() + down.len(), voters().count().saturating_sub(MAJORITY));
+        if lost.len() > spare {
+            Fault::Lost(lost)
+        } else if absent > spare && down.len() <= spare {
+            Fault::LostAndDown { lost, down }
+        } else if absent > spare {
+            Fault::Down(down)
+        } else if absent > 0 && absent + untrusted_replicas.len() > spare {
+            Fault::Untrusted { untrusted_replicas, down }
+        } else if is_led && absent + full.len() > spare {
+            Fault::NoRoom(full)
+        } else {
+            Fault::Electing
+        }
+    }
+}
+
+impl Cluster {
+    /// A host without which the group's voters have no majority, unless the operator has accepted that.
+    fn indispensable_host(&self, serving: Serving) -> Option<String> {
+        let voters = &serving.report.voters;
+        let hosts =
+            || voters.iter().filter_map(|voter| Some(&self.nodes.get(&voter.node)?.record.location.host));
+        // Of four voters, the first two are a majority, so the last two may share a host.
+        let is_shared = |&host: &&String| hosts().filter(|&other| other == host).count() > 1;
+        let host = hosts().take(REPLICAS - 1).find(is_shared)?;
+        (!self.policy.allow_shared_hosts).then(|| host.clone())
+    }
+
+    /// A chunk of the volume that only its gateway can tell the health of.
+    pub fn unseen_chunk(&self, now: Time, volume: VolumeId) -> Option<u32> {
+        let silent = self.nodes.values().filter(|node| node.is_silent(now) && !node.chunks.is_empty());
+        if silent.count() < MAJORITY || !self.volumes.contains_key(&volume) {
+            return None;
+        }
+        let unseen = self.chunks_of(volume).find(|(_, record)| self.has_silent_majority(now, record));
+        unseen.map(|(chunk, _)| chunk.index)
+    }
+
+    fn has_silent_majority(&self, now: Time, record: &ChunkRecord) -> bool {
+        let is_silent = |m: &&Member| !self.is_lost(m) && self.nodes[&m.replica.node].is_silent(now);
+        // The members of a chunk that a recovery did not find are among the nodes that did not report to it.
+        record.is_unknown() || record.members().filter(is_silent).count() >= MAJORITY
+    }
+}
+
+impl Node {
+    /// Whether it does not report, and has not said that it was shutting down.
+    fn is_silent(&self, now: Time) -> bool {
+        self.live(now).is_none() && self.heard.as_ref().is_none_or(|heard| !heard.stopped)
+    }
+
+    /// How much of its space for writes it uses, if it is up and that deserves a warning. This goes by its
+    /// room, so the warning comes before the node is full however large its reserve is.
+    pub fn nearly_full_percent(&self, now: Time) -> Option<u64> {
+        let percent = (100.0 * Space::of(&self.live(now)?.report).fill()) as u64;
+        (percent >= NEARLY_FULL_PERCENT).then_some(percent)
+    }
+}

@@ -1,0 +1,324 @@
+//! Every decision of the control plane, as deterministic functions of records, reports and the time.
+//!
+//! A decision reads a [`Cluster`] and returns [`Change`]s. Its caller stores them and then passes them
+//! to [`Cluster::apply`], before it asks for another. Reports are never stored: nodes send them again.
+
+mod balance;
+mod cells;
+mod claims;
+mod cluster_summary;
+pub(crate) mod format;
+mod gateways;
+mod groups;
+mod handovers;
+mod health;
+mod node_spec;
+mod nodes;
+mod obstacles;
+mod owners;
+mod placement;
+mod preconditions;
+mod records;
+mod recovery;
+mod repair;
+mod reserve;
+mod space;
+mod staleness;
+mod status;
+mod stuck;
+mod succession;
+mod timelines;
+mod views;
+mod volumes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use parvol_types::limits::CAPACITY_PER_REPLICA_BYTES;
+use parvol_types::{ChunkId, ClusterId, Epoch, NodeId, Time, VolumeId};
+
+pub use self::cluster_summary::{Backlog, ClusterSummary, VolumeSummary};
+use self::gateways::Gateways;
+use self::handovers::Handovers;
+use self::nodes::Node;
+use self::owners::OwnerSessions;
+pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
+pub use self::recovery::{Findings, Rebuilt, Survey};
+use self::staleness::Staleness;
+pub(crate) use self::status::{plural, roughly};
+pub use self::timelines::Timeline;
+use self::timelines::Timelines;
+
+/// The operator's settings.
+#[derive(Clone, Copy, Debug)]
+pub struct Policy {
+    /// How long a node is silent before its replicas are rebuilt elsewhere.
+    pub repair_wait: Duration,
+    /// How many replicas one node sends at a time, and how many it receives.
+    pub copies_per_node: usize,
+    /// Whether healthy replicas move, to even out the nodes and to spread over racks. They move off a
+    /// full node, and onto distinct hosts, in any case.
+    pub rebalance: bool,
+    /// Whether the operator accepts that one host holds two replicas of a chunk while there are not three hosts.
+    pub allow_shared_hosts: bool,
+    /// How much of a node's capacity each of its replicas needs. Only the simulator changes it.
+    pub capacity_per_replica_bytes: u64,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            repair_wait: Duration::from_secs(600),
+            copies_per_node: 4,
+            rebalance: true,
+            allow_shared_hosts: false,
+            capacity_per_replica_bytes: CAPACITY_PER_REPLICA_BYTES,
+        }
+    }
+}
+
+/// Something that a node or a gateway follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Topic {
+    /// One node's orders.
+    NodeSpec(NodeId),
+    /// One volume's layout and epoch.
+    Layout(VolumeId),
+}
+
+#[derive(Debug)]
+struct Volume {
+    record: VolumeRecord,
+    chunks: Vec<ChunkRecord>,
+    /// The latest epoch that any of its replicas has reported. It is not stored.
+    reported_epoch: Epoch,
+}
+
+/// All that the active manager knows.
+#[derive(Debug)]
+pub struct Cluster {
+    id: ClusterId,
+    policy: Policy,
+    /// The metadata's, as of the last change applied.
+    revision: u64,
+    timelines: Timelines,
+    staleness: Staleness,
+    /// A node that has not reported is taken to have been silent since then.
+    started: Time,
+    nodes: BTreeMap<NodeId, Node>,
+    volumes: BTreeMap<VolumeId, Volume>,
+    names: BTreeMap<String, VolumeId>,
+    gateways: Gateways,
+    owner_sessions: OwnerSessions,
+    handovers: Handovers,
+    /// Each with the token of the request that made it.
+    deleted: BTreeMap<VolumeId, u64>,
+    /// The chunks with a member leaving.
+    moving: BTreeSet<ChunkId>,
+    /// How many of those have lost it since this manager started.
+    moved: usize,
+    news: BTreeSet<Topic>,
+    stirs: u64,
+}
+
+impl Cluster {
+    /// Its identity.
+    pub fn id(&self) -> ClusterId {
+        self.id
+    }
+
+    /// A cluster with nothing in it. A stored change is applied after those that it refers to.
+    pub fn new(id: ClusterId, policy: Policy, now: Time) -> Self {
+        Self {
+            id,
+            policy,
+            revision: 0,
+            timelines: Timelines::default(),
+            staleness: Staleness::default(),
+            started: now,
+            nodes: BTreeMap::new(),
+            volumes: BTreeMap::new(),
+            names: BTreeMap::new(),
+            gateways: Gateways::default(),
+            owner_sessions: OwnerSessions::default(),
+            handovers: Handovers::default(),
+            deleted: BTreeMap::new(),
+            moving: BTreeSet::new(),
+            moved: 0,
+            news: BTreeSet::new(),
+            stirs: 0,
+        }
+    }
+
+    /// Takes in a decision that was stored at `revision`.
+    pub fn apply(&mut self, revision: u64, changes: impl IntoIterator<Item = Change>) {
+        assert!(revision >= self.revision, "the metadata went back in time");
+        self.revision = revision;
+        self.stirs += 1;
+        for change in changes {
+            match change {
+                Change::Node(id, record) => self.put_node(id, record),
+                Change::Volume(id, record) => self.put_volume(id, record),
+                Change::Founded(first, records) => self.found(first, records),
+                Change::Chunk(id, record) => self.put_chunk(id, record),
+                Change::Deleted(id, token) => self.drop_volume(id, token),
+                Change::Timeline(timeline) => self.timelines.push(timeline),
+                Change::Outdated(node) => self.staleness.outdated = Some(node),
+            }
+        }
+        if self.timelines.starts_at(revision) {
+            self.staleness.unconfirmed = self.volumes.keys().map(|&volume| (volume, revision)).collect();
+        }
+    }
+
+    /// Whether the topic's node or volume exists.
+    pub fn has(&self, topic: Topic) -> bool {
+        match topic {
+            Topic::NodeSpec(node) => self.nodes.contains_key(&node),
+            Topic::Layout(volume) => self.volumes.contains_key(&volume),
+        }
+    }
+
+    /// What may have changed since the last call.
+    pub fn take_news(&mut self) -> BTreeSet<Topic> {
+        mem::take(&mut self.news)
+    }
+
+    /// Rises whenever a record or a replica changes, a node returns, or its fill moves by a hundredth.
+    /// While it stands still, [`Self::balance`] has nothing new to say.
+    pub fn stirs(&self) -> u64 {
+        self.stirs
+    }
+
+    fn chunk(&self, id: ChunkId) -> &ChunkRecord {
+        &self.volumes[&id.volume].chunks[id.index as usize]
+    }
+
+    fn chunks_of(&self, volume: VolumeId) -> impl Iterator<Item = (ChunkId, &ChunkRecord)> {
+        (0..).map(move |index| ChunkId { volume, index }).zip(&self.volumes[&volume].chunks)
+    }
+
+    fn chunks(&self) -> impl Iterator<Item = (ChunkId, &ChunkRecord)> {
+        self.volumes.keys().flat_map(|&volume| self.chunks_of(volume))
+    }
+
+    fn put_node(&mut self, id: NodeId, record: NodeRecord) {
+        self.news.insert(Topic::NodeSpec(id));
+        let Some(node) = self.nodes.get_mut(&id) else {
+            self.nodes.insert(id, Node::new(record, self.revision));
+            return;
+        };
+        let old = mem::replace(&mut node.record, record);
+        node.changed = self.revision;
+        if old.disk != node.record.disk {
+            node.heard = None;
+        }
+        if old.location.address != node.record.location.address {
+            self.news.extend(node.peers.keys().copied().map(Topic::NodeSpec));
+            self.news.extend(node.chunks.keys().map(|chunk| Topic::Layout(chunk.volume)));
+        }
+    }
+
+    fn put_volume(&mut self, id: VolumeId, record: VolumeRecord) {
+        self.names.insert(record.name.clone(), id);
+        let old = self.volumes.remove(&id);
+        if old.as_ref().is_some_and(|old| old.record.size_bytes < record.size_bytes) {
+            self.staleness.unconfirmed.insert(id, self.revision);
+        }
+        let (chunks, reported_epoch) = old.map(|old| (old.chunks, old.reported_epoch)).unwrap_or_default();
+        // Every replica keeps a copy of the record.
+        for (index, chunk) in (0..).zip(&chunks) {
+            for node in chunk.members().map(|member| member.replica.node) {
+                let held = &mut self.nodes.get_mut(&node).expect("nodes are never forgotten").chunks;
+                held.insert(ChunkId { volume: id, index }, self.revision);
+                self.news.insert(Topic::NodeSpec(node));
+            }
+        }
+        self.volumes.insert(id, Volume { record, chunks, reported_epoch });
+        self.news.insert(Topic::Layout(id));
+    }
+
+    fn found(&mut self, first: ChunkId, records: Vec<ChunkRecord>) {
+        for (index, record) in (first.index..).zip(&records) {
+            self.link(ChunkId { index, ..first }, record);
+        }
+        let chunks = &mut self.volumes.get_mut(&first.volume).expect("a chunk has a volume").chunks;
+        assert_eq!(chunks.len(), first.index as usize, "runs of chunks adjoin");
+        chunks.extend(records);
+    }
+
+    fn put_chunk(&mut self, id: ChunkId, record: ChunkRecord) {
+        let volume = self.volumes.get_mut(&id.volume).expect("a chunk has a volume");
+        let old = mem::replace(&mut volume.chunks[id.index as usize], record.clone());
+        self.moved += usize::from(!old.leaving.is_empty() && record.leaving.is_empty());
+        self.unlink(id, &old);
+        self.link(id, &record);
+        for member in old.target.iter().filter(|member| !record.target.contains(member)) {
+            self.note_replaced(id, member.replica);
+        }
+        self.note_misfit(id, &old, &record);
+        // Either may show that a replica of which the record knows nothing is finished with.
+        if old.unverified || !old.leaving.is_empty() && record.leaving.is_empty() {
+            self.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|node| self.review(node, id));
+        }
+        self.news.insert(Topic::Layout(id.volume));
+    }
+
+    fn drop_volume(&mut self, id: VolumeId, token: u64) {
+        self.deleted.insert(id, token);
+        self.staleness.unconfirmed.remove(&id);
+        self.gateways.forget(id);
+        self.owner_sessions.forget(id);
+        let Some(volume) = self.volumes.remove(&id) else { return };
+        self.names.remove(&volume.record.name);
+        self.nodes.values_mut().for_each(|node| node.misfits.retain(|chunk, _| chunk.volume != id));
+        for (index, record) in (0..).zip(&volume.chunks) {
+            self.unlink(ChunkId { volume: id, index }, record);
+            self.forget_stuck(ChunkId { volume: id, index }, record.target.iter());
+        }
+        self.news.insert(Topic::Layout(id));
+    }
+
+    /// Enters a chunk in the indexes that spare every decision a walk over all chunks.
+    fn link(&mut self, id: ChunkId, record: &ChunkRecord) {
+        for member in record.members() {
+            let node = self.nodes.get_mut(&member.replica.node).expect("nodes are never forgotten");
+            node.chunks.insert(id, self.revision);
+            for peer in record.peers_of(member) {
+                *node.peers.entry(peer).or_default() += 1;
+            }
+            if record.target.contains(member) && !record.is_unknown() {
+                *node.targeted.entry(member.disk).or_default() += 1;
+            }
+            node.preferred += usize::from(member.replica == record.preferred_leader);
+            self.news.insert(Topic::NodeSpec(member.replica.node));
+        }
+        if !record.leaving.is_empty() {
+            self.moving.insert(id);
+        }
+        if record.unverified {
+            self.staleness.unverified.insert(id);
+        }
+    }
+
+    /// Takes out a record that is no longer the chunk's.
+    fn unlink(&mut self, id: ChunkId, record: &ChunkRecord) {
+        for member in record.members() {
+            let node = self.nodes.get_mut(&member.replica.node).expect("nodes are never forgotten");
+            node.chunks.remove(&id);
+            for peer in record.peers_of(member) {
+                let shared = node.peers.remove(&peer).expect("it was linked") - 1;
+                node.peers.extend((shared > 0).then_some((peer, shared)));
+            }
+            if record.target.contains(member) && !record.is_unknown() {
+                *node.targeted.entry(member.disk).or_default() -= 1;
+            }
+            node.preferred -= usize::from(member.replica == record.preferred_leader);
+            self.news.insert(Topic::NodeSpec(member.replica.node));
+            self.review(member.replica.node, id);
+        }
+        self.moving.remove(&id);
+        self.staleness.unverified.remove(&id);
+    }
+}

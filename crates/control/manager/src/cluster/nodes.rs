@@ -1,0 +1,310 @@
+//! Nodes: who they are, what they last said, and what the operator wants of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use parvol_api::{AdminState, HEARTBEAT, Heartbeat, HeartbeatReply, Rejection};
+use parvol_types::control::{LeaderReport, NodeReport, ReplicaReport};
+use parvol_types::limits::{MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS};
+use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, Time};
+
+use super::claims::Claims;
+use super::reserve::needs_reserve;
+use super::space::Space;
+use super::stuck::StuckMembers;
+use super::{Change, Cluster, NodeRecord, Topic};
+
+/// A node that is silent for this long is down. That only stops it being given new replicas.
+pub(super) const DOWN_AFTER: Duration = Duration::from_millis(3500);
+/// How long a new manager waits to hear from every node before it describes the cluster.
+pub(super) const WARM_UP: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(super) struct Node {
+    pub record: NodeRecord,
+    /// The revision at which its record last changed.
+    pub changed: u64,
+    /// The chunks that have a member here, and the revision at which each last changed.
+    pub chunks: BTreeMap<ChunkId, u64>,
+    /// How many members of those chunks each other node has.
+    pub peers: BTreeMap<NodeId, usize>,
+    /// How many targets name each disk that the node has had.
+    pub targeted: BTreeMap<DiskId, usize>,
+    /// How many chunks it should lead.
+    pub preferred: usize,
+    pub heard: Option<Hearing>,
+    /// When it last reported while its disk had no replica to hold, unless it has reported one since.
+    pub unused_at: Option<Time>,
+    pub claims: Claims,
+    pub stuck: StuckMembers,
+    /// How often a drain's copy of each chunk has been called off while this node's disk was full.
+    pub misfits: BTreeMap<ChunkId, u64>,
+}
+
+/// What a node last said, from its present disk.
+#[derive(Debug)]
+pub(super) struct Hearing {
+    pub at: Time,
+    edition: (Incarnation, u64),
+    /// When it last had the metadata's present version, or was sent it for lacking it.
+    synced_at: Time,
+    /// Whether this run has said that it is shutting down.
+    pub stopped: bool,
+    /// Its space when that last made balancing look again.
+    noted_space: Space,
+    /// Without its replicas.
+    pub report: NodeReport,
+    pub replicas: BTreeMap<(ChunkId, ReplicaId), ReplicaReport>,
+    /// Those of them that the records prove to be finished with.
+    pub doomed: BTreeSet<(ChunkId, ReplicaId)>,
+}
+
+impl Hearing {
+    /// The run of the node's process that said it.
+    pub fn run(&self) -> Incarnation {
+        self.edition.0
+    }
+
+    /// Whether the heartbeat lists only what has changed since this.
+    fn is_continued_by(&self, beat: &Heartbeat) -> bool {
+        Some(self.edition) == beat.since.map(|since| (beat.incarnation, since))
+    }
+}
+
+impl Node {
+    /// Whether it last reported that its store is in memory.
+    pub fn is_volatile(&self) -> bool {
+        self.heard.as_ref().is_some_and(|heard| heard.report.is_volatile)
+    }
+
+    pub fn new(record: NodeRecord, changed: u64) -> Self {
+        let (chunks, peers, targeted, stuck, claims, misfits) = Default::default();
+        Self {
+            record,
+            changed,
+            chunks,
+            peers,
+            targeted,
+            preferred: 0,
+            heard: None,
+            unused_at: None,
+            stuck,
+            claims,
+            misfits,
+        }
+    }
+
+    /// What it last said, if it is up.
+    pub fn live(&self, now: Time) -> Option<&Hearing> {
+        self.heard.as_ref().filter(|heard| !heard.stopped && now - heard.at < DOWN_AFTER)
+    }
+
+    pub fn is_full(&self, now: Time) -> bool {
+        self.live(now).is_some_and(|heard| heard.report.full)
+    }
+
+    /// How many replicas its present disk should hold.
+    pub fn load(&self) -> usize {
+        self.targeted.get(&self.record.disk).copied().unwrap_or(0)
+    }
+
+    /// How many targets still name a disk that it no longer has.
+    pub fn lost(&self) -> usize {
+        self.targeted.values().sum::<usize>() - self.load()
+    }
+
+    /// Whether it has left the cluster. Its record stays, so that its disk is recognised if it returns.
+    pub fn is_removed(&self) -> bool {
+        self.record.admin_state == AdminState::Leave && self.chunks.is_empty()
+    }
+}
+
+impl Cluster {
+    /// What a heartbeat changes in the records, which is nearly always nothing. [`Self::hear`] follows.
+    pub fn admit(&self, now: Time, beat: &Heartbeat) -> Result<Vec<Change>, Rejection> {
+        let (report, location) = (&beat.report, &beat.location);
+        let id = report.node;
+        if report.cluster.is_some_and(|cluster| cluster != self.id) {
+            return Err(Rejection::ForeignDisk(id));
+        }
+        let mut names = location.rack.iter().chain([&location.host]);
+        if report.capacity_bytes == 0 || names.any(|name| name.is_empty() || name.len() > MAX_NAME_BYTES) {
+            return Err(Rejection::BadNode);
+        } else if self.is_oversized(beat) {
+            return Err(Rejection::OversizedReport(id));
+        }
+        if self.check_metadata(now).is_err() {
+            return Ok(Vec::new());
+        } else if self.is_behind(report) {
+            return Ok(vec![Change::Outdated(id)]);
+        }
+        let mut record = NodeRecord::new(location, report);
+        let Some(node) = self.nodes.get(&id) else { return Ok(self.enrol(id, record)) };
+        if self.refusal(now, beat).is_some() {
+            return Ok(Vec::new());
+        }
+        let old = &node.record;
+        record.earlier = old.earlier_than(report.disk, report.trust);
+        let is_same = (old.disk, old.trust) == (report.disk, report.trust);
+        record.revision = if is_same { old.revision } else { self.revision + 1 };
+        if old.disk == report.disk {
+            record.trusted = old.trusted.filter(|&trusted| trusted == report.trust);
+        } else if old.admin_state == AdminState::Leave {
+            return Ok(self.enrol(id, record));
+        }
+        (record.cell, record.admin_state) = (old.cell, old.admin_state);
+        if needs_reserve(report) {
+            record.reserve = old.reserve;
+        }
+        Ok(if record == *old { Vec::new() } else { vec![Change::Node(id, record)] })
+    }
+
+    /// Whether the manager would have to keep more of this node's reports than any real node sends (C15).
+    fn is_oversized(&self, beat: &Heartbeat) -> bool {
+        let report = &beat.report;
+        let heard = self.nodes.get(&report.node).and_then(|node| node.heard.as_ref());
+        let kept = heard.filter(|heard| heard.is_continued_by(beat)).map(|heard| &heard.replicas);
+        let is_new =
+            |it: &&ReplicaReport| kept.is_none_or(|kept| !kept.contains_key(&(it.chunk, it.replica)));
+        let is_long = |LeaderReport { voters, learners, in_sync, stuck, .. }: &LeaderReport| {
+            [voters, learners, in_sync, stuck].iter().any(|list| list.len() > REPORTED_MEMBERS)
+        };
+        kept.map_or(0, BTreeMap::len) + report.replicas.iter().filter(is_new).count() > REPORTED_REPLICAS
+            || report.replicas.iter().filter_map(|replica| replica.leading.as_ref()).any(is_long)
+            || report.reachable_peers.len() > NODE_CONNECTIONS
+    }
+
+    /// Takes in a heartbeat whose changes have been applied.
+    pub fn hear(&mut self, now: Time, beat: Heartbeat) -> HeartbeatReply {
+        if let Some(refusal) = self.refusal(now, &beat) {
+            self.note_claim(now, &beat);
+            return refusal;
+        }
+        let report = &beat.report;
+        let (id, edition) = (report.node, (beat.incarnation, beat.version));
+        let (present, served) = (self.version(), self.served_before(now, &beat));
+        let Some(node) = self.nodes.get_mut(&id).filter(|node| node.record.disk == report.disk) else {
+            return HeartbeatReply::Resend;
+        };
+        let mut stirred = node.live(now).is_none() || !beat.gone.is_empty();
+        let has_started = node.live(now).is_none_or(|heard| heard.edition.0 != beat.incarnation);
+        if has_started {
+            node.misfits.clear();
+        }
+        let stopped = beat.is_last
+            || node.heard.as_ref().is_some_and(|heard| heard.stopped && heard.run() == beat.incarnation);
+        let mut synced_at = node.heard.as_ref().map_or(now, |heard| heard.synced_at);
+        // Every node is sent every version before long, so that any one of them can expose old metadata.
+        if report.version == present || report.cluster.is_none() {
+            synced_at = now;
+        } else if now - synced_at >= HEARTBEAT / 2 {
+            synced_at = now;
+            self.news.insert(Topic::NodeSpec(id));
+        }
+        let space = Space::of(report);
+        let noted_space =
+            node.heard.as_ref().map(|heard| heard.noted_space).filter(|noted| !space.differs_from(noted));
+        stirred |= noted_space.is_none();
+        let noted_space = noted_space.unwrap_or(space);
+        let (replicas, doomed) = match node.heard.take_if(|heard| heard.is_continued_by(&beat)) {
+            Some(heard) => (heard.replicas, heard.doomed),
+            None if beat.since.is_none() => Default::default(),
+            None => return HeartbeatReply::Resend,
+        };
+        // Starts are counted, so neither a report that must be sent again nor a run's last is one.
+        if has_started && !stopped {
+            node.stuck.note_start(now, report.disk);
+        }
+        let Heartbeat { mut report, .. } = beat;
+        let changed = mem::take(&mut report.replicas);
+        let mut heard =
+            Hearing { at: now, edition, synced_at, stopped, noted_space, report, replicas, doomed };
+        for key in &beat.gone {
+            heard.replicas.remove(key);
+            heard.doomed.remove(key);
+        }
+        // A change of size alone is no news: the node's fill stands for all of those.
+        let is_news = |new: &&ReplicaReport| {
+            let old = heard.replicas.get(&(new.chunk, new.replica));
+            old.is_none_or(|old| ReplicaReport { data_bytes: new.data_bytes, ..old.clone() } != **new)
+        };
+        let chunks: Vec<_> = changed.iter().filter(is_news).map(|replica| replica.chunk).collect();
+        heard.replicas.extend(changed.iter().map(|each| ((each.chunk, each.replica), each.clone())));
+        if node.load() == 0 {
+            node.unused_at = Some(now);
+        }
+        node.unused_at.take_if(|_| heard.replicas.keys().any(|(chunk, _)| node.chunks.contains_key(chunk)));
+        node.heard = Some(heard);
+        self.note_handovers(now, served);
+        self.note_epochs(id, &changed);
+        for chunk in chunks {
+            self.review(id, chunk);
+            self.note_stuck_members(now, chunk);
+            stirred = true;
+        }
+        stirred |= self.judge_work_of(now, id);
+        self.confirm_volumes(now);
+        self.stirs += u64::from(stirred);
+        HeartbeatReply::Current
+    }
+
+    /// Drains a node, removes it, or puts it back to work.
+    pub fn set_admin_state(&self, id: NodeId, admin_state: AdminState) -> Result<Vec<Change>, Rejection> {
+        let node = self.node(id)?;
+        if admin_state != AdminState::Serve && !node.chunks.is_empty() && !self.can_spare(id, |_| true) {
+            return Err(Rejection::Indispensable(id));
+        }
+        Ok(vec![Change::Node(id, NodeRecord { admin_state, ..node.record.clone() })])
+    }
+
+    /// Records the operator's word that a node's disk, as the node now reports it, forgot nothing.
+    pub fn trust(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
+        let node = self.node(id)?;
+        let report = &node.live(now).ok_or(Rejection::NodeDown(id))?.report;
+        if report.is_isolated {
+            return Err(Rejection::NodeIsolated(id));
+        }
+        let trusted = Some(report.trust);
+        let mut record = NodeRecord { trusted, ..node.record.clone() };
+        let mut changes = self.vouch_for_successors(now, id, &mut record);
+        changes.push(Change::Node(id, record));
+        Ok(changes)
+    }
+
+    /// Whether this manager is so new that some healthy node may not have found it yet.
+    pub fn is_warming_up(&self, now: Time) -> bool {
+        now - self.started < WARM_UP && self.nodes.values().any(|n| n.heard.is_none() && !n.is_removed())
+    }
+
+    /// How long the node has been silent, if it is down.
+    pub(super) fn downtime(&self, now: Time, node: &Node) -> Option<Duration> {
+        node.live(now).is_none().then(|| now - node.heard.as_ref().map_or(self.started, |heard| heard.at))
+    }
+
+    /// Whether the serving nodes that pass `usable` could hold a chunk without this one.
+    pub(super) fn can_spare(&self, id: NodeId, usable: impl Fn(&Node) -> bool) -> bool {
+        let others = self.nodes.iter().filter(|&(&other, node)| {
+            other != id && node.record.admin_state == AdminState::Serve && usable(node)
+        });
+        if self.has_three_hosts() {
+            spans_three_hosts(others.map(|(_, node)| node))
+        } else {
+            others.count() >= REPLICAS
+        }
+    }
+
+    /// With fewer, a replica that must be rebuilt may share a host with another.
+    pub(super) fn has_three_hosts(&self) -> bool {
+        spans_three_hosts(self.nodes.values().filter(|node| !node.is_removed()))
+    }
+
+    pub(super) fn node(&self, id: NodeId) -> Result<&Node, Rejection> {
+        self.nodes.get(&id).ok_or(Rejection::NoSuchNode(id))
+    }
+}
+
+fn spans_three_hosts<'a>(mut nodes: impl Iterator<Item = &'a Node>) -> bool {
+    let mut hosts = BTreeSet::new();
+    nodes.any(|node| hosts.insert(&node.record.location.host) && hosts.len() == REPLICAS)
+}

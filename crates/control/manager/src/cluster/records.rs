@@ -1,0 +1,293 @@
+//! What a manager remembers. The metadata store holds exactly the latest [`Change`] to each thing.
+
+use parvol_api::{AdminState, Location, Owner, Reserve};
+use parvol_types::control::{InitialConfig, NodeReport, Target};
+use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
+use parvol_types::text::escape;
+use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, TrustId, VolumeId};
+
+use super::format;
+use super::recovery::NO_TRUST;
+use super::timelines::Timeline;
+
+/// One step of a decision. A decision's changes are stored together or not at all.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// A node is new or different.
+    Node(NodeId, NodeRecord),
+    /// A volume is new or different.
+    Volume(VolumeId, VolumeRecord),
+    /// A volume gains a run of chunks, from the one named.
+    Founded(ChunkId, Vec<ChunkRecord>),
+    /// A chunk is no longer as it was founded.
+    Chunk(ChunkId, ChunkRecord),
+    /// A volume is gone. This is kept for ever: it is the proof that lets a node destroy replicas,
+    /// however late it returns, and it keeps the volume's number from being used again. With it goes the
+    /// token of the request that made the volume.
+    Deleted(VolumeId, u64),
+    /// A manager has loaded the metadata.
+    Timeline(Timeline),
+    /// This node has seen a decision that the metadata lacks. No decision follows this one.
+    Outdated(NodeId),
+}
+
+/// A node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeRecord {
+    pub(super) location: Location,
+    pub(super) cell: u32,
+    pub(super) admin_state: AdminState,
+    pub(super) reserve: Reserve,
+    pub(super) capacity_bytes: u64,
+    pub(super) disk: DiskId,
+    pub(super) trust: TrustId,
+    /// What the operator last vouched for.
+    pub(super) trusted: Option<TrustId>,
+    /// The metadata's revision at the last command to it, or the last change of its disk or trust id.
+    pub(super) revision: u64,
+    /// The disks and trust ids that it reported before the present ones, oldest first.
+    pub(super) earlier: Vec<(DiskId, TrustId)>,
+}
+
+impl NodeRecord {
+    /// Whether this disk was reported under this trust id and later under another. A store never returns
+    /// to a trust id, so the later one was a different copy of the disk.
+    pub(super) fn has_superseded(&self, disk: DiskId, trust: TrustId) -> bool {
+        let history = self.earlier.iter().copied().chain([(self.disk, self.trust)]);
+        self.earlier.contains(&(disk, trust))
+            && history.rev().find(|seen| seen.0 == disk) != Some((disk, trust))
+    }
+
+    /// Makes every trust id under which an earlier disk was reported count as superseded.
+    pub(super) fn supersede(&mut self, disk: DiskId) {
+        if disk != self.disk {
+            self.earlier.retain(|&seen| seen != (disk, NO_TRUST));
+            self.earlier.push((disk, NO_TRUST));
+        }
+    }
+
+    /// What [`Self::earlier`] becomes when the node reports this disk and trust id.
+    pub(super) fn earlier_than(&self, disk: DiskId, trust: TrustId) -> Vec<(DiskId, TrustId)> {
+        let history = self.earlier.iter().copied().chain([(self.disk, self.trust)]);
+        let mut earlier: Vec<_> = history.filter(|&seen| seen != (disk, trust)).collect();
+        earlier.split_off(earlier.len().saturating_sub(EARLIER_TRUST_IDS))
+    }
+
+    /// The record of a node of which nothing is known but what it says itself.
+    pub(super) fn new(location: &Location, report: &NodeReport) -> Self {
+        Self {
+            location: location.clone(),
+            cell: 0,
+            admin_state: AdminState::Serve,
+            reserve: Reserve::Held,
+            capacity_bytes: report.capacity_bytes,
+            disk: report.disk,
+            trust: report.trust,
+            trusted: None,
+            revision: 0,
+            earlier: Vec::new(),
+        }
+    }
+}
+
+/// A volume, without its chunks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VolumeRecord {
+    pub(super) name: String,
+    pub(super) size_bytes: u64,
+    pub(super) chunk_bytes: u64,
+    /// How many of its chunks the nodes may make. Growth raises it only once the volume is confirmed, so
+    /// that old metadata cannot found a chunk a second time.
+    pub(super) assigned_chunks: u32,
+    /// The latest owner's, or zero before the first.
+    pub(super) epoch: Epoch,
+    pub(super) owner: Option<Owner>,
+    /// Of the request that made it.
+    pub(super) token: u64,
+    /// The metadata's revision when it was made. Of two volumes with one name, the later one has it.
+    pub(super) created: u64,
+    /// The size that it was made with, if it has grown. A repeat of the request that made it is compared with this.
+    pub(super) grown_from_bytes: Option<u64>,
+}
+
+impl VolumeRecord {
+    /// The size that it was made with.
+    pub(super) fn first_size_bytes(&self) -> u64 {
+        self.grown_from_bytes.unwrap_or(self.size_bytes)
+    }
+
+    /// Takes on the latest of these epochs that replicas have seen, if it is later than the record's.
+    pub(super) fn with_epochs(self, epochs: impl Iterator<Item = Epoch>) -> Self {
+        let Some(epoch) = epochs.filter(|it| *it > self.epoch && it.number <= MAX_COUNTER).max() else {
+            return self;
+        };
+        let owner = Owner { name: "a gateway that the metadata has no record of".into(), token: 0 };
+        Self { epoch, owner: Some(owner), ..self }
+    }
+}
+
+/// A replica, and the disk that it was given to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Member {
+    pub replica: ReplicaId,
+    /// On any other disk this member would have forgotten its promises, so no other is told of it.
+    pub disk: DiskId,
+    pub trust: TrustId,
+}
+
+/// A chunk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChunkRecord {
+    pub(super) initial_config: InitialConfig,
+    pub(super) generation: u64,
+    /// The voters that the group should have, the newest last.
+    pub(super) target: Vec<Member>,
+    /// Members left out of the target, which the group may still need in order to reach it.
+    pub(super) leaving: Vec<Member>,
+    pub(super) preferred_leader: ReplicaId,
+    /// See [`Assignment::vouched_successor`](parvol_types::control::Assignment::vouched_successor).
+    pub(super) vouched_successor: Option<ReplicaId>,
+    /// Whether it was rebuilt from the nodes and no leader has agreed with it yet. It may be old, so no
+    /// replica is made, steered or destroyed because of it.
+    pub(super) unverified: bool,
+}
+
+/// What a node stores of its own record, for a recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct NodeCopy {
+    pub cell: u32,
+    pub admin_state: AdminState,
+}
+
+/// What a node stores with each replica, for a recovery.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct ChunkCopy {
+    pub volume: VolumeRecord,
+    pub chunk: ChunkRecord,
+}
+
+/// Begins each copy on a node: a zero, and the version.
+const COPY_PREFIX: [u8; 2] = [0, format::CURRENT];
+
+/// The version of a copy on a node, and the bytes after it. Version 3 has no prefix, and cannot be mistaken for
+/// one: a [`ChunkCopy`] begins with the length of a name, and a [`NodeCopy`] that begins with 0 goes on with 0 to 2.
+pub(super) fn split_copy(bytes: &[u8]) -> (u8, &[u8]) {
+    match *bytes {
+        [0, version @ 4..=u8::MAX, ref body @ ..] => (version, body),
+        _ => (3, bytes),
+    }
+}
+
+fn decode_copy<T: format::Record>(bytes: &[u8]) -> Option<T> {
+    let (version, body) = split_copy(bytes);
+    format::decode(version, body)
+}
+
+impl NodeCopy {
+    pub fn encode(&NodeRecord { cell, admin_state, .. }: &NodeRecord) -> Vec<u8> {
+        format::encode(&COPY_PREFIX, &Self { cell, admin_state })
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        decode_copy(bytes)
+    }
+}
+
+impl ChunkCopy {
+    pub fn encode(volume: &VolumeRecord, chunk: &ChunkRecord) -> Vec<u8> {
+        format::encode(&COPY_PREFIX, &Self { volume: volume.clone(), chunk: chunk.clone() })
+    }
+
+    /// The bytes come from a node, so they are checked, and the names in them are escaped.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let Self { mut volume, chunk } = decode_copy(bytes)?;
+        volume.name = escape(&volume.name);
+        volume.owner.iter_mut().for_each(|owner| owner.name = escape(&owner.name));
+        let is_valid = (MIN_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&volume.chunk_bytes)
+            && volume.size_bytes > 0
+            && chunk.target.len() == REPLICAS;
+        is_valid.then_some(Self { volume, chunk })
+    }
+}
+
+impl ChunkRecord {
+    pub(super) fn members(&self) -> impl Iterator<Item = &Member> {
+        self.target.iter().chain(&self.leaving)
+    }
+
+    /// The nodes of the members that are not on this one's.
+    pub(super) fn peers_of(&self, member: &Member) -> impl Iterator<Item = NodeId> {
+        self.members().map(|other| other.replica.node).filter(|&node| node != member.replica.node)
+    }
+
+    /// No member has ever had a higher serial: each generation adds one at most.
+    pub(super) fn last_serial(&self) -> u32 {
+        REPLICAS as u32 + self.generation as u32
+    }
+
+    /// The member that was last put in the target.
+    pub(super) fn newest(&self) -> &Member {
+        self.target.last().expect("a target is never empty")
+    }
+
+    /// Whether this was a member once and is none now. A replica that the record never knew is not:
+    /// it would show a gap in the metadata, which must not destroy data.
+    pub(super) fn has_retired(&self, replica: ReplicaId) -> bool {
+        // Old metadata can give one serial to two nodes. Only a finished move shows which one joined.
+        let is_settled = self.leaving.is_empty() && replica.serial > REPLICAS as u32;
+        let may_be = |member: &Member| {
+            member.replica == replica || member.replica.serial == replica.serial && !is_settled
+        };
+        !self.unverified && replica.serial <= self.last_serial() && !self.members().any(may_be)
+    }
+
+    /// Whether a group with these members, on its way to a target of this generation, has had no target
+    /// that the record lacks.
+    pub(super) fn explains<'a>(
+        &self,
+        generation: u64,
+        members: impl IntoIterator<Item = &'a ReplicaId>,
+    ) -> bool {
+        let members: Vec<ReplicaId> = members.into_iter().copied().collect();
+        let is_known = |replica: &ReplicaId| self.members().any(|member| member.replica == *replica);
+        // Old metadata can give a generation a second target, which keeps a member that the first removed.
+        let mut staying = self.target.iter().filter(|&member| member != self.newest());
+        generation < self.generation
+            || generation == self.generation
+                && members.iter().all(is_known)
+                && staying.all(|member| members.contains(&member.replica))
+    }
+
+    /// Whether it only stands for a chunk of which a recovery found no replica.
+    pub(super) fn is_unknown(&self) -> bool {
+        self.initial_config.voters.is_empty()
+    }
+
+    pub(super) fn target(&self) -> Target {
+        Target { generation: self.generation, voters: self.target.iter().map(|m| m.replica).collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_target_does_not_explain_a_group_that_has_removed_a_member_which_it_keeps() {
+        let replica = |serial| ReplicaId { node: NodeId(serial), serial };
+        let member = |serial| Member { replica: replica(serial), disk: DiskId(1), trust: TrustId(1) };
+        let record = ChunkRecord {
+            initial_config: InitialConfig { voters: [1, 2, 3].map(replica).into(), epoch: Epoch::new(0) },
+            generation: 1,
+            target: [2, 3, 4].map(member).into(),
+            leaving: vec![member(1)],
+            preferred_leader: replica(2),
+            vouched_successor: None,
+            unverified: true,
+        };
+        assert!(
+            record.explains(1, &[1, 2, 3, 4].map(replica)) && record.explains(1, &[2, 3, 4].map(replica))
+        );
+        assert!(!record.explains(1, &[1, 2, 4].map(replica)));
+    }
+}

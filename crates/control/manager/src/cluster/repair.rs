@@ -1,0 +1,241 @@
+//! Replacing the replicas of nodes that are dead, emptied, draining or of no use (C13).
+//!
+//! The manager only names a new target. The group's leader copies, promotes and removes by itself, so
+//! a repair outlives the manager that began it. A chunk without a leader is left exactly as it is: a new
+//! target could not help it, and would write off a member that may yet return.
+
+use std::collections::BTreeSet;
+
+use parvol_api::AdminState;
+use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
+use parvol_types::{ChunkId, Time};
+
+use super::groups::Serving;
+use super::nodes::Node;
+use super::placement::{Placer, Site};
+use super::records::Member;
+use super::{Change, ChunkRecord, Cluster};
+
+/// A member that must go.
+struct Need<'a> {
+    chunk: ChunkId,
+    member: &'a Member,
+    serving: Serving<'a>,
+    /// What its successor needs room for.
+    bytes: u64,
+}
+
+impl Need<'_> {
+    /// Whether the site has room for the successor, once it has freed `freed_bytes`.
+    fn fits(&self, site: &Site, freed_bytes: u64) -> bool {
+        site.is_welcoming() && site.space.has_room_for_repair(self.bytes.saturating_sub(freed_bytes))
+    }
+}
+
+impl Cluster {
+    /// The next steps of repair, at most one transaction's worth. Ask again once they are applied, after
+    /// each report with news, and now and then.
+    pub fn repair(&self, now: Time) -> Vec<Change> {
+        let found = self.correct_guessed_disks(now);
+        if !found.is_empty() {
+            return found;
+        }
+        let released = self.release_assignments(now);
+        if !released.is_empty() {
+            return released;
+        }
+        let called_off = self.call_off_blocking_moves(now);
+        if !called_off.is_empty() {
+            return called_off;
+        }
+        let finished: Vec<_> = self.finished_moves(now).take(TRANSACTION_OPS).collect();
+        let needs = self.needs(now);
+        if !finished.is_empty() || needs.is_empty() {
+            return finished;
+        }
+        let mut placer = Placer::new(self, now);
+        let plan_repair =
+            |need: Need| Some(Change::Chunk(need.chunk, self.plan_repair(now, &mut placer, &need)?));
+        needs.into_iter().filter_map(plan_repair).take(TRANSACTION_OPS).collect()
+    }
+
+    /// Retires the members that their groups have left behind, which lets their nodes destroy them.
+    fn finished_moves(&self, now: Time) -> impl Iterator<Item = Change> {
+        self.moving.iter().filter_map(move |&chunk| {
+            let record = self.chunk(chunk);
+            let reached = self.serving(now, chunk, record)?.has_reached(record);
+            reached.then(|| Change::Chunk(chunk, ChunkRecord { leaving: Vec::new(), ..record.clone() }))
+        })
+    }
+
+    pub(super) fn is_dead(&self, now: Time, node: &Node) -> bool {
+        self.downtime(now, node).is_some_and(|down| down >= self.policy.repair_wait)
+    }
+
+    /// One for each chunk that has any, the most endangered first.
+    fn needs(&self, now: Time) -> Vec<Need<'_>> {
+        let troubled = self.nodes.values().filter(|node| {
+            node.lost() > 0
+                || node.record.admin_state != AdminState::Serve
+                || node.is_full(now)
+                || self.is_dead(now, node)
+                || self.written_off_members(now, node) > 0
+        });
+        let chunks: BTreeSet<ChunkId> =
+            troubled.flat_map(|node| node.chunks.keys()).chain(&self.moving).copied().collect();
+        let mut needs: Vec<_> = chunks.into_iter().filter_map(|chunk| self.need(now, chunk)).collect();
+        needs.sort_by_key(|need| need.serving.in_sync);
+        needs
+    }
+
+    fn need(&self, now: Time, chunk: ChunkId) -> Option<Need<'_>> {
+        let record = self.chunk(chunk);
+        let serving = self.serving(now, chunk, record).filter(|_| self.may_retarget(chunk))?;
+        let follows = |member: &Member| self.in_sync(record, serving.report).any(|other| other == member);
+        // A node that the leader still hears is only cut off from this manager.
+        let gone = |member: &&Member| {
+            let node = &self.nodes[&member.replica.node];
+            let silent = self.is_dead(now, node)
+                || (node.record.admin_state != AdminState::Serve && node.live(now).is_none());
+            self.is_lost(member)
+                || (silent && !follows(member))
+                || self.is_written_off(now, chunk, serving, member)
+        };
+        let member = if record.leaving.is_empty() {
+            // A healthy member stays while another is behind: the group would be left with one good copy.
+            let unwanted = |member: &&Member| {
+                self.nodes[&member.replica.node].record.admin_state != AdminState::Serve
+                    && (serving.in_sync >= REPLICAS || !follows(member))
+            };
+            record.target.iter().find(gone).or_else(|| record.target.iter().find(unwanted))
+        } else {
+            // A recovery from a node that missed the end of a move can name any removed voter, not only the newest.
+            let refused = record.target.iter().find(|member| serving.has_refused(record, member));
+            let has_failed = |member: &&Member| gone(member) || self.cannot_join(now, chunk, serving, member);
+            refused.or(Some(record.newest()).filter(has_failed))
+        }?;
+        Some(Need { chunk, member, serving, bytes: self.data_bytes(now, chunk, record) })
+    }
+
+    /// Whether a new member's node filled up, failed or was drained before the copy ended. The chunk can
+    /// have no other repair until its move ends, so this does not wait for `repair_wait`.
+    fn cannot_join(&self, now: Time, chunk: ChunkId, serving: Serving, joiner: &Member) -> bool {
+        let node = &self.nodes[&joiner.replica.node];
+        let is_unfit = node.is_failing() || node.record.admin_state != AdminState::Serve;
+        (node.is_full(now) || is_unfit && self.is_stuck(now, chunk, serving, joiner))
+            && !serving.report.voters.contains(&joiner.replica)
+    }
+
+    /// The chunk's next record, unless it must wait for a copy to finish or for a node to be added.
+    fn plan_repair(&self, now: Time, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
+        let (record, limit) = (self.chunk(need.chunk), self.policy.copies_per_node);
+        // An unfinished replica is destroyed only once the group has reached its target. Going back to
+        // the old member frees that space at once, and balancing can then choose another move.
+        if !record.leaving.is_empty()
+            && self.cannot_join(now, need.chunk, need.serving, need.member)
+            && let Some(next) = self.make_room(now, placer, need)
+        {
+            return Some(next);
+        }
+        if placer[need.serving.leader].sending >= limit {
+            return None;
+        }
+        let company = placer.company(record, need.member);
+        let is_vacant = |site: &Site| !site.is_at_replica_limit() && Placer::is_free_of(site, record);
+        let fittest = placer.fittest(&company, |site| {
+            site.is_welcoming() && self.has_room(now, site, need) && is_vacant(site)
+        });
+        if fittest.is_empty() {
+            return self
+                .make_room(now, placer, need)
+                .or_else(|| self.try_avoided_node(now, placer, need))
+                .or_else(|| self.return_to_drained_node(now, placer, need));
+        }
+        let to = placer
+            .emptiest(need.chunk, need.bytes, fittest.into_iter().filter(|site| site.receiving < limit))?
+            .id;
+        Some(placer.replace(record, need.member, need.serving.leader, to, need.bytes))
+    }
+
+    fn has_room(&self, now: Time, site: &Site, need: &Need) -> bool {
+        site.space.has_room_for_repair(self.room_needed(now, need.chunk, need.member, site.id, need.bytes))
+    }
+
+    /// A replica with no other place has nothing to lose on a node that was failing, which may work again by now.
+    fn try_avoided_node(&self, now: Time, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
+        let record = self.chunk(need.chunk);
+        let may_try = |site: &Site| {
+            site.avoided
+                && site.is_open()
+                && !site.is_at_replica_limit()
+                && self.has_room(now, site, need)
+                && site.receiving < self.policy.copies_per_node
+                && Placer::is_free_of(site, record)
+        };
+        let sites = placer.fittest(&placer.company(record, need.member), may_try);
+        let to = sites.first()?.id;
+        Some(placer.replace(record, need.member, need.serving.leader, to, need.bytes))
+    }
+
+    /// A drain's copy that does not fit, and has no other place, would keep its node full and the chunk from
+    /// any other repair. So the chunk goes back to the drained voter, and the drain waits for room.
+    fn return_to_drained_node(&self, now: Time, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
+        let (record, joiner, voters) = (self.chunk(need.chunk), need.member, &need.serving.report.voters);
+        // A copy that lacks very little may yet end, but a lost replica does not wait for that.
+        let must_end = self.has_outgrown_its_node(now, need.chunk, joiner)
+            || placer[joiner.replica.node].full
+                && record.target.iter().any(|it| it != joiner && self.is_lost(it));
+        if voters.contains(&joiner.replica) || !must_end {
+            return None;
+        }
+        let company = placer.company(record, joiner);
+        let drained = record.leaving.iter().find(|member| {
+            let site = &placer[member.replica.node];
+            voters.contains(&member.replica)
+                && member.replica.serial < joiner.replica.serial
+                && !self.is_lost(member)
+                && site.up
+                && !site.avoided
+                && placer.is_apart(site, &company)
+        })?;
+        let mut next = placer.replace_with(record, joiner, need.serving.leader, *drained);
+        next.leaving.retain(|member| member != drained);
+        Some(next)
+    }
+
+    /// A member that was written off has returned, its successor is gone, and its own disk is the only
+    /// place left. If it still votes it is reinstated, since destroying it would leave two copies.
+    /// Otherwise it is retired, and its node starts afresh.
+    fn make_room(&self, now: Time, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
+        let record = self.chunk(need.chunk);
+        let company = placer.company(record, need.member);
+        let refused = Some(need.member).filter(|member| need.serving.has_refused(record, member));
+        let in_the_way = record.leaving.iter().chain(refused).find(|member| {
+            let site = &placer[member.replica.node];
+            let votes = need.serving.report.voters.contains(&member.replica);
+            // A voter has its data already, so it needs no room.
+            let has_room = votes || need.fits(site, self.held_bytes(now, need.chunk, member));
+            // A member outside the target cannot clear its node by catching up, so the node may still be avoided.
+            let has_joined =
+                refused.is_some() && votes && need.serving.report.in_sync.contains(&member.replica);
+            let works = site.up && (!site.avoided || has_joined);
+            !self.is_lost(member) && works && has_room && placer.may_join(site, &company)
+        })?;
+        let (from, to) = (need.serving.leader, in_the_way.replica.node);
+        let mut next = if need.serving.report.voters.contains(&in_the_way.replica) {
+            // A group can tell that it has removed a member only if that is older than the rest. After
+            // a refusal it has nobody to put in this one's place.
+            let is_safe = in_the_way.replica.serial < need.member.replica.serial || refused.is_some();
+            is_safe.then(|| placer.replace_with(record, need.member, from, *in_the_way))?
+        } else {
+            let is_idle = placer[to].receiving < self.policy.copies_per_node;
+            // It may have been promoted since that report, so the other two must be able to do without it.
+            let others =
+                self.in_sync(record, need.serving.report).filter(|member| record.target.contains(member));
+            let is_spare = others.filter(|&member| member != need.member).count() >= REPLICAS - 1;
+            (is_idle && is_spare).then(|| placer.replace(record, need.member, from, to, need.bytes))?
+        };
+        next.leaving.retain(|member| member != in_the_way);
+        Some(next)
+    }
+}

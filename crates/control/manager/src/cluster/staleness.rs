@@ -1,0 +1,290 @@
+//! Noticing that the metadata is old or empty, and refusing to act on it (C16).
+//!
+//! Every node stores the version of the last orders that it obeyed, and reports it. If the metadata
+//! does not include that version, the manager records that it is outdated and decides nothing more
+//! until `parvol manager recover` has rebuilt it. Before a node has reported, the node itself refuses
+//! orders from such metadata, and a volume is not handed to a gateway until it is *confirmed*: a
+//! majority of the nodes of its first chunk have stored a version that includes its present size.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parvol_api::{Attachment, ChunkCounts, Health, Rejection, Status};
+use parvol_types::control::{NodeReport, ReplicaReport};
+use parvol_types::limits::{MAX_COUNTER, REPLICAS, TRANSACTION_OPS};
+use parvol_types::{ChunkId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, VolumeId};
+
+use super::nodes::{DOWN_AFTER, Hearing};
+use super::placement::Placer;
+use super::records::Member;
+use super::timelines::Timeline;
+use super::{Change, ChunkRecord, Cluster, Topic, VolumeRecord};
+
+/// What the manager has learnt of whether its metadata is current.
+#[derive(Debug, Default)]
+pub(super) struct Staleness {
+    /// The node that showed the metadata to be outdated. This alone is stored.
+    pub outdated: Option<NodeId>,
+    /// The last node of another cluster that called, and when.
+    foreign: Option<(NodeId, Time)>,
+    /// The volumes that are not confirmed, each with the revision that its nodes must store.
+    pub unconfirmed: BTreeMap<VolumeId, u64>,
+    /// The chunks whose records are [unverified](ChunkRecord::unverified).
+    pub unverified: BTreeSet<ChunkId>,
+}
+
+impl Cluster {
+    /// The version of the metadata, as of the last change applied.
+    pub fn version(&self) -> MetadataVersion {
+        MetadataVersion { timeline: self.timelines.current(), revision: self.revision }
+    }
+
+    /// The first decision of a manager that has loaded the metadata. `id` must be random.
+    pub fn begin_timeline(&self, id: TimelineId) -> Vec<Change> {
+        vec![Change::Timeline(Timeline { id, first_revision: self.revision + 1, is_recovery: false })]
+    }
+
+    /// Fails if the metadata is known to be old or lost. The manager then must not store a decision,
+    /// give orders or describe a volume.
+    pub fn check_metadata(&self, now: Time) -> Result<(), Rejection> {
+        if let Some(node) = self.staleness.outdated {
+            return Err(Rejection::Outdated(node));
+        }
+        let foreign = self.staleness.foreign.filter(|&(_, at)| self.is_empty() && now - at < DOWN_AFTER);
+        foreign.map_or(Ok(()), |(node, _)| Err(Rejection::EmptyMetadata(node)))
+    }
+
+    /// Fails until the volume is confirmed and all its chunks are assigned.
+    ///
+    /// A gateway learns of growth only once this holds, and a manager that has just loaded the metadata
+    /// needs it again. The two majorities share a node, so no gateway is given a size that has gone back.
+    pub fn check_confirmed(&self, volume: VolumeId) -> Result<(), Rejection> {
+        if let Some(chunk) = self.unknown_chunks(volume).next() {
+            return Err(Rejection::ChunkUnknown(chunk.index));
+        }
+        let is_growing = self
+            .volumes
+            .get(&volume)
+            .is_some_and(|it| (it.record.assigned_chunks as usize) < it.chunks.len());
+        match is_growing || self.staleness.unconfirmed.contains_key(&volume) {
+            true => Err(Rejection::Unconfirmed),
+            false => Ok(()),
+        }
+    }
+
+    /// [`Self::attachment`], if a gateway that is attached may be told of it.
+    pub fn confirmed_attachment(&self, now: Time, volume: VolumeId) -> Result<Attachment, Rejection> {
+        self.check_metadata(now)?;
+        self.check_confirmed(volume)?;
+        self.attachment(now, volume)
+    }
+
+    /// Notes that a heartbeat was rejected because the node's disk belongs to another cluster.
+    pub fn note_foreign(&mut self, now: Time, node: NodeId) {
+        let last = self.staleness.foreign.replace((node, now));
+        self.stirs += u64::from(last.is_none_or(|(_, at)| now - at >= DOWN_AFTER));
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.volumes.is_empty() && self.deleted.is_empty()
+    }
+
+    /// Whether the node has seen a decision that the metadata lacks.
+    pub(super) fn is_behind(&self, report: &NodeReport) -> bool {
+        self.timelines.end_of(report.version, self.version()).is_none()
+            || report.replicas.iter().any(|replica| self.is_behind_replica(replica))
+    }
+
+    /// This finds what a version cannot: decisions that reached the node only through its peers,
+    /// and those of a node that was down while the metadata was rebuilt.
+    fn is_behind_replica(&self, replica: &ReplicaReport) -> bool {
+        let Some(volume) = self.volumes.get(&replica.chunk.volume) else { return false };
+        let Some(record) = volume.chunks.get(replica.chunk.index as usize) else { return true };
+        let leader = replica.leading.as_ref().filter(|_| record.unverified);
+        replica.newest.volume_bytes > volume.record.size_bytes
+            || replica.newest.generation > record.generation
+            || replica.replica.serial > record.last_serial()
+            || record.is_unknown()
+            || leader.is_some_and(|it| !record.explains(it.generation, it.voters.iter().chain(&it.learners)))
+    }
+
+    /// The volume's record, with a later owner if a replica reports one. That does not show the metadata to
+    /// be outdated, because without TLS any client can invent an epoch.
+    pub(super) fn with_reported_owner(&self, volume: VolumeId) -> VolumeRecord {
+        let volume = &self.volumes[&volume];
+        volume.record.clone().with_epochs([volume.reported_epoch].into_iter())
+    }
+
+    /// Remembers the epochs that a node's replicas report, for [`Self::with_reported_owner`]. A node is believed
+    /// only about the chunks that it is a member of.
+    pub(super) fn note_epochs(&mut self, node: NodeId, replicas: &[ReplicaReport]) {
+        for replica in replicas.iter().filter(|replica| replica.newest.epoch.number <= MAX_COUNTER) {
+            if let Some(volume) = self.volumes.get_mut(&replica.chunk.volume)
+                && let Some(record) = volume.chunks.get(replica.chunk.index as usize)
+                && record.members().any(|member| member.replica.node == node)
+            {
+                volume.reported_epoch = volume.reported_epoch.max(replica.newest.epoch);
+            }
+        }
+    }
+
+    /// Confirms the volumes that are ready for it. Nearly always none is waiting.
+    pub(super) fn confirm_volumes(&mut self, now: Time) {
+        let is_confirmed = |&(volume, &revision): &(&VolumeId, &u64)| {
+            let (chunk, record) = (ChunkId { volume: *volume, index: 0 }, &self.volumes[volume].chunks[0]);
+            let has_majority = |replicas: &[ReplicaId]| self.has_majority_stored(chunk, replicas, revision);
+            if record.leaving.is_empty() {
+                return has_majority(&record.target().voters);
+            }
+            // A group ends a move without a manager, so both the voters and the target count. Until it has
+            // committed the present generation, it could also end up at an earlier target.
+            let leader =
+                self.serving(now, chunk, record).filter(|it| it.report.generation == record.generation);
+            leader.and_then(|it| it.report.voters.get(..REPLICAS)).is_some_and(has_majority)
+                && has_majority(&record.target().voters)
+        };
+        let confirmed: Vec<_> =
+            self.staleness.unconfirmed.iter().filter(is_confirmed).map(|it| *it.0).collect();
+        for volume in confirmed {
+            self.staleness.unconfirmed.remove(&volume);
+            self.news.insert(Topic::Layout(volume));
+            self.stirs += 1;
+        }
+    }
+
+    /// Whether a majority of these replicas of a chunk 0 have stored the volume's size, as of `revision`.
+    fn has_majority_stored(&self, chunk: ChunkId, replicas: &[ReplicaId], revision: u64) -> bool {
+        let has_stored = |member: &&Member| {
+            let Some(heard) = &self.nodes[&member.replica.node].heard else { return false };
+            if heard.report.version.timeline == self.timelines.current() {
+                return heard.report.version.revision >= revision;
+            }
+            // It may wait seconds for orders from a manager that has gone, so what that one told it counts,
+            // once the version of those orders is durable.
+            let size_bytes = self.volumes[&chunk.volume].record.size_bytes;
+            let replica = heard.replicas.get(&(chunk, member.replica));
+            !heard.report.is_saving_node_spec
+                && replica.is_some_and(|it| it.newest.volume_bytes == size_bytes)
+        };
+        let members =
+            self.chunk(chunk).members().filter(|it| replicas.contains(&it.replica) && !self.is_lost(it));
+        members.filter(has_stored).count() > REPLICAS / 2
+    }
+
+    /// Calls off each move of a chunk 0 that alone keeps its volume unconfirmed: a majority of the voters has
+    /// stored the size, but the new node is down and so the target has no such majority. The chunk goes back to
+    /// the voters that it has, so old metadata cannot choose nodes that know no better.
+    pub(super) fn call_off_blocking_moves(&self, now: Time) -> Vec<Change> {
+        let mut placer = None;
+        let call_off = |(&volume, &revision): (&VolumeId, &u64)| {
+            let chunk = ChunkId { volume, index: 0 };
+            let record = self.chunk(chunk);
+            let (newcomer, serving) = (record.newest(), self.serving(now, chunk, record)?);
+            let voters = &serving.report.voters;
+            // A group can tell that it has removed a member only if that is older than the rest.
+            let is_older = |member: &&Member| member.replica.serial < newcomer.replica.serial;
+            let leaver = record.leaving.iter().filter(is_older).find(|it| voters.contains(&it.replica))?;
+            let downtime = self.downtime(now, &self.nodes[&newcomer.replica.node]);
+            let is_blocking = (self.is_lost(newcomer) || downtime.is_some_and(|down| down >= DOWN_AFTER))
+                && !record.unverified
+                && !voters.contains(&newcomer.replica)
+                && self.has_majority_stored(chunk, voters, revision)
+                && !self.has_majority_stored(chunk, &record.target().voters, revision);
+            is_blocking.then(|| {
+                let placer = placer.get_or_insert_with(|| Placer::new(self, now));
+                let mut next = placer.replace_with(record, newcomer, serving.leader, *leaver);
+                next.leaving.retain(|member| member != leaver);
+                Change::Chunk(chunk, next)
+            })
+        };
+        self.staleness.unconfirmed.iter().filter_map(call_off).take(TRANSACTION_OPS).collect()
+    }
+
+    /// The chunk that confirms a volume stays where it is until it has. Otherwise old metadata could move it
+    /// to nodes that know no better.
+    pub(super) fn may_retarget(&self, chunk: ChunkId) -> bool {
+        chunk.index > 0 || !self.staleness.unconfirmed.contains_key(&chunk.volume)
+    }
+
+    /// Ends the withholding of chunks from the nodes' orders: those that growth added, once their volume is
+    /// confirmed, and those that were rebuilt, once their leaders agree with their records.
+    pub(super) fn release_assignments(&self, now: Time) -> Vec<Change> {
+        let verify = |&chunk: &ChunkId| {
+            let record = self.chunk(chunk);
+            let leader = self.serving(now, chunk, record)?.report;
+            let agrees = record.explains(leader.generation, leader.voters.iter().chain(&leader.learners));
+            agrees.then(|| Change::Chunk(chunk, ChunkRecord { unverified: false, ..record.clone() }))
+        };
+        let grown = self.volumes.iter().filter_map(|(&id, volume)| {
+            let assigned_chunks = volume.chunks.len() as u32;
+            let is_due = volume.record.assigned_chunks < assigned_chunks
+                && !self.staleness.unconfirmed.contains_key(&id);
+            is_due.then(|| Change::Volume(id, VolumeRecord { assigned_chunks, ..volume.record.clone() }))
+        });
+        grown.chain(self.staleness.unverified.iter().filter_map(verify)).take(TRANSACTION_OPS).collect()
+    }
+
+    /// Puts what is wrong with the metadata first in the status.
+    pub(super) fn add_metadata_problem(&self, now: Time, status: &mut Status) {
+        let Some(problem) = self.metadata_problem(now) else { return };
+        // Records that are known to be wrong prove neither that I/O is served nor that it is not (C18).
+        if self.check_metadata(now).is_err() {
+            let total = status.chunks.total;
+            status.chunks = ChunkCounts { total, unknown: total, ..ChunkCounts::default() };
+            (status.health, status.problems) = (Health::Unknown, vec![problem]);
+        } else {
+            status.health = status.health.max(Health::Degraded);
+            status.problems.insert(0, problem);
+        }
+    }
+
+    fn metadata_problem(&self, now: Time) -> Option<String> {
+        if let Err(rejection) = self.check_metadata(now) {
+            return Some(format!("This manager refuses to act: {rejection}."));
+        }
+        if self.nodes.is_empty() {
+            return Some("The metadata is empty and no node has reported yet; start the nodes.".into());
+        }
+        self.timelines.recovered_at()?;
+        if let Some(chunk) = self.volumes.keys().find_map(|&volume| self.unknown_chunks(volume).next()) {
+            let name = &self.volumes[&chunk.volume].record.name;
+            return Some(format!("Volume {name} is incomplete: {}.", Rejection::ChunkUnknown(chunk.index)));
+        }
+        let unmade = |&&chunk: &&ChunkId| {
+            let is_up = |member: &&Member| {
+                !self.is_lost(member) && self.nodes[&member.replica.node].live(now).is_some()
+            };
+            self.chunk(chunk).members().filter(is_up).any(|member| self.word_of(now, chunk, member).is_none())
+                && self.serving(now, chunk, self.chunk(chunk)).is_none()
+        };
+        if let Some(chunk) = self.staleness.unverified.iter().find(unmade) {
+            return Some(format!(
+                "Chunk {}/{} has had no leader since the recovery, and a node that should hold it does not. Start \
+                 every node. If the volume was deleted, delete it again; if it had just been made or grown, run \
+                 `parvol manager recover --no-other-nodes`.",
+                self.volumes[&chunk.volume].record.name, chunk.index
+            ));
+        }
+        let (node, _) = self
+            .nodes
+            .iter()
+            .find(|(_, node)| node.live(now).is_some_and(|it| self.holds_unknown_volume(it)))?;
+        Some(format!(
+            "Node {node} holds a volume that the last recovery did not find; stop every manager and run `parvol \
+             manager recover` again, then delete the volume if it is not wanted."
+        ))
+    }
+
+    pub(super) fn holds_unknown_volume(&self, heard: &Hearing) -> bool {
+        heard.replicas.keys().any(|(chunk, _)| self.is_unknown(chunk.volume))
+    }
+
+    /// Whether the metadata has no record of the volume, not even of its deletion.
+    pub(super) fn is_unknown(&self, volume: VolumeId) -> bool {
+        !self.volumes.contains_key(&volume) && !self.deleted.contains_key(&volume)
+    }
+
+    fn unknown_chunks(&self, volume: VolumeId) -> impl Iterator<Item = ChunkId> {
+        let all = ChunkId { volume, index: 0 }..=ChunkId { volume, index: u32::MAX };
+        self.staleness.unverified.range(all).copied().filter(|&chunk| self.chunk(chunk).is_unknown())
+    }
+}

@@ -1,0 +1,302 @@
+//! What is wrong with the cluster and what is being done about it, in plain words.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parvol_api::{AdminState, GatewayState, Health, NodeCounts, Reserve, Status};
+use parvol_types::limits::REPLICAS;
+use parvol_types::{DiskId, NodeId, Time, VolumeId};
+
+use super::Cluster;
+use super::health::{Affected, Assessment, Fault, Findings};
+use super::nodes::Node;
+
+/// How many sentences of one kind fit on a screen beside the others.
+const SENTENCES: usize = 4;
+const MAKE_ROOM: &str = "trim, delete volumes or add nodes";
+
+impl Cluster {
+    /// The cluster on one screen. This walks every chunk.
+    pub fn status(&self, now: Time, dashboard: String) -> Status {
+        let assessment = Assessment::new(self, now);
+        let findings = assessment.findings(self.volumes.keys().copied());
+        let present = || self.nodes.iter().filter(|(_, node)| !node.is_removed());
+        let live = || present().filter_map(|(_, node)| node.live(now));
+        let (total, up) = (present().count(), live().count());
+        let unknown = present().filter(|&(&id, _)| assessment.is_unknown(id)).count();
+
+        let mut problems = self.explain(&findings);
+        if up == 0 && unknown > 0 {
+            problems
+                .push("No node reports. Either all are down, or the manager is cut off from them.".into());
+        } else {
+            problems.extend(abridge(self.dark_racks(&assessment), |sentence| sentence));
+            let troubled = present().filter(|(_, node)| self.is_troubled(now, node));
+            problems.extend(abridge(troubled, |(&id, node)| self.explain_node(&assessment, id, node)));
+        }
+        problems.extend(self.explain_reserves());
+        if total < REPLICAS {
+            problems.push(format!("The cluster has {}, and a volume needs three.", plural(total, "node")));
+        }
+        if findings.chunks.moving > 0 {
+            problems.push(format!("Copying {} to new nodes.", plural(findings.chunks.moving, "chunk")));
+        }
+        let mut status = Status {
+            health: findings.health(),
+            dashboard,
+            cluster: self.id,
+            chunks: findings.chunks,
+            nodes: NodeCounts { total, up, down: total - up - unknown, unknown },
+            volumes: self.volumes.len(),
+            capacity_bytes: live().map(|heard| heard.report.capacity_bytes).fold(0, u64::saturating_add),
+            used_bytes: live().map(|heard| heard.report.used_bytes).fold(0, u64::saturating_add),
+            copy_bytes_left: findings.copy_bytes_left,
+            repair: None,
+            problems,
+            warnings: self.durability_warning().into_iter().chain(self.space_warnings(now)).collect(),
+        };
+        self.add_metadata_problem(now, &mut status);
+        status
+    }
+
+    /// A sentence for each of the worst findings, the worst first.
+    pub(super) fn explain(&self, findings: &Findings) -> Vec<String> {
+        let mut sentences = Vec::new();
+        let mut gateways = findings.gateways.clone();
+        gateways.sort_by_key(|&(_, _, time)| Reverse(time));
+        for health in [Health::Unavailable, Health::Unknown, Health::Degraded] {
+            let faults = findings.faults.iter().filter(|(fault, _)| fault.health() == health);
+            sentences.extend(abridge(faults, |(fault, &chunks)| self.explain_fault(fault, chunks)));
+            let gateways = gateways.iter().filter(|(_, state, _)| state.health() == health);
+            sentences.extend(abridge(gateways, |&(id, state, time)| self.explain_gateway(id, state, time)));
+        }
+        sentences
+    }
+
+    fn explain_fault(&self, fault: &Fault, Affected { first, count }: Affected) -> String {
+        let first = format!("{}/{}", self.volumes[&first.volume].record.name, first.index);
+        let which = match count {
+            1 => format!("Chunk {first} is"),
+            count => format!("Chunk {first} and {} more are", count - 1),
+        };
+        match fault {
+            Fault::NotFound => format!("{which} on no node that reported to the last recovery."),
+            Fault::Lost(lost) => format!(
+                "{which} stalled: two nodes run on other disks now, and one of the old disks must come back: {}.",
+                name_disks(lost)
+            ),
+            Fault::BothDisks(node) => format!(
+                "{which} stalled: a node was lost just as the new disk of node {node} took over from its old one; \
+                 bring the lost node back, or run `parvol node trust {node}` if the old disk has not served with it \
+                 since."
+            ),
+            Fault::LostAndDown { lost, down } => format!(
+                "{which} stalled without a majority, waiting for {}, or for {}, which runs on another disk now.",
+                name_nodes(down),
+                name_disks(lost)
+            ),
+            Fault::Untrusted { untrusted_replicas, down } => {
+                let ids: Vec<_> = untrusted_replicas.iter().map(NodeId::to_string).collect();
+                let start =
+                    if down.is_empty() { String::new() } else { format!("start {}, or ", name_nodes(down)) };
+                format!(
+                    "{which} stalled: {} cannot prove that nothing was forgotten while down; {start}run \
+                     `parvol node trust {}` if no disk was restored from an older copy.",
+                    name_nodes(untrusted_replicas),
+                    ids.join(" ")
+                )
+            }
+            Fault::Down(nodes) => {
+                format!("{which} stalled without a majority, waiting for {}.", name_nodes(nodes))
+            }
+            Fault::NoRoom(nodes) => {
+                format!("{which} stalled for writes, for lack of room on {}.", name_nodes(nodes))
+            }
+            Fault::Electing => format!("{which} waiting for a leader to be elected."),
+            Fault::Unseen => {
+                format!("{which} in an unknown state: a node that does not report may be leading.")
+            }
+            Fault::ChangingLeaders => {
+                format!("{which} changing leaders, and the new one has not reported yet.")
+            }
+            Fault::Unassigned => format!(
+                "{which} not in use yet: the volume keeps its old size until most nodes of its chunk 0 have reported the new one."
+            ),
+            Fault::OutOfSync => {
+                format!("{} can serve, but with fewer than three replicas in sync.", plural(count, "chunk"))
+            }
+            Fault::OnFullNode => format!("{which} held by a node that has no room for new writes."),
+            Fault::OnSilentNode => format!("{which} held by a node that does not report."),
+            Fault::OnOneHost(host) => format!(
+                "{which} kept twice on host {host}, and would not survive its loss. Replicas are spread once \
+                 nodes with room run on three hosts."
+            ),
+        }
+    }
+
+    fn explain_gateway(&self, volume: VolumeId, state: GatewayState, time: Duration) -> String {
+        let record = self.with_reported_owner(volume);
+        let (name, owner) = (&record.name, record.owner.as_ref().map_or("", |owner| &owner.name));
+        let time = roughly(time);
+        match state {
+            GatewayState::Serving => format!("Volume {name} serves."),
+            GatewayState::Slow => format!("Volume {name} is slow: requests wait for seconds, or time out."),
+            GatewayState::Failing => format!("Requests to volume {name} keep failing or timing out."),
+            GatewayState::Silent => format!(
+                "The owner of volume {name} ({owner}) has not reported for {time}; if it is dead, take the volume \
+                 over with --force, or run `parvol volume detach {name}`."
+            ),
+            GatewayState::Stalled => format!(
+                "Volume {name} is stalled: a request has waited {time}. If no node is down or full, check that its \
+                 owner ({owner}) reaches the nodes, and look for damage in their logs."
+            ),
+            GatewayState::Broken => format!(
+                "Volume {name} fails every request, because a node refused a command as invalid; check that all \
+                 run one version of parvol, and attach it again."
+            ),
+        }
+    }
+
+    /// A whole rack that is down has one cause, which a list of its nodes would hide.
+    fn dark_racks(&self, assessment: &Assessment) -> impl Iterator<Item = String> {
+        let mut racks = BTreeMap::<&str, (usize, bool)>::new();
+        for (&id, node) in self.nodes.iter().filter(|(_, node)| !node.is_removed()) {
+            let Some(rack) = &node.record.location.rack else { continue };
+            let (nodes, any_up) = racks.entry(rack).or_default();
+            *nodes += 1;
+            *any_up |= node.live(assessment.now).is_some() || assessment.is_unknown(id);
+        }
+        let dark = racks.into_iter().filter(|&(_, (nodes, any_up))| nodes > 1 && !any_up);
+        dark.map(|(rack, (nodes, _))| {
+            format!("All {nodes} nodes of {rack} are down; check its power and its switch.")
+        })
+    }
+
+    fn is_troubled(&self, now: Time, node: &Node) -> bool {
+        node.live(now).is_none()
+            || is_draining(node)
+            || node.is_full(now)
+            || node.lost() > 0
+            || self.does_no_work(now, node)
+    }
+
+    fn does_no_work(&self, now: Time, node: &Node) -> bool {
+        node.is_failing() || self.stuck_members(now, node) > 0
+    }
+
+    /// For a node that [`Self::does_no_work`].
+    fn explain_stuck_node(&self, now: Time, id: NodeId, node: &Node) -> String {
+        const CHECK: &str =
+            "check its disk, and that other nodes reach its data port with packets of full size";
+        let stuck = plural(self.stuck_members(now, node), "replica");
+        let lasting = format!("Node {id} reports, but has {stuck} out of sync and not catching up");
+        if self.stuck_members(now, node) == 0 {
+            let next = if node.stuck.outlasts_restarts() {
+                ". Restarts have not helped, so it is only tried again every ten minutes"
+            } else {
+                ", and then restart it"
+            };
+            format!("Node {id} did not keep its replicas in sync, and is avoided; {CHECK}{next}.")
+        } else if let Some(obstacle) = self.obstacle_to_replacing(now, &[id]) {
+            format!("{lasting}; {CHECK}. A rebuild is not possible: {obstacle}.")
+        } else {
+            format!(
+                "{lasting}; {CHECK}. Such replicas are rebuilt elsewhere after {}.",
+                roughly(self.policy.repair_wait)
+            )
+        }
+    }
+
+    /// For a node that [`Self::is_troubled`].
+    fn explain_node(&self, assessment: &Assessment, id: NodeId, node: &Node) -> String {
+        let replicas = plural(node.chunks.len(), "replica");
+        let Some(downtime) = self.downtime(assessment.now, node) else {
+            return if is_draining(node) {
+                format!("Node {id} is draining, with {replicas} left.")
+            } else if self.does_no_work(assessment.now, node) {
+                self.explain_stuck_node(assessment.now, id, node)
+            } else if node.is_full(assessment.now) {
+                let reserve = match node.record.reserve {
+                    Reserve::Released => "",
+                    _ => " If a mount hangs, `parvol node reserve release` lets it write again.",
+                };
+                format!("Node {id} is full and turns writes away; {MAKE_ROOM}.{reserve}")
+            } else {
+                format!("Node {id} has a new disk, with {} left to rebuild.", plural(node.lost(), "replica"))
+            };
+        };
+        let (time, wait) = (roughly(downtime), self.policy.repair_wait.saturating_sub(downtime));
+        let down = format!("Node {id} has been down for {time}");
+        if assessment.is_unknown(id) {
+            format!(
+                "Node {id} has not reported for {time} and may be running; check that it reaches the manager."
+            )
+        } else if node.chunks.is_empty() {
+            format!("{down} and holds nothing; start it, or run `parvol node remove {id}`.")
+        } else if let Some(obstacle) = self.obstacle_to_replacing(assessment.now, &[id]) {
+            format!("{down}, and its {replicas} cannot all be rebuilt: {obstacle}.")
+        } else if wait.is_zero() || node.record.admin_state != AdminState::Serve {
+            format!("{down}; rebuilding its {replicas} elsewhere.")
+        } else {
+            format!("{down}; its {replicas} will be rebuilt elsewhere in {}.", roughly(wait))
+        }
+    }
+
+    fn durability_warning(&self) -> Option<String> {
+        let volatile = self.nodes.iter().filter(|(_, node)| !node.is_removed() && node.is_volatile());
+        let volatile: Vec<_> = volatile.map(|(&id, _)| id).collect();
+        let nodes = match volatile.len() {
+            0 => return None,
+            1..=REPLICAS => name_nodes(&volatile),
+            count => format!("node {} and {} more", volatile[0], count - 1),
+        };
+        Some(format!(
+            "Writes are not durable on {nodes}: a store in memory is lost when its machine stops. For data that \
+             matters, set `data` to a disk."
+        ))
+    }
+
+    /// The fullest nodes first. One that is full already is a problem instead.
+    fn space_warnings(&self, now: Time) -> Vec<String> {
+        let filling = self.nodes.iter().filter(|(_, node)| !node.is_removed() && !node.is_full(now));
+        let mut filling: Vec<_> =
+            filling.filter_map(|(id, node)| Some((Reverse(node.nearly_full_percent(now)?), id))).collect();
+        filling.sort();
+        abridge(filling.into_iter(), |(Reverse(percent), id)| {
+            format!("Node {id} has used {percent}% of its space for writes; {MAKE_ROOM} before it is full.")
+        })
+    }
+}
+
+fn is_draining(node: &Node) -> bool {
+    node.record.admin_state != AdminState::Serve && !node.chunks.is_empty()
+}
+
+/// A sentence for each of the first few subjects, and one that counts the rest.
+fn abridge<T>(mut subjects: impl Iterator<Item = T>, sentence: impl Fn(T) -> String) -> Vec<String> {
+    let mut kept: Vec<_> = subjects.by_ref().take(SENTENCES).map(sentence).collect();
+    match subjects.count() {
+        0 => {}
+        more => kept.push(format!("... and {more} more of the kind.")),
+    }
+    kept
+}
+
+pub(crate) fn plural(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+fn name_disks(disks: &[(NodeId, DiskId)]) -> String {
+    let names: Vec<_> =
+        disks.iter().map(|(node, disk)| format!("disk {:016x} of node {node}", disk.0)).collect();
+    names.join(" or ")
+}
+
+fn name_nodes(nodes: &[NodeId]) -> String {
+    nodes.iter().map(|node| format!("node {node}")).collect::<Vec<_>>().join(" and ")
+}
+
+pub(crate) fn roughly(duration: Duration) -> humantime::FormattedDuration {
+    humantime::format_duration(Duration::from_secs(duration.as_secs()))
+}

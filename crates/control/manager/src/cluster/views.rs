@@ -1,0 +1,104 @@
+//! Nodes and volumes, as the operator sees them.
+
+use parvol_api::{ChunkView, Health, NodeView, Rejection, VolumeSummary, VolumeView};
+use parvol_types::{ChunkId, NodeId, Time, VolumeId};
+
+use super::Cluster;
+use super::health::{Assessment, Fault};
+use super::nodes::Node;
+use super::records::Member;
+
+impl Cluster {
+    /// Every node that has not been removed.
+    pub fn node_views(&self, now: Time) -> Vec<NodeView> {
+        let assessment = Assessment::new(self, now);
+        let present = self.nodes.iter().filter(|(_, node)| !node.is_removed());
+        present.map(|(&id, node)| self.view_of(&assessment, id, node)).collect()
+    }
+
+    /// One node, removed or not.
+    pub fn node_view(&self, now: Time, id: NodeId) -> Result<NodeView, Rejection> {
+        Ok(self.view_of(&Assessment::new(self, now), id, self.node(id)?))
+    }
+
+    /// Every volume, by name.
+    pub fn volume_summaries(&self, now: Time) -> Vec<VolumeSummary> {
+        let assessment = Assessment::new(self, now);
+        self.names.values().map(|&id| self.volume_summary(&assessment, id)).collect()
+    }
+
+    /// One volume and its chunks.
+    pub fn volume_view(&self, now: Time, name: &str) -> Result<VolumeView, Rejection> {
+        let (id, assessment) = (self.lookup(name)?, Assessment::new(self, now));
+        let chunks = self.chunks_of(id).map(|(chunk, record)| {
+            let (serving, fault) = assessment.chunk(chunk, record);
+            ChunkView {
+                index: chunk.index,
+                health: fault.as_ref().map_or(Health::Ok, Fault::health),
+                leader: serving.map(|serving| serving.leader),
+                replicas: nodes_of(&record.target),
+                in_sync: nodes_of(serving.iter().flat_map(|serving| self.in_sync(record, serving.report))),
+                leaving: nodes_of(&record.leaving),
+                voters: match serving {
+                    Some(serving) => serving.report.voters.clone(),
+                    None => record.members().map(|member| member.replica).collect(),
+                },
+            }
+        });
+        Ok(VolumeView { summary: self.volume_summary(&assessment, id), chunks: chunks.collect() })
+    }
+
+    fn volume_summary(&self, assessment: &Assessment, id: VolumeId) -> VolumeSummary {
+        let record = self.with_reported_owner(id);
+        let findings = assessment.findings([id]);
+        let (health, problems) = match self.check_metadata(assessment.now) {
+            Ok(()) => (findings.health(), self.explain(&findings)),
+            Err(rejection) => (Health::Unknown, vec![format!("This manager refuses to act: {rejection}.")]),
+        };
+        VolumeSummary {
+            name: record.name.clone(),
+            id,
+            size: record.size_bytes,
+            chunk_size: record.chunk_bytes,
+            epoch: record.epoch,
+            owner: record.owner.as_ref().map(|owner| owner.name.clone()),
+            gateway: self.gateway(assessment.now, id).map(|(state, _)| state),
+            health,
+            problems,
+        }
+    }
+
+    fn view_of(&self, assessment: &Assessment, id: NodeId, node: &Node) -> NodeView {
+        let now = assessment.now;
+        let live = node.live(now);
+        let reports = || live.iter().flat_map(|heard| heard.replicas.values());
+        let leads = |chunk: ChunkId| {
+            node.chunks.contains_key(&chunk)
+                && self.serving(now, chunk, self.chunk(chunk)).is_some_and(|serving| serving.leader == id)
+        };
+        NodeView {
+            id,
+            state: assessment.node_state(id, node),
+            location: node.record.location.clone(),
+            cell: node.record.cell,
+            replicas: node.chunks.len(),
+            leaders: reports().filter(|report| report.leading.is_some() && leads(report.chunk)).count(),
+            untrusted_replicas: reports().filter(|report| report.untrusted).count(),
+            capacity_bytes: node.record.capacity_bytes,
+            used_bytes: node.heard.as_ref().map_or(0, |heard| heard.report.used_bytes),
+            reserve: node.record.reserve,
+            full: node.is_full(now),
+            nearly_full: node.nearly_full_percent(now).is_some(),
+            volatile: node.is_volatile(),
+            counters: node.heard.as_ref().map(|heard| heard.report.counters).unwrap_or_default(),
+            revision: node.record.revision,
+        }
+    }
+}
+
+pub(super) fn nodes_of<'a>(members: impl IntoIterator<Item = &'a Member>) -> Vec<NodeId> {
+    let mut nodes: Vec<_> = members.into_iter().map(|member| member.replica.node).collect();
+    nodes.sort();
+    nodes.dedup();
+    nodes
+}

@@ -1,0 +1,240 @@
+//! One manager's time in the seat: the cluster in memory, kept in step with the store.
+
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, SyncSender};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parvol_api::{HEARTBEAT, Heartbeat, HeartbeatReply, NodeSeen, Rejection};
+use parvol_types::Time;
+use tokio::sync::watch;
+
+use super::manager_lock::ManagerLock;
+use super::watch::Watch;
+use crate::cluster::{Change, Cluster, Policy, Topic};
+use crate::metadata::state::{Scan, Stored};
+use crate::metadata::{MetadataStore, StoreError};
+
+/// The least pause between two rounds of planning, in which reports gather.
+const PLANNING_PAUSE: Duration = Duration::from_millis(5);
+
+/// Why a request was not granted.
+#[derive(Debug, thiserror::Error)]
+pub enum Denial {
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// Another manager, or this one later, may grant it.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+pub struct ActiveManager {
+    pub manager_lock: ManagerLock,
+    pub(super) watch: Watch,
+    store: Arc<dyn MetadataStore>,
+    began: Instant,
+    cluster: Mutex<Cluster>,
+    /// Held from a decision until it is applied. Reports and reads go on while the store works.
+    deciding: Mutex<Stored>,
+    editions: Mutex<HashMap<Topic, watch::Sender<u64>>>,
+    nudge: SyncSender<()>,
+    ended: AtomicBool,
+}
+
+impl ActiveManager {
+    /// Reads the whole state and begins a timeline. Gives `None` if the seat was lost meanwhile, since the
+    /// scan may be torn.
+    pub fn load(
+        store: Arc<dyn MetadataStore>,
+        manager_lock: ManagerLock,
+        policy: Policy,
+        nudge: SyncSender<()>,
+    ) -> Result<Option<Self>, StoreError> {
+        let scan = Scan::read(&*store)?;
+        if !manager_lock.is_held(&*store)? {
+            return Ok(None);
+        }
+        let (mut stored, changes) = scan.check(manager_lock.cluster)?;
+        let mut cluster = Cluster::new(manager_lock.cluster, policy, Time::default());
+        cluster.apply(stored.revision(), changes);
+        let changes = cluster.begin_timeline(manager_lock.timeline);
+        let Some(revision) = stored.commit(&*store, manager_lock.guard(), &changes)? else { return Ok(None) };
+        cluster.apply(revision, changes);
+        Ok(Some(Self {
+            manager_lock,
+            watch: Watch::default(),
+            store,
+            began: Instant::now(),
+            cluster: Mutex::new(cluster),
+            deciding: Mutex::new(stored),
+            editions: Mutex::default(),
+            nudge,
+            ended: AtomicBool::new(false),
+        }))
+    }
+
+    pub fn read<T>(&self, read: impl FnOnce(&Cluster, Time) -> T) -> T {
+        read(&lock(&self.cluster), self.now())
+    }
+
+    /// Changes what is known without being stored, and wakes whoever waits for it.
+    pub fn update<T>(&self, update: impl FnOnce(&mut Cluster, Time) -> T) -> T {
+        let mut cluster = lock(&self.cluster);
+        let stirs = cluster.stirs();
+        let result = update(&mut cluster, self.now());
+        let mut editions = lock(&self.editions);
+        for topic in cluster.take_news() {
+            if let Some(edition) = editions.get(&topic) {
+                edition.send_modify(|edition| *edition += 1);
+            }
+            if !cluster.has(topic) {
+                editions.remove(&topic);
+            }
+        }
+        if cluster.stirs() != stirs {
+            self.nudge.try_send(()).ok();
+        }
+        result
+    }
+
+    /// Makes a decision that was asked for, stores it, applies it, and reads the outcome before any other
+    /// decision. Blocks.
+    pub fn decide<T>(
+        &self,
+        decide: impl FnOnce(&Cluster, Time) -> Result<Vec<Change>, Rejection>,
+        outcome: impl FnOnce(&mut Cluster, Time) -> Result<T, Rejection>,
+    ) -> Result<T, Denial> {
+        let mut stores_something = false;
+        let decide = |cluster: &Cluster, now| {
+            cluster.check_metadata(now)?;
+            decide(cluster, now).inspect(|changes| stores_something = !changes.is_empty())
+        };
+        let answer = self.carry_out(decide, outcome);
+        // A transaction proves that this manager is active. Without one, the answer may be out of date.
+        if !stores_something {
+            self.confirm()?;
+        }
+        answer
+    }
+
+    /// The same without the checks, for a caller that makes them itself.
+    fn carry_out<T>(
+        &self,
+        decide: impl FnOnce(&Cluster, Time) -> Result<Vec<Change>, Rejection>,
+        outcome: impl FnOnce(&mut Cluster, Time) -> Result<T, Rejection>,
+    ) -> Result<T, Denial> {
+        let mut stored = lock(&self.deciding);
+        if self.has_ended() {
+            return Err(deposed());
+        }
+        let changes = self.read(decide)?;
+        if !changes.is_empty() {
+            // After a transaction in doubt, memory may differ from the store. Taking the seat anew settles it.
+            let start = Instant::now();
+            let committed = stored.commit(&*self.store, self.manager_lock.guard(), &changes);
+            lock(&self.watch.decisions).record(start.elapsed());
+            let revision = self.or_end(committed)?;
+            if let [Change::Outdated(node)] = changes[..] {
+                tracing::error!("{}", Rejection::Outdated(node));
+            }
+            self.update(|cluster, _| cluster.apply(revision, changes));
+        }
+        Ok(self.update(outcome)?)
+    }
+
+    /// Takes in a heartbeat that changes no record, or gives it back for [`Self::admit`].
+    pub fn hear(&self, beat: Box<Heartbeat>) -> Result<HeartbeatReply, Box<Heartbeat>> {
+        self.update(|cluster, now| match cluster.admit(now, &beat) {
+            Ok(changes) if changes.is_empty() => Ok(cluster.hear(now, *beat)),
+            Err(Rejection::ForeignDisk(node)) => {
+                cluster.note_foreign(now, node);
+                Err(beat)
+            }
+            _ => Err(beat),
+        })
+    }
+
+    /// Takes in any heartbeat. Blocks.
+    pub fn admit(&self, beat: &Heartbeat, seen: NodeSeen) -> Result<HeartbeatReply, Denial> {
+        let challenge = Cell::new(None);
+        self.carry_out(
+            |cluster, now| {
+                let changes = cluster.admit(now, beat)?;
+                challenge.set(cluster.heartbeat_challenge(beat.report.node, seen, &changes));
+                Ok(if challenge.get().is_none() { changes } else { Vec::new() })
+            },
+            |cluster, now| {
+                Ok(challenge.get().map_or_else(|| cluster.hear(now, beat.clone()), HeartbeatReply::Repeat))
+            },
+        )
+    }
+
+    /// Proves that no later manager had decided anything when this was called. Blocks.
+    pub fn confirm(&self) -> Result<(), Denial> {
+        match self.manager_lock.is_held(&*self.store) {
+            Ok(held) => self.or_end(Ok(held.then_some(()))),
+            Err(error) => Err(Denial::Unavailable(error.to_string())),
+        }
+    }
+
+    /// Counts the changes to a topic.
+    pub fn follow(&self, topic: Topic) -> watch::Receiver<u64> {
+        lock(&self.editions).entry(topic).or_default().subscribe()
+    }
+
+    /// Repairs and balances until the tenure ends, holding the cluster for a fifth of the time at most.
+    pub fn plan(&self, nudged: &Receiver<()>) {
+        let mut balanced_at = None;
+        while !self.has_ended() {
+            let mut spent = Duration::ZERO;
+            let plan = |cluster: &Cluster, now| {
+                let start = Instant::now();
+                let mut changes = Vec::new();
+                if !cluster.is_warming_up(now) && cluster.check_metadata(now).is_ok() {
+                    changes = cluster.repair(now);
+                    if changes.is_empty() && balanced_at.replace(cluster.stirs()) != Some(cluster.stirs()) {
+                        changes = cluster.balance(now);
+                    }
+                }
+                spent = start.elapsed();
+                Ok(changes)
+            };
+            self.carry_out(plan, |_, _| Ok(())).ok();
+            thread::sleep(PLANNING_PAUSE.max(4 * spent));
+            nudged.recv_timeout(HEARTBEAT / 2).ok();
+        }
+    }
+
+    pub fn end(&self) {
+        self.ended.store(true, Ordering::SeqCst);
+        self.nudge.try_send(()).ok();
+        lock(&self.editions).clear();
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended.load(Ordering::SeqCst)
+    }
+
+    fn or_end<T>(&self, result: Result<Option<T>, StoreError>) -> Result<T, Denial> {
+        let result = result.map_err(|error| Denial::Unavailable(error.to_string()));
+        result.and_then(|held| held.ok_or_else(deposed)).inspect_err(|denial| {
+            tracing::warn!("giving up the seat: {denial}");
+            self.end();
+        })
+    }
+
+    fn now(&self) -> Time {
+        Time::default() + self.began.elapsed()
+    }
+}
+
+pub fn deposed() -> Denial {
+    Denial::Unavailable("this manager is no longer the active one".into())
+}
+
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the manager")
+}

@@ -1,0 +1,149 @@
+//! Accepting HTTP connections: who is calling, and how many of each there may be (C15).
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use parvol_tls::Credential;
+use parvol_types::limits::{
+    CREDENTIAL_CONNECTIONS, MANAGER_CONNECTIONS, MAX_API_REQUEST_BYTES, UNAUTHENTICATED_CALLERS,
+};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio_rustls::TlsAcceptor;
+
+use super::access::Caller;
+use super::active_manager::lock;
+use super::holders::Holders;
+
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// How long a connection may take over a request's head. Our own clients drop an idle one sooner.
+const HEAD_TIME: Duration = Duration::from_secs(30);
+/// The pause when the process has no descriptor to accept with.
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Party {
+    /// Those that have yet to make a request, or under TLS to show a credential.
+    Strangers,
+    Anonymous,
+    /// The holder of this certificate.
+    Holder(Vec<u8>),
+}
+
+/// Each party's connections by age. Dropping a sender closes its connection.
+#[derive(Default)]
+struct Crowd(Mutex<BTreeMap<Party, BTreeMap<u64, oneshot::Sender<()>>>>);
+
+/// One connection's place in the crowd. A party with too many loses its own oldest, and no other's.
+struct Place {
+    crowd: Arc<Crowd>,
+    serial: u64,
+    party: Mutex<Party>,
+}
+
+impl Place {
+    fn enter(&self, party: Party, lifeline: oneshot::Sender<()>) {
+        let limit = match party {
+            Party::Strangers => UNAUTHENTICATED_CALLERS,
+            Party::Anonymous => MANAGER_CONNECTIONS,
+            Party::Holder(..) => CREDENTIAL_CONNECTIONS,
+        };
+        lock(&self.party).clone_from(&party);
+        let mut crowd = lock(&self.crowd.0);
+        let members = crowd.entry(party).or_default();
+        members.insert(self.serial, lifeline);
+        if members.len() > limit {
+            members.pop_first();
+        }
+    }
+
+    fn leave(&self) -> Option<oneshot::Sender<()>> {
+        let party = lock(&self.party).clone();
+        let mut crowd = lock(&self.crowd.0);
+        let members = crowd.get_mut(&party)?;
+        let lifeline = members.remove(&self.serial);
+        if members.is_empty() {
+            crowd.remove(&party);
+        }
+        lifeline
+    }
+
+    fn become_one_of(&self, party: Party) {
+        if let Some(lifeline) = self.leave() {
+            self.enter(party, lifeline);
+        }
+    }
+}
+
+/// Serves for ever, and under mutual TLS if there is a credential.
+pub(super) async fn serve(
+    listener: TcpListener,
+    router: Router,
+    credential: Option<Credential>,
+    holders: Arc<Holders>,
+) {
+    let crowd = Arc::<Crowd>::default();
+    let tls = credential.map(|credential| TlsAcceptor::from(credential.server_config()));
+    for serial in 0.. {
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY).await;
+            continue;
+        };
+        let (lifeline, cut) = oneshot::channel();
+        let place = Place { crowd: crowd.clone(), serial, party: Mutex::new(Party::Strangers) };
+        place.enter(Party::Strangers, lifeline);
+        let (router, tls, holders) = (router.clone(), tls.clone(), holders.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = converse(stream, router, tls, &holders, &place) => {}
+                _ = cut => {}
+            }
+            place.leave();
+        });
+        // So that newcomers are not let in faster than those before them are heard.
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn converse(
+    stream: TcpStream,
+    router: Router,
+    tls: Option<TlsAcceptor>,
+    holders: &Holders,
+    place: &Place,
+) -> Option<()> {
+    stream.set_nodelay(true).ok()?;
+    let Some(tls) = tls else {
+        return answer(stream, router, Caller::Anonymous, || place.become_one_of(Party::Anonymous)).await;
+    };
+    let shaken = tokio::time::timeout(HANDSHAKE_TIME, tls.accept(stream)).await.ok()?;
+    let stream = shaken.inspect_err(|error| tracing::debug!("refusing a caller: {error}")).ok()?;
+    let certificate = stream.get_ref().1.peer_certificates()?.first()?.clone();
+    let caller = Caller::Holder(holders.admit(&certificate)?);
+    place.become_one_of(Party::Holder(certificate.to_vec()));
+    answer(stream, router, caller, || ()).await
+}
+
+async fn answer(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    caller: Caller,
+    on_request: impl Fn(),
+) -> Option<()> {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+        on_request();
+        request.extensions_mut().insert(caller.clone());
+        router.call(request)
+    });
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIME).max_buf_size(MAX_API_REQUEST_BYTES);
+    http.serve_connection(TokioIo::new(stream), service).await.ok()
+}

@@ -1,0 +1,120 @@
+//! Which manager is active. Any number may run; one decides, and the others stand by.
+//!
+//! The active manager is whoever last wrote the seat, and each of its transactions is guarded by the
+//! seat's revision. So a deposed manager can change nothing, and time only decides when to depose one.
+//! A standby that cannot reach it writes a challenge, which a living one answers through the store: two
+//! managers cut off from each other do not take turns, and an idle cluster writes nothing.
+
+use std::thread;
+use std::time::Duration;
+
+use parvol_api::remote::Managers;
+use parvol_tls::Credential;
+use parvol_types::{ClusterId, TimelineId};
+
+use crate::metadata::schema::{self, CHALLENGE, HEAD, Holder, MANAGER_LOCK, STATE};
+use crate::metadata::{MetadataStore, Op, StoreError, Transaction};
+
+/// How often the active manager looks for a challenge, and a standby for the active manager.
+pub const VIGIL: Duration = Duration::from_millis(250);
+/// How long the active manager has to answer a challenge.
+const GRACE: Duration = Duration::from_millis(1250);
+
+/// The right to decide, until someone else takes it.
+#[derive(Clone, Copy, Debug)]
+pub struct ManagerLock {
+    pub cluster: ClusterId,
+    /// The revision at which it was taken.
+    pub manager_term: u64,
+    /// Tells two holders apart even if a restored store gives them the same revision.
+    pub timeline: TimelineId,
+}
+
+/// Volume ids are counted from it, and at 52 bits they stay exact in any JSON parser.
+pub fn random_timeline() -> TimelineId {
+    TimelineId(rand::random_range(1..1 << 52))
+}
+
+impl ManagerLock {
+    /// Takes the seat if it is empty, if it was this manager's, or if its holder has gone. Otherwise
+    /// gives the holder's address.
+    pub fn seek(
+        store: &dyn MetadataStore,
+        address: &str,
+        credential: Option<&Credential>,
+    ) -> Result<Result<Self, String>, StoreError> {
+        let entry = store.get(MANAGER_LOCK)?;
+        let mut guards = vec![(MANAGER_LOCK.to_owned(), entry.as_ref().map_or(0, |entry| entry.revision))];
+        let timeline = random_timeline();
+        let holder = match &entry {
+            Some(entry) => schema::decode(entry)?,
+            None => Holder { cluster: ClusterId(rand::random()), address: address.to_owned(), timeline },
+        };
+        if holder.address != address {
+            if Managers::new(vec![holder.address.clone()]).with_credential(credential.cloned()).ping().is_ok()
+            {
+                return Ok(Err(holder.address));
+            }
+            // A challenge is a value and its answer an empty one. Standbys share an open challenge.
+            let challenge = match store.get(CHALLENGE)?.filter(|entry| !entry.value.is_empty()) {
+                Some(open) => Some(open.revision),
+                None => {
+                    let ops = vec![Op::Put(CHALLENGE.into(), address.into())];
+                    store.commit(&Transaction { guards: guards.clone(), ops })?
+                }
+            };
+            let Some(challenge) = challenge else { return Ok(Err(holder.address)) };
+            guards.push((CHALLENGE.into(), challenge));
+            thread::sleep(GRACE);
+        }
+        let cluster = holder.cluster;
+        let taken =
+            schema::put(MANAGER_LOCK.into(), &Holder { cluster, address: address.to_owned(), timeline });
+        let ops = vec![taken, Op::Put(CHALLENGE.into(), Vec::new())];
+        let manager_term = store.commit(&Transaction { guards, ops })?;
+        Ok(manager_term.map(|manager_term| Self { cluster, manager_term, timeline }).ok_or(holder.address))
+    }
+
+    /// The seat's revision, and unless it is empty or damaged, its cluster and its holder's address.
+    pub fn inspect(store: &dyn MetadataStore) -> Result<(u64, Option<(ClusterId, String)>), StoreError> {
+        let Some(entry) = store.get(MANAGER_LOCK)? else { return Ok((0, None)) };
+        Ok((entry.revision, schema::decode(&entry).ok().map(|it: Holder| (it.cluster, it.address))))
+    }
+
+    /// Takes the seat if it still has this revision, deletes every record, and leaves the head invalid.
+    pub fn take_and_clear(
+        store: &dyn MetadataStore,
+        revision: u64,
+        cluster: ClusterId,
+        address: &str,
+    ) -> Result<Option<Self>, StoreError> {
+        let timeline = random_timeline();
+        let taken =
+            schema::put(MANAGER_LOCK.into(), &Holder { cluster, address: address.to_owned(), timeline });
+        let ops = vec![taken, Op::Put(HEAD.into(), Vec::new()), Op::Clear(STATE.into())];
+        let manager_term =
+            store.commit(&Transaction { guards: vec![(MANAGER_LOCK.into(), revision)], ops })?;
+        Ok(manager_term.map(|manager_term| Self { cluster, manager_term, timeline }))
+    }
+
+    /// Whether nobody had taken the seat at some moment during this call.
+    pub fn is_held(self, store: &dyn MetadataStore) -> Result<bool, StoreError> {
+        let entry = store.get(MANAGER_LOCK)?.filter(|entry| entry.revision == self.manager_term);
+        Ok(entry
+            .is_some_and(|entry| schema::decode(&entry).is_ok_and(|it: Holder| it.timeline == self.timeline)))
+    }
+
+    /// Answers any challenge. Gives whether the seat is still held.
+    pub fn defend(self, store: &dyn MetadataStore) -> Result<bool, StoreError> {
+        if store.get(CHALLENGE)?.is_some_and(|entry| !entry.value.is_empty()) {
+            let ops = vec![Op::Put(CHALLENGE.into(), Vec::new())];
+            return Ok(store.commit(&Transaction { guards: vec![self.guard()], ops })?.is_some());
+        }
+        self.is_held(store)
+    }
+
+    /// The guard of every transaction of its holder.
+    pub fn guard(self) -> (String, u64) {
+        (MANAGER_LOCK.into(), self.manager_term)
+    }
+}

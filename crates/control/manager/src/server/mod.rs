@@ -1,0 +1,172 @@
+//! A manager process: the HTTP API over the cluster, whenever this manager holds the seat.
+
+mod access;
+mod active_manager;
+mod checksum;
+mod dashboard_proxy;
+mod exporter;
+mod holders;
+mod listener;
+mod manager_lock;
+mod recovery;
+mod routes;
+mod strictness;
+mod version;
+mod watch;
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::SystemTime;
+
+use parvol_tls::Credential;
+use parvol_types::limits::TRANSACTION_OPS;
+use tokio::runtime::Runtime;
+
+use self::active_manager::{ActiveManager, Denial, lock};
+pub use self::dashboard_proxy::DashboardProxy;
+pub use self::exporter::export;
+use self::manager_lock::{ManagerLock, VIGIL};
+pub use self::recovery::{Recovery, RecoveryError};
+use crate::cluster::Policy;
+use crate::metadata::{MetadataStore, StoreError};
+
+/// A running manager. Dropping it stops it.
+pub struct Server {
+    manager: Arc<Manager>,
+    runtime: Option<Runtime>,
+    vigil: Option<JoinHandle<()>>,
+}
+
+struct Manager {
+    store: Arc<dyn MetadataStore>,
+    policy: Policy,
+    /// Where others reach it.
+    address: String,
+    credential: Option<Credential>,
+    holders: Arc<holders::Holders>,
+    /// Its tenure, or why it has none.
+    state: Mutex<Result<Arc<ActiveManager>, String>>,
+    /// Why its last look at the seat failed, if it did.
+    cut_off: Mutex<Option<String>>,
+    stopping: AtomicBool,
+}
+
+impl Server {
+    /// Serves on `listener`, which others reach as `address`. With a credential it asks one of every caller.
+    pub fn start(
+        listener: TcpListener,
+        address: String,
+        store: Arc<dyn MetadataStore>,
+        policy: Policy,
+        credential: Option<Credential>,
+    ) -> io::Result<Self> {
+        let state = Mutex::new(Err("this manager is starting".to_owned()));
+        let manager = Arc::new(Manager {
+            store,
+            policy,
+            address,
+            credential,
+            holders: Arc::default(),
+            state,
+            cut_off: Mutex::default(),
+            stopping: AtomicBool::new(false),
+        });
+        let on_loopback = listener.local_addr()?.ip().to_canonical().is_loopback();
+        let router = routes::router(manager.clone(), on_loopback && manager.credential.is_none());
+        let (runtime, listener) = runtime(listener)?;
+        runtime.spawn(listener::serve(listener, router, manager.credential.clone(), manager.holders.clone()));
+        let vigil = thread::Builder::new().name("seat".into()).spawn({
+            let manager = manager.clone();
+            move || manager.keep_vigil()
+        })?;
+        Ok(Self { manager, runtime: Some(runtime), vigil: Some(vigil) })
+    }
+}
+
+fn runtime(listener: TcpListener) -> io::Result<(Runtime, tokio::net::TcpListener)> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(4)
+        .max_blocking_threads(TRANSACTION_OPS)
+        .thread_name("http")
+        .enable_all()
+        .build()?;
+    listener.set_nonblocking(true)?;
+    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    Ok((runtime, listener))
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.manager.stopping.store(true, Ordering::SeqCst);
+        drop(self.runtime.take());
+        self.vigil.take().map(JoinHandle::join);
+    }
+}
+
+impl Manager {
+    fn active_manager(&self) -> Result<Arc<ActiveManager>, Denial> {
+        let active_manager = lock(&self.state).clone().map_err(Denial::Unavailable)?;
+        if active_manager.has_ended() { Err(active_manager::deposed()) } else { Ok(active_manager) }
+    }
+
+    /// When each credential in use expires, and whose it is, the earliest first.
+    fn expiries(&self) -> Vec<(SystemTime, String)> {
+        let mut expiries = self.holders.expiries();
+        expiries.extend(self.credential.as_ref().map(|own| (own.expires(), "the active manager".into())));
+        expiries.extend(self.store.expiries());
+        expiries.sort();
+        expiries
+    }
+
+    fn keep_vigil(&self) {
+        while !self.stopping.load(Ordering::SeqCst) {
+            let reason = self.take_a_turn().unwrap_or_else(|error| error.to_string());
+            let mut state = lock(&self.state);
+            if state.as_ref().err() != Some(&reason) && !self.stopping.load(Ordering::SeqCst) {
+                tracing::info!("standing by: {reason}");
+            }
+            *state = Err(reason);
+            drop(state);
+            thread::sleep(VIGIL);
+        }
+    }
+
+    fn may_hold(&self, manager_lock: ManagerLock) -> bool {
+        let held = manager_lock.defend(&*self.store);
+        *lock(&self.cut_off) = held.as_ref().err().map(StoreError::to_string);
+        held.unwrap_or(true)
+    }
+
+    /// Serves for as long as this manager can hold the seat, and then says why it does not.
+    fn take_a_turn(&self) -> Result<String, StoreError> {
+        let manager_lock = match ManagerLock::seek(&*self.store, &self.address, self.credential.as_ref())? {
+            Ok(manager_lock) => manager_lock,
+            Err(holder) => return Ok(format!("the active manager is {holder}")),
+        };
+        let (nudge, nudged) = mpsc::sync_channel(1);
+        if let Some(active_manager) =
+            ActiveManager::load(self.store.clone(), manager_lock, self.policy, nudge)?
+        {
+            let active_manager = Arc::new(active_manager);
+            *lock(&self.state) = Ok(active_manager.clone());
+            tracing::info!(cluster = %manager_lock.cluster, "active at {}", self.address);
+            thread::scope(|scope| {
+                let planner = &active_manager;
+                scope.spawn(move || planner.plan(&nudged));
+                scope.spawn(|| watch::keep(&active_manager));
+                // With the store out of reach it goes on describing the cluster, which needs no store.
+                while !self.stopping.load(Ordering::SeqCst)
+                    && !active_manager.has_ended()
+                    && self.may_hold(manager_lock)
+                {
+                    thread::sleep(VIGIL);
+                }
+                active_manager.end();
+            });
+        }
+        Ok(active_manager::deposed().to_string())
+    }
+}

@@ -1,0 +1,226 @@
+//! The HTTP API. A standby answers 503, which sends its caller to the next manager on its list.
+//!
+//! A handler's attribute makes both its route and its part of the OpenAPI description.
+
+mod nodes;
+mod status_routes;
+mod volumes;
+
+use std::sync::Arc;
+
+use axum::extract::{DefaultBodyLimit, FromRequestParts, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router, middleware};
+use parvol_api::{CUT_OFF, Failure, LONG_POLL, Rejection, WatchCursor};
+use parvol_types::limits::MAX_API_REQUEST_BYTES;
+use parvol_types::{ClusterId, Time};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use utoipa::OpenApi;
+use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Manager;
+use super::access::{Caller, keep_out_web_pages, keep_to_roles};
+use super::active_manager::{ActiveManager, Denial, deposed, lock};
+use super::checksum;
+use super::holders::{Holder, take_turns};
+use super::strictness::refuse_undeclared;
+use super::version::refuse_other_versions;
+use crate::cluster::{Change, Cluster, Topic};
+use crate::metrics::{self, Page};
+
+pub(super) type Answer = Result<Response, Denial>;
+type Routes = OpenApiRouter<Arc<Manager>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "parvol manager",
+        description = "One manager is active. The others answer 503, and the caller tries the next. A cluster with \
+                       credentials asks for mutual TLS, and docs/security.md says which role may call what."
+    ),
+    tags(
+        (name = "cluster", description = "Looking at the cluster"),
+        (name = "volumes", description = "What `parvol volume` does"),
+        (name = "nodes", description = "What `parvol node` does"),
+        (name = "gateways", description = "What an attachment asks"),
+        (name = "internal", description = "What nodes ask, in postcard. It may change with any version."),
+    ),
+    components(schemas(Failure, parvol_types::NodeId, parvol_types::VolumeId))
+)]
+struct Api;
+
+pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
+    let own = Routes::with_openapi(Api::openapi()).routes(routes!(ping)).routes(routes!(identity));
+    let (router, mut description) =
+        own.merge(status_routes::routes()).merge(volumes::routes()).merge(nodes::routes()).split_for_parts();
+    describe_failures(&mut description);
+    let paths = Arc::new(description.paths.clone());
+    let description = description.to_pretty_json().expect("it serialises");
+    router
+        .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
+        .route_layer(middleware::from_fn_with_state(paths, refuse_undeclared))
+        .route_layer(middleware::from_fn(checksum::check_and_add))
+        .route_layer(middleware::from_fn(keep_to_roles))
+        .layer(DefaultBodyLimit::max(MAX_API_REQUEST_BYTES))
+        .layer(middleware::from_fn(take_turns))
+        .layer(middleware::from_fn_with_state(on_loopback, keep_out_web_pages))
+        .layer(middleware::from_fn(refuse_other_versions))
+        .layer(middleware::map_response_with_state(manager.clone(), mark_if_cut_off))
+        .with_state(manager)
+}
+
+async fn mark_if_cut_off(State(manager): State<Arc<Manager>>, mut response: Response) -> Response {
+    if lock(&manager.cut_off).is_some() {
+        response.headers_mut().insert(CUT_OFF, HeaderValue::from_static("true"));
+    }
+    response
+}
+
+/// Every operation fails in the same way.
+fn describe_failures(description: &mut openapi::OpenApi) {
+    let failure = ResponseBuilder::new()
+        .description(
+            "400: an unknown parameter, or a body where none is taken. \
+             403: not for this credential. 404: no such volume or node. 409: refused. 412: it has changed \
+             since it was read. 421: this manager may have another cluster's metadata. 425: ask again shortly. 503: ask another manager. A request that cannot be parsed, \
+             or whose body has an unknown field, gets another 4xx, in plain text.",
+        )
+        .content("application/json", Content::new(Some(Ref::from_schema_name("Failure"))))
+        .build();
+    for path in description.paths.paths.values_mut() {
+        for operation in [&mut path.get, &mut path.post, &mut path.delete].into_iter().flatten() {
+            operation.responses.responses.insert("default".into(), failure.clone().into());
+        }
+    }
+}
+
+/// The tenure, for a request that only the active manager can serve, and the caller if its share is limited.
+struct Active(Arc<ActiveManager>, Option<Arc<Holder>>);
+
+impl FromRequestParts<Arc<Manager>> for Active {
+    type Rejection = Denial;
+
+    async fn from_request_parts(parts: &mut Parts, manager: &Arc<Manager>) -> Result<Self, Denial> {
+        Ok(Self(manager.active_manager()?, parts.extensions.get().and_then(Caller::limited).cloned()))
+    }
+}
+
+impl Active {
+    /// For a request whose answer depends on which nodes are up.
+    fn informed(self) -> Result<Self, Denial> {
+        if self.0.read(Cluster::is_warming_up) {
+            return Err(Denial::Unavailable("this manager is still hearing from the nodes".into()));
+        }
+        Ok(self)
+    }
+
+    /// For a request that old or empty metadata would answer wrongly.
+    fn current(self) -> Result<Self, Denial> {
+        self.0.read(Cluster::check_metadata)?;
+        self.informed()
+    }
+
+    async fn block<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&ActiveManager) -> Result<T, Denial> + Send + 'static,
+    ) -> Result<T, Denial> {
+        let active_manager = self.0.clone();
+        let turn = match &self.1 {
+            Some(holder) => Some((holder.clone(), holder.turn_to_block().await)),
+            None => None,
+        };
+        // The work keeps the turn even if its caller has gone.
+        let work = move || (work(&active_manager), turn).0;
+        tokio::task::spawn_blocking(work).await.map_err(|_| deposed())?
+    }
+
+    /// Makes a decision that has nothing to tell but that it was made.
+    async fn decide(
+        self,
+        decide: impl FnOnce(&Cluster, Time) -> Result<Vec<Change>, Rejection> + Send + 'static,
+    ) -> Answer {
+        json(self.block(|active_manager| active_manager.decide(decide, |_, _| Ok(()))).await?)
+    }
+
+    /// Waits until the topic's edition is not `seen`, and gives it. Whatever is read next is no older.
+    async fn news(&self, topic: Topic, seen: WatchCursor) -> Result<Option<WatchCursor>, Denial> {
+        let manager_term = self.0.manager_lock.timeline.0;
+        if seen == WatchCursor::default() {
+            // The caller has just started, and cannot tell a deposed manager's word from the latest.
+            self.block(ActiveManager::confirm).await?;
+        }
+        let mut editions = self.0.follow(topic);
+        let changed =
+            editions.wait_for(|&edition| (manager_term, edition) != (seen.manager_term, seen.edition));
+        match tokio::time::timeout(LONG_POLL, changed).await {
+            Ok(edition) => {
+                Ok(Some(WatchCursor { manager_term, edition: *edition.map_err(|_| deposed())?, revision: 0 }))
+            }
+            Err(_) => Ok(None),
+        }
+    }
+}
+
+/// Succeed if this manager is active and can reach its metadata
+#[utoipa::path(get, path = "/v1/ping", tag = "cluster", responses((status = OK, description = "Done.")))]
+async fn ping(active: Active) -> Answer {
+    json(active.block(ActiveManager::confirm).await?)
+}
+
+/// The cluster's identity
+#[utoipa::path(get, path = "/v1/cluster", tag = "cluster", responses((status = OK, body = ClusterId)))]
+async fn identity(active: Active) -> Answer {
+    json(active.0.manager_lock.cluster)
+}
+
+pub(super) fn exposition(page: Page) -> Response {
+    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], page.render()).into_response()
+}
+
+fn json(value: impl Serialize) -> Answer {
+    Ok(Json(value).into_response())
+}
+
+pub(super) fn pack(value: impl Serialize) -> Answer {
+    Ok(postcard::to_stdvec(&value).expect("answers serialise").into_response())
+}
+
+pub(super) fn unpack<T: DeserializeOwned>(body: &[u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(body).ok()?;
+    rest.is_empty().then_some(value)
+}
+
+pub(super) fn garbled() -> Response {
+    failure(StatusCode::BAD_REQUEST, "the request is garbled; run the same version of parvol everywhere")
+}
+
+pub(crate) fn failure(status: StatusCode, error: impl ToString) -> Response {
+    (status, Json(Failure { error: error.to_string() })).into_response()
+}
+
+impl IntoResponse for Denial {
+    fn into_response(self) -> Response {
+        use Rejection::{
+            EmptyMetadata, EpochChanged, ForeignDisk, NoSuchNode, NoSuchVolume, NodeChanged, VolumeGone,
+            VolumeUnknown,
+        };
+        let status = match self {
+            Self::Rejected(NoSuchVolume(_) | NoSuchNode(_) | VolumeGone) => StatusCode::NOT_FOUND,
+            Self::Rejected(Rejection::Forbidden) => StatusCode::FORBIDDEN,
+            Self::Rejected(Rejection::Unconfirmed | Rejection::NodeIsolated(_)) => StatusCode::TOO_EARLY,
+            Self::Rejected(EpochChanged | NodeChanged(_)) => StatusCode::PRECONDITION_FAILED,
+            Self::Rejected(ForeignDisk(_) | EmptyMetadata(_) | VolumeUnknown) => {
+                StatusCode::MISDIRECTED_REQUEST
+            }
+            Self::Rejected(_) => StatusCode::CONFLICT,
+            Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        failure(status, self)
+    }
+}

@@ -1,0 +1,113 @@
+//! Nodes, for operators and for the nodes themselves.
+
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Path, Query};
+use axum::{Extension, Json};
+use parvol_api::{AdminState, Heartbeat, NodeSeen, NodeView, Rejection, Reserve, WatchCursor};
+use parvol_types::NodeId;
+use parvol_types::limits::MAX_CONTROL_BYTES;
+use utoipa_axum::routes;
+
+use super::{Active, Answer, Routes, garbled, json, pack, unpack};
+use crate::cluster::{Cluster, Topic};
+use crate::server::access::Caller;
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_nodes))
+        .routes(routes!(show_node))
+        .routes(routes!(set_admin_state))
+        .routes(routes!(set_reserve))
+        .routes(routes!(trust))
+        .routes(routes!(node_spec))
+        .merge(Routes::new().routes(routes!(heartbeat)).layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES)))
+}
+
+/// Every node that has not been removed
+#[utoipa::path(get, path = "/v1/nodes", tag = "nodes", responses((status = OK, body = Vec<NodeView>)))]
+async fn list_nodes(active: Active) -> Answer {
+    json(active.informed()?.0.read(Cluster::node_views))
+}
+
+/// One node, removed or not
+#[utoipa::path(get, path = "/v1/nodes/{id}", tag = "nodes", params(("id" = NodeId, Path)),
+    responses((status = OK, body = NodeView)))]
+async fn show_node(active: Active, Path(id): Path<NodeId>) -> Answer {
+    json(active.informed()?.0.read(|cluster, now| cluster.node_view(now, id))?)
+}
+
+/// Drain a node, remove it, or put it back to work
+#[utoipa::path(post, path = "/v1/nodes/{id}/duty", tag = "nodes", params(("id" = NodeId, Path), NodeSeen),
+    responses((status = OK, description = "Done.")))]
+async fn set_admin_state(
+    active: Active,
+    Path(id): Path<NodeId>,
+    Query(seen): Query<NodeSeen>,
+    Json(admin_state): Json<AdminState>,
+) -> Answer {
+    active
+        .decide(move |cluster, _| cluster.command_node(id, seen, cluster.set_admin_state(id, admin_state)?))
+        .await
+}
+
+/// Release a node's reserve to clients' writes, or hold it again
+///
+/// A node that is under 85% full holds its reserve whatever is asked.
+#[utoipa::path(post, path = "/v1/nodes/{id}/reserve", tag = "nodes", params(("id" = NodeId, Path), NodeSeen),
+    responses((status = OK, description = "Done.")))]
+async fn set_reserve(
+    active: Active,
+    Path(id): Path<NodeId>,
+    Query(seen): Query<NodeSeen>,
+    Json(reserve): Json<Reserve>,
+) -> Answer {
+    let set =
+        move |cluster: &Cluster, now| cluster.command_node(id, seen, cluster.set_reserve(now, id, reserve)?);
+    active.informed()?.decide(set).await
+}
+
+/// Vouch that a node's disk has forgotten nothing
+///
+/// Vouching for a disk that is in fact old can lose acknowledged writes.
+#[utoipa::path(post, path = "/v1/nodes/{id}/trust", tag = "nodes", params(("id" = NodeId, Path), NodeSeen),
+    responses((status = OK, description = "Done.")))]
+async fn trust(active: Active, Path(id): Path<NodeId>, Query(seen): Query<NodeSeen>) -> Answer {
+    active
+        .informed()?
+        .decide(move |cluster, now| cluster.command_node(id, seen, cluster.trust(now, id)?))
+        .await
+}
+
+/// Report as a node
+#[utoipa::path(post, path = "/v1/heartbeats", tag = "internal", params(NodeSeen),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn heartbeat(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Query(seen): Query<NodeSeen>,
+    body: Bytes,
+) -> Answer {
+    let Some(beat) = unpack::<Box<Heartbeat>>(&body) else { return Ok(garbled()) };
+    caller.check_node(beat.report.node)?;
+    match active.0.hear(beat) {
+        Ok(heard) => pack(heard),
+        Err(beat) => pack(active.block(move |active_manager| active_manager.admit(&beat, seen)).await?),
+    }
+}
+
+/// Wait a few seconds for orders other than those seen
+#[utoipa::path(get, path = "/v1/nodes/{id}/orders", tag = "internal", params(("id" = NodeId, Path), WatchCursor),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn node_spec(active: Active, Path(id): Path<NodeId>, Query(seen): Query<WatchCursor>) -> Answer {
+    if !active.0.read(|cluster, _| cluster.has(Topic::NodeSpec(id))) {
+        return Err(Rejection::NoSuchNode(id).into());
+    }
+    active.0.read(Cluster::check_metadata)?;
+    let tag = active.news(Topic::NodeSpec(id), seen).await?;
+    pack(tag.and_then(|tag| {
+        let since = if seen.manager_term == tag.manager_term { seen.revision } else { 0 };
+        let node_spec = active.0.read(|cluster, _| cluster.node_spec(id, since))?;
+        Some((WatchCursor { revision: node_spec.version.revision, ..tag }, node_spec))
+    }))
+}

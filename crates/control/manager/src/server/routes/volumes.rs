@@ -1,0 +1,257 @@
+//! Volumes, for operators and for gateways.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use parvol_api::{
+    Attach, Attachment, Create, Delete, Edition, GatewayReport, Owner, Rejection, Release, Resize,
+    VolumeIdentity, VolumeSeen, VolumeSummary, VolumeView, WatchCursor,
+};
+use parvol_tls::Grant;
+use parvol_types::access::VolumeKey;
+use parvol_types::ownership::OwnerQuery;
+use parvol_types::{Epoch, VolumeId};
+use utoipa_axum::routes;
+
+use super::{Active, Answer, Routes, garbled, json, pack, unpack};
+use crate::cluster::{Cluster, Topic};
+use crate::server::Manager;
+use crate::server::access::Caller;
+use crate::server::active_manager::{ActiveManager, Denial, lock};
+
+/// How long an attach waits before it is answered with 425. Callers wait 3 s for an answer.
+const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_volumes, create))
+        .routes(routes!(show, delete))
+        .routes(routes!(identify))
+        .routes(routes!(resize))
+        .routes(routes!(attach))
+        .routes(routes!(layout))
+        .routes(routes!(renew_grant))
+        .routes(routes!(release))
+        .routes(routes!(report))
+        .routes(routes!(session))
+}
+
+/// Every volume
+#[utoipa::path(get, path = "/v1/volumes", tag = "volumes",
+    responses((status = OK, body = Vec<VolumeSummary>)))]
+async fn list_volumes(active: Active) -> Answer {
+    json(active.current()?.0.read(Cluster::volume_summaries))
+}
+
+/// One volume, and where its chunks are
+#[utoipa::path(get, path = "/v1/volumes/{name}", tag = "volumes",
+    responses((status = OK, body = VolumeView)))]
+async fn show(active: Active, Extension(caller): Extension<Caller>, Path(name): Path<String>) -> Answer {
+    json(active.current()?.0.read(|cluster, now| {
+        caller.check_name(cluster, &name).and_then(|()| cluster.volume_view(now, &name))
+    })?)
+}
+
+/// Which volume has this name, for the `id` and `epoch` of a request that changes it
+#[utoipa::path(get, path = "/v1/volumes/{name}/identity", tag = "volumes",
+    responses((status = OK, body = VolumeIdentity)))]
+async fn identify(active: Active, Extension(caller): Extension<Caller>, Path(name): Path<String>) -> Answer {
+    let identify = move |active_manager: &ActiveManager| {
+        active_manager.confirm()?;
+        Ok(active_manager
+            .read(|cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.identify(&name)))?)
+    };
+    json(active.current()?.block(identify).await?)
+}
+
+/// Make a volume
+#[utoipa::path(post, path = "/v1/volumes", tag = "volumes", responses((status = OK, description = "Done.")))]
+async fn create(active: Active, Json(request): Json<Create>) -> Answer {
+    active.informed()?.decide(move |cluster, now| cluster.create(now, &request)).await
+}
+
+/// Grow a volume
+#[utoipa::path(post, path = "/v1/volumes/{name}/resize", tag = "volumes",
+    params(VolumeSeen), responses((status = OK, description = "Done.")))]
+async fn resize(
+    active: Active,
+    Path(name): Path<String>,
+    Query(seen): Query<VolumeSeen>,
+    Json(request): Json<Resize>,
+) -> Answer {
+    let resize = move |cluster: &Cluster, now| {
+        cluster.check_same_volume(&name, seen)?;
+        cluster.resize(now, &name, request.size)
+    };
+    active.informed()?.decide(resize).await
+}
+
+/// Delete a volume and all its data
+#[utoipa::path(delete, path = "/v1/volumes/{name}", tag = "volumes",
+    params(Delete, VolumeSeen), responses((status = OK, description = "Done.")))]
+async fn delete(
+    active: Active,
+    Path(name): Path<String>,
+    Query(request): Query<Delete>,
+    Query(seen): Query<VolumeSeen>,
+) -> Answer {
+    active.informed()?.decide(move |cluster, _| cluster.delete_seen(&name, seen, request.force)).await
+}
+
+/// Take a volume's next epoch
+///
+/// The caller must then fence every chunk, which shuts the last owner out.
+#[utoipa::path(post, path = "/v1/volumes/{name}/attach", tag = "gateways",
+    params(VolumeSeen), responses((status = OK, body = Attachment)))]
+async fn attach(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    Query(seen): Query<VolumeSeen>,
+    Json(request): Json<Attach>,
+) -> Answer {
+    // After a growth or a change of manager, the nodes' next reports usually confirm the volume.
+    let volume =
+        active.0.read(|cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.lookup(&name)));
+    if let Ok(volume) = volume {
+        tokio::time::timeout(CONFIRMATION_WAIT, await_confirmation(&active.0, volume)).await.ok();
+    }
+    let attach = move |active_manager: &ActiveManager| {
+        let mut attachment = active_manager.decide(
+            |cluster, _| {
+                caller.check_name(cluster, &name)?;
+                cluster.check_same_epoch(&name, seen, &request.owner)?;
+                cluster.attach(&name, &request)
+            },
+            |cluster, now| {
+                let attachment = cluster.attachment(now, cluster.lookup(&name)?)?;
+                // The request is the new owner's first sign of life.
+                let report = GatewayReport { epoch: attachment.epoch, ..GatewayReport::default() };
+                cluster.hear_gateway(now, attachment.layout.volume, &report);
+                Ok(attachment)
+            },
+        )?;
+        let volume = VolumeKey { cluster: attachment.layout.cluster, volume: attachment.layout.volume };
+        attachment.grant = grant(&manager, &caller, volume, attachment.epoch);
+        Ok(attachment)
+    };
+    json(active.informed()?.block(attach).await?)
+}
+
+/// Returns once waiting no longer helps: the volume is confirmed or gone, or this manager cannot act.
+async fn await_confirmation(active_manager: &ActiveManager, volume: VolumeId) {
+    // Subscribing comes before the first look, so that no change falls between the two.
+    let mut changes = active_manager.follow(Topic::Layout(volume));
+    let is_early = |cluster: &Cluster, now| {
+        cluster.check_metadata(now).is_ok() && cluster.check_confirmed(volume) == Err(Rejection::Unconfirmed)
+    };
+    while active_manager.read(is_early) && changes.changed().await.is_ok() {}
+}
+
+/// A new grant for the caller's credential
+///
+/// Null without TLS, or if the volume has another owner.
+#[utoipa::path(post, path = "/v1/layouts/{volume}/grant", tag = "gateways", params(("volume" = VolumeId, Path)),
+    responses((status = OK, body = Option<Object>)))]
+async fn renew_grant(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    Json(owner): Json<Owner>,
+) -> Answer {
+    let key = VolumeKey { cluster: active.0.manager_lock.cluster, volume };
+    caller.check_volume(key.cluster, volume)?;
+    let epoch = active.0.read(|cluster, _| cluster.epoch_of(volume, &owner))?;
+    json(epoch.and_then(|epoch| grant(&manager, &caller, key, epoch)))
+}
+
+fn grant(manager: &Manager, caller: &Caller, volume: VolumeKey, epoch: Epoch) -> Option<Grant> {
+    Grant::sign(manager.credential.as_ref()?, volume, epoch, caller.certificate()?)
+}
+
+/// Give a volume up
+#[utoipa::path(post, path = "/v1/layouts/{volume}/release", tag = "gateways", params(("volume" = VolumeId, Path)),
+    responses((status = OK, description = "Done.")))]
+async fn release(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    Json(request): Json<Release>,
+) -> Answer {
+    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    active.decide(move |cluster, _| Ok(cluster.release(volume, request.epoch))).await
+}
+
+/// Wait a few seconds for a layout other than the one seen
+///
+/// Null if none came.
+#[utoipa::path(get, path = "/v1/layouts/{volume}", tag = "gateways", params(("volume" = VolumeId, Path), WatchCursor),
+    responses((status = OK, body = Option<Edition>)))]
+async fn layout(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    Query(seen): Query<WatchCursor>,
+) -> Answer {
+    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    let active = active.current()?;
+    let exists = active.0.read(|cluster, _| cluster.has(Topic::Layout(volume)));
+    let tag = if exists { active.news(Topic::Layout(volume), seen).await? } else { Some(seen) };
+    let Some(tag) = tag else { return json(()) };
+    json(Edition {
+        tag,
+        attachment: active.0.read(|cluster, now| cluster.confirmed_attachment(now, volume))?,
+    })
+}
+
+/// Report an attachment's measurements, in postcard
+///
+/// The answer may name a chunk whose health the gateway should check.
+#[utoipa::path(post, path = "/v1/layouts/{volume}/report", tag = "gateways", params(("volume" = VolumeId, Path)),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn report(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    body: Bytes,
+) -> Answer {
+    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    let Some(report) = unpack::<GatewayReport>(&body) else { return Ok(garbled()) };
+    let (now, is_owner) = active.0.update(|cluster, now| (now, cluster.hear_gateway(now, volume, &report)));
+    if is_owner {
+        lock(&active.0.watch.monitor).hear(now, volume, report);
+    }
+    pack(active.0.read(|cluster, now| cluster.unseen_chunk(now, volume)))
+}
+
+/// Continue an owner's session, in postcard
+///
+/// The answer names the latest epoch and the targets of the chunks asked about. An owner needs them to end its
+/// takeover and to vouch for replicas.
+#[utoipa::path(post, path = "/v1/layouts/{volume}/session", tag = "gateways", params(("volume" = VolumeId, Path)),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn session(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    body: Bytes,
+) -> Answer {
+    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    let Some(query) = unpack::<OwnerQuery>(&body) else { return Ok(garbled()) };
+    // Another manager may be granting a takeover, which a restore of the metadata could later hide from this one.
+    if let Some(reason) = lock(&manager.cut_off).clone() {
+        return Err(Denial::Unavailable(reason));
+    }
+    if query.wants_confirmation {
+        active.block(ActiveManager::confirm).await?;
+    }
+    pack(active.0.update(|cluster, now| cluster.answer_owner(now, volume, &query))?)
+}

@@ -1,0 +1,151 @@
+//! A request that arrives late or twice changes only what its sender meant (C8).
+
+pub mod relay;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use parvol_api::remote::Managers;
+use parvol_api::{AdminState, Create, Heartbeat, HeartbeatReply, NodeState, Reserve, WatchCursor};
+use parvol_manager::metadata::Embedded;
+use parvol_manager::server::Server;
+use parvol_types::control::NodeSpec;
+use parvol_types::limits::GIB;
+use parvol_types::{Incarnation, NodeId, TrustId};
+use tempfile::TempDir;
+
+use self::relay::Relay;
+use crate::{create, hear_from_nodes, heartbeat, reach, start, takeover};
+
+const NODE: NodeId = NodeId(1);
+
+/// A manager with three nodes.
+pub struct Rig {
+    pub address: String,
+    pub direct: Managers,
+    /// What is sent through this can be delivered again.
+    relayed: Managers,
+    relay: Arc<Relay>,
+    _server: (Server, TempDir),
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        let (server, address) = start(Arc::new(Embedded::open(&dir.path().join("metadata")).unwrap()));
+        let (direct, relay) = (reach(&[&address]), Relay::to(&address));
+        hear_from_nodes(&direct);
+        Self { relayed: reach(&[&relay.address]), relay, direct, address, _server: (server, dir) }
+    }
+
+    /// Delivers the late requests while the nodes count as up, so that nothing else refuses them.
+    fn deliver_late(&self) {
+        hear_from_nodes(&self.direct);
+        self.relay.deliver_late();
+    }
+
+    fn node_spec(&self) -> NodeSpec {
+        self.direct.node_spec(NODE, WatchCursor::default()).unwrap().unwrap().1
+    }
+}
+
+fn run_under(trust: u64) -> Heartbeat {
+    let mut beat = heartbeat(NODE.0);
+    (beat.incarnation, beat.report.trust) = (Incarnation(trust), TrustId(trust));
+    beat
+}
+
+#[test]
+fn a_late_delete_or_resize_spares_the_next_volume_of_that_name() {
+    let rig = Rig::new();
+    create(&rig.direct, "db", 1).unwrap();
+    rig.relayed.resize("db", 2 * GIB).unwrap();
+    rig.relayed.delete("db", true).unwrap();
+    create(&rig.direct, "db", 1).unwrap();
+    rig.deliver_late();
+    assert_eq!(rig.direct.volume("db").unwrap().summary.size, GIB);
+}
+
+#[test]
+fn a_late_create_does_not_bring_a_deleted_volume_back() {
+    let rig = Rig::new();
+    create(&rig.relayed, "db", 1).unwrap();
+    rig.direct.delete("db", true).unwrap();
+    rig.deliver_late();
+    assert!(rig.direct.volumes().unwrap().is_empty());
+}
+
+#[test]
+fn a_late_attach_or_release_spares_the_next_owner() {
+    let rig = Rig::new();
+    create(&rig.direct, "db", 1).unwrap();
+    let first = rig.relayed.attach("db", &takeover(1)).unwrap();
+    rig.relayed.release(first.layout.volume, first.epoch).unwrap();
+    let second = rig.direct.attach("db", &takeover(2)).unwrap();
+    rig.deliver_late();
+    let volume = rig.direct.volume("db").unwrap().summary;
+    assert_eq!((volume.epoch, volume.owner), (second.epoch, second.owner));
+}
+
+#[test]
+fn late_commands_to_a_node_do_not_undo_later_ones() {
+    let rig = Rig::new();
+    rig.relayed.set_admin_state(NODE, AdminState::Leave).unwrap();
+    rig.direct.set_admin_state(NODE, AdminState::Serve).unwrap();
+    rig.deliver_late();
+    assert_eq!(rig.direct.node(NODE).unwrap().state, NodeState::Up);
+
+    // The first command is not delivered in time, so the second finds nothing to change.
+    let mut full = heartbeat(NODE.0);
+    full.report.full = true;
+    rig.direct.heartbeat(&full).unwrap();
+    rig.relay.withholds.store(true, Ordering::SeqCst);
+    rig.relayed.with_retry_for(Duration::ZERO).set_reserve(NODE, Reserve::Released).unwrap_err();
+    rig.direct.set_reserve(NODE, Reserve::Held).unwrap();
+    rig.relay.deliver_late();
+    assert_eq!(rig.direct.node(NODE).unwrap().reserve, Reserve::Held);
+}
+
+#[test]
+fn a_late_trust_does_not_vouch_for_a_later_copy_of_the_disk() {
+    let rig = Rig::new();
+    rig.relayed.trust(NODE).unwrap();
+    rig.direct.heartbeat(&run_under(5)).unwrap();
+    rig.relay.deliver_late();
+    assert_eq!(rig.node_spec().trusted, None);
+}
+
+#[test]
+fn a_late_heartbeat_of_an_ended_run_does_not_stop_the_running_one() {
+    let rig = Rig::new();
+    rig.relay.withholds.store(true, Ordering::SeqCst);
+    rig.relayed.with_retry_for(Duration::ZERO).heartbeat(&run_under(5)).unwrap_err();
+    rig.direct.heartbeat(&run_under(6)).unwrap();
+    rig.relay.deliver_late();
+    assert_eq!(rig.direct.heartbeat(&run_under(6)), Ok(HeartbeatReply::Current));
+}
+
+#[test]
+fn a_bit_that_flips_on_the_way_changes_no_request_and_no_answer() {
+    let rig = Rig::new();
+    let damage = |sound, damaged| *rig.relay.damage.lock().unwrap() = Some((sound, damaged));
+    let request = Create { name: "db".into(), size: GIB, chunk_size: GIB, token: 1 };
+    damage("\"db\"", "\"dc\"");
+    rig.relayed.create(&request).unwrap();
+    assert_eq!(rig.direct.volumes().unwrap()[0].name, "db");
+    damage("1073741824", "1073741825");
+    assert_eq!(rig.relayed.volumes().unwrap()[0].size, GIB);
+    assert!(rig.relay.damage.lock().unwrap().is_none());
+}
+
+/// A gateway takes "not found" to mean that its volume was deleted.
+#[test]
+fn a_bit_that_flips_in_the_path_does_not_make_a_volume_seem_deleted() {
+    let rig = Rig::new();
+    create(&rig.direct, "db", 1).unwrap();
+    let volume = rig.direct.attach("db", &takeover(1)).unwrap().layout.volume;
+    *rig.relay.damage.lock().unwrap() = Some(("layouts", "layoutr"));
+    assert!(rig.relayed.layout(volume, WatchCursor::default()).unwrap().is_some());
+    assert!(rig.relay.damage.lock().unwrap().is_none());
+}

@@ -1,0 +1,70 @@
+//! Managers of another version or another cluster.
+
+use std::io::{BufReader, Write};
+use std::sync::mpsc;
+use std::thread;
+
+use parvol_api::HeartbeatReply;
+use parvol_api::remote::CallError;
+
+use crate::late_requests::Rig;
+use crate::late_requests::relay::{Relay, read_message, send};
+use crate::{create, heartbeat, listen, reach, takeover};
+
+#[test]
+fn no_change_is_sent_to_a_manager_of_another_version() {
+    for version in ["", "parvol-version: 99\r\n"] {
+        let ((listener, address), (sender, requests)) = (listen(), mpsc::channel());
+        thread::spawn(move || {
+            for mut caller in listener.incoming().flatten().map(BufReader::new) {
+                while let Some(request) = read_message(&mut caller) {
+                    sender.send(request).unwrap();
+                    write!(caller.get_mut(), "HTTP/1.1 200 OK\r\n{version}content-length: 1\r\n\r\n1").ok();
+                }
+            }
+        });
+        let managers = reach(&[&address]);
+        let errors = [managers.attach("db", &takeover(1)).err(), managers.heartbeat(&heartbeat(1)).err()];
+        assert!(requests.try_iter().all(|request| request.starts_with(b"GET")));
+        for error in errors {
+            assert!(
+                matches!(error, Some(CallError::Rejected(why)) if why.contains("versions cannot be mixed"))
+            );
+        }
+    }
+}
+
+#[test]
+fn a_caller_of_another_version_changes_nothing() {
+    let rig = Rig::new();
+    create(&rig.direct, "db", 1).unwrap();
+    for version in ["user-agent: ureq/3.1.0", "parvol-version: 99"] {
+        let request =
+            format!("DELETE /v1/volumes/db?force=true HTTP/1.1\r\nhost: localhost\r\n{version}\r\n\r\n");
+        let answer = String::from_utf8(send(&rig.address, request.as_bytes())).unwrap();
+        assert!(answer.contains("versions cannot be mixed"), "{answer}");
+    }
+    rig.direct.volume("db").unwrap();
+}
+
+#[test]
+fn a_node_passes_over_a_manager_of_another_cluster() {
+    let (other, own) = (Rig::new(), Rig::new());
+    let mut beat = heartbeat(1);
+    beat.report.cluster = Some(own.direct.cluster().unwrap());
+    let refusal = other.direct.heartbeat(&beat).unwrap_err();
+    assert!(matches!(refusal, CallError::Rejected(why) if why.contains("another cluster")));
+    assert_eq!(reach(&[&other.address, &own.address]).heartbeat(&beat), Ok(HeartbeatReply::Current));
+}
+
+#[test]
+fn a_caller_waits_for_its_own_manager_beside_one_of_another_cluster() {
+    let (other, own) = (Rig::new(), Rig::new());
+    let mut beat = heartbeat(1);
+    beat.report.cluster = Some(own.direct.cluster().unwrap());
+    let relay = Relay::to(&own.address);
+    // The first request to the cluster's own manager fails, and must be sent again.
+    *relay.damage.lock().unwrap() = Some(("heartbeats", "heartbeatr"));
+    assert_eq!(reach(&[&other.address, &relay.address]).heartbeat(&beat), Ok(HeartbeatReply::Current));
+    assert!(relay.damage.lock().unwrap().is_none());
+}

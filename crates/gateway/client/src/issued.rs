@@ -1,0 +1,71 @@
+//! The commands that this owner has issued to one chunk, to compare with those that the chunk has applied.
+//!
+//! A gateway that is restored with its memory gives new commands the numbers of forgotten ones, and the chunk
+//! answers them as duplicates. So each command has a fingerprint of its contents, and the chunk keeps their sum.
+//! A duplicate's answer counts only if that sum is the one that this owner's own commands give.
+
+use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use parvol_types::request::{Applied, Command, Op};
+use parvol_types::{Fingerprint, IndexSet, Seq};
+use parvol_wire::Payload;
+use twox_hash::XxHash3_64;
+
+/// The payload's CRC would not do: it is the same for all blocks that end with their own, such as ext4's superblocks.
+pub(crate) fn fingerprint(seq: Seq, op: Op, payload: &Payload) -> Fingerprint {
+    let mut hasher = DefaultHasher::new();
+    (seq, op, XxHash3_64::oneshot(payload.bytes())).hash(&mut hasher);
+    Fingerprint(hasher.finish())
+}
+
+/// Whose commands a chunk has applied under this owner's epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Ours,
+    /// A later answer has overtaken this one, so the sum cannot be compared.
+    Unknown,
+    /// Some were issued by another copy of this gateway.
+    Foreign,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Issued {
+    last: Seq,
+    /// In order.
+    unanswered: VecDeque<(Seq, Fingerprint)>,
+    answered: IndexSet<Seq>,
+    answered_sum: Fingerprint,
+}
+
+impl Issued {
+    pub fn add(&mut self, command: &Command) {
+        self.last = command.seq;
+        self.unanswered.push_back((command.seq, command.fingerprint));
+    }
+
+    /// The command has taken effect.
+    pub fn answered(&mut self, command: &Command) {
+        let at = self
+            .unanswered
+            .binary_search_by_key(&command.seq, |it| it.0)
+            .expect("a command is answered once");
+        self.unanswered.remove(at);
+        self.answered.insert(command.seq);
+        self.answered_sum = self.answered_sum.plus(command.fingerprint);
+    }
+
+    /// `command` is the one that `applied` came with the answer to, if any.
+    pub fn origin(&self, applied: &Applied, command: Option<&Command>) -> Origin {
+        let is_cancelled_here = command.is_some_and(|it| matches!(it.op, Op::Cancel(_)));
+        if applied.done.last() > self.last || applied.is_cancelled && !is_cancelled_here {
+            return Origin::Foreign;
+        }
+        if !applied.done.includes(&self.answered) {
+            return Origin::Unknown;
+        }
+        let done = self.unanswered.iter().filter(|(seq, _)| applied.done.contains(*seq));
+        let sum = done.fold(self.answered_sum, |sum, &(_, fingerprint)| sum.plus(fingerprint));
+        if sum == applied.sum { Origin::Ours } else { Origin::Foreign }
+    }
+}

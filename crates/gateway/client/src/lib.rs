@@ -1,0 +1,40 @@
+//! The volume library: routing, overlap order, retries, cross-chunk writes and fencing.
+//!
+//! [`Volume`] is one attachment, and [`Verifier`] compares replicas. Both are state machines over a
+//! [`parvol_io::Net`] that are told the time.
+//!
+//! A write's path, from the top:
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `volume` | admits the request, and answers it in the end |
+//! | `job` | cuts it into one piece for each chunk, and runs the three steps of a cross-chunk write |
+//! | `overlap` | holds each piece until the earlier ones that it overlaps allow it to go |
+//! | `session` | numbers it as a command of this owner |
+//! | `router` | repeats it until the chunk's leader has answered |
+//! | `issued` | checks that the answer is to this command, and not to one that a restored gateway has forgotten |
+//! | `links` | picks a connection, and notices nodes that fall silent |
+//!
+//! A write that a chunk keeps refusing is cancelled if nobody waits for it or a trim covers it (`cover`).
+//! A chunk whose replicas cannot prove their disks current is helped by `vouching`, with the `manager_session`.
+
+mod classifier;
+mod cover;
+mod issued;
+mod job;
+mod layout;
+mod links;
+mod manager_session;
+mod overlap;
+mod request;
+mod router;
+mod session;
+mod takeover;
+mod verify;
+mod volume;
+mod vouching;
+
+pub use layout::LayoutError;
+pub use request::{Completion, Failure, Reply, Request, RequestId};
+pub use verify::{Finding, Progress, Verifier};
+pub use volume::{Options, State, Volume};

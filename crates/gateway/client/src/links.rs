@@ -1,0 +1,336 @@
+//! Connections to nodes, and the judgement of whether a node is there.
+//!
+//! A node that owes an answer and says nothing is pinged. Its event loop answers pings at once, so
+//! a slow request never looks like a dead node. A node that owes nothing is sent nothing.
+//!
+//! Pings do not show that data gets through. So a call that waits long has the path to its node checked.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use parvol_io::{Conn, Net, NetEvent};
+use parvol_types::control::Layout;
+use parvol_types::limits::PAGE_CHANNEL_BYTES;
+use parvol_types::{ChunkId, NodeId, Time, TrafficClass, VolumeId};
+use parvol_wire::{self as wire, Caller, Frame, Hello, PathCheck, Payload, Request, RequestBody, Response};
+use tracing::{debug, warn};
+
+/// The tag of requests whose answers say only that the node is there.
+pub(crate) const IGNORED_TAG: u64 = 0;
+/// How often [`Links::watch`] must run while any answer is owed.
+pub(crate) const WATCH_EVERY: Duration = Duration::from_millis(25);
+
+const PING_AFTER: Duration = Duration::from_millis(25);
+/// An unanswered ping this old makes the node unreachable. Its connections are kept, so that
+/// nothing has to be sent again if it was only short of a processor.
+const SILENT_AFTER: Duration = Duration::from_millis(200);
+/// After a partition, new connections work long before TCP's back-off would retry the old ones.
+const HANG_UP_AFTER: Duration = Duration::from_secs(2);
+const SHORTEST_REDIAL: Duration = Duration::from_millis(5);
+const LONGEST_REDIAL: Duration = Duration::from_millis(200);
+
+/// A connection to a node. Urgent transfers have their own, and so has each size of the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Channel {
+    /// Fences, pings and the search for leaders.
+    Control,
+    /// It has a spare connection, for when the first waits for a lost packet.
+    Urgent,
+    Pages,
+    Bulk,
+}
+
+impl Channel {
+    pub fn for_transfer(class: TrafficClass, bytes: u64) -> Self {
+        if class == TrafficClass::Urgent {
+            Self::Urgent
+        } else if bytes <= PAGE_CHANNEL_BYTES {
+            Self::Pages
+        } else {
+            Self::Bulk
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Link {
+    address: SocketAddr,
+    /// Whether the connections lead to an earlier address.
+    moved: bool,
+    channels: [Option<Conn>; 4],
+    spare: Option<Conn>,
+    /// Since when the node has owed an answer and said nothing.
+    quiet_since: Option<Time>,
+    pinged: Option<Time>,
+    /// Present from the loss of its connections until it is heard again.
+    outage: Option<Outage>,
+    path: PathCheck,
+    /// Whether the node's last echo said that its answers may be waiting for a disk.
+    is_busy: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Outage {
+    since: Time,
+    redial_at: Time,
+}
+
+#[derive(Debug)]
+struct Connection {
+    node: NodeId,
+    /// When bytes were last seen to arrive or to leave the queue, and what was queued at the last look.
+    moved_at: Time,
+    unsent_bytes: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Links {
+    hello: Hello,
+    volume: VolumeId,
+    links: BTreeMap<NodeId, Link>,
+    nodes: BTreeMap<Conn, Connection>,
+}
+
+impl Links {
+    pub fn new(layout: &Layout) -> Self {
+        let hello = Hello { cluster: layout.cluster, from: Caller::Client { volume: layout.volume } };
+        let mut links = Self { hello, volume: layout.volume, links: BTreeMap::new(), nodes: BTreeMap::new() };
+        links.set_layout(layout);
+        links
+    }
+
+    /// Nodes that the layout no longer names are kept: a group may be ahead of it or behind.
+    pub fn set_layout(&mut self, layout: &Layout) {
+        for node in &layout.nodes {
+            let link = self.links.entry(node.node).or_insert(Link {
+                address: node.address,
+                moved: false,
+                channels: [None; 4],
+                spare: None,
+                quiet_since: None,
+                pinged: None,
+                outage: None,
+                path: PathCheck::default(),
+                is_busy: false,
+            });
+            link.moved |= link.address != node.address;
+            link.address = node.address;
+        }
+    }
+
+    /// The node at the other end, if the connection is ours and open.
+    pub fn node_of(&self, conn: Conn) -> Option<NodeId> {
+        self.nodes.get(&conn).map(|connection| connection.node)
+    }
+
+    /// Whether there is no reason to think that the node does not hear us.
+    pub fn is_reachable(&self, now: Time, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| {
+            link.outage.is_none() && link.pinged.is_none_or(|pinged| now - pinged < SILENT_AFTER)
+        })
+    }
+
+    /// Starts to check the path to a node, unless that has just been done.
+    pub fn check_path(&mut self, now: Time, net: &mut impl Net, node: NodeId) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.path.request(now);
+            link.advance_path_check(now, net, node, (&self.hello, self.volume));
+        }
+    }
+
+    /// The same with as long a message as the last check of `other` had, so that the two can be compared.
+    pub fn check_path_like(&mut self, now: Time, net: &mut impl Net, node: NodeId, other: NodeId) {
+        self.lengthen_path_check(now, node, self.checked_bytes(other));
+        self.check_path(now, net, node);
+    }
+
+    /// A message of this length may be what the path loses.
+    pub fn lengthen_path_check(&mut self, now: Time, node: NodeId, bytes: usize) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.path.lengthen(now, bytes);
+        }
+    }
+
+    pub fn has_passed_path_check_like(&self, now: Time, node: NodeId, other: NodeId) -> bool {
+        self.has_passed_path_check(now, node) && self.checked_bytes(node) >= self.checked_bytes(other)
+    }
+
+    fn checked_bytes(&self, node: NodeId) -> usize {
+        self.links.get(&node).map_or(0, |link| link.path.checked_bytes())
+    }
+
+    pub fn has_passed_path_check(&self, now: Time, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.path.has_passed(now))
+    }
+
+    pub fn has_failed_path_check(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.path.has_failed())
+    }
+
+    /// Whether nothing has moved on a connection for this long, although its node is not busy and a new
+    /// connection may work.
+    pub fn is_dead(&mut self, now: Time, net: &impl Net, conn: Conn, timeout: Duration) -> bool {
+        let Some(connection) = self.nodes.get_mut(&conn) else { return false };
+        let (link, unsent_bytes) = (&self.links[&connection.node], net.unsent_bytes(conn));
+        // A socket takes a short queue whole, whether or not anything gets through.
+        let is_draining =
+            (1..std::mem::replace(&mut connection.unsent_bytes, unsent_bytes)).contains(&unsent_bytes);
+        if is_draining || link.is_busy {
+            connection.moved_at = now;
+        }
+        now - connection.moved_at >= timeout
+            && (link.path.has_passed(now) || link.path.has_failed_lengthened(now))
+    }
+
+    /// Takes the event if it is about a path check.
+    pub fn handle_path_check(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
+        let checked = self.links.iter_mut().find(|(_, link)| link.path.conn() == Some(event.conn()));
+        let Some((&node, link)) = checked else { return };
+        let had_failed = link.path.has_failed();
+        if let NetEvent::Closed(_) = event {
+            link.path.on_closed(now);
+        } else if let Ok(Some(echo)) = wire::receive::<Response>(net, event.conn()) {
+            link.is_busy = echo.header.answer.is_err();
+            link.path.on_echo(now, net, &echo.payload);
+        }
+        // TCP may have backed off for minutes on the connections that the fault held up.
+        if had_failed && !link.path.has_failed() {
+            self.hang_up(now, net, node);
+        }
+    }
+
+    /// Whether it is time to find out if an unreachable node is back, by sending it something small.
+    pub fn may_redial(&self, now: Time, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| {
+            link.quiet_since.is_none() && link.outage.is_some_and(|outage| now >= outage.redial_at)
+        })
+    }
+
+    /// Queues a request for a node that is reachable or may be redialled.
+    pub fn send(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        (node, channel): (NodeId, Channel),
+        request: &Request,
+        payload: &Payload,
+    ) -> Conn {
+        let link = self.links.get_mut(&node).expect("a reachable node has an address");
+        link.quiet_since.get_or_insert(now);
+        let conn = *link.channels[channel as usize].get_or_insert_with(|| {
+            let conn = net.connect_node(node, link.address);
+            if channel == Channel::Urgent {
+                net.set_class(conn, TrafficClass::Urgent);
+            }
+            wire::send(net, conn, &self.hello);
+            self.nodes.insert(conn, Connection { node, moved_at: now, unsent_bytes: 0 });
+            conn
+        });
+        wire::send_with(net, conn, request, payload);
+        conn
+    }
+
+    /// Sends a node's small requests over its spare connection from now on, if they use `slow`.
+    pub fn avoid(&mut self, node: NodeId, slow: Conn) {
+        if let Some(link) = self.links.get_mut(&node)
+            && link.channels[Channel::Urgent as usize] == Some(slow)
+        {
+            std::mem::swap(&mut link.channels[Channel::Urgent as usize], &mut link.spare);
+        }
+    }
+
+    /// The node still owes an answer, whatever else it has said.
+    pub fn await_answer(&mut self, now: Time, node: NodeId) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.quiet_since.get_or_insert(now);
+        }
+    }
+
+    /// The next response on a connection that has news. A node that talks nonsense is hung up on.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        conn: Conn,
+    ) -> Option<(NodeId, Frame<Response>)> {
+        let connection = self.nodes.get_mut(&conn)?;
+        connection.moved_at = now;
+        let node = connection.node;
+        match wire::receive(net, conn) {
+            Ok(frame) => {
+                let link = self.links.get_mut(&node).expect("a connection has a link");
+                (link.quiet_since, link.pinged) = (None, None);
+                if frame.is_some() {
+                    link.outage = None;
+                }
+                Some((node, frame?))
+            }
+            Err(error) => {
+                warn!(%node, "hanging up: {error}");
+                self.hang_up(now, net, node);
+                None
+            }
+        }
+    }
+
+    /// Closes all of a node's connections. What they carried is lost.
+    pub fn hang_up(&mut self, now: Time, net: &mut impl Net, node: NodeId) {
+        let link = self.links.get_mut(&node).expect("only a known node is hung up on");
+        for conn in link.channels.iter_mut().chain([&mut link.spare]).filter_map(Option::take) {
+            self.nodes.remove(&conn);
+            net.close(conn);
+        }
+        if link.outage.is_none() {
+            debug!(%node, address = %link.address, "lost the connections to a node");
+        }
+        let since = link.outage.map_or(now, |outage| outage.since);
+        let redial_at = now + ((now - since) / 4).clamp(SHORTEST_REDIAL, LONGEST_REDIAL);
+        (link.quiet_since, link.pinged, link.moved) = (None, None, false);
+        link.outage = Some(Outage { since, redial_at });
+    }
+
+    /// Pings the nodes that are quiet, and hangs up on those that stay so.
+    pub fn watch(&mut self, now: Time, net: &mut impl Net) {
+        for (&node, link) in &mut self.links {
+            link.advance_path_check(now, net, node, (&self.hello, self.volume));
+        }
+        let troubled = self.links.iter().filter(|(_, link)| {
+            link.moved || link.quiet_since.is_some_and(|since| now - since >= PING_AFTER)
+        });
+        for node in troubled.map(|(node, _)| *node).collect::<Vec<_>>() {
+            let link = self.links.get_mut(&node).expect("it was just listed");
+            if link.moved || link.pinged.is_some_and(|pinged| now - pinged >= HANG_UP_AFTER) {
+                self.hang_up(now, net, node);
+            } else if link.pinged.is_none() {
+                link.pinged = Some(now);
+                self.send(now, net, (node, Channel::Control), &ping(self.volume), &Payload::EMPTY);
+            }
+        }
+    }
+}
+
+impl Link {
+    fn advance_path_check(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        node: NodeId,
+        (hello, volume): (&Hello, VolumeId),
+    ) {
+        let had_failed = self.path.has_failed();
+        self.path.advance(now, net, |net, payload| {
+            let conn = net.connect_node(node, self.address);
+            wire::send(net, conn, hello);
+            wire::send_with(net, conn, &ping(volume), payload);
+            conn
+        });
+        if self.path.has_failed() && !had_failed {
+            warn!(%node, address = %self.address, "a node echoes no large message on a new connection");
+        }
+    }
+}
+
+fn ping(volume: VolumeId) -> Request {
+    Request::new(IGNORED_TAG, ChunkId { volume, index: 0 }, RequestBody::Ping)
+}

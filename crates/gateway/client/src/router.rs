@@ -1,0 +1,440 @@
+//! Repeats each call until its chunk's leader has given a final answer.
+//!
+//! Calls go only to a node that is believed to lead. When that belief is lost, the calls stay here
+//! and the chunk's `Route` finds the leader with small probes; then they are sent again, oldest
+//! first. So however long a failover takes, a payload is sent once to each leader.
+//!
+//! The usual call is one send and one answer. All else happens in `sweep`, which looks at every
+//! call afresh whenever something is due, so there are no timers to cancel.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use parvol_io::{Net, NetEvent};
+use parvol_types::control::Layout;
+use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
+use parvol_types::ownership::OwnerReply;
+use parvol_types::request::RequestError;
+use parvol_types::vouch::Vouch;
+use parvol_types::{ChunkId, Epoch, NodeId, Range, Time, VolumeId};
+use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody};
+use tracing::warn;
+
+use self::call::Call;
+use self::route::Route;
+use crate::RequestId;
+use crate::issued::{Issued, Origin};
+use crate::links::{Channel, IGNORED_TAG, Links, WATCH_EVERY};
+use crate::manager_session::Continuity;
+use crate::vouching::{VOUCH_AFTER, Vouching};
+
+mod call;
+mod route;
+
+/// Marks the tag of a probe. The other bits are its chunk.
+const PROBE_TAG: u64 = 1 << 63;
+/// The same for a request that a replica identify itself.
+const IDENTIFY_TAG: u64 = 1 << 62;
+
+/// How often a leader that we asked for is told that we still cannot use the one before it. It hands back
+/// after a minute without that.
+const RENEW_LEAD_EVERY: Duration = Duration::from_secs(10);
+
+/// Names a call, and is the tag of every copy of it: an answer to any of them will do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CallId(u64);
+
+/// A call's final answer, which is known to be of the right kind and shape.
+#[derive(Debug)]
+pub(crate) struct Answered {
+    pub request: Option<RequestId>,
+    pub chunk: usize,
+    pub ask: RequestBody,
+    /// A refusal is `Fenced` or `Invalid`.
+    pub result: Result<ResponseBody, RequestError>,
+    /// Whether the chunk has applied commands of another copy of this gateway. The result is then `Invalid`.
+    pub shows_restore: bool,
+    pub payload: Payload,
+}
+
+#[derive(Debug)]
+pub(crate) struct Router {
+    pub vouching: Vouching,
+    /// What leaves with the next `advance`: for which chunk, and to whom.
+    vouches: Vec<(usize, NodeId, Vouch)>,
+    volume: VolumeId,
+    epoch: Epoch,
+    links: Links,
+    routes: Vec<Route>,
+    issued: Vec<Issued>,
+    calls: BTreeMap<CallId, Call>,
+    next_call: CallId,
+    /// This call and all later ones have not yet been through `advance`.
+    first_new: CallId,
+    sweep_at: Option<Time>,
+    answers: VecDeque<Answered>,
+    /// The stalled writes that have been refused again since the last `poll_stalled`.
+    stalled: BTreeSet<CallId>,
+    /// The chunks whose leader we have asked to be replaced, and that leader.
+    replaced: BTreeMap<usize, NodeId>,
+    renew_at: Time,
+}
+
+impl Router {
+    pub fn new(layout: &Layout, epoch: Epoch) -> Self {
+        let first = CallId(IGNORED_TAG + 1);
+        let mut router = Self {
+            vouching: Vouching::new(epoch),
+            vouches: Vec::new(),
+            volume: layout.volume,
+            epoch,
+            links: Links::new(layout),
+            routes: Vec::new(),
+            issued: Vec::new(),
+            calls: BTreeMap::new(),
+            next_call: first,
+            first_new: first,
+            sweep_at: None,
+            answers: VecDeque::new(),
+            stalled: BTreeSet::new(),
+            replaced: BTreeMap::new(),
+            renew_at: Time::default(),
+        };
+        router.set_layout(layout);
+        router
+    }
+
+    pub fn set_layout(&mut self, layout: &Layout) {
+        self.links.set_layout(layout);
+        for (chunk, replicas) in layout.chunks.iter().enumerate() {
+            match self.routes.get_mut(chunk) {
+                Some(route) => route.set_replicas(replicas),
+                None => {
+                    self.routes.push(Route::new(replicas));
+                    self.issued.push(Issued::default());
+                    self.vouching.add_chunk();
+                }
+            }
+        }
+        self.replaced.retain(|&chunk, node| layout.chunks.get(chunk).is_some_and(|it| it.contains(node)));
+        self.sweep_by(Time::default());
+    }
+
+    /// Takes on a call. It leaves with the next `advance`.
+    pub fn call(
+        &mut self,
+        request: Option<RequestId>,
+        chunk: usize,
+        ask: RequestBody,
+        payload: Payload,
+    ) -> CallId {
+        let id = self.next_call;
+        self.next_call.0 += 1;
+        if let RequestBody::Command(command) = &ask {
+            self.issued[chunk].add(command);
+        }
+        let message = Request::new(id.0, self.chunk_id(chunk), ask);
+        self.calls.insert(id, Call::new(request, message, payload));
+        id
+    }
+
+    /// Forgets a call that changes nothing.
+    pub fn forget(&mut self, id: CallId) {
+        self.calls.remove(&id);
+    }
+
+    pub fn has_payload(&self, id: CallId) -> bool {
+        self.calls.get(&id).is_some_and(|call| !call.payload.is_empty())
+    }
+
+    /// Replaces a stalled write's command with the cancelled one, which leaves with the next `advance`.
+    pub fn cancel_write(&mut self, id: CallId) {
+        self.calls.get_mut(&id).expect("a stalled write is unanswered").cancel_write();
+        self.sweep_by(Time::default());
+    }
+
+    /// See [`Payload::detach`].
+    pub fn detach(&mut self, id: CallId) {
+        if let Some(call) = self.calls.get_mut(&id) {
+            call.payload.detach();
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Answered> {
+        self.answers.pop_front()
+    }
+
+    /// An unanswered write or short trim, and the chunk that keeps refusing it. It is returned again after each refusal.
+    pub fn poll_stalled(&mut self) -> Option<(RequestId, usize)> {
+        std::iter::from_fn(|| self.stalled.pop_first())
+            .find_map(|id| self.calls.get(&id).and_then(|call| Some((call.request?, call.chunk()))))
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        if self.first_new < self.next_call || !self.vouches.is_empty() {
+            Some(Time::default())
+        } else {
+            self.sweep_at.filter(|_| !self.calls.is_empty())
+        }
+    }
+
+    pub fn stalled_chunks(&self, now: Time, timeout: Duration) -> Vec<u32> {
+        let stalled = self.calls.range(..self.first_new).filter(|(_, call)| now - call.made >= timeout);
+        stalled.map(|(_, call)| call.chunk() as u32).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// How long the oldest call has gone unanswered.
+    pub fn oldest_wait(&self, now: Time) -> Duration {
+        self.calls.range(..self.first_new).next().map_or(Duration::ZERO, |(_, call)| now - call.made)
+    }
+
+    /// Asks whether the chunk's first sector is written, which only a leader with a majority answers.
+    pub fn check_health(&mut self, chunk: usize) {
+        let ask = RequestBody::Extents { epoch: self.epoch, range: Range::new(0, SECTOR_BYTES) };
+        let checks = self.calls.iter().filter(|(_, call)| call.request.is_none() && call.message.ask == ask);
+        // Chunks that do not answer must not keep the others from being checked, so the newest check makes room.
+        if let Some((&newest, _)) = checks.clone().nth(HEALTH_CHECKS - 1) {
+            if checks.clone().any(|(_, call)| call.chunk() == chunk) {
+                return;
+            }
+            self.forget(newest);
+        }
+        self.call(None, chunk, ask, Payload::EMPTY);
+    }
+
+    /// Takes the manager's reply, which is absent if the session has ended.
+    pub fn manager_answered(&mut self, continuity: Continuity, reply: Option<&OwnerReply>) {
+        match continuity {
+            Continuity::Ended => self.vouching.end_session(),
+            Continuity::Begun => self.vouching.begin_session(),
+            Continuity::Continued => {}
+        }
+        self.vouches.extend(self.vouching.end_confirmation(reply.map_or(&[], |reply| &reply.targets)));
+        reply
+            .iter()
+            .flat_map(|reply| &reply.leaderless)
+            .for_each(|&chunk| self.vouching.check(chunk as usize));
+        self.make_checks();
+    }
+
+    pub fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
+        match event {
+            _ if self.links.node_of(event.conn()).is_none() => {
+                self.links.handle_path_check(now, net, event);
+                self.replaced.retain(|_, node| !self.links.has_passed_path_check(now, *node));
+            }
+            NetEvent::Received(conn) => {
+                while let Some((node, frame)) = self.links.receive(now, net, conn) {
+                    self.response(now, net, node, frame);
+                }
+            }
+            NetEvent::Closed(conn) => {
+                if let Some(node) = self.links.node_of(conn) {
+                    self.links.hang_up(now, net, node);
+                    self.sweep_by(now);
+                }
+            }
+            NetEvent::Accepted(_) | NetEvent::Drained(_) => {}
+        }
+    }
+
+    pub fn advance(&mut self, now: Time, net: &mut impl Net) {
+        self.send_vouches(now, net);
+        // Older calls go first, since the new ones may name them.
+        if self.sweep_at.is_some_and(|due| due <= now) {
+            self.sweep(now, net);
+        }
+        if !self.replaced.is_empty() && self.renew_at <= now && self.first_new < self.next_call {
+            self.renew_leads(now, net);
+        }
+        let mut due = None;
+        for (_, call) in self.calls.range_mut(self.first_new..) {
+            call.made = now;
+            let route = &self.routes[call.chunk()];
+            let again = match route.leader(now, &self.links) {
+                Some(leader) => {
+                    call.send(now, net, &mut self.links, leader, route, &self.vouching).min(now + WATCH_EVERY)
+                }
+                None => now,
+            };
+            due = Some(due.map_or(again, |due: Time| due.min(again)));
+        }
+        self.first_new = self.next_call;
+        match due {
+            Some(due) if due <= now => self.sweep(now, net),
+            Some(due) => self.sweep_by(due),
+            None => {}
+        }
+    }
+
+    fn response(&mut self, now: Time, net: &mut impl Net, node: NodeId, frame: Frame<Response>) {
+        let Frame { header: Response { tag, term, is_untrusted, applied, answer }, payload } = frame;
+        if tag & PROBE_TAG != 0 {
+            let chunk = (tag & !PROBE_TAG) as usize;
+            self.vouching.note_response(chunk, is_untrusted);
+            return self.probe_answered(now, net, node, chunk, &answer);
+        }
+        if tag & IDENTIFY_TAG != 0 {
+            let identity =
+                if let Ok(ResponseBody::Identity(identity)) = answer { Some(identity) } else { None };
+            return self.vouching.identified((tag & !IDENTIFY_TAG) as usize, node, identity);
+        }
+        let Some(call) = self.calls.get_mut(&CallId(tag)) else { return };
+        let route = &mut self.routes[call.chunk()];
+        self.vouching.note_response(call.chunk(), is_untrusted);
+        let origin = applied.map_or(Origin::Ours, |it| self.issued[call.chunk()].origin(&it, call.command()));
+        let answer = match answer {
+            _ if origin == Origin::Foreign => Err(RequestError::Invalid),
+            // A read is right whoever wrote its data, and asking again could starve it.
+            Ok(_) if origin == Origin::Unknown && call.command().is_some() => Err(RequestError::Busy),
+            // We have vouched for a later term, whose leader may drop whatever this one says.
+            Ok(_) if !self.vouching.accepts(call.chunk(), term) => Err(RequestError::Busy),
+            Err(RequestError::Fenced { by, certain }) => Err(RequestError::Fenced {
+                by,
+                certain: certain && self.vouching.accepts(call.chunk(), term),
+            }),
+            answer => answer,
+        };
+        match answer {
+            // A refusal of an earlier copy, by a node that is no longer asked, says nothing new.
+            Err(RequestError::NotLeader { .. } | RequestError::Busy) if call.node() != Some(node) => {}
+            Err(RequestError::NotLeader { leader }) => {
+                call.recall();
+                route.disowned(node, leader);
+                self.sweep_by(now);
+            }
+            Err(RequestError::Busy) => {
+                if call.refused(now) {
+                    self.stalled.insert(CallId(tag));
+                }
+                let resume_at = route.busy(now, now - call.made, call.payload.len());
+                self.sweep_by(resume_at);
+            }
+            Ok(answer) if !call.accepts(&answer, &payload) => {
+                warn!(%node, "hanging up: a node's answer does not fit the request");
+                self.links.hang_up(now, net, node);
+            }
+            result => {
+                route.answered(now, call.small_latency(now));
+                let call = self.calls.remove(&CallId(tag)).expect("it was just found");
+                let (request, chunk) = (call.request, call.chunk());
+                self.vouching.answered(chunk, &call.message.ask, result.as_ref().ok());
+                self.make_checks();
+                if let (Some(command), Ok(_)) = (call.command(), &result) {
+                    self.issued[chunk].answered(command);
+                }
+                let (ask, shows_restore) = (call.message.ask, origin == Origin::Foreign);
+                self.answers.push_back(Answered { request, chunk, ask, result, shows_restore, payload });
+            }
+        }
+    }
+
+    fn probe_answered(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        node: NodeId,
+        chunk: usize,
+        answer: &Result<ResponseBody, RequestError>,
+    ) {
+        let Some(route) = self.routes.get_mut(chunk) else { return };
+        match *answer {
+            Err(RequestError::Busy) => {}
+            Err(RequestError::NotLeader { leader }) => {
+                if route.hinted(now, node, leader, &self.links) {
+                    self.replaced.extend(leader.map(|leader| (chunk, leader)));
+                    self.ask_to_lead(now, net, node, chunk);
+                }
+            }
+            // Even a node that says that we are fenced is the one to tell each call's fate.
+            _ => {
+                route.found(node);
+                self.sweep_by(now);
+            }
+        }
+    }
+
+    fn make_checks(&mut self) {
+        while let Some(chunk) = self.vouching.poll_check() {
+            self.call(None, chunk, RequestBody::Check(self.epoch), Payload::EMPTY);
+        }
+    }
+
+    /// One that is lost is made up for by the chunk's next attempt.
+    fn send_vouches(&mut self, now: Time, net: &mut impl Net) {
+        for (chunk, node, vouch) in std::mem::take(&mut self.vouches) {
+            if self.links.is_reachable(now, node) {
+                let request =
+                    Request::new(IGNORED_TAG, self.chunk_id(chunk), RequestBody::Vouch(Box::new(vouch)));
+                self.links.send(now, net, (node, Channel::Control), &request, &Payload::EMPTY);
+            }
+        }
+    }
+
+    fn identify_replicas(&mut self, now: Time, net: &mut impl Net, stalled: &BTreeSet<usize>) {
+        self.vouching.retain_stalled(|chunk| stalled.contains(&chunk));
+        for &chunk in stalled {
+            let request =
+                Request::new(IDENTIFY_TAG | chunk as u64, self.chunk_id(chunk), RequestBody::Identify);
+            for node in self.vouching.stalled(now, chunk, self.routes[chunk].reachable(now, &self.links)) {
+                self.links.send(now, net, (node, Channel::Control), &request, &Payload::EMPTY);
+            }
+        }
+    }
+
+    fn ask_to_lead(&mut self, now: Time, net: &mut impl Net, node: NodeId, chunk: usize) {
+        let lead = Request::new(IGNORED_TAG, self.chunk_id(chunk), RequestBody::Lead);
+        self.links.send(now, net, (node, Channel::Control), &lead, &Payload::EMPTY);
+    }
+
+    /// Keeps each replaced leader from being handed its chunk back until its path has passed the check that it failed.
+    fn renew_leads(&mut self, now: Time, net: &mut impl Net) {
+        self.renew_at = now + RENEW_LEAD_EVERY;
+        for (chunk, replaced) in self.replaced.clone() {
+            self.links.check_path_like(now, net, replaced, replaced);
+            if let Some(leader) = self.routes[chunk].leader(now, &self.links).filter(|&it| it != replaced) {
+                self.ask_to_lead(now, net, leader, chunk);
+            }
+        }
+    }
+
+    fn sweep(&mut self, now: Time, net: &mut impl Net) {
+        self.links.watch(now, net);
+        let mut next = now + WATCH_EVERY;
+        let (mut oldest, mut overdue) = (BTreeMap::new(), BTreeSet::new());
+        for (_, call) in self.calls.range_mut(..self.first_new) {
+            let fencing = matches!(call.message.ask, RequestBody::Fence(_));
+            oldest.entry(call.chunk()).or_insert((call.made, fencing));
+            let due =
+                call.retry_if_due(now, net, &mut self.links, &self.routes[call.chunk()], &self.vouching);
+            next = due.map_or(next, |due| next.min(due));
+            overdue.extend(call.is_overdue(now).then(|| call.chunk()));
+        }
+        self.sweep_at = (!oldest.is_empty()).then_some(next);
+
+        let stalled = oldest
+            .iter()
+            .filter(|&(&chunk, &(made, _))| self.routes[chunk].silence(now, made) >= VOUCH_AFTER);
+        self.identify_replicas(now, net, &stalled.map(|(&chunk, _)| chunk).collect());
+        for (chunk, (made, fencing)) in oldest {
+            // Only a leader that a majority confirms answers this, so a deposed one is never chosen.
+            let read = RequestBody::Extents { epoch: self.epoch, range: Range::new(0, SECTOR_BYTES) };
+            let ask = if fencing { RequestBody::Fence(self.epoch) } else { read };
+            let expected = self.vouching.expected(chunk);
+            let probe = Request { tag: PROBE_TAG | chunk as u64, chunk: self.chunk_id(chunk), ask, expected };
+            let route = &mut self.routes[chunk];
+            route.note_overdue(overdue.contains(&chunk), &self.links);
+            if let Some(due) = route.search(now, net, &mut self.links, now - made, &probe) {
+                self.sweep_by(due);
+            }
+        }
+    }
+
+    fn sweep_by(&mut self, due: Time) {
+        self.sweep_at = Some(self.sweep_at.map_or(due, |planned| planned.min(due)));
+    }
+
+    fn chunk_id(&self, chunk: usize) -> ChunkId {
+        ChunkId { volume: self.volume, index: chunk as u32 }
+    }
+}

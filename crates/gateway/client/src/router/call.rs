@@ -1,0 +1,245 @@
+//! One request to one chunk, and when to send it again.
+
+use std::time::Duration;
+
+use parvol_io::{Conn, Net};
+use parvol_types::limits::{KIB, MAX_EXTENTS, SECTOR_BYTES};
+use parvol_types::request::{Command, Op, Outcome};
+use parvol_types::{NodeId, Range, Time, TrafficClass};
+use parvol_wire::{Payload, Request, RequestBody, ResponseBody};
+
+use super::route::Route;
+use crate::RequestId;
+use crate::links::{Channel, Links};
+use crate::vouching::Vouching;
+
+/// How often a small call is soon repeated, on alternate connections. A lost packet would otherwise
+/// cost it a timeout of TCP's.
+const QUICK_COPIES: u32 = 3;
+/// An urgent call counts as small up to this length. A longer one may be late just because it is long.
+const SMALL_CALL_BYTES: u64 = 32 * KIB;
+
+/// A node that is alive and keeps its connection owes an answer, however slow it is. But it answers
+/// only the last copy to arrive, and that can be an old one from a connection that we have closed.
+/// These waits cover that rare loss, and double with each copy.
+const TIMEOUT: Duration = Duration::from_secs(1);
+const BULK_TIMEOUT: Duration = Duration::from_secs(8);
+const MOST_DOUBLINGS: u32 = 3;
+
+/// A connection on which nothing moves for this long is replaced, unless its node is busy.
+const DEAD_AFTER: Duration = Duration::from_secs(7);
+/// A connection that has not taken a call in this long is given up, although its node answers pings.
+const STUCK_AFTER: Duration = Duration::from_secs(60);
+
+/// A write that is still refused this long after its first refusal is stalled. An election or a late
+/// predecessor is usually over sooner.
+const STALLED_AFTER: Duration = Duration::from_millis(500);
+
+/// The copies of a call that its present node has been sent.
+#[derive(Clone, Copy, Debug)]
+struct Sent {
+    node: NodeId,
+    conn: Conn,
+    first: Time,
+    last: Time,
+    copies: u32,
+    again_at: Time,
+}
+
+#[derive(Debug)]
+pub(super) struct Call {
+    pub request: Option<RequestId>,
+    pub message: Request,
+    pub payload: Payload,
+    pub made: Time,
+    channel: Channel,
+    /// How often it has been sent, to any node.
+    copies: u32,
+    sent: Option<Sent>,
+    first_refused: Option<Time>,
+    last_refused: Time,
+}
+
+impl Call {
+    pub fn new(request: Option<RequestId>, message: Request, payload: Payload) -> Self {
+        let channel = match message.ask {
+            RequestBody::Command(_) => Channel::for_transfer(payload.class(), payload.len() as u64),
+            RequestBody::Read { range, .. } => {
+                Channel::for_transfer(TrafficClass::by_size(range.len), range.len)
+            }
+            RequestBody::Extents { .. } => Channel::Pages,
+            _ => Channel::Control,
+        };
+        let made = Time::default();
+        Self {
+            request,
+            message,
+            payload,
+            made,
+            channel,
+            copies: 0,
+            sent: None,
+            first_refused: None,
+            last_refused: made,
+        }
+    }
+
+    pub fn chunk(&self) -> usize {
+        self.message.chunk.index as usize
+    }
+
+    pub fn command(&self) -> Option<&Command> {
+        if let RequestBody::Command(command) = &self.message.ask { Some(command) } else { None }
+    }
+
+    /// The node that owes the answer.
+    pub fn node(&self) -> Option<NodeId> {
+        self.sent.map(|sent| sent.node)
+    }
+
+    /// Whether no node has said anything about it for so long that the path to the leader is in doubt. A
+    /// connection that loses packets may break sooner than that, so sending it again does not count.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.copies > 0 && now - self.made.max(self.last_refused) >= TIMEOUT
+    }
+
+    /// That node will not answer.
+    pub fn recall(&mut self) {
+        self.sent = None;
+    }
+
+    /// That node has refused it as busy. Returns whether it is a stalled write or short trim.
+    pub fn refused(&mut self, now: Time) -> bool {
+        self.recall();
+        self.last_refused = now;
+        now - *self.first_refused.get_or_insert(now) >= STALLED_AFTER
+            && matches!(&self.message.ask, RequestBody::Command(command) if command.op.cancelled().is_some())
+    }
+
+    /// Makes further copies carry the [cancelled](Op::cancelled) command. Earlier ones may still win.
+    pub fn cancel_write(&mut self) {
+        let RequestBody::Command(command) = &mut self.message.ask else {
+            unreachable!("a write is a command")
+        };
+        command.op = command.op.cancelled().expect("a write is cancelled once");
+        (self.payload, self.channel) = (Payload::EMPTY, Channel::Urgent);
+        self.recall();
+    }
+
+    /// The data that it or its answer carries.
+    fn transfer_bytes(&self) -> usize {
+        match self.message.ask {
+            RequestBody::Read { range, .. } => range.len as usize,
+            _ => self.payload.len(),
+        }
+    }
+
+    fn is_small(&self) -> bool {
+        self.channel == Channel::Urgent && self.payload.len() as u64 <= SMALL_CALL_BYTES
+    }
+
+    /// How long a small call has been with its node.
+    pub fn small_latency(&self, now: Time) -> Option<Duration> {
+        self.sent.filter(|_| self.is_small()).map(|sent| now - sent.first)
+    }
+
+    /// Sends a copy, and says when to think about another.
+    pub fn send(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        links: &mut Links,
+        node: NodeId,
+        route: &Route,
+        vouching: &Vouching,
+    ) -> Time {
+        // Behind a stalled write this takes kilobytes, so no call keeps it.
+        self.message.expected = vouching.expected(self.chunk());
+        let conn = links.send(now, net, (node, self.channel), &self.message, &self.payload);
+        self.message.expected = Default::default();
+        let (first, earlier) = self.sent.map_or((now, 0), |sent| (sent.first, sent.copies));
+        let wait = if self.is_small() && self.copies < QUICK_COPIES {
+            route.small_timeout() * self.copies.max(1)
+        } else {
+            (if self.channel == Channel::Bulk { BULK_TIMEOUT } else { TIMEOUT })
+                * (1 << earlier.min(MOST_DOUBLINGS))
+        };
+        self.copies += 1;
+        self.sent = Some(Sent { node, conn, first, last: now, copies: earlier + 1, again_at: now + wait });
+        now + wait
+    }
+
+    /// Sends the call if it should be, and says when to look again, if that is a matter of time.
+    pub fn retry_if_due(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        links: &mut Links,
+        route: &Route,
+        vouching: &Vouching,
+    ) -> Option<Time> {
+        let leader = route.leader(now, links);
+        self.sent.take_if(|sent| {
+            links.node_of(sent.conn).is_none() || leader.is_some_and(|leader| leader != sent.node)
+        });
+        let Some(sent) = self.sent else {
+            let leader = leader?;
+            let resting_until = route.resting_until(now, self.payload.len());
+            return Some(
+                resting_until.unwrap_or_else(|| self.send(now, net, links, leader, route, vouching)),
+            );
+        };
+        links.await_answer(now, sent.node);
+        let leader = leader?;
+        if self.is_overdue(now) {
+            if links.is_dead(now, net, sent.conn, DEAD_AFTER) && now - sent.first >= DEAD_AFTER {
+                // Long checks that fail must not prolong themselves.
+                if links.has_passed_path_check(now, leader) {
+                    links.lengthen_path_check(now, leader, self.transfer_bytes());
+                }
+                links.hang_up(now, net, leader);
+                return None;
+            }
+            links.check_path(now, net, leader);
+        }
+        if now < sent.again_at {
+            return Some(sent.again_at);
+        }
+        if net.unsent_bytes(sent.conn) > 0 {
+            // The node is taking in less than we send, and a copy would make that worse.
+            if now - sent.last >= STUCK_AFTER {
+                links.hang_up(now, net, sent.node);
+            }
+            return None;
+        }
+        links.avoid(sent.node, sent.conn);
+        Some(self.send(now, net, links, leader, route, vouching))
+    }
+
+    /// Whether this is an answer that the call can have.
+    pub fn accepts(&self, answer: &ResponseBody, payload: &Payload) -> bool {
+        match (&self.message.ask, answer) {
+            (RequestBody::Fence(_), ResponseBody::Outcome(Outcome::Owned { .. }))
+            | (RequestBody::Check(_), ResponseBody::Checked(_)) => true,
+            (RequestBody::Command(command), ResponseBody::Outcome(outcome)) => match command.op {
+                Op::Decide(..) | Op::Abort(_) => matches!(outcome, Outcome::Decided(_)),
+                _ => *outcome == Outcome::Done,
+            },
+            (RequestBody::Read { range, .. }, ResponseBody::Data) => payload.len() as u64 == range.len,
+            (RequestBody::Extents { range, .. }, ResponseBody::Extents { written, through }) => {
+                extents_fit(*range, written, *through)
+            }
+            _ => false,
+        }
+    }
+}
+
+fn extents_fit(asked: Range, written: &[Range], through: u64) -> bool {
+    let starts = written.iter().map(|range| range.offset);
+    let earlier_ends = [asked.offset].into_iter().chain(written.iter().map(|range| range.end()));
+    (asked.offset + 1..=asked.end()).contains(&through)
+        && through.is_multiple_of(SECTOR_BYTES)
+        && written.len() <= MAX_EXTENTS
+        && written.iter().all(|range| range.is_sectors_within(through))
+        && starts.zip(earlier_ends).all(|(start, earlier_end)| start >= earlier_end)
+}

@@ -1,0 +1,200 @@
+//! Who leads a chunk, and how to find out.
+//!
+//! A search asks all the replicas at once, in rounds. Asking a follower also makes it check on its
+//! leader, which is how a gateway wakes a sleeping group. The rounds come at a fixed fraction of the
+//! time already waited: a failover is noticed within an eighth of what it took, and a long stall
+//! costs a few small messages a second.
+
+use std::time::Duration;
+
+use parvol_io::Net;
+use parvol_types::{NodeId, Time};
+use parvol_wire::{Payload, Request};
+
+use crate::links::{Channel, Links};
+
+const SHORTEST_ROUND: Duration = Duration::from_millis(2);
+const LONGEST_ROUND: Duration = Duration::from_millis(400);
+/// A leader that answers pings and nothing else for this long may have lost its majority or its disk.
+const DOUBT_AFTER: Duration = Duration::from_millis(200);
+/// How long the followers must stand by a leader that we cannot reach before one is asked to lead.
+const LEAD_AFTER: Duration = Duration::from_millis(300);
+
+const SHORTEST_REST: Duration = Duration::from_millis(1);
+const LONGEST_REST: Duration = Duration::from_millis(400);
+/// Holds the repeats of refused payloads to 100 MB/s.
+const REST_NANOS_PER_BYTE: u64 = 10;
+
+const SHORTEST_SMALL_TIMEOUT: Duration = Duration::from_millis(2);
+const LEAST_SMALL_LATENCY: Duration = Duration::from_micros(100);
+const FIRST_SMALL_LATENCY: Duration = Duration::from_millis(2);
+
+#[derive(Debug)]
+pub(super) struct Route {
+    replicas: Vec<NodeId>,
+    leader: Option<NodeId>,
+    /// The last node said to lead, which the layout may not know as a replica yet.
+    hint: Option<NodeId>,
+    last_answer: Time,
+    next_round: Time,
+    /// Since when replicas have named a leader that we cannot reach.
+    cut_off_since: Option<Time>,
+    /// Whether a call is overdue at a leader whose path has failed its check.
+    is_stuck: bool,
+    /// Calls that were refused as busy wait until then, and go together so that they keep their order.
+    resume_at: Time,
+    /// Those without a payload also go then, so that reads and trims do not wait as long as writes (C11).
+    resume_without_payload_at: Time,
+    /// Follows the median of what small calls take. A mean would rise with every lost packet, and
+    /// blunt the reaction to the next.
+    small_latency: Duration,
+}
+
+impl Route {
+    pub fn new(replicas: &[NodeId]) -> Self {
+        Self {
+            replicas: replicas.to_vec(),
+            leader: replicas.first().copied(),
+            hint: None,
+            last_answer: Time::default(),
+            next_round: Time::default(),
+            cut_off_since: None,
+            is_stuck: false,
+            resume_at: Time::default(),
+            resume_without_payload_at: Time::default(),
+            small_latency: FIRST_SMALL_LATENCY,
+        }
+    }
+
+    pub fn set_replicas(&mut self, replicas: &[NodeId]) {
+        if self.replicas != replicas {
+            self.replicas = replicas.to_vec();
+            self.next_round = Time::default();
+        }
+    }
+
+    /// Where calls go, unless they must wait for a search.
+    pub fn leader(&self, now: Time, links: &Links) -> Option<NodeId> {
+        self.leader.filter(|leader| links.is_reachable(now, *leader))
+    }
+
+    /// The chunk's nodes that are in reach.
+    pub fn reachable(&self, now: Time, links: &Links) -> Vec<NodeId> {
+        self.replicas.iter().copied().filter(|&node| links.is_reachable(now, node)).collect()
+    }
+
+    /// For how long the chunk has answered no call, if its oldest was made at that time.
+    pub fn silence(&self, now: Time, oldest_made: Time) -> Duration {
+        now - oldest_made.max(self.last_answer)
+    }
+
+    /// Says whether the chunk has an overdue call.
+    pub fn note_overdue(&mut self, is_overdue: bool, links: &Links) {
+        self.is_stuck = is_overdue && self.leader.is_some_and(|leader| links.has_failed_path_check(leader));
+    }
+
+    /// A call has its final answer.
+    pub fn answered(&mut self, now: Time, small_latency: Option<Duration>) {
+        self.last_answer = now;
+        self.cut_off_since.take_if(|_| !self.is_stuck);
+        if let Some(latency) = small_latency {
+            let usual = self.small_latency;
+            self.small_latency = latency.clamp(usual * 7 / 8, usual * 9 / 8).max(LEAST_SMALL_LATENCY);
+        }
+    }
+
+    /// How long a small call waits before it is taken for lost.
+    pub fn small_timeout(&self) -> Duration {
+        (self.small_latency * 4).max(SHORTEST_SMALL_TIMEOUT)
+    }
+
+    /// A node has said that it does not lead.
+    pub fn disowned(&mut self, node: NodeId, hint: Option<NodeId>) {
+        self.leader.take_if(|leader| *leader == node);
+        self.hint = hint.or(self.hint);
+    }
+
+    /// A node has answered a probe as the leader.
+    pub fn found(&mut self, node: NodeId) {
+        if self.leader.replace(node) != Some(node) {
+            self.resume_at = Time::default();
+        }
+        self.cut_off_since = None;
+    }
+
+    /// A node has answered a probe as a follower. Returns whether to ask it to take the lead.
+    pub fn hinted(&mut self, now: Time, node: NodeId, hint: Option<NodeId>, links: &Links) -> bool {
+        self.hint = hint.or(self.hint);
+        // If the fault is on our own side, every path fails and no other leader would help.
+        let is_better = |leader| {
+            self.is_stuck
+                && Some(leader) == self.leader
+                && links.has_passed_path_check_like(now, node, leader)
+        };
+        match hint {
+            Some(leader) if leader != node && (is_better(leader) || !links.is_reachable(now, leader)) => {
+                self.cut_off_since.get_or_insert(now);
+                self.cut_off_since.take_if(|since| now - *since >= LEAD_AFTER).is_some()
+            }
+            Some(_) => {
+                self.cut_off_since.take_if(|_| !self.is_stuck);
+                false
+            }
+            None => false,
+        }
+    }
+
+    /// The leader has turned away a call of this age and size. Returns when to try again.
+    pub fn busy(&mut self, now: Time, age: Duration, payload_bytes: usize) -> Time {
+        let rested = now + (age / 4).clamp(SHORTEST_REST, LONGEST_REST);
+        if self.resume_at <= now {
+            self.resume_at = rested;
+        }
+        if payload_bytes == 0 && self.resume_without_payload_at <= now {
+            self.resume_without_payload_at = rested;
+        }
+        self.resume_at = self.resume_at + Duration::from_nanos(payload_bytes as u64 * REST_NANOS_PER_BYTE);
+        self.resumes_at(payload_bytes)
+    }
+
+    pub fn resting_until(&self, now: Time, payload_bytes: usize) -> Option<Time> {
+        Some(self.resumes_at(payload_bytes)).filter(|&resume_at| now < resume_at)
+    }
+
+    fn resumes_at(&self, payload_bytes: usize) -> Time {
+        if payload_bytes == 0 { self.resume_at.min(self.resume_without_payload_at) } else { self.resume_at }
+    }
+
+    /// Probes the replicas if the leader is unknown or in doubt, and says when the next round is.
+    /// `waited` is the age of the chunk's oldest call.
+    pub fn search(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        links: &mut Links,
+        waited: Duration,
+        probe: &Request,
+    ) -> Option<Time> {
+        let leader = self.leader(now, links);
+        // Small calls may be answered while large ones are stuck.
+        let waited = if self.is_stuck { waited } else { waited.min(now - self.last_answer) };
+        if leader.is_some() && waited < DOUBT_AFTER {
+            return None;
+        }
+        // A round planned during a long stall must not delay the search after the next failure.
+        let interval = (waited / 8).clamp(SHORTEST_ROUND, LONGEST_ROUND);
+        if now >= self.next_round || self.next_round - now > interval {
+            self.next_round = now + interval;
+            let stranger = self.hint.filter(|hint| !self.replicas.contains(hint));
+            for node in self.replicas.iter().copied().chain(stranger).filter(|node| Some(*node) != leader) {
+                if self.is_stuck {
+                    links.check_path_like(now, net, node, self.leader.unwrap_or(node));
+                }
+                if links.is_reachable(now, node) || links.may_redial(now, node) {
+                    links.send(now, net, (node, Channel::Control), probe, &Payload::EMPTY);
+                }
+            }
+        }
+        Some(self.next_round)
+    }
+}

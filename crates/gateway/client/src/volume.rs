@@ -1,0 +1,506 @@
+//! One attachment: requests in, completions out.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use parvol_io::{Net, NetEvent};
+use parvol_types::control::Layout;
+use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES, MAX_REQUEST_BYTES};
+use parvol_types::meters::VolumeMeters;
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::request::RequestError;
+use parvol_types::{Epoch, Time, TrafficClass};
+use parvol_wire::{RequestBody, ResponseBody};
+use smallvec::{SmallVec, smallvec};
+use tracing::debug;
+
+use crate::classifier::Classifier;
+use crate::cover::Covers;
+use crate::job::Job;
+use crate::manager_session::{Continuity, ManagerSession};
+use crate::router::{Answered, Router};
+use crate::session::Sessions;
+use crate::takeover::Takeover;
+use crate::{Completion, Failure, LayoutError, Request, RequestId, layout};
+
+/// A request this old is copied out of the buffer that it arrived in, which it would keep alive.
+const DETACH_AFTER: Duration = Duration::from_millis(200);
+
+/// How many times the gateway's limits may be overdue before it economises. Further writes that time out are then
+/// cancelled, which frees their data, and each chunk is sent few commands at a time. Chunks that answer go on (C7).
+const OVERDUE_LOADS: usize = 2;
+
+/// The choices that an attachment has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Options {
+    /// How long a request may take before it fails. `None` waits for ever (C7).
+    pub io_timeout: Option<Duration>,
+}
+
+/// Where an attachment stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// Some chunk is not yet ours, or the manager has yet to confirm the epoch. Requests are accepted, and wait.
+    Attaching,
+    /// Every earlier owner is shut out, and what they left undecided is decided.
+    Ready,
+    /// The volume has a later owner. Requests in flight get their true answers, and new ones fail.
+    Fenced {
+        /// That owner's epoch.
+        by: Epoch,
+    },
+    /// A node refused a fence or a command as invalid, so the order of later ones cannot be kept.
+    Broken {
+        /// The chunk that it was for.
+        chunk: u32,
+    },
+    /// A chunk has applied commands of this epoch that this attachment does not know. So its machine was restored
+    /// from a snapshot, or cloned, and nothing that its clients remember of the volume can be relied on.
+    Restored {
+        /// That chunk.
+        chunk: u32,
+    },
+}
+
+/// What a set of requests holds.
+#[derive(Debug, Default)]
+struct Load {
+    requests: usize,
+    writes: usize,
+    data_bytes: u64,
+}
+
+/// A volume, as its one owner uses it.
+///
+/// [`submit`](Self::submit) requests, call [`step`](Self::step), and take what has finished from
+/// [`poll`](Self::poll). Call `step` again when the network has news or the
+/// [`deadline`](Self::deadline) has come. A front end whose own connections share the network calls
+/// [`handle`](Self::handle) and [`advance`](Self::advance) instead.
+///
+/// The caller also carries each [query](Self::poll_manager_query) to the manager and its reply back. The takeover
+/// needs that, and so does vouching for replicas. Reads and writes do not (C12).
+#[derive(Debug)]
+pub struct Volume {
+    layout: Layout,
+    options: Options,
+    takeover: Takeover,
+    manager: ManagerSession,
+    /// Whether the reply to the unanswered query can complete the takeover.
+    is_confirming_takeover: bool,
+    /// `Fenced`, `Broken` or `Restored`, which are for ever.
+    stopped: Option<State>,
+    sessions: Sessions,
+    jobs: BTreeMap<RequestId, Job>,
+    covers: Covers,
+    classifier: Classifier,
+    next_id: RequestId,
+    /// Jobs age in order, so each of these is a cursor: no earlier job needs the treatment.
+    next_to_detach: RequestId,
+    next_to_time_out: RequestId,
+    /// Whether a request has been abandoned since a write last stalled.
+    has_abandoned: bool,
+    /// Whether a stalled write has been refused since `take_stall` was last called.
+    has_stalled: bool,
+    /// The jobs that have not timed out, and those that have.
+    awaited: Load,
+    overdue: Load,
+    completions: VecDeque<Completion>,
+    meters: VolumeMeters,
+}
+
+impl Volume {
+    /// Begins to take the volume over. The manager hands out the layout and the epoch, and an epoch
+    /// must never be used for two attachments.
+    pub fn attach(layout: Layout, epoch: Epoch, options: Options) -> Result<Self, LayoutError> {
+        layout::check(&layout)?;
+        let mut sessions = Sessions::new(Router::new(&layout, epoch), epoch);
+        let mut takeover = Takeover::default();
+        takeover.extend_to(layout.chunks.len(), &mut sessions);
+        Ok(Self {
+            layout,
+            options,
+            takeover,
+            manager: ManagerSession::new(epoch),
+            is_confirming_takeover: false,
+            stopped: None,
+            sessions,
+            jobs: BTreeMap::new(),
+            covers: Covers::default(),
+            classifier: Classifier::new(),
+            next_id: RequestId(0),
+            next_to_detach: RequestId(0),
+            next_to_time_out: RequestId(0),
+            has_abandoned: false,
+            has_stalled: false,
+            awaited: Load::default(),
+            overdue: Load::default(),
+            completions: VecDeque::new(),
+            meters: VolumeMeters::default(),
+        })
+    }
+
+    /// Where the attachment stands.
+    pub fn state(&self) -> State {
+        self.stopped.unwrap_or(if self.takeover.is_complete() { State::Ready } else { State::Attaching })
+    }
+
+    /// The chunks that the takeover, or the use of new space, still waits for. A takeover that waits for none
+    /// waits for the manager.
+    pub fn awaited_chunks(&self) -> Vec<u32> {
+        let unchecked = self.sessions.router.vouching.unchecked().filter(|_| !self.takeover.is_complete());
+        BTreeSet::from_iter(unchecked.chain(self.takeover.awaited())).into_iter().collect()
+    }
+
+    /// The chunks that have left a request unanswered for `timeout` or longer.
+    pub fn stalled_chunks(&self, now: Time, timeout: Duration) -> Vec<u32> {
+        self.sessions.router.stalled_chunks(now, timeout)
+    }
+
+    /// What the attachment has measured of its requests.
+    pub fn meters(&self, now: Time) -> VolumeMeters {
+        let oldest_job = self.jobs.values().next().map_or(Duration::ZERO, |job| now - job.submitted);
+        let oldest_wait = oldest_job.max(self.sessions.router.oldest_wait(now));
+        VolumeMeters { in_flight: self.jobs.len() as u64, oldest_wait, ..self.meters.clone() }
+    }
+
+    /// Sends the chunk a request that moves no data and has no [`Completion`]. If the chunk does not
+    /// answer, the [meters](Self::meters) show a stall although no client is waiting.
+    pub fn check_health(&mut self, chunk: u32) {
+        if self.state() == State::Ready && (chunk as usize) < self.layout.chunks.len() {
+            self.sessions.router.check_health(chunk as usize);
+        }
+    }
+
+    /// The layout in use.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Follows moved replicas, new addresses and growth. New chunks are fenced before they are used.
+    pub fn set_layout(&mut self, layout: Layout) -> Result<(), LayoutError> {
+        layout::check_successor(&self.layout, &layout)?;
+        if layout != self.layout {
+            // After a stop too, since the requests in flight must still find the nodes that can answer them.
+            self.sessions.router.set_layout(&layout);
+            if self.stopped.is_none() {
+                self.takeover.extend_to(layout.chunks.len(), &mut self.sessions);
+            }
+            self.layout = layout;
+        }
+        Ok(())
+    }
+
+    /// The manager says who the owner is, which is how an idle attachment learns that it is fenced.
+    pub fn set_owner(&mut self, epoch: Epoch) {
+        if epoch > self.sessions.epoch() {
+            self.stop(State::Fenced { by: epoch });
+        }
+    }
+
+    /// What to ask the manager, if that is due. Each query needs one call of
+    /// [`handle_manager_reply`](Self::handle_manager_reply) before there is another.
+    pub fn poll_manager_query(&mut self, now: Time) -> Option<OwnerQuery> {
+        self.manager_deadline().filter(|&due| due <= now)?;
+        let wants_confirmation = self.wants_confirmation();
+        self.is_confirming_takeover = self.takeover_awaits_manager();
+        Some(self.manager.query(now, wants_confirmation, self.sessions.router.vouching.begin_confirmation()))
+    }
+
+    /// Takes the reply to the last query, or `None` if the call failed. The volume then needs a step.
+    pub fn handle_manager_reply(&mut self, now: Time, reply: Option<OwnerReply>) {
+        let continuity = self.manager.answered(now, reply.as_ref());
+        self.sessions
+            .router
+            .manager_answered(continuity, reply.as_ref().filter(|_| continuity != Continuity::Ended));
+        if let Some(reply) = reply.filter(|_| self.state() == State::Attaching) {
+            self.set_owner(reply.epoch);
+            if self.is_confirming_takeover && continuity != Continuity::Ended {
+                self.takeover.confirm(&mut self.sessions);
+            }
+        }
+    }
+
+    /// When the next query of the manager is due. It is not part of the [`deadline`](Self::deadline).
+    pub fn manager_deadline(&self) -> Option<Time> {
+        self.manager.deadline(self.wants_confirmation()).filter(|_| self.stopped.is_none())
+    }
+
+    /// Whether there is room for a request with this much data to write. A front end that submits
+    /// only then keeps the volume's memory bounded. A read takes none until it is answered.
+    pub fn has_room(&self, data_bytes: u64) -> bool {
+        self.awaited.has_room(data_bytes)
+    }
+
+    /// Whether no request is in progress, not even one that has timed out.
+    pub fn is_idle(&self) -> bool {
+        self.jobs.is_empty() && self.completions.is_empty()
+    }
+
+    /// Why every new request fails, if it does.
+    pub fn standing_failure(&self) -> Option<Failure> {
+        self.stopped.map(|state| match state {
+            State::Fenced { .. } => Failure::Fenced { certain: true },
+            _ => Failure::Refused,
+        })
+    }
+
+    /// Accepts a request, which then has exactly one [`Completion`]. It leaves with the next step.
+    pub fn submit(&mut self, now: Time, request: Request) -> Result<RequestId, Failure> {
+        self.check(&request)?;
+        let id = self.next_id;
+        self.next_id.0 += 1;
+        let class = match &request {
+            Request::Write { .. } => self
+                .classifier
+                .classify(now, id, request.range(), |earlier| !self.jobs.contains_key(&earlier)),
+            _ => TrafficClass::Urgent,
+        };
+        let job = Job::new(id, request, class, self.layout.chunk_bytes, now, &mut self.sessions);
+        self.awaited.add(&job);
+        self.jobs.insert(id, job);
+        Ok(id)
+    }
+
+    /// Gives up a request whose caller has gone. It has no [`Completion`] after all. A change keeps its
+    /// place in the order and goes on, but a write is cancelled if its chunk keeps refusing it. One that
+    /// has yet to be sent is dropped as soon as any write stalls.
+    pub fn abandon(&mut self, id: RequestId) {
+        self.completions.retain(|completion| completion.id != id);
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.abandon(&mut self.sessions);
+            self.has_abandoned = true;
+            self.retire_if_ended(id);
+        }
+    }
+
+    /// Whether a stalled write has been refused again since the last call. Requests whose callers may have
+    /// gone should then be [abandoned](Self::abandon).
+    pub fn take_stall(&mut self) -> bool {
+        std::mem::take(&mut self.has_stalled)
+    }
+
+    /// The next request that has ended.
+    pub fn poll(&mut self) -> Option<Completion> {
+        self.completions.pop_front()
+    }
+
+    /// Takes all the news of a network that the volume has to itself, and acts on it.
+    pub fn step(&mut self, now: Time, net: &mut impl Net) {
+        while let Some(event) = net.poll() {
+            self.handle(now, net, event);
+        }
+        self.advance(now, net);
+        net.flush();
+    }
+
+    /// Takes one piece of news. News of connections that are not the volume's is ignored.
+    pub fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
+        self.sessions.router.handle(now, net, event);
+        while let Some(answered) = self.sessions.router.poll() {
+            self.answered(now, answered);
+        }
+        while let Some((id, chunk)) = self.sessions.router.poll_stalled() {
+            self.has_stalled = true;
+            self.cancel_if_unneeded(id, chunk);
+            self.drop_abandoned_writes();
+        }
+    }
+
+    /// Does all that is due, and queues what there is to send. The caller flushes.
+    pub fn advance(&mut self, now: Time, net: &mut impl Net) {
+        self.age_jobs(now);
+        self.sessions.set_short_windows(self.overdue.requests >= OVERDUE_LOADS * GATEWAY_REQUESTS);
+        while let Some((chunk, id, after)) = self.sessions.next_clear() {
+            self.jobs.get_mut(&id).expect("a claim has a job").start(chunk, after, &mut self.sessions);
+        }
+        self.sessions.router.advance(now, net);
+    }
+
+    /// When the volume next needs a step, if there is no news before then. `None` while it is idle.
+    pub fn deadline(&self) -> Option<Time> {
+        if self.sessions.is_marked_ready() {
+            return Some(Time::default());
+        }
+        let timeout = self.options.io_timeout.and_then(|timeout| {
+            self.jobs.range(self.next_to_time_out..).next().map(|(_, job)| job.submitted + timeout)
+        });
+        timeout.into_iter().chain(self.sessions.router.deadline()).min()
+    }
+
+    fn wants_confirmation(&self) -> bool {
+        self.takeover_awaits_manager() || self.sessions.router.vouching.wants_confirmation()
+    }
+
+    /// The chunks are armed first, so that a volume can vouch from the moment that it is ready.
+    fn takeover_awaits_manager(&self) -> bool {
+        self.takeover.awaits_confirmation() && self.sessions.router.vouching.is_all_armed()
+    }
+
+    /// Why [`submit`](Self::submit) would refuse the request, if it would.
+    pub fn check(&self, request: &Request) -> Result<(), Failure> {
+        if let Some(failure) = self.standing_failure() {
+            return Err(failure);
+        }
+        let range = request.range();
+        let longest = match request {
+            Request::Read(_) | Request::Write { .. } => MAX_REQUEST_BYTES,
+            Request::Zero(_) | Request::Extents(_) => u64::MAX,
+        };
+        if range.len > longest || !range.is_sectors_within(u64::MAX) {
+            Err(Failure::Malformed)
+        } else if range.end() > self.layout.size_bytes {
+            Err(Failure::BeyondEnd)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn answered(&mut self, now: Time, answered: Answered) {
+        let (chunk, id) = (answered.chunk, answered.request);
+        if let RequestBody::Command(command) = &answered.ask {
+            self.sessions.answered(chunk, command.seq);
+        }
+        // Stopping comes first: a request that waits for a refused command must never be issued.
+        match (&answered.result, &answered.ask) {
+            _ if answered.shows_restore => self.stop(State::Restored { chunk: chunk as u32 }),
+            (Err(RequestError::Fenced { by, .. }), _) => self.stop(State::Fenced { by: *by }),
+            (Err(_), RequestBody::Fence(_) | RequestBody::Command(_)) => {
+                self.stop(State::Broken { chunk: chunk as u32 })
+            }
+            _ => {}
+        }
+        if let Some(id) = id {
+            let job = self.jobs.get_mut(&id).expect("a call has a job");
+            job.answered(answered, &mut self.sessions);
+            job.record_success(now, &mut self.meters);
+            self.retire_if_ended(id);
+        } else if let (Ok(ResponseBody::Outcome(outcome)), None) = (answered.result, self.stopped) {
+            self.takeover.answered(chunk, &answered.ask, outcome, &mut self.sessions);
+        }
+    }
+
+    /// A stalled write holds up all that overlaps it, so it is cancelled if its data is not needed (C11).
+    fn cancel_if_unneeded(&mut self, id: RequestId, chunk: usize) {
+        let job = &self.jobs[&id];
+        let can_cover = |later, chunk| self.jobs[&later].can_cover(chunk);
+        if !self.is_needed(id) {
+            debug!("cancelling a stalled write that nobody waits for");
+        } else if let Some(covers) = job.covers(chunk, &self.sessions, can_cover) {
+            debug!("cancelling a stalled write that a trim covers");
+            for cover in covers {
+                self.jobs.get_mut(&id).expect("it was just seen").await_cover();
+                self.covers.add(cover);
+            }
+        } else {
+            return;
+        }
+        self.jobs.get_mut(&id).expect("it was just seen").cancel(chunk, &mut self.sessions);
+    }
+
+    /// Drops the abandoned writes and short trims that have yet to be issued. Each would otherwise stall, and be
+    /// cancelled, only after the one before it.
+    fn drop_abandoned_writes(&mut self) {
+        if !std::mem::take(&mut self.has_abandoned) {
+            return;
+        }
+        let unneeded = self.jobs.iter().filter(|&(&id, job)| job.needs_space() && !self.is_needed(id));
+        for id in unneeded.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let Some(job) = self.jobs.get_mut(&id) else { continue };
+            job.fail_unissued(Failure::TimedOut { certain: true }, &mut self.sessions);
+            self.retire_if_ended(id);
+        }
+    }
+
+    fn is_needed(&self, id: RequestId) -> bool {
+        self.covers.is_needed(id, |id| self.jobs[&id].has_caller())
+    }
+
+    fn stop(&mut self, state: State) {
+        if self.stopped.is_some() {
+            return;
+        }
+        self.stopped = Some(state);
+        let failure = self.standing_failure().expect("it has just stopped");
+        for id in self.jobs.keys().copied().collect::<Vec<_>>() {
+            self.jobs.get_mut(&id).expect("it was just listed").fail_unissued(failure, &mut self.sessions);
+            self.retire_if_ended(id);
+        }
+    }
+
+    fn age_jobs(&mut self, now: Time) {
+        for (id, job) in self.jobs.range_mut(self.next_to_detach..) {
+            if now - job.submitted < DETACH_AFTER {
+                break;
+            }
+            job.detach(&mut self.sessions);
+            self.next_to_detach = RequestId(id.0 + 1);
+        }
+        while let Some(timeout) = self.options.io_timeout
+            && let Some((&id, job)) = self.jobs.range_mut(self.next_to_time_out..).next()
+            && now >= job.submitted + timeout
+        {
+            let has_caller = job.has_caller();
+            let failure = job.time_out(&mut self.sessions);
+            if has_caller {
+                self.completions.push_back(Completion { id, result: Err(failure) });
+                self.meters.failures += 1;
+            }
+            self.awaited.remove(job);
+            if self.overdue.data_bytes + job.data_bytes > OVERDUE_LOADS as u64 * GATEWAY_DATA_BYTES {
+                job.drop_data(&mut self.sessions);
+            }
+            self.overdue.add(job);
+            self.next_to_time_out = RequestId(id.0 + 1);
+            self.retire_if_ended(id);
+        }
+    }
+
+    /// Follows every change to a job. If it is a trim, the writes that it covers may end with it.
+    fn retire_if_ended(&mut self, id: RequestId) {
+        // Trims that cover one another can form a chain of thousands, which is too deep for recursion.
+        let mut changed: SmallVec<[RequestId; 1]> = smallvec![id];
+        while let Some(id) = changed.pop() {
+            for (write, outcome) in self.covers.take_decided(id, |chunk| self.jobs[&id].outcome_in(chunk)) {
+                self.jobs.get_mut(&write).expect("a write outlives its covers").cover_ended(outcome);
+                changed.push(write);
+            }
+            self.complete_if_ended(id);
+        }
+    }
+
+    fn complete_if_ended(&mut self, id: RequestId) {
+        let Entry::Occupied(entry) = self.jobs.entry(id) else { return };
+        if !entry.get().has_ended() {
+            return;
+        }
+        let job = entry.remove();
+        let load = if job.is_overdue() { &mut self.overdue } else { &mut self.awaited };
+        load.remove(&job);
+        if job.has_caller() {
+            let result = job.into_result();
+            self.meters.failures += u64::from(result.is_err());
+            self.completions.push_back(Completion { id, result });
+        }
+    }
+}
+
+impl Load {
+    /// The last write may overshoot, so that small ones cannot starve a large one.
+    fn has_room(&self, data_bytes: u64) -> bool {
+        let takes_writes = self.writes < GATEWAY_WRITES && self.data_bytes < GATEWAY_DATA_BYTES;
+        self.requests < GATEWAY_REQUESTS && (data_bytes == 0 || takes_writes)
+    }
+
+    fn add(&mut self, job: &Job) {
+        self.requests += 1;
+        self.writes += usize::from(job.data_bytes > 0);
+        self.data_bytes += job.data_bytes;
+    }
+
+    fn remove(&mut self, job: &Job) {
+        self.requests -= 1;
+        self.writes -= usize::from(job.data_bytes > 0);
+        self.data_bytes -= job.data_bytes;
+    }
+}

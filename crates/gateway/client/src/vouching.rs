@@ -1,0 +1,259 @@
+//! Vouching for replicas that cannot prove their disks current, so that they elect without a missing voter (C9).
+//!
+//! The owner knows every command that a chunk has acknowledged, so replicas that hold them all have lost nothing
+//! that was promised. Its word counts only if it is still the owner and has forgotten nothing itself. That takes
+//! these steps, in this order:
+//!
+//! 1. A session with the manager begins.
+//! 2. The chunk's leader answers a *check*, which shows that no later owner has fenced the chunk. The chunk is
+//!    then *armed* until the session ends, because the manager would know of any takeover since.
+//! 3. The chunk stalls, and its replicas identify their present incarnations.
+//! 4. In the same session, the manager confirms the epoch and names the chunk's target.
+//! 5. The replicas are sent a [`Vouch`](parvol_types::vouch::Vouch), which is void for later incarnations.
+//!
+//! `docs/protocol.md` says what the replicas do with it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use parvol_types::control::Target;
+use parvol_types::limits::OWNER_QUERY_CHUNKS;
+use parvol_types::vouch::{Expected, Identity, Receipts, Vouch};
+use parvol_types::{Epoch, NodeId, Term, Time};
+use parvol_wire::{RequestBody, ResponseBody};
+use tracing::debug;
+
+/// A chunk that has answered nothing for this long has more trouble than a failover.
+pub(crate) const VOUCH_AFTER: Duration = Duration::from_secs(1);
+/// How often a stalled chunk's replicas are asked to identify themselves.
+const ATTEMPT_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default)]
+struct Chunk {
+    receipts: Receipts,
+    /// Whether it has answered this owner's fence.
+    is_fenced: bool,
+    /// The session in which its last answered check was made.
+    armed_in: Option<u64>,
+    /// Whether an untrusted replica has responded since the last attempt began. No other stall costs any messages here.
+    has_untrusted: bool,
+}
+
+/// Steps 3 and 4 for one chunk.
+#[derive(Debug)]
+struct Attempt {
+    began: Time,
+    identities: Vec<Identity>,
+    stage: Stage,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Stage {
+    /// These nodes have yet to answer.
+    Identifying(Vec<NodeId>),
+    /// It waits for the next query of the manager.
+    Identified,
+    /// It is part of the unanswered query.
+    Confirming,
+    Ended,
+}
+
+#[derive(Debug)]
+pub(crate) struct Vouching {
+    epoch: Epoch,
+    chunks: Vec<Chunk>,
+    /// The number of the session with the manager, while there is one, and how many there have been.
+    session: Option<u64>,
+    sessions: u64,
+    /// The chunks that are to be sent a check.
+    wanted_checks: BTreeSet<usize>,
+    /// The chunks with an unanswered check, and the session in which it was made.
+    checks: BTreeMap<usize, Option<u64>>,
+    attempts: BTreeMap<usize, Attempt>,
+}
+
+impl Vouching {
+    pub fn new(epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            chunks: Vec::new(),
+            session: None,
+            sessions: 0,
+            wanted_checks: BTreeSet::new(),
+            checks: BTreeMap::new(),
+            attempts: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_chunk(&mut self) {
+        self.chunks.push(Chunk::default());
+    }
+
+    /// What a leader must hold to serve this owner.
+    pub fn expected(&self, chunk: usize) -> Expected {
+        self.chunks[chunk].receipts.expected()
+    }
+
+    /// Whether an answer from this term counts. After vouching, none from an earlier term does.
+    pub fn accepts(&mut self, chunk: usize, term: Term) -> bool {
+        self.chunks[chunk].receipts.accept(term)
+    }
+
+    /// Takes note of any response about a chunk. An unknown chunk is ignored.
+    pub fn note_response(&mut self, chunk: usize, is_from_untrusted: bool) {
+        if is_from_untrusted && let Some(state) = self.chunks.get_mut(chunk) {
+            state.has_untrusted = true;
+        }
+    }
+
+    /// A call has its final answer, which is `None` for a refusal.
+    pub fn answered(&mut self, chunk: usize, ask: &RequestBody, answer: Option<&ResponseBody>) {
+        let state = &mut self.chunks[chunk];
+        match (ask, answer) {
+            (RequestBody::Command(command), Some(_)) => state.receipts.acknowledge(command.seq),
+            (RequestBody::Fence(_), Some(_)) => {
+                state.is_fenced = true;
+                self.arm(chunk);
+            }
+            (RequestBody::Check(_), Some(ResponseBody::Checked(status))) => {
+                state.receipts.acknowledge_all(status);
+                state.armed_in = self.checks.remove(&chunk).flatten();
+                self.arm(chunk);
+            }
+            (RequestBody::Check(_), _) => drop(self.checks.remove(&chunk)),
+            _ => {}
+        }
+    }
+
+    pub fn begin_session(&mut self) {
+        self.sessions += 1;
+        self.session = Some(self.sessions);
+        (0..self.chunks.len()).for_each(|chunk| self.arm(chunk));
+    }
+
+    pub fn end_session(&mut self) {
+        self.session = None;
+    }
+
+    /// Has the chunk checked, which makes it stall if it does not serve. An unknown chunk is ignored.
+    pub fn check(&mut self, chunk: usize) {
+        if self.chunks.get(chunk).is_some_and(|it| it.is_fenced) && !self.checks.contains_key(&chunk) {
+            self.wanted_checks.insert(chunk);
+        }
+    }
+
+    /// A chunk that the caller must send a check.
+    pub fn poll_check(&mut self) -> Option<usize> {
+        let chunk = self.wanted_checks.pop_first()?;
+        self.checks.insert(chunk, self.session);
+        Some(chunk)
+    }
+
+    /// The chunks with an unanswered check.
+    pub fn unchecked(&self) -> impl Iterator<Item = u32> {
+        self.checks.keys().map(|&chunk| chunk as u32)
+    }
+
+    /// Whether every chunk that has answered its fence is armed.
+    pub fn is_all_armed(&self) -> bool {
+        self.session.is_some() && self.checks.is_empty() && self.wanted_checks.is_empty()
+    }
+
+    /// The chunk is stalled, and these of its nodes are in reach. Returns those to ask for their identities.
+    pub fn stalled(&mut self, now: Time, chunk: usize, reachable: Vec<NodeId>) -> Vec<NodeId> {
+        if let Some(attempt) = self.attempts.get_mut(&chunk) {
+            let is_recent = now - attempt.began < ATTEMPT_EVERY;
+            attempt.await_only(|node| is_recent && reachable.contains(node));
+            if is_recent || attempt.stage != Stage::Ended {
+                return Vec::new();
+            }
+        }
+        if !self.is_armed(chunk)
+            || reachable.len() < 2
+            || !std::mem::take(&mut self.chunks[chunk].has_untrusted)
+        {
+            return Vec::new();
+        }
+        let stage = Stage::Identifying(reachable.clone());
+        self.attempts.insert(chunk, Attempt { began: now, identities: Vec::new(), stage });
+        reachable
+    }
+
+    /// Ends the attempts for chunks that answer again.
+    pub fn retain_stalled(&mut self, is_stalled: impl Fn(usize) -> bool) {
+        self.attempts.retain(|&chunk, _| is_stalled(chunk));
+    }
+
+    /// A node has said which replica of the chunk it holds, if any.
+    pub fn identified(&mut self, chunk: usize, node: NodeId, identity: Option<Identity>) {
+        if let Some(attempt) = self.attempts.get_mut(&chunk)
+            && matches!(&attempt.stage, Stage::Identifying(awaited) if awaited.contains(&node))
+        {
+            attempt.identities.extend(identity.filter(|it| it.replica.node == node));
+            attempt.await_only(|&other| other != node);
+        }
+    }
+
+    /// Whether some chunk waits for the next query of the manager.
+    pub fn wants_confirmation(&self) -> bool {
+        self.attempts.values().any(|attempt| attempt.stage == Stage::Identified)
+    }
+
+    /// The manager is about to be asked. Returns the chunks to ask about.
+    pub fn begin_confirmation(&mut self) -> Vec<u32> {
+        let identified = self.attempts.iter_mut().filter(|(_, attempt)| attempt.stage == Stage::Identified);
+        let confirm = |(&chunk, attempt): (&usize, &mut Attempt)| {
+            attempt.stage = Stage::Confirming;
+            chunk as u32
+        };
+        identified.take(OWNER_QUERY_CHUNKS).map(confirm).collect()
+    }
+
+    /// The manager has named these targets, and the session has been updated from the same reply. Returns what
+    /// to send, for which chunk and to whom.
+    pub fn end_confirmation(&mut self, targets: &[(u32, Target)]) -> Vec<(usize, NodeId, Vouch)> {
+        let targets: BTreeMap<_, _> =
+            targets.iter().map(|(chunk, target)| (*chunk as usize, target)).collect();
+        let mut vouches = Vec::new();
+        for (&chunk, attempt) in self.attempts.iter_mut().filter(|(_, it)| it.stage == Stage::Confirming) {
+            attempt.stage = Stage::Ended;
+            let state = &mut self.chunks[chunk];
+            if state.is_armed_in(self.session)
+                && let Some(target) = targets.get(&chunk)
+                && let Some(vouch) = state.receipts.vouch(self.epoch, &attempt.identities, target)
+            {
+                debug!(chunk, term = %vouch.term, "vouching for the replicas that answer");
+                vouches.extend(attempt.identities.iter().map(|it| (chunk, it.replica.node, vouch.clone())));
+            }
+        }
+        vouches
+    }
+
+    fn is_armed(&self, chunk: usize) -> bool {
+        self.chunks[chunk].is_armed_in(self.session)
+    }
+
+    fn arm(&mut self, chunk: usize) {
+        if self.session.is_some() && !self.is_armed(chunk) {
+            self.check(chunk);
+        }
+    }
+}
+
+impl Chunk {
+    fn is_armed_in(&self, session: Option<u64>) -> bool {
+        session.is_some() && self.armed_in == session
+    }
+}
+
+impl Attempt {
+    /// Stops waiting for the other nodes. Without an untrusted replica, the stall has a cause that vouching does not cure.
+    fn await_only(&mut self, is_awaited: impl Fn(&NodeId) -> bool) {
+        let Stage::Identifying(awaited) = &mut self.stage else { return };
+        awaited.retain(is_awaited);
+        if awaited.is_empty() {
+            let may_help = self.identities.len() >= 2 && self.identities.iter().any(|it| it.untrusted);
+            self.stage = if may_help { Stage::Identified } else { Stage::Ended };
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Runs the data path on real sockets, and passes it what the other threads learn.
+
+use std::sync::mpsc::{Receiver, Sender, SyncSender};
+use std::time::Duration;
+
+use parvol_api::{Attachment, GatewayReport};
+use parvol_client::State;
+use parvol_io::{Reactor, now};
+use parvol_tls::{Credential, Grant, TlsTransport};
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::{Epoch, Time};
+use tracing::warn;
+
+use crate::stall_log::StallLog;
+use crate::{DataPath, Error, Event, FrontEnd, Loss};
+
+/// How long requests in progress have to end after a stop. The next owner decides any that are left.
+const DRAIN: Duration = Duration::from_secs(5);
+/// How often one chunk, in turn, is checked. Every chunk knows of a takeover, so an idle gateway learns of one within a
+/// second even if no manager answers.
+const CHECK_EVERY: Duration = Duration::from_millis(400);
+
+/// What the other threads tell the event loop.
+pub(crate) enum Message {
+    Layout(Box<Attachment>),
+    /// What to show on later connections.
+    Renewed(Credential, Box<Grant>),
+    Deleted,
+    /// To the last query, or `None` if the call failed.
+    ManagerReply(Option<OwnerReply>),
+    Measure(SyncSender<GatewayReport>),
+    /// Check the health of this chunk, which the manager cannot see.
+    CheckHealth(u32),
+    Stop,
+}
+
+pub(crate) struct EventLoop<F> {
+    name: String,
+    epoch: Epoch,
+    reserve_bytes: u64,
+    reactor: Reactor,
+    tls_transport: TlsTransport,
+    data_path: DataPath<F>,
+    began: Time,
+    state: State,
+    stall_log: StallLog,
+    /// The chunk whose turn it last was for a health check.
+    checked_chunk: u32,
+    next_check: Time,
+    stop_by: Option<Time>,
+    was_ready: bool,
+}
+
+impl<F: FrontEnd> EventLoop<F> {
+    pub fn new(
+        name: String,
+        epoch: Epoch,
+        reserve_bytes: u64,
+        reactor: Reactor,
+        tls_transport: TlsTransport,
+        data_path: DataPath<F>,
+    ) -> Self {
+        Self {
+            name,
+            epoch,
+            reserve_bytes,
+            reactor,
+            tls_transport,
+            data_path,
+            began: now(),
+            state: State::Attaching,
+            stall_log: StallLog::new(now()),
+            checked_chunk: 0,
+            next_check: now() + CHECK_EVERY,
+            stop_by: None,
+            was_ready: false,
+        }
+    }
+
+    /// Whether every earlier owner has been fenced.
+    pub fn was_ready(&self) -> bool {
+        self.was_ready
+    }
+
+    pub fn run(
+        &mut self,
+        messages: Receiver<Message>,
+        queries: Sender<OwnerQuery>,
+        tell: &dyn Fn(Event),
+    ) -> Result<(), Error> {
+        loop {
+            let now = now();
+            while let Ok(message) = messages.try_recv() {
+                self.take(now, message)?;
+            }
+            self.check_next_chunk_if_due(now);
+            let had_clients = self.data_path.front_end.clients() > 0;
+            self.data_path.step(now, &mut self.tls_transport.over(self.reactor.net()));
+            if self.data_path.volume.state() != self.state {
+                self.change_state(tell)?;
+            }
+            if let Some(query) = self.data_path.volume.poll_manager_query(now) {
+                queries.send(query).expect("the thread that carries queries outlives the event loop");
+            }
+            if had_clients && self.data_path.front_end.clients() == 0 {
+                tell(Event::LastClientLeft);
+            }
+            self.stall_log.update(now, &self.data_path.volume);
+            let drained =
+                |by| now >= by || self.data_path.is_idle(&self.tls_transport.over(self.reactor.net()));
+            let stopped = self.stop_by.is_some_and(drained);
+            // Clients of a lost volume get errors for as long as they stay.
+            match self.loss() {
+                Some(loss) if stopped || self.data_path.front_end.clients() == 0 => return Err(loss.into()),
+                None if stopped => return Ok(()),
+                _ => {}
+            }
+            let due = self.data_path.deadline();
+            let deadlines = [
+                due,
+                self.data_path.volume.manager_deadline(),
+                self.stall_log.deadline(due.is_some()),
+                self.stop_by,
+                Some(self.next_check),
+            ];
+            self.tls_transport.wait(&mut self.reactor, deadlines.into_iter().flatten().min());
+        }
+    }
+
+    fn take(&mut self, now: Time, message: Message) -> Result<(), Error> {
+        let volume = &mut self.data_path.volume;
+        match message {
+            Message::Layout(attachment) => {
+                volume.set_owner(attachment.epoch);
+                if let Err(error) = volume.set_layout(attachment.layout) {
+                    warn!("ignoring a layout from the manager: {error}");
+                }
+            }
+            Message::Renewed(credential, grant) => self.tls_transport.renew(credential, *grant),
+            Message::Deleted => return Err(Error::Deleted(self.name.clone())),
+            Message::ManagerReply(reply) => volume.handle_manager_reply(now, reply),
+            Message::Measure(reply) => {
+                let (uptime, broken) =
+                    (now - self.began, matches!(self.state, State::Broken { .. } | State::Restored { .. }));
+                reply
+                    .send(GatewayReport { epoch: self.epoch, uptime, broken, meters: volume.meters(now) })
+                    .ok();
+            }
+            Message::CheckHealth(chunk) => volume.check_health(chunk),
+            Message::Stop => {
+                self.reactor.net().stop_listening();
+                self.data_path.front_end.shut_down();
+                self.stop_by = Some(if self.stop_by.is_some() { now } else { now + DRAIN });
+            }
+        }
+        Ok(())
+    }
+
+    fn check_next_chunk_if_due(&mut self, now: Time) {
+        if now >= self.next_check {
+            let volume = &mut self.data_path.volume;
+            self.checked_chunk = (self.checked_chunk + 1) % volume.layout().chunks.len() as u32;
+            volume.check_health(self.checked_chunk);
+            self.next_check = now + CHECK_EVERY;
+        }
+    }
+
+    fn change_state(&mut self, tell: &dyn Fn(Event)) -> Result<(), Error> {
+        self.state = self.data_path.volume.state();
+        self.was_ready |= self.state == State::Ready;
+        if let Some(loss) = self.loss() {
+            self.reactor.net().stop_listening();
+            if self.data_path.front_end.clients() > 0 {
+                tell(Event::Lost(loss));
+            }
+        } else if self.state == State::Ready && self.stop_by.is_none() {
+            let uri = self.data_path.front_end.open(&mut self.reactor).map_err(Error::FrontEnd)?;
+            tell(Event::Ready { uri, reserve_bytes: self.reserve_bytes });
+        }
+        Ok(())
+    }
+
+    fn loss(&self) -> Option<Loss> {
+        match self.state {
+            State::Attaching | State::Ready => None,
+            State::Fenced { by } => Some(Loss::Fenced { name: self.name.clone(), by }),
+            State::Restored { chunk } => Some(Loss::Restored { name: self.name.clone(), chunk }),
+            State::Broken { chunk } => Some(Loss::Broken { name: self.name.clone(), chunk }),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! One attachment from start to end: take the volume, serve it, and release it.
+
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
+
+use parvol_api::remote::Managers;
+use parvol_api::{Attachment, GatewayReport, Owner, VolumeIdentity};
+use parvol_client::{Options, Volume};
+use parvol_io::Reactor;
+use parvol_io::mailbox::{self, Mailbox};
+use parvol_tls::{Callers, TlsTransport};
+use parvol_types::access::VolumeKey;
+use parvol_types::ownership::OwnerQuery;
+use tracing::warn;
+
+use crate::event_loop::{EventLoop, Message};
+use crate::layout_watcher::LayoutWatcher;
+use crate::ownership::{self, TAKEOVER_TIMEOUT};
+use crate::{DataPath, Error, FrontEnd, Loss, manager_session, reporter};
+
+/// Which volume to attach, and how.
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    /// The volume's name.
+    pub name: String,
+    /// How the managers describe this owner to whoever else wants the volume.
+    pub owner: String,
+    /// Whether to take the volume from its present owner.
+    pub force: bool,
+    /// The only attachment that this one may replace.
+    pub replaces: Option<VolumeIdentity>,
+    /// How long a request may take before it fails. `None` waits for ever (C7).
+    pub io_timeout: Option<Duration>,
+}
+
+/// What becomes of an attachment.
+#[derive(Debug)]
+pub enum Event {
+    /// Every earlier owner is fenced, and the front end accepts clients.
+    Ready {
+        /// What [`FrontEnd::open`] returned.
+        uri: String,
+        /// See [`Attachment::reserve_bytes`].
+        reserve_bytes: u64,
+    },
+    /// The volume can no longer be used, and clients are still connected.
+    Lost(Loss),
+    /// The front end had clients, and now has none.
+    LastClientLeft,
+}
+
+/// An attachment that has yet to begin. It stays on the thread that made it.
+pub struct Gateway {
+    managers: Managers,
+    config: Config,
+    reactor: Reactor,
+    mailbox: Mailbox<Message>,
+    messages: Receiver<Message>,
+}
+
+/// Reaches a [`Gateway`] from another thread. Its calls may wait for the gateway's own.
+#[derive(Clone)]
+pub struct Handle(Mailbox<Message>);
+
+impl Handle {
+    /// Stops the gateway once the requests in progress have ended. A second call does not wait for them.
+    pub fn stop(&self) {
+        self.0.send(Message::Stop);
+    }
+
+    /// What the gateway has measured. `None` before it has an epoch, and after it has ended.
+    pub fn measure(&self) -> Option<GatewayReport> {
+        self.0.ask(Message::Measure)
+    }
+}
+
+impl Gateway {
+    /// Asks nothing of the managers yet.
+    pub fn new(managers: Managers, config: Config) -> Result<Self, Error> {
+        let reactor = Reactor::new().map_err(Error::Start)?;
+        let (mailbox, messages) = Mailbox::of(&reactor);
+        Ok(Self { managers, config, reactor, mailbox, messages })
+    }
+
+    /// For other threads.
+    pub fn handle(&self) -> Handle {
+        Handle(self.mailbox.clone())
+    }
+
+    /// Attaches the volume and serves it until it is [stopped](Handle::stop) or lost. `tell` must not block.
+    pub fn serve(self, front_end: impl FrontEnd, tell: &dyn Fn(Event)) -> Result<(), Error> {
+        let Self { managers, config, reactor, mailbox, messages } = self;
+        // Without a credential, TLS would be off and every client would be admitted.
+        assert!(!front_end.requires_tls() || managers.credential().is_some(), "TLS needs a credential");
+        if config.force {
+            front_end.check().map_err(Error::FrontEnd)?;
+        }
+        let owner = Owner { name: config.owner.clone(), token: rand::random() };
+        let is_stopped = || messages.try_iter().any(|message| matches!(message, Message::Stop));
+        let Some(Attachment { epoch, layout, grant, reserve_bytes, .. }) =
+            ownership::take(&managers, &config, &owner, is_stopped, TAKEOVER_TIMEOUT)?
+        else {
+            return Ok(());
+        };
+        let key = VolumeKey { cluster: layout.cluster, volume: layout.volume };
+        let callers = if front_end.requires_tls() { Callers::UsersOf(key) } else { Callers::Anyone };
+        let tls_transport = TlsTransport::new(managers.credential().cloned(), grant, callers);
+        // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
+        let mut may_release = !config.force;
+        let served = start_threads(&managers, key, owner, mailbox).and_then(|queries| {
+            let volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
+            let data_path = DataPath { volume, front_end };
+            let mut event_loop =
+                EventLoop::new(config.name, epoch, reserve_bytes, reactor, tls_transport, data_path);
+            let served = event_loop.run(messages, queries, tell);
+            may_release |= event_loop.was_ready();
+            served
+        });
+        if !may_release {
+            warn!(
+                "the takeover did not finish and the old owner may still be working, so the next attach will need --force"
+            );
+        } else if let Err(error) = ownership::release(&managers, key.volume, epoch) {
+            warn!("the volume was not released, so the next attach will need --force: {error}");
+        }
+        served
+    }
+}
+
+/// Starts the threads that talk to the managers. Each ends when it finds that the event loop has gone.
+/// Returns where to send the volume's queries.
+fn start_threads(
+    managers: &Managers,
+    volume: VolumeKey,
+    owner: Owner,
+    mailbox: Mailbox<Message>,
+) -> Result<Sender<OwnerQuery>, Error> {
+    let managers = managers.with_retry_for(Duration::ZERO);
+    let watcher = LayoutWatcher { managers: managers.clone(), volume, owner, mailbox: mailbox.clone() };
+    mailbox::spawn("layout", move || watcher.run()).map_err(Error::Start)?;
+    let (queries, to_carry) = mpsc::channel();
+    let (callee, replies) = (managers.clone(), mailbox.clone());
+    mailbox::spawn("session", move || manager_session::run(callee, volume.volume, to_carry, &replies))
+        .map_err(Error::Start)?;
+    mailbox::spawn("report", move || reporter::run(managers, volume.volume, &mailbox))
+        .map_err(Error::Start)?;
+    Ok(queries)
+}

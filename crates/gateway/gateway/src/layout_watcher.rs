@@ -1,0 +1,76 @@
+//! A gateway's thread that listens to the managers, and keeps its credential and its grant fresh.
+
+use std::thread;
+use std::time::Duration;
+
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::{Owner, WatchCursor};
+use parvol_io::mailbox::Mailbox;
+use parvol_tls::Credential;
+use parvol_types::access::VolumeKey;
+
+use crate::event_loop::Message;
+
+const RETRY: Duration = Duration::from_millis(250);
+
+pub(crate) struct LayoutWatcher {
+    pub managers: Managers,
+    pub volume: VolumeKey,
+    pub owner: Owner,
+    pub mailbox: Mailbox<Message>,
+}
+
+impl LayoutWatcher {
+    /// Passes on each new layout and owner, until the event loop has gone.
+    pub fn run(mut self) {
+        let (mut seen, mut granted_in) = (WatchCursor::default(), 0);
+        loop {
+            // A grant lasts only as long as its signer's certificate, so each new manager signs afresh.
+            let renewed = self.managers.credential().and_then(Credential::renewed);
+            if (renewed.is_some() || granted_in != seen.manager_term) && self.renew(renewed) {
+                granted_in = seen.manager_term;
+            }
+            let message = match self.managers.layout(self.volume.volume, seen) {
+                Ok(None) => continue,
+                Ok(Some((tag, attachment))) => {
+                    seen = tag;
+                    if attachment.layout.cluster != self.volume.cluster {
+                        continue;
+                    }
+                    Message::Layout(Box::new(attachment))
+                }
+                Err(CallError::NotFound(_)) if self.managers.cluster() == Ok(self.volume.cluster) => {
+                    self.mailbox.send(Message::Deleted);
+                    return;
+                }
+                // The nodes store a new size within a few milliseconds.
+                Err(CallError::TooEarly(_)) => {
+                    thread::sleep(RETRY / 10);
+                    continue;
+                }
+                Err(_) => {
+                    thread::sleep(RETRY);
+                    continue;
+                }
+            };
+            if !self.mailbox.send(message) {
+                return;
+            }
+        }
+    }
+
+    /// A new credential is used only once there is a grant for it. Gives whether that has come.
+    fn renew(&mut self, renewed: Option<Credential>) -> bool {
+        let is_new = renewed.is_some();
+        let managers =
+            renewed.map_or_else(|| self.managers.clone(), |new| self.managers.with_credential(Some(new)));
+        let Some(credential) = managers.credential() else { return true };
+        let Ok(Some(grant)) = managers.renew_grant(self.volume.volume, &self.owner) else { return false };
+        self.mailbox.send(Message::Renewed(credential.clone(), Box::new(grant)));
+        self.managers = managers;
+        if is_new {
+            tracing::info!("the renewed credential is in use");
+        }
+        true
+    }
+}

@@ -1,0 +1,390 @@
+//! One NBD client, from the greeting to the close.
+//!
+//! A message is left in the inbox until there is room for all that it will cause. The inbox then
+//! fills and the socket pushes back, so a client that sends too much or reads too little holds bounded
+//! memory (C15).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use parvol_client::{Failure, Reply, Request, RequestId, Volume};
+use parvol_io::{Conn, Net, Remote};
+use parvol_types::Time;
+use parvol_types::access::Principal;
+use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NBD_OPTION_BYTES, NBD_REPLY_BYTES, NBD_REQUESTS};
+use tracing::warn;
+
+use crate::handshake::{self, Export, Next, Replies, Terms};
+use crate::parse::{self, COMMAND_BYTES, Command, FLAGS_BYTES, OPTION_BYTES, Verb, Violation};
+use crate::reply::{self, Error};
+use crate::writers::{Overtaken, Submitted, WriteAccess};
+
+/// A client that has not chosen an export by then loses its place to one that will.
+const HANDSHAKE_TIME: Duration = Duration::from_secs(30);
+/// What a block status reply is counted as until it is known.
+const EXTENTS_REPLY_BYTES: u64 = 16 * MAX_EXTENTS as u64;
+
+/// What all connections share.
+#[derive(Debug)]
+pub(crate) struct Service {
+    pub name: String,
+    /// Whom each of the volume's requests is for.
+    pub callers: BTreeMap<RequestId, (Conn, Command)>,
+    pub access: WriteAccess,
+    pub shutting_down: bool,
+    /// Whether a client that is in its handshake is to be turned away.
+    pub is_full: bool,
+    /// Whether the connection that is being served must let another's input go first.
+    pub must_yield: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Flags,
+    Options,
+    /// Throwing away the data of an option that is too long.
+    LongOption {
+        code: u32,
+        bytes_left: u32,
+    },
+    Commands,
+    /// Throwing away the data of a write that is too long.
+    LongWrite {
+        command: Command,
+        bytes_left: u32,
+    },
+    /// It closes once all is answered and sent.
+    Closing,
+}
+
+/// Why a connection takes no more messages for now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pause {
+    /// The next one has not arrived.
+    Input,
+    /// Replies must leave or requests must end first.
+    Room,
+    /// Another connection's input comes first.
+    Turn,
+    Closed,
+}
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    conn: Conn,
+    phase: Phase,
+    terms: Terms,
+    /// Present until the transmission phase.
+    pub handshake_by: Option<Time>,
+    pub last_pause: Pause,
+    /// What had been submitted when it last began to wait for room.
+    waiting_since: Option<Submitted>,
+    overtaken: Overtaken,
+    requests: usize,
+    /// The data that the replies to those requests will carry.
+    owed_bytes: u64,
+}
+
+impl Connection {
+    pub fn greet(now: Time, net: &mut impl Net, conn: Conn) -> Self {
+        net.send_copy(conn, &handshake::greeting());
+        Self {
+            conn,
+            phase: Phase::Flags,
+            terms: Terms::default(),
+            handshake_by: Some(now + HANDSHAKE_TIME),
+            last_pause: Pause::Input,
+            waiting_since: None,
+            overtaken: Overtaken::default(),
+            requests: 0,
+            owed_bytes: 0,
+        }
+    }
+
+    /// Takes messages while it can. Returns how many, and why no more.
+    pub fn serve(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        volume: &mut Volume,
+        service: &mut Service,
+    ) -> (usize, Pause) {
+        if let Some(before) = self.waiting_since.take() {
+            self.overtaken.add(before, service.access.submitted);
+        }
+        let mut taken = 0;
+        loop {
+            match self.take(now, net, volume, service) {
+                Ok(None) => taken += 1,
+                Ok(Some(Pause::Input)) if net.remote(self.conn) == Remote::Finished => {
+                    self.phase = Phase::Closing
+                }
+                Ok(Some(pause)) => {
+                    if self.overtaken.by_request && !self.is_behind(net) {
+                        self.overtaken = Overtaken::default();
+                    }
+                    self.waiting_since = (pause == Pause::Room).then_some(service.access.submitted);
+                    self.last_pause = pause;
+                    return (taken, pause);
+                }
+                Err(violation) => {
+                    warn!("closing an NBD client's connection: {violation}");
+                    self.phase = Phase::Closing;
+                }
+            }
+        }
+    }
+
+    /// Whether commands have reached the gateway's machine that have yet to be taken.
+    pub fn is_behind(&self, net: &mut impl Net) -> bool {
+        self.takes_commands()
+            && (net.inbox(self.conn).is_some_and(|inbox| !inbox.is_empty())
+                || net.has_unread_input(self.conn))
+    }
+
+    /// Whether it has hung up, and the rest of its commands only have to be read. No client can delay that.
+    pub fn is_finishing(&self, net: &impl Net) -> bool {
+        self.takes_commands() && self.last_pause != Pause::Room && net.remote(self.conn) != Remote::Open
+    }
+
+    pub fn takes_commands(&self) -> bool {
+        matches!(self.phase, Phase::Commands | Phase::LongWrite { .. })
+    }
+
+    pub fn has_requests(&self) -> bool {
+        self.requests > 0
+    }
+
+    /// One of its requests has ended.
+    pub fn complete(&mut self, net: &mut impl Net, command: &Command, result: Result<Reply, Failure>) {
+        self.requests -= 1;
+        self.owed_bytes -= reply_bytes(command);
+        self.reply(net, command, result.map_err(Error::Volume));
+    }
+
+    fn take(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        volume: &mut Volume,
+        service: &mut Service,
+    ) -> Result<Option<Pause>, Violation> {
+        let unsent_bytes = net.unsent_bytes(self.conn) as u64;
+        let Some(inbox) = net.inbox(self.conn) else { return Ok(Some(Pause::Closed)) };
+        match &mut self.phase {
+            Phase::Closing if self.requests == 0 && unsent_bytes == 0 => return Ok(Some(Pause::Closed)),
+            Phase::Closing => return Ok(Some(Pause::Room)),
+            _ if inbox.is_empty() => return Ok(Some(Pause::Input)),
+            _ if self.requests >= NBD_REQUESTS || self.owed_bytes + unsent_bytes >= NBD_REPLY_BYTES => {
+                return Ok(Some(Pause::Room));
+            }
+            Phase::Options if service.is_full => {
+                tracing::debug!("turning an NBD client away: the most that may be are connected");
+                return Ok(Some(Pause::Closed));
+            }
+            Phase::Options if unsent_bytes >= NBD_OPTION_BYTES => return Ok(Some(Pause::Room)),
+            Phase::Flags => {
+                let Some(flags) = parse::flags(inbox)? else { return Ok(Some(Pause::Input)) };
+                inbox.advance(FLAGS_BYTES);
+                (self.terms.no_zeroes, self.phase) = (flags.no_zeroes, Phase::Options);
+            }
+            Phase::Options => return self.take_option(net, volume, service),
+            Phase::Commands => return self.take_command(now, net, volume, service),
+            Phase::LongOption { bytes_left, .. } | Phase::LongWrite { bytes_left, .. } => {
+                let skipped = inbox.len().min(*bytes_left as usize);
+                inbox.advance(skipped);
+                *bytes_left -= skipped as u32;
+                self.refuse_if_skipped(net);
+            }
+        }
+        Ok(None)
+    }
+
+    fn take_option(
+        &mut self,
+        net: &mut impl Net,
+        volume: &mut Volume,
+        service: &mut Service,
+    ) -> Result<Option<Pause>, Violation> {
+        let inbox = net.inbox(self.conn).expect("it is open");
+        let Some(head) = parse::option_head(inbox)? else { return Ok(Some(Pause::Input)) };
+        if u64::from(head.data_bytes) > NBD_OPTION_BYTES {
+            inbox.advance(OPTION_BYTES);
+            self.phase = Phase::LongOption { code: head.code, bytes_left: head.data_bytes };
+            return Ok(None);
+        }
+        let Some(data) = self.take_message(net, OPTION_BYTES, head.data_bytes) else {
+            return Ok(Some(Pause::Input));
+        };
+        let export = Export {
+            name: &service.name,
+            size_bytes: volume.layout().size_bytes,
+            writers: service.access.writers,
+            failure: volume.standing_failure(),
+        };
+        let mut replies = Replies::to(head.code);
+        let choice = parse::choice(head.code, &data);
+        let next = match net.principal(self.conn) {
+            Principal::Unauthenticated => replies.demand_tls(&choice),
+            _ => self.terms.answer(&choice, export, &mut replies),
+        };
+        self.end_option(net, &replies, next);
+        // Commands that were sent before the handshake was answered may have lain in the accept queue for any time.
+        if self.is_behind(net) {
+            self.overtaken.add(Submitted::default(), service.access.submitted);
+        }
+        Ok(None)
+    }
+
+    fn end_option(&mut self, net: &mut impl Net, replies: &Replies, next: Next) {
+        net.send_copy(self.conn, &replies.bytes);
+        self.phase = match next {
+            Next::Option => Phase::Options,
+            Next::Tls => {
+                net.start_tls(self.conn);
+                Phase::Options
+            }
+            Next::Close => Phase::Closing,
+            Next::Transmission => {
+                self.handshake_by = None;
+                net.allow_half_close(self.conn);
+                Phase::Commands
+            }
+        };
+    }
+
+    fn take_command(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        volume: &mut Volume,
+        service: &mut Service,
+    ) -> Result<Option<Pause>, Violation> {
+        let inbox = net.inbox(self.conn).expect("it is open");
+        let Some(command) = parse::command(inbox)? else { return Ok(Some(Pause::Input)) };
+        if u64::from(command.data_bytes) > MAX_REQUEST_BYTES {
+            inbox.advance(COMMAND_BYTES);
+            self.phase = Phase::LongWrite { command, bytes_left: command.data_bytes };
+            return Ok(None);
+        }
+        let refusal = self.refusal(net, &command, volume, service);
+        if refusal.is_none() && command.verb != Some(Verb::Disconnect) && volume.standing_failure().is_none()
+        {
+            if !volume.has_room(command.data_bytes.into()) {
+                return Ok(Some(Pause::Room));
+            } else if service.must_yield {
+                return Ok(Some(Pause::Turn));
+            }
+        }
+        let Some(data) = self.take_message(net, COMMAND_BYTES, command.data_bytes) else {
+            return Ok(Some(Pause::Input));
+        };
+        match refusal {
+            Some(error) => self.reply(net, &command, Err(error)),
+            None => self.obey(now, net, command, data, volume, service),
+        }
+        Ok(None)
+    }
+
+    /// Why the command may not go to the volume. A change claims the right to write before it waits for anything,
+    /// since the writer that it replaces may be what it would wait for. An invalid change replaces nobody (C15).
+    fn refusal(
+        &self,
+        net: &impl Net,
+        command: &Command,
+        volume: &Volume,
+        service: &mut Service,
+    ) -> Option<Error> {
+        if service.shutting_down && command.verb != Some(Verb::Disconnect) {
+            Some(Error::ShuttingDown)
+        } else if command.is_change() && volume.check(&Request::Zero(command.range())).is_ok() {
+            service.access.admit(self.conn, net.remote(self.conn), self.overtaken).err()
+        } else {
+            None
+        }
+    }
+
+    /// The data of the message at the front of the inbox, once all of it is there.
+    fn take_message(&self, net: &mut impl Net, head_bytes: usize, data_bytes: u32) -> Option<Bytes> {
+        let (inbox, data_bytes) = (net.inbox(self.conn)?, data_bytes as usize);
+        if inbox.len() < head_bytes + data_bytes {
+            net.expect(self.conn, head_bytes + data_bytes);
+            return None;
+        }
+        inbox.advance(head_bytes);
+        Some(if data_bytes == 0 { Bytes::new() } else { inbox.split_to(data_bytes).freeze() })
+    }
+
+    fn obey(
+        &mut self,
+        now: Time,
+        net: &mut impl Net,
+        command: Command,
+        data: Bytes,
+        volume: &mut Volume,
+        service: &mut Service,
+    ) {
+        let range = command.range();
+        let request = match command.verb {
+            Some(Verb::Disconnect) => {
+                self.phase = Phase::Closing;
+                return;
+            }
+            Some(Verb::Flush) => {
+                let failure = volume.standing_failure();
+                return self.reply(
+                    net,
+                    &command,
+                    failure.map_or(Ok(Reply::Done), |failure| Err(failure.into())),
+                );
+            }
+            Some(Verb::Read) => Request::Read(range),
+            Some(Verb::Write) => {
+                // Shows an operator how a database's pages are cut up on their way here.
+                tracing::trace!(offset = command.offset, bytes = data.len(), "write");
+                Request::Write { offset: command.offset, data }
+            }
+            Some(Verb::Trim | Verb::WriteZeroes) => Request::Zero(range),
+            Some(Verb::BlockStatus { .. }) if self.terms.block_status => Request::Extents(range),
+            Some(Verb::BlockStatus { .. }) | None => return self.reply(net, &command, Err(Error::Unknown)),
+        };
+        match volume.submit(now, request) {
+            Ok(id) => {
+                service.access.note_submitted(command.is_change());
+                self.requests += 1;
+                self.owed_bytes += reply_bytes(&command);
+                service.callers.insert(id, (self.conn, command));
+            }
+            Err(failure) => self.reply(net, &command, Err(failure.into())),
+        }
+    }
+
+    /// The refusal waits for the last byte, as clients do not expect a reply while they are sending.
+    fn refuse_if_skipped(&mut self, net: &mut impl Net) {
+        match self.phase {
+            Phase::LongOption { code, bytes_left: 0 } => {
+                let mut replies = Replies::to(code);
+                let next = replies.too_big();
+                self.end_option(net, &replies, next);
+            }
+            Phase::LongWrite { command, bytes_left: 0 } => {
+                self.reply(net, &command, Err(Failure::Malformed.into()));
+                self.phase = Phase::Commands;
+            }
+            _ => {}
+        }
+    }
+
+    fn reply(&self, net: &mut impl Net, command: &Command, result: Result<Reply, Error>) {
+        reply::send(net, self.conn, self.terms.structured, command, result);
+    }
+}
+
+fn reply_bytes(command: &Command) -> u64 {
+    match command.verb {
+        Some(Verb::Read) => command.len.into(),
+        Some(Verb::BlockStatus { .. }) => EXTENTS_REPLY_BYTES,
+        _ => 0,
+    }
+}

@@ -1,0 +1,271 @@
+//! All the NBD clients of a gateway.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use parvol_client::{Completion, Volume};
+use parvol_gateway::FrontEnd;
+use parvol_io::{Conn, Net, NetEvent, Reactor, Remote};
+use parvol_types::Time;
+use parvol_types::limits::{MAX_REQUEST_BYTES, NBD_CONNECTIONS, NBD_UNAUTHENTICATED_CONNECTIONS};
+use tracing::warn;
+
+use crate::Endpoint;
+use crate::connection::{Connection, Pause, Service};
+use crate::parse::COMMAND_BYTES;
+use crate::predecessors::Predecessors;
+use crate::writers::{WriteAccess, Writers};
+
+/// How far a connection that waits for room is read in search of its close. Any connection may make the gateway
+/// hold this much, by sending the longest write.
+const READ_AHEAD_BYTES: usize = COMMAND_BYTES + MAX_REQUEST_BYTES as usize;
+
+/// Serves a volume to every client that connects to its endpoint.
+#[derive(Debug)]
+pub struct Server {
+    endpoint: Endpoint,
+    service: Service,
+    connections: BTreeMap<Conn, Connection>,
+    /// The connections that may have a message to take, in the order in which they get room.
+    waiting: Vec<Conn>,
+    /// What each connection waits for, from its first command on.
+    predecessors: BTreeMap<Conn, Predecessors>,
+    /// The connections that were half-closed and then had to wait for room.
+    half_closed: BTreeSet<Conn>,
+}
+
+impl FrontEnd for Server {
+    fn check(&self) -> io::Result<()> {
+        self.endpoint.check()
+    }
+
+    fn requires_tls(&self) -> bool {
+        matches!(self.endpoint, Endpoint::Tcp { tls: true, .. })
+    }
+
+    fn open(&mut self, reactor: &mut Reactor) -> io::Result<String> {
+        self.endpoint.listen(reactor.net(), &self.service.name)
+    }
+
+    fn handle(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume, event: NetEvent) -> bool {
+        match event {
+            NetEvent::Accepted(conn) => {
+                if self.users() >= NBD_CONNECTIONS {
+                    self.close_half_closed(net, volume);
+                }
+                // An honest client's handshake takes a moment, so the oldest is the least likely one.
+                let unauthenticated_callers = self.connections.len() - self.users();
+                let oldest = self.connections.iter().find(|(_, it)| it.handshake_by.is_some());
+                if let Some((&oldest, _)) =
+                    oldest.filter(|_| unauthenticated_callers >= NBD_UNAUTHENTICATED_CONNECTIONS)
+                {
+                    self.close(net, volume, oldest);
+                }
+                self.connections.insert(conn, Connection::greet(now, net, conn));
+            }
+            NetEvent::Received(conn) if self.connections.contains_key(&conn) => {
+                // Commands are taken at once, before a close can drop them.
+                if !self.waiting.contains(&conn) {
+                    self.waiting.push(conn);
+                }
+                self.serve_waiting(now, net, volume);
+            }
+            NetEvent::Closed(conn) if self.connections.contains_key(&conn) => self.close(net, volume, conn),
+            _ => return false,
+        }
+        true
+    }
+
+    fn advance(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) {
+        self.close_dawdlers(now, net);
+        self.predecessors.values_mut().for_each(|predecessors| predecessors.tick(now));
+        self.serve_waiting(now, net, volume);
+        self.close_half_closed_if_in_the_way(net, volume);
+    }
+
+    fn complete(&mut self, net: &mut impl Net, Completion { id, result }: Completion) {
+        let (conn, command) = self.service.callers.remove(&id).expect("only clients make requests");
+        let connection = self.connections.get_mut(&conn).expect("a close abandons its requests");
+        connection.complete(net, &command, result);
+    }
+
+    fn resume(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) -> bool {
+        self.serve_waiting(now, net, volume)
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        let handshakes = self.connections.values().filter_map(|connection| connection.handshake_by);
+        handshakes.chain(self.predecessors.values().filter_map(Predecessors::deadline)).min()
+    }
+
+    fn clients(&self) -> usize {
+        self.connections.len()
+    }
+
+    fn shut_down(&mut self) {
+        self.service.shutting_down = true;
+    }
+
+    fn has_unsent_replies(&self, net: &impl Net) -> bool {
+        self.connections.keys().any(|conn| net.unsent_bytes(*conn) > 0)
+    }
+}
+
+impl Server {
+    /// Exports a volume under `name`, and as the default export.
+    pub fn new(name: impl Into<String>, endpoint: Endpoint, writers: Writers) -> Self {
+        let service = Service {
+            name: name.into(),
+            callers: BTreeMap::new(),
+            access: WriteAccess::new(writers),
+            shutting_down: false,
+            is_full: false,
+            must_yield: false,
+        };
+        Self {
+            endpoint,
+            service,
+            connections: BTreeMap::new(),
+            waiting: Vec::new(),
+            predecessors: BTreeMap::new(),
+            half_closed: BTreeSet::new(),
+        }
+    }
+
+    /// How many clients have finished their handshakes.
+    fn users(&self) -> usize {
+        self.connections.values().filter(|connection| connection.handshake_by.is_none()).count()
+    }
+
+    /// Serves the waiting connections until none can go on. Returns whether any did.
+    fn serve_waiting(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) -> bool {
+        let mut any = false;
+        loop {
+            let mut progressed = Vec::new();
+            let mut is_yielding = false;
+            for conn in std::mem::take(&mut self.waiting) {
+                let pause = |server: &Self| server.connections.get(&conn).map(|it| it.last_pause);
+                let before = pause(self);
+                // One that has only just run out of room no longer holds up those that yield to it.
+                if self.serve(now, net, volume, conn) || pause(self) != before {
+                    progressed.push(conn);
+                }
+                is_yielding |= pause(self) == Some(Pause::Turn);
+            }
+            self.waiting.sort_by_key(|conn| progressed.contains(conn));
+            any |= !progressed.is_empty();
+            if progressed.is_empty() || !is_yielding {
+                return any;
+            }
+        }
+    }
+
+    /// Returns whether a message was taken or the connection was closed.
+    fn serve(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume, conn: Conn) -> bool {
+        let Some(connection) = self.connections.get(&conn) else { return false };
+        self.service.is_full = connection.handshake_by.is_some() && self.users() >= NBD_CONNECTIONS;
+        self.service.must_yield = !connection.takes_commands() || self.must_yield(now, net, conn);
+        let connection = self.connections.get_mut(&conn).expect("it was just seen");
+        let remote = net.remote(conn);
+        // A failed send discards the replies that were queued, which must not count as making room.
+        let (taken, pause) = if remote == Remote::Gone && connection.last_pause == Pause::Room {
+            (0, Pause::Closed)
+        } else {
+            connection.serve(now, net, volume, &mut self.service)
+        };
+        if !connection.takes_commands() {
+            self.predecessors.remove(&conn);
+        }
+        let has_replaced = self.close_replaced_writer(net, volume);
+        match pause {
+            Pause::Input => {}
+            Pause::Turn => self.waiting.push(conn),
+            Pause::Room if remote != Remote::Gone => {
+                if remote != Remote::Open {
+                    self.half_closed.insert(conn);
+                }
+                self.waiting.push(conn);
+            }
+            // Its own stalled writes may be what leaves no room to read as far as the close.
+            Pause::Room | Pause::Closed => {
+                self.close(net, volume, conn);
+                return true;
+            }
+        }
+        taken > 0 || has_replaced
+    }
+
+    /// Whether another connection's commands must be taken before this one's. What a client left behind when it
+    /// hung up comes before the requests of whoever may have succeeded it.
+    fn must_yield(&mut self, now: Time, net: &mut impl Net, conn: Conn) -> bool {
+        let connections = &self.connections;
+        if net.remote(conn) != Remote::Open {
+            self.predecessors.remove(&conn);
+            return connections.range(..conn).any(|(_, older)| older.is_finishing(net));
+        }
+        let older = || Predecessors::new(now, connections.range(..conn).map(|(&older, _)| older).collect());
+        let awaits_older = self.predecessors.entry(conn).or_insert_with(older).update(|older| {
+            let Some(connection) = connections.get(&older) else { return false };
+            if connection.last_pause == Pause::Room {
+                net.expect(older, READ_AHEAD_BYTES);
+            }
+            connection.is_behind(net)
+        });
+        awaits_older || connections.values().any(|other| other.is_finishing(net))
+    }
+
+    /// Nothing more is taken from it and nothing more is answered, so each change that it saw acknowledged comes
+    /// before all of the new writer's. Returns whether there was one.
+    fn close_replaced_writer(&mut self, net: &mut impl Net, volume: &mut Volume) -> bool {
+        let replaced = self.service.access.take_replaced();
+        let Some(conn) = replaced.filter(|conn| self.connections.contains_key(conn)) else { return false };
+        if net.remote(conn) == Remote::Open {
+            warn!(
+                "closing an NBD client's connection: a newer connection has begun to write; if both are meant to, \
+                 attach with --shared"
+            );
+        }
+        self.close(net, volume, conn);
+        true
+    }
+
+    /// A client that has half-closed its connection may await its replies or may be dead, and over TCP the two look alike. So it is
+    /// served to the end, unless its requests may be what holds others up: a stalled write (C11), or the
+    /// gateway's last room.
+    fn close_half_closed_if_in_the_way(&mut self, net: &mut impl Net, volume: &mut Volume) {
+        let half_closed = &self.half_closed;
+        let is_crowded = !volume.has_room(0) && self.waiting.iter().any(|conn| !half_closed.contains(conn));
+        if volume.take_stall() || is_crowded {
+            self.close_half_closed(net, volume);
+        }
+    }
+
+    fn close_half_closed(&mut self, net: &mut impl Net, volume: &mut Volume) {
+        while let Some(conn) = self.half_closed.pop_first() {
+            self.close(net, volume, conn);
+        }
+    }
+
+    fn close_dawdlers(&mut self, now: Time, net: &mut impl Net) {
+        self.connections.retain(|conn, connection| {
+            let late = connection.handshake_by.is_some_and(|due| due <= now);
+            if late {
+                warn!("closing an NBD client's connection: it has not finished its handshake");
+                net.close(*conn);
+            }
+            !late
+        });
+    }
+
+    /// Its changes go on without it, in their order, unless they stall: see [`Volume::abandon`].
+    fn close(&mut self, net: &mut impl Net, volume: &mut Volume, conn: Conn) {
+        if self.connections.remove(&conn).is_some_and(|connection| connection.has_requests()) {
+            let callers = &mut self.service.callers;
+            callers.iter().filter(|(_, caller)| caller.0 == conn).for_each(|(&id, _)| volume.abandon(id));
+            callers.retain(|_, caller| caller.0 != conn);
+        }
+        self.half_closed.remove(&conn);
+        self.predecessors.remove(&conn);
+        net.close(conn);
+    }
+}

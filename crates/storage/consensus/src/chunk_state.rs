@@ -1,0 +1,224 @@
+//! The replicated state apart from the blocks: the owner, its commands, cross-chunk writes and members.
+
+use parvol_types::control::InitialConfig;
+use parvol_types::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN};
+use parvol_types::request::{Applied, Command, CrossChunkId, Decision, Op, Outcome, RequestError};
+use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::is_well_formed;
+use crate::{Action, Asked, CommandDigest, Effect, Entry, IndexSet, LookBehind, Members};
+
+/// The chunk state once every entry through `index` is applied.
+///
+/// It and the blocks that go with it may also show later entries. Those are final, and applying the
+/// log from `index` on, as every leader does before it serves, gives the same result regardless.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The applied prefix.
+    pub index: Index,
+    /// The state.
+    pub chunk_state: ChunkState,
+}
+
+impl Checkpoint {
+    pub(crate) fn is_well_formed(&self, chunk_bytes: u64) -> bool {
+        let fits = |intent: Intent| {
+            intent.entry.index <= self.index && is_well_formed(&Op::Write(intent.range), chunk_bytes)
+        };
+        self.index.0 <= MAX_COUNTER
+            && self.chunk_state.members.is_well_formed()
+            && self.chunk_state.digest.is_well_formed()
+            && self.chunk_state.previous_digest.is_well_formed()
+            && self.chunk_state.members.index <= self.index
+            && self.chunk_state.intent.is_none_or(fits)
+    }
+}
+
+/// The lower half of a cross-chunk write, prepared and not yet resolved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Intent {
+    /// The cross-chunk write.
+    pub border: CrossChunkId,
+    /// Where its payload would go.
+    pub range: Range,
+    /// The entry that holds the payload. It is kept, and sent with a copy, until it is resolved.
+    pub entry: EntryId,
+    /// That entry's, so that it can be made again exactly.
+    pub fingerprint: Fingerprint,
+}
+
+impl Intent {
+    pub(crate) fn to_entry(self) -> Entry {
+        let action = Action::Command(self.border.seq, Op::Prepare(self.border, self.range), self.fingerprint);
+        Entry { id: self.entry, look_behind: LookBehind::BARRIER, action }
+    }
+}
+
+/// The replicated state apart from the blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChunkState {
+    /// The owner.
+    pub epoch: Epoch,
+    /// Its commands that have taken effect.
+    pub done: IndexSet<Seq>,
+    /// The same for the last earlier owner that did anything, so that it can be told the truth.
+    /// An owner whose successor has the same epoch number is recorded even if it did nothing.
+    pub previous: Option<(Epoch, IndexSet<Seq>)>,
+    /// What the commands in `done` were.
+    pub digest: CommandDigest,
+    /// The same for `previous`.
+    pub previous_digest: CommandDigest,
+    /// The write across the upper border that awaits its decision.
+    pub intent: Option<Intent>,
+    /// The last write across the lower border that was decided here. The next cannot be prepared
+    /// until this one is resolved, so by then nobody needs it.
+    pub decision: Option<(CrossChunkId, Decision)>,
+    /// The last slot that has brought a payload.
+    pub last_write: Index,
+    /// The members.
+    pub members: Members,
+}
+
+impl ChunkState {
+    pub(crate) fn initial_config(initial_config: &InitialConfig) -> Self {
+        Self {
+            epoch: initial_config.epoch,
+            done: IndexSet::default(),
+            previous: None,
+            digest: CommandDigest::default(),
+            previous_digest: CommandDigest::default(),
+            intent: None,
+            decision: None,
+            last_write: Index(0),
+            members: Members {
+                index: Index(0),
+                generation: 0,
+                voters: initial_config.voters.clone(),
+                learners: vec![],
+            },
+        }
+    }
+
+    /// Applies an entry, and gives what it does to the blocks.
+    pub(crate) fn apply(&mut self, entry: &Entry) -> Option<Effect> {
+        match &entry.action {
+            Action::Command(seq, op, fingerprint) => {
+                if self.done.reaches(*seq, MAX_INDEX_SET_SPAN) && !self.done.contains(*seq) {
+                    self.done.insert(*seq);
+                    self.digest.add(*seq, *fingerprint, matches!(op, Op::Cancel(_)), self.done.last());
+                }
+                if op.payload_bytes() > 0 {
+                    self.last_write = self.last_write.max(entry.id.index);
+                }
+                return self.apply_op(entry.id, *op, *fingerprint);
+            }
+            Action::Fence(epoch) => {
+                let done = std::mem::take(&mut self.done);
+                if done != IndexSet::default() || epoch.number == self.epoch.number {
+                    self.previous = Some((self.epoch, done));
+                    self.previous_digest = std::mem::take(&mut self.digest);
+                }
+                self.epoch = *epoch;
+            }
+            Action::Members(members) => self.members = (**members).clone(),
+        }
+        None
+    }
+
+    fn apply_op(&mut self, id: EntryId, op: Op, fingerprint: Fingerprint) -> Option<Effect> {
+        let store = |entry, range| Effect::Store { entry, range, stamp: id.index };
+        match op {
+            Op::Write(range) => Some(store(id, range)),
+            Op::Zero(range) => Some(Effect::Zero { range, stamp: id.index }),
+            Op::Cancel(_) => None,
+            Op::Prepare(border, range) => {
+                self.intent = Some(Intent { border, range, entry: id, fingerprint });
+                None
+            }
+            Op::Decide(border, range) => self.decide(border, Decision::Commit).then(|| store(id, range)),
+            Op::Abort(border) => {
+                self.decide(border, Decision::Abort);
+                None
+            }
+            Op::Resolve(border, decision) => {
+                let intent = self.intent.take_if(|intent| intent.border == border)?;
+                (decision == Decision::Commit).then(|| store(intent.entry, intent.range))
+            }
+        }
+    }
+
+    /// The first decision wins. Returns whether this one did.
+    fn decide(&mut self, border: CrossChunkId, decision: Decision) -> bool {
+        let first = self.decision.is_none_or(|(last, _)| last < border);
+        if first {
+            self.decision = Some((border, decision));
+        }
+        first
+    }
+
+    /// What to tell whoever asked for an entry that has just been applied. Every command has an answer, because
+    /// the host remembers its caller until then. One that a later decision had overtaken has stored nothing.
+    pub(crate) fn answer(&self, action: &Action) -> Option<Effect> {
+        let (asked, outcome) = match action {
+            Action::Command(seq, op, _) => {
+                let outcome = self.outcome(self.epoch, op).unwrap_or(Outcome::Decided(Decision::Abort));
+                (Asked::Command(self.epoch, *seq), outcome)
+            }
+            Action::Fence(epoch) => (Asked::Fence(*epoch), self.owned()),
+            Action::Members(_) => return None,
+        };
+        Some(Effect::Answer { asked, outcome })
+    }
+
+    pub(crate) fn owned(&self) -> Outcome {
+        Outcome::Owned { intent: self.intent.map(|intent| intent.border) }
+    }
+
+    /// What an owner is told with the answer to a read or to a repeated command, if the chunk state recalls that owner.
+    pub fn applied(&self, epoch: Epoch, command: Option<Seq>) -> Option<Applied> {
+        let (done, digest) = match &self.previous {
+            _ if epoch == self.epoch => (&self.done, &self.digest),
+            Some((previous, done)) if epoch == *previous => (done, &self.previous_digest),
+            _ => return None,
+        };
+        Some(Applied {
+            done: done.clone(),
+            sum: digest.sum,
+            is_cancelled: command.is_some_and(|seq| digest.is_cancelled(seq)),
+        })
+    }
+
+    /// The answer to a command whose fate is already final.
+    pub(crate) fn recall(&self, command: &Command) -> Option<Result<Outcome, RequestError>> {
+        let fenced = |certain| RequestError::Fenced { by: self.epoch, certain };
+        if command.epoch >= self.epoch {
+            let done = command.epoch == self.epoch && self.done.contains(command.seq);
+            return done.then(|| self.outcome(command.epoch, &command.op).ok_or(RequestError::Invalid));
+        }
+        Some(match &self.previous {
+            Some((epoch, _)) if command.epoch < *epoch => Err(fenced(false)),
+            Some((epoch, done)) if command.epoch == *epoch && done.contains(command.seq) => {
+                self.outcome(command.epoch, &command.op).ok_or(fenced(false))
+            }
+            _ => Err(fenced(true)),
+        })
+    }
+
+    /// The outcome of an applied command, unless a later cross-chunk write has replaced its decision.
+    fn outcome(&self, epoch: Epoch, op: &Op) -> Option<Outcome> {
+        let (Op::Decide(border, _) | Op::Abort(border)) = op else { return Some(Outcome::Done) };
+        match self.decision? {
+            (last, decision) if last == *border => Some(Outcome::Decided(decision)),
+            // An earlier owner broke the protocol: it decided a later write before it had resolved this one.
+            // The takeover still needs an answer.
+            (last, _) if last.epoch < epoch => Some(Outcome::Decided(Decision::Abort)),
+            _ => None,
+        }
+    }
+
+    /// Whether the range waits for a cross-chunk write to be resolved.
+    pub(crate) fn is_blocked(&self, range: Range) -> bool {
+        self.intent.is_some_and(|intent| intent.range.overlaps(range))
+    }
+}

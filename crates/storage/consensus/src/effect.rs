@@ -1,0 +1,238 @@
+//! What a group asks of its host.
+
+use parvol_types::control::InitialConfig;
+use parvol_types::request::Outcome;
+use parvol_types::{EntryId, Epoch, Index, NodeId, Range, ReplicaId, Seq, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::{Checkpoint, ChunkState, Entry, Message, PeerCopies, Provenance, Round, TermHistory};
+
+/// Something that the host must do, in the order given.
+///
+/// The disk must keep one rule. An `Append` may become durable at any time. `Store`, `Zero`,
+/// `Release` and `Save` are *ordered*: one survives a crash only if every disk effect before it does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Effect {
+    /// Send a message, with the payload of its [entry](Message::entry) if it has one.
+    Send {
+        /// The receiver.
+        to: ReplicaId,
+        /// The message.
+        message: Message,
+    },
+    /// Write the entry and the payload that came with it, then call
+    /// [`handle_appended`](crate::Group::handle_appended). If the same entry is appended again
+    /// meanwhile, that call must wait for both writes.
+    Append(Entry),
+    /// Make an entry's payload the contents of a range. Its `Append` may not have finished.
+    Store {
+        /// The entry.
+        entry: EntryId,
+        /// The range.
+        range: Range,
+        /// The slot that makes the change, for [`Effect::Copy`].
+        stamp: Index,
+    },
+    /// Make a range read as zeroes.
+    Zero {
+        /// The range.
+        range: Range,
+        /// The slot that makes the change, for [`Effect::Copy`].
+        stamp: Index,
+    },
+    /// Forget an entry.
+    Release(EntryId),
+    /// Replace the saved state.
+    Save {
+        /// The new state.
+        state: Box<HardState>,
+        /// If so, call [`handle_saved`](crate::Group::handle_saved) once it is durable.
+        urgent: bool,
+    },
+    /// Answer whoever waits for this.
+    Answer {
+        /// What was asked.
+        asked: Asked,
+        /// What came of it.
+        outcome: Outcome,
+    },
+    /// Reads that were given this round or an earlier one may be answered.
+    Confirmed(Round),
+    /// The log no longer has what a follower needs. Take a [checkpoint](crate::Group::checkpoint),
+    /// then send it all blocks whose stamp is after `since` (see
+    /// [`begin_resync`](crate::Group::begin_copy)), and call
+    /// [`handle_resync_ended`](crate::Group::handle_copy_ended) however that ends.
+    Resync {
+        /// The follower.
+        to: ReplicaId,
+        /// The slot through which its blocks are current.
+        since: Index,
+    },
+    /// This replica has won an election and merged the voters' logs.
+    Elected {
+        /// How many holes in its log the voters filled.
+        filled: u64,
+        /// How many slots it made no-ops.
+        skipped: u64,
+    },
+    /// This replica no longer leads. Nothing that waits will be answered or confirmed, and its
+    /// copies are over.
+    Deposed,
+}
+
+/// A request that is answered when its entry is applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Asked {
+    /// A fence.
+    Fence(Epoch),
+    /// A command.
+    Command(Epoch, Seq),
+}
+
+/// What a leader did with a command or a fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// It made this entry, which takes the payload. An [`Effect::Answer`] will follow.
+    Appended(EntryId),
+    /// It already has an entry for it. An [`Effect::Answer`] will follow.
+    Pending,
+    /// It had already taken effect.
+    Answered(Outcome),
+}
+
+/// All that a replica keeps on disk beside its entries and blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HardState {
+    /// It votes only in later terms, and follows no leader of an earlier one.
+    pub term: Term,
+    /// Whether it may have forgotten something. The host sets this at every start, since nothing on a disk
+    /// can prove that the disk is current.
+    pub untrusted: bool,
+    /// The term history that it has accepted.
+    pub term_history: TermHistory,
+    /// It has released the entries through this slot.
+    pub base: Index,
+    /// Where applying starts again.
+    pub checkpoint: Checkpoint,
+    /// Present if a copy was cut short: its blocks may lack the entries after this slot.
+    pub log_only_after: Option<Index>,
+    /// What it knows of the other replicas' data.
+    pub peer_copies: PeerCopies,
+    /// Present while its blocks or its chunk state may show entries that only another replica has applied.
+    pub foreign: Option<Provenance>,
+}
+
+impl HardState {
+    /// The state of a new replica, whether it is a founder or joins later.
+    pub fn initial_config(initial_config: &InitialConfig) -> Self {
+        Self {
+            term: Term(0),
+            untrusted: false,
+            term_history: TermHistory::initial_config(),
+            base: Index(0),
+            checkpoint: Checkpoint {
+                index: Index(0),
+                chunk_state: ChunkState::initial_config(initial_config),
+            },
+            log_only_after: None,
+            peer_copies: PeerCopies::default(),
+            foreign: None,
+        }
+    }
+
+    /// Whether a group can be opened from it.
+    pub fn is_well_formed(&self, chunk_bytes: u64) -> bool {
+        self.term_history.is_well_formed()
+            && self.checkpoint.is_well_formed(chunk_bytes)
+            && self.log_only_after <= Some(self.checkpoint.index)
+            && self.foreign.is_none_or(Provenance::is_well_formed)
+            && self.term_history.term() <= self.term
+            && self.term.0 <= parvol_types::limits::MAX_COUNTER
+            && (self.term_history.base()..=self.checkpoint.index).contains(&self.base)
+    }
+}
+
+/// What a group is waiting for. The host chooses how long, starts again whenever this changes, and
+/// calls [`handle_timeout`](crate::Group::handle_timeout). An idle group waits for nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Timer {
+    /// For enough backing to stand for election.
+    PreVote,
+    /// For votes, and the entries that come with them.
+    Election,
+    /// For a word from the leader.
+    LeaderSilence,
+    /// As leader, for followers.
+    Retransmit,
+    /// A leader has only to checkpoint and to tell its followers what is committed. The next entry
+    /// would tell them for nothing, so this wait is long.
+    IdleCheckpoint,
+}
+
+/// The room that an entry needs on a disk, in bytes, and the part of the disk that it may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Demand {
+    /// Room that a node offers to clients' writes.
+    Write(u64),
+    /// Any free room, including the headroom that a node keeps from writes.
+    Headroom(u64),
+}
+
+impl Demand {
+    /// How much room it is.
+    pub fn bytes(self) -> u64 {
+        let (Self::Write(bytes) | Self::Headroom(bytes)) = self;
+        bytes
+    }
+}
+
+/// Whether a node has room for a [`Demand`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    /// It has set the room aside for this node's groups.
+    Yes,
+    /// It is being asked. The host polls the group again soon.
+    Pending,
+    /// It is too full.
+    No,
+}
+
+/// What the host knows of other nodes and of the way to them. It affects progress, never safety.
+pub trait Links {
+    /// Whether the node and its disk seem to work.
+    fn is_up(&self, node: NodeId) -> bool;
+
+    /// Whether all that was sent to the node has left.
+    fn is_drained(&self, node: NodeId) -> bool;
+
+    /// Takes room for one entry in the node's backlog. After a refusal, the host polls the group
+    /// again when there is room.
+    fn reserve(&mut self, node: NodeId, payload_bytes: u64) -> bool;
+
+    /// Whether a node, which may be this one, has room on its disk. By default disks never fill.
+    fn room(&mut self, _node: NodeId, _demand: Demand) -> Room {
+        Room::Yes
+    }
+
+    /// Whether a node could store this much for the group, beside the
+    /// [`standby_bytes`](crate::Group::standby_bytes) of all other groups.
+    fn has_standby_room(&mut self, node: NodeId, bytes: u64) -> bool {
+        self.room(node, Demand::Headroom(bytes)) == Room::Yes
+    }
+
+    /// Whether another node's spare room is this large. Unlike [`room`](Self::room), this only asks:
+    /// a node that has less is not taken to be full.
+    fn has_spare_room(&mut self, node: NodeId, bytes: u64) -> bool {
+        self.room(node, Demand::Headroom(bytes)) == Room::Yes
+    }
+
+    /// How much another node will still be able to store for the group once writes have filled it.
+    fn headroom_bytes(&self, _node: NodeId) -> u64 {
+        u64::MAX
+    }
+
+    /// Uses up room on another node that [`room`](Self::room) has just said is there. It stays among
+    /// the group's [`reservations`](crate::Group::reservations) until the entry is acknowledged.
+    /// Short trims that already have a slot may take more than is left, which leaves none.
+    fn take_room(&mut self, _node: NodeId, _demand: Demand) {}
+}

@@ -1,0 +1,332 @@
+//! One replica's part in a group: its state, and where each event goes.
+//!
+//! A write passes through `admission`, `replication`, `following` and `apply`. A failover passes
+//! through `election`, `merge`, then `following` and `replication` for the seal.
+
+mod admission;
+mod apply;
+mod checkpoint;
+mod damage;
+mod divergence;
+mod election;
+mod following;
+mod in_transit;
+mod invariants;
+mod leadership;
+mod log_only;
+mod membership;
+mod merge;
+mod old_terms;
+mod readmission;
+mod reads;
+mod redundancy;
+mod replication;
+mod resync;
+mod space;
+mod succession;
+mod transfer;
+mod unwitnessed;
+mod vouching;
+mod waiting;
+
+use parvol_types::control::Target;
+use parvol_types::{EntryId, Incarnation, Index, NodeId, ReplicaId, Term};
+
+use self::following::Follower;
+use self::leadership::Leader;
+use self::merge::Candidate;
+use self::succession::Waiver;
+use crate::log::Log;
+use crate::{
+    Body, ChunkState, Effect, Entry, HardState, Links, Message, PeerCopies, Provenance, Settings, Timer,
+    Vouch,
+};
+
+/// An entry that a replica found on its disk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Recovered {
+    /// The entry.
+    pub entry: Entry,
+    /// Whether its payload was once synced and is now bad.
+    pub damaged: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Role {
+    Follower(Follower),
+    Candidate(Box<Candidate>),
+    Leader(Box<Leader>),
+}
+
+/// One replica's part in a ParallelRaft group.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Group {
+    settings: Settings,
+    me: ReplicaId,
+    incarnation: Incarnation,
+    term: Term,
+    untrusted: bool,
+    log_only_after: Option<Index>,
+    foreign: Option<Provenance>,
+    peer_copies: PeerCopies,
+    /// Whether they have changed since the last save.
+    has_unsaved_copies: bool,
+    role: Role,
+    /// For how many more timeouts it lets others stand.
+    withdrawn: u8,
+    log: Log,
+    /// Present if it has led the accepted term history's term, and no follower acknowledged the entries after this slot.
+    unwitnessed_after: Option<Index>,
+    chunk_state: ChunkState,
+    target: Option<Target>,
+    waiver: Option<Box<Waiver>>,
+    vouch: Option<Box<Vouch>>,
+    /// Urgent saves in flight. No vote, request for one, or ack leaves until they are done.
+    unsaved: u32,
+    /// The applied prefix in the last save, and the payload applied since.
+    saved_index: Index,
+    unsaved_bytes: u64,
+    /// The applied prefix in the last urgent save. It is durable whenever `unsaved` is zero.
+    synced: Index,
+    effects: Vec<Effect>,
+}
+
+impl Group {
+    /// Starts a replica from what its disk holds. `state` must be [well formed](State::is_well_formed).
+    pub fn open(
+        settings: Settings,
+        me: ReplicaId,
+        incarnation: Incarnation,
+        state: HardState,
+        found: Vec<Recovered>,
+    ) -> Self {
+        assert!(state.is_well_formed(settings.chunk_bytes));
+        let found = found.into_iter().map(|found| (found.entry, found.damaged));
+        let mut group = Self {
+            settings,
+            me,
+            incarnation,
+            term: state.term,
+            untrusted: state.untrusted && !planted!(settings, UntrustedVotes),
+            log_only_after: state.log_only_after,
+            foreign: state.foreign,
+            peer_copies: state.peer_copies,
+            has_unsaved_copies: false,
+            role: Role::Follower(Follower::default()),
+            withdrawn: 0,
+            unwitnessed_after: None,
+            log: Log::open(state.term_history, state.base, state.checkpoint.index, found),
+            chunk_state: state.checkpoint.chunk_state,
+            target: None,
+            waiver: None,
+            vouch: None,
+            unsaved: 0,
+            saved_index: state.checkpoint.index,
+            unsaved_bytes: 0,
+            synced: Index(0),
+            effects: Vec::new(),
+        };
+        group.release();
+        group.log.sweep(&mut group.effects);
+        group
+    }
+
+    /// Takes a message from another replica. A malformed or stale one is dropped.
+    pub fn handle_message(&mut self, from: ReplicaId, message: Message) {
+        if from == self.me || !message.is_well_formed(self.settings.chunk_bytes) {
+            return;
+        }
+        let Message { term, body } = message;
+        match body {
+            Body::PreVote(log_position) => self.on_pre_vote(from, log_position),
+            Body::PreVoteReply(voter) => self.on_pre_vote_reply(from, term, voter),
+            Body::RequestVote(request_vote) if term > self.term => {
+                self.on_request_vote(from, term, request_vote)
+            }
+            Body::NewTerm(_) | Body::Append(..) | Body::Commit(_) | Body::ReadIndex(_)
+                if term < self.term =>
+            {
+                self.send(from, Body::Stale);
+            }
+            _ if term < self.term => {}
+            body => {
+                if term > self.term {
+                    self.enter_term(term);
+                }
+                self.on_message_of_this_term(from, body);
+            }
+        }
+    }
+
+    fn on_message_of_this_term(&mut self, from: ReplicaId, body: Body) {
+        match body {
+            Body::Vote(vote) => self.on_vote(from, *vote),
+            Body::FetchReply(entry) if self.wants(entry.id) => self.append(entry),
+            Body::FetchReply(entry) => self.on_fetch_reply(entry),
+            Body::Fetch(id) => self.on_fetch(from, id),
+            Body::NewTerm(term_history) => self.on_new_term(from, term_history),
+            Body::Append(entry, commit_info) => self.on_append(from, entry, &commit_info),
+            Body::Commit(commit_info) => self.on_commit(from, &commit_info),
+            Body::Ack(ack) => self.on_ack(from, &ack),
+            Body::ReadIndex(round) => self.on_confirm(from, round),
+            Body::ReadIndexReply { round, untrusted } => self.on_confirmed(from, round, untrusted),
+            Body::Readmit(incarnation) => self.on_readmit(from, incarnation),
+            Body::Diverged(voter) => self.on_diverged(from, voter),
+            Body::Reset(reset) => self.on_reset(from, *reset),
+            Body::TransferLeader => self.transfer(from),
+            Body::TimeoutNow => self.on_take_over(from),
+            Body::PreVote(_) | Body::PreVoteReply(_) | Body::RequestVote(_) | Body::Stale => {}
+        }
+    }
+
+    /// An [`Effect::Append`] is durable.
+    pub fn handle_appended(&mut self, id: EntryId) {
+        self.log.appended(id);
+        if let Role::Follower(follower) = &mut self.role {
+            follower.owes_ack = true;
+        }
+    }
+
+    /// The oldest urgent [`Effect::Save`] is durable. It releases nothing while a later one is in
+    /// flight, so a completion that outlives its term does no harm.
+    pub fn handle_saved(&mut self) {
+        self.unsaved = self.unsaved.checked_sub(1).expect("the host reports only saves that were asked for");
+    }
+
+    /// Messages to or from a node may have been lost, or it has restarted.
+    pub fn handle_disconnect(&mut self, node: NodeId) {
+        match &mut self.role {
+            Role::Follower(follower) if follower.leader.is_some_and(|leader| leader.node == node) => {
+                self.wake()
+            }
+            Role::Leader(leader) => {
+                leader
+                    .followers
+                    .iter_mut()
+                    .filter(|peer| peer.id.node == node)
+                    .for_each(|peer| peer.start_over());
+            }
+            Role::Follower(_) | Role::Candidate(_) => {}
+        }
+    }
+
+    /// What the group is waiting for, as of the last poll.
+    pub fn timer(&self, links: &impl Links) -> Option<Timer> {
+        match &self.role {
+            Role::Follower(follower) => self.follower_timer(follower, links),
+            Role::Candidate(_) => Some(Timer::Election),
+            Role::Leader(leader) => self.leader_timer(leader, links),
+        }
+    }
+
+    /// The [timer](Self::timer) has run out.
+    pub fn handle_timeout(&mut self, links: &impl Links) {
+        self.withdrawn = self.withdrawn.saturating_sub(1);
+        match &self.role {
+            Role::Follower(follower) if follower.leader.is_some() && !follower.doubting => self.wake(),
+            Role::Follower(_) => self.start_pre_vote(),
+            Role::Candidate(candidate) if self.has_votes(candidate) => self.withdraw(),
+            Role::Candidate(_) => {
+                self.step_down();
+                self.start_pre_vote();
+            }
+            Role::Leader(_) => self.on_leader_timeout(links),
+        }
+    }
+
+    /// Draws the conclusions from all events so far, and moves the effects to `effects`.
+    pub fn poll(&mut self, links: &mut impl Links, effects: &mut Vec<Effect>) {
+        self.advance_follower(links);
+        self.advance_candidate();
+        self.advance_leader(links);
+        self.take_effects(effects);
+        if self.log.base == self.log.accepted.known.last() {
+            self.effects.shrink_to_fit();
+        }
+    }
+
+    /// Moves the effects so far to `effects` and concludes nothing. It lets a host write an entry
+    /// while the payload is at hand, and poll once for many.
+    pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
+        effects.append(&mut self.effects);
+    }
+
+    /// This replica.
+    pub fn id(&self) -> ReplicaId {
+        self.me
+    }
+
+    /// Its term.
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// Whether it waits to be readmitted before it may vote.
+    pub fn is_untrusted(&self) -> bool {
+        self.untrusted
+    }
+
+    /// The replica that leads or is about to, as far as this one knows.
+    pub fn leader(&self) -> Option<ReplicaId> {
+        match &self.role {
+            Role::Follower(follower) => follower.leader,
+            Role::Candidate(_) | Role::Leader(_) => Some(self.me),
+        }
+    }
+
+    /// Whether it leads, though perhaps it does not serve yet.
+    pub fn is_leader(&self) -> bool {
+        matches!(self.role, Role::Leader(_))
+    }
+
+    /// Whether it leads, with the earlier terms sealed and applied.
+    pub fn is_serving(&self) -> bool {
+        matches!(self.role, Role::Leader(_)) && self.serving_leader().is_ok()
+    }
+
+    /// Whether some slot before this one is not yet durable here.
+    pub fn has_hole_before(&self, index: Index) -> bool {
+        self.log.accepted.stored.prefix().0 + 1 < index.0
+    }
+
+    /// The slots that it has applied.
+    pub fn applied(&self) -> &crate::IndexSet<Index> {
+        &self.log.applied
+    }
+
+    /// The state that those slots have made.
+    pub fn chunk_state(&self) -> &ChunkState {
+        &self.chunk_state
+    }
+
+    /// Learning of a term is no promise, so it need not be saved before it is acted on.
+    fn enter_term(&mut self, term: Term) {
+        assert!(term > self.term, "a term is entered once, so that it gets one vote");
+        self.term = term;
+        self.log.offered = None;
+        self.step_down();
+    }
+
+    fn step_down(&mut self) {
+        if let Role::Leader(leader) = std::mem::replace(&mut self.role, Role::Follower(Follower::default())) {
+            self.unwitnessed_after = leader.unwitnessed_after();
+            self.effects.push(Effect::Deposed);
+        }
+    }
+
+    fn send(&mut self, to: ReplicaId, body: Body) {
+        self.effects.push(send(self.term, to, body));
+    }
+
+    fn append(&mut self, entry: Entry) {
+        let id = entry.id;
+        self.log.append(entry, &mut self.effects);
+        if planted!(self.settings, AckBeforeSync) {
+            self.handle_appended(id);
+        }
+    }
+}
+
+fn send(term: Term, to: ReplicaId, body: Body) -> Effect {
+    Effect::Send { to, message: Message { term, body } }
+}

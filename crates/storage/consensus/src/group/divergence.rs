@@ -1,0 +1,230 @@
+//! A replica *diverges* when a term history drops an entry that its blocks or its chunk state show.
+//!
+//! Only a vouched election can do that: the entry was committed with the help of a disk that was then restored, and
+//! its answer never counted. So only entries of an earlier [era] than the term history's are in question. A replica that
+//! cannot rule it out does not join. At the leader's word it drops all that it has, takes the leader's checkpoint
+//! as a log-only untrusted replica, and is sent every block.
+//!
+//! | A replica may show | It knows them by |
+//! |---|---|
+//! | entries that it has applied | `log.applied` |
+//! | entries that it applied before a restart or a rewind | `log.once_applied`, and the entries that it holds |
+//! | entries that another replica applied, after a copy or a repair | `foreign`, which is saved before the blocks |
+
+use parvol_types::limits::MAX_INDEX_SET_SPAN;
+use parvol_types::{Incarnation, Index, Range, ReplicaId, Term};
+
+use super::apply::is_unblocked;
+use super::leadership::Progress;
+use super::{Group, Role};
+use crate::log::Log;
+use crate::vouch::era;
+use crate::{
+    Action, Body, Effect, Entry, IndexSet, Links, PeerCopies, Provenance, Reset, TermHistory, Voter,
+};
+
+impl Group {
+    /// Says, just after [`open`](Self::open), that no block has a higher stamp than this. Until then the group
+    /// assumes that it may have applied any entry that it holds.
+    pub fn note_highest_stamp(&mut self, stamp: Index) {
+        // Not every command leaves a stamp.
+        let is_done = |entry: &&Entry| matches!(entry.action, Action::Command(seq, _, _) if self.chunk_state.done.contains(seq));
+        let last_done = self.log.after(self.log.applied.prefix()).filter(is_done).last();
+        let highest = last_done.map_or(stamp, |entry| entry.id.index.max(stamp));
+        self.log.once_applied = self.log.once_applied.min(highest);
+    }
+
+    /// What this replica's blocks and chunk state may show, for another replica that is to take some of them.
+    pub fn provenance(&self) -> Provenance {
+        let own = self.log.accepted.term_history.provenance(self.maybe_applied().last());
+        self.foreign.filter(|foreign| foreign.last.index >= own.last.index).unwrap_or(own)
+    }
+
+    /// The same for the applied prefix alone.
+    pub(super) fn applied_provenance(&self) -> Provenance {
+        let (index, accepted) = (self.log.applied.prefix(), &self.log.accepted.term_history);
+        match self.foreign.filter(|&foreign| !accepted.continues(foreign) && era(self.term) > 0) {
+            // The prefix may have come with a copy, from a term history that it has not accepted.
+            Some(foreign) if foreign.last.index == index => foreign,
+            Some(_) => Provenance::default(),
+            None => accepted.provenance(index),
+        }
+    }
+
+    /// Returns whether blocks from a replica of this [provenance](Self::provenance) may repair this one's.
+    /// If so, the host carries out the effects so far before it installs them.
+    pub fn admit_repair(&mut self, source: Provenance) -> bool {
+        let is_of_this_era = |it: Provenance| era(it.last.term) == era(self.term);
+        let agrees = self.log.accepted.term_history.continues(source)
+            || is_of_this_era(source) && is_of_this_era(self.provenance());
+        let is_admitted = source.is_well_formed() && agrees;
+        if is_admitted {
+            self.note_foreign(source);
+        }
+        is_admitted
+    }
+
+    /// The copy under way is about to bring something of this slot. The host carries out the effects so far
+    /// before it installs that.
+    pub fn note_copied(&mut self, stamp: Index) {
+        let source = self.log.offered.as_deref().unwrap_or(&self.log.accepted).term_history.provenance(stamp);
+        if source.is_well_formed() && !planted!(self.settings, ForgetCopiedBlocks) {
+            self.note_foreign(source);
+        }
+    }
+
+    fn note_foreign(&mut self, source: Provenance) {
+        let noted = self.foreign.map_or(Index(0), |foreign| foreign.last.index);
+        if source.last.index > noted.max(self.log.applied.prefix()) {
+            self.foreign = Some(source);
+            self.save(false);
+        }
+    }
+
+    /// Drops the note of foreign blocks once the applied prefix and the accepted term history say as much.
+    pub(super) fn absorb_foreign(&mut self) {
+        let Log { applied, accepted, .. } = &self.log;
+        self.foreign.take_if(|it| it.last.index <= applied.prefix() && accepted.term_history.continues(*it));
+    }
+
+    /// Restates what it knows in the terms of a term history that it is about to accept.
+    pub(super) fn carry_over_to(&mut self, term_history: &TermHistory) {
+        if let Some(foreign) = &mut self.foreign
+            && foreign.term_history <= term_history.term()
+            && term_history
+                .term_at(foreign.last.index)
+                .is_none_or(|term| [term, Term(0)].contains(&foreign.last.term))
+        {
+            *foreign = term_history.provenance(foreign.last.index);
+        }
+        let Log { applied, accepted, .. } = &self.log;
+        self.peer_copies.lower(applied.prefix(), |through| {
+            term_history.may_drop(accepted.term_history.provenance(through))
+        });
+    }
+
+    /// The slots that it has applied, or could have before a restart or a rewind.
+    pub(super) fn maybe_applied(&self) -> IndexSet<Index> {
+        let (mut slots, term_history) = (self.log.applied.clone(), &self.log.accepted.term_history);
+        for entry in
+            self.log.after(slots.prefix()).take_while(|entry| entry.id.index <= self.log.once_applied)
+        {
+            while term_history.skips(slots.prefix().next()) {
+                slots.insert(slots.prefix().next());
+            }
+            if is_unblocked(entry, &slots) && slots.reaches(entry.id.index, MAX_INDEX_SET_SPAN) {
+                slots.insert(entry.id.index);
+            }
+        }
+        slots
+    }
+
+    /// Whether `term_history` may drop something that this replica shows. It is known to agree with the accepted
+    /// term history through `agreed`.
+    fn diverges_after(&self, mut agreed: Index, term_history: &TermHistory) -> bool {
+        if era(term_history.term()) == 0 || planted!(self.settings, JoinDespiteDivergence) {
+            return false;
+        }
+        let (mut shown, accepted) = (self.maybe_applied(), &self.log.accepted.term_history);
+        match self.foreign {
+            Some(foreign) if accepted.continues(foreign) => {
+                shown.extend(&IndexSet::through(foreign.last.index))
+            }
+            Some(foreign) if term_history.may_drop(foreign) => return true,
+            Some(foreign) => agreed = agreed.max(foreign.last.index),
+            None => {}
+        }
+        shown.last() > agreed
+            && term_history.may_drop(accepted.provenance(shown.last()))
+            && !term_history.agrees_on(&shown, accepted)
+    }
+
+    pub(super) fn diverges_from(&self, offered: &TermHistory) -> bool {
+        self.diverges_after(Index(0), offered)
+    }
+
+    /// The same for a candidate's own term history, which succeeds the accepted one.
+    pub(super) fn has_merged_away_its_own(&self, merged: &TermHistory) -> bool {
+        self.diverges_after(self.log.accepted.term_history.sealed(), merged)
+    }
+
+    /// Whether it must compare its past with the leader's term history before it takes any of the leader's blocks.
+    pub(super) fn could_diverge(&self) -> bool {
+        era(self.provenance().last.term) < era(self.term)
+    }
+
+    pub(super) fn on_diverged(&mut self, from: ReplicaId, voter: Voter) {
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(peer) = leader.follower(from)
+        {
+            peer.diverged = Some(voter);
+            self.has_unsaved_copies |= self.peer_copies.note(from, None);
+        }
+    }
+
+    /// A reset removes a copy of the chunk, and a term history that is not sealed may yet lose to one that keeps what
+    /// the follower shows. So the leader waits for the seal, unless that needs the follower.
+    pub(super) fn reset_diverged_followers(&mut self, links: &impl Links) {
+        while let Role::Leader(leader) = &mut self.role
+            && self.unsaved == 0
+            && self.log_only_after.is_none()
+        {
+            let can_seal = |peer: &Progress| {
+                peer.diverged.is_none()
+                    && links.is_up(peer.id.node)
+                    && !peer.is_full
+                    && peer.log_only_after.is_none()
+            };
+            let Some((to, voter)) = leader.followers.iter().find_map(|peer| Some((peer.id, peer.diverged?)))
+            else {
+                return;
+            };
+            let counts = |id| {
+                leader
+                    .progress(id)
+                    .map_or(!self.untrusted, |peer| can_seal(peer) && !peer.awaits_all_voters())
+            };
+            if !leader.serving && leader.members.majority(counts) {
+                return;
+            }
+            let Some(peer) = leader.follower(to) else { return };
+            peer.diverged = None;
+            // It keeps its term, so it will have forgotten only what joining this term history makes up for.
+            if !voter.untrusted || peer.readmitted_on_joining == Some(voter.incarnation) {
+                peer.readmitted_on_joining = Some(successor(voter.incarnation));
+            }
+            let reset = Reset {
+                incarnation: voter.incarnation,
+                checkpoint: self.checkpoint(),
+                source: self.provenance(),
+            };
+            self.send(to, Body::Reset(Box::new(reset)));
+        }
+    }
+
+    pub(super) fn on_reset(&mut self, from: ReplicaId, reset: Reset) {
+        let is_meant = reset.incarnation == self.incarnation;
+        let Some(follower) = self.hear_leader(from).filter(|it| it.has_diverged && is_meant) else { return };
+        (follower.has_diverged, follower.owes_ack, follower.resync) = (false, true, None);
+        // After a crash between these steps nothing reads its blocks, and it still knows that it has diverged.
+        (self.untrusted, self.log_only_after) = (true, Some(Index(0)));
+        self.save(false);
+        let range = Range::new(0, self.settings.chunk_bytes);
+        self.effects.push(Effect::Zero { range, stamp: Index(0) });
+
+        let index = reset.checkpoint.index;
+        let old = std::mem::replace(
+            &mut self.log,
+            Log::open(TermHistory::initial_config(), index, index, std::iter::empty()),
+        );
+        (self.chunk_state, self.foreign) = (reset.checkpoint.chunk_state, Some(reset.source));
+        (self.incarnation, self.peer_copies) = (successor(self.incarnation), PeerCopies::default());
+        self.save(true);
+        old.discard(&mut self.effects);
+    }
+}
+
+/// The incarnation that a running replica takes to make its leader start afresh.
+pub(super) fn successor(incarnation: Incarnation) -> Incarnation {
+    Incarnation(incarnation.0.wrapping_add(1))
+}

@@ -1,0 +1,184 @@
+//! A follower joins the leader's term history, then stores and acknowledges entries as they come.
+
+use parvol_types::{Index, ReplicaId};
+
+use super::election::PreVote;
+use super::{Group, Role};
+use crate::{Ack, Body, CommitInfo, Effect, Entry, IndexSet, Links, RequestVote, Stage, TermHistory, Timer};
+
+/// What a follower knows within one term.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Follower {
+    /// The leader, or the candidate that it voted for.
+    pub leader: Option<ReplicaId>,
+    /// Whether it gives up on that one at the next timeout.
+    pub doubting: bool,
+    pub poll: Option<Box<PreVote>>,
+    /// The request that it grants once its term is saved.
+    pub owes_vote: Option<(ReplicaId, Box<RequestVote>)>,
+    pub owes_ack: bool,
+    pub owes_checkpoint: bool,
+    /// Whether it has refused the leader's term history, and waits to be reset.
+    pub has_diverged: bool,
+    pub committed: IndexSet<Index>,
+    pub leader_base: Index,
+    pub leader_forgot: Index,
+    pub stored_by_others: Index,
+    /// The last slot for whose sake it has refused to have a copy cut short.
+    pub refused_for: Index,
+    /// The checkpoint of the copy that it is receiving.
+    pub resync: Option<Index>,
+}
+
+impl Group {
+    pub(super) fn on_new_term(&mut self, from: ReplicaId, term_history: TermHistory) {
+        let is_news = self.stage() == Stage::Unaware;
+        let has_diverged = is_news && self.diverges_from(&term_history);
+        let Some(follower) = self.hear_leader(from) else { return };
+        (follower.owes_ack, follower.has_diverged) = (!has_diverged, has_diverged);
+        if has_diverged {
+            self.send(from, Body::Diverged(self.as_voter()));
+        } else if is_news {
+            self.log.offer(term_history);
+        }
+    }
+
+    pub(super) fn on_append(&mut self, from: ReplicaId, entry: Entry, commit_info: &CommitInfo) {
+        let stage = self.stage();
+        let view = self.log.offered.as_deref().unwrap_or(&self.log.accepted);
+        let index = entry.id.index;
+        let wanted = stage != Stage::Unaware
+            && view.term_history.keeps(entry.id)
+            && view.known.reaches(index, self.settings.window)
+            && !view.stored.contains(index);
+        let Some(follower) = self.hear_leader(from) else { return };
+        follower.take_commit_info(commit_info);
+        follower.owes_ack |= !wanted;
+        self.note_copies_in(from, commit_info);
+        if wanted {
+            self.append(entry);
+        }
+    }
+
+    pub(super) fn on_commit(&mut self, from: ReplicaId, commit_info: &CommitInfo) {
+        let Some(follower) = self.hear_leader(from) else { return };
+        follower.take_commit_info(commit_info);
+        (follower.owes_ack, follower.owes_checkpoint) = (true, true);
+        self.note_copies_in(from, commit_info);
+    }
+
+    /// Notes that `from` leads this term. A rival candidate of the same term has lost.
+    pub(super) fn hear_leader(&mut self, from: ReplicaId) -> Option<&mut Follower> {
+        if let Role::Candidate(_) = self.role {
+            self.step_down();
+        }
+        let Role::Follower(follower) = &mut self.role else { return None };
+        (follower.leader, follower.doubting, follower.poll) = (Some(from), false, None);
+        self.withdrawn = 0;
+        Some(follower)
+    }
+
+    pub(super) fn stage(&self) -> Stage {
+        if self.log.accepted.term_history.term() == self.term {
+            Stage::Joined
+        } else if self.log.offered.is_some() {
+            Stage::Joining
+        } else {
+            Stage::Unaware
+        }
+    }
+
+    pub(super) fn advance_follower(&mut self, links: &impl Links) {
+        let Role::Follower(follower) = &mut self.role else { return };
+        let settle = std::mem::take(&mut follower.owes_checkpoint);
+        if let Some(leader) = follower.leader.filter(|leader| !links.is_up(leader.node)) {
+            self.start_pre_vote();
+            // If it lives after all it would answer, be given up on again, and so on for ever.
+            self.effects.retain(|effect| !matches!(effect, Effect::Send { to, .. } if *to == leader));
+        }
+        self.join();
+        self.abandon_needless_resync();
+        self.apply();
+        self.shorten_overgrown_term_history();
+        if settle {
+            self.checkpoint_now();
+        } else {
+            self.checkpoint_if_due();
+        }
+        if self.unsaved == 0 {
+            self.cast_vote();
+            self.acknowledge();
+        }
+    }
+
+    /// Accepts the offered term history once every entry that it seals is here. They need not be synced
+    /// yet, since the save is ordered after them.
+    fn join(&mut self) {
+        let Some(offered) = &self.log.offered else { return };
+        let sealed = offered.term_history.sealed();
+        if offered.known.prefix() < sealed
+            || self.log.damaged_in(&offered.term_history).any(|id| id.index <= sealed)
+        {
+            return;
+        }
+        self.accept(offered.term_history.clone());
+        self.vouch.take_if(|vouch| vouch.term <= self.term);
+        if let Role::Follower(follower) = &mut self.role {
+            follower.owes_ack = true;
+        }
+    }
+
+    pub(super) fn accept(&mut self, term_history: TermHistory) {
+        assert_eq!(term_history.term(), self.term, "a replica accepts only the term history of its term");
+        self.carry_over_to(&term_history);
+        self.log.accept(term_history);
+        self.unwitnessed_after = None;
+        self.save(true);
+        self.release();
+        self.log.sweep(&mut self.effects);
+    }
+
+    fn acknowledge(&mut self) {
+        assert_eq!(self.unsaved, 0, "an ack speaks only of saved state");
+        let stage = self.stage();
+        let Role::Follower(follower) = &mut self.role else { return };
+        let Some(leader) = follower.leader.filter(|_| std::mem::take(&mut follower.owes_ack)) else { return };
+        let refused_for = follower.refused_for;
+        let stored = match (stage, &self.log.offered) {
+            (Stage::Unaware, _) => IndexSet::default(),
+            (_, Some(offered)) => offered.stored.clone(),
+            (_, None) => self.log.accepted.stored.clone(),
+        };
+        let ack = Ack {
+            incarnation: self.incarnation,
+            stage,
+            untrusted: self.untrusted,
+            stored,
+            applied: self.log.applied.prefix(),
+            synced: self.synced,
+            base: self.log.base,
+            refused_for,
+            log_only_after: self.log_only_after,
+            intent: self.held_intent(),
+        };
+        self.send(leader, Body::Ack(ack));
+    }
+
+    pub(super) fn follower_timer(&self, follower: &Follower, links: &impl Links) -> Option<Timer> {
+        if follower.leader.is_none() {
+            return self.could_be_elected(links).then_some(Timer::PreVote);
+        }
+        let needs_help =
+            self.untrusted || self.log.damaged_in(&self.log.accepted.term_history).next().is_some();
+        (follower.doubting || needs_help).then_some(Timer::LeaderSilence)
+    }
+}
+
+impl Follower {
+    fn take_commit_info(&mut self, commit_info: &CommitInfo) {
+        self.committed.extend(&commit_info.committed);
+        self.leader_base = self.leader_base.max(commit_info.base);
+        self.leader_forgot = self.leader_forgot.max(commit_info.forgotten);
+        self.stored_by_others = self.stored_by_others.max(commit_info.stored_by_others);
+    }
+}

@@ -1,0 +1,285 @@
+//! What a leader knows, and what it does at each poll and timeout.
+
+use std::collections::VecDeque;
+
+use parvol_types::control::LeaderReport;
+use parvol_types::{Epoch, Incarnation, Index, Range, ReplicaId, Seq};
+
+use super::election::TURNS_OF_OTHERS;
+use super::in_transit::InTransit;
+use super::readmission::Readmission;
+use super::reads::Rounds;
+use super::transfer::{FailedTransfers, Transfer};
+use super::{Group, Role};
+use crate::{IndexSet, Links, Members, Round, Stage, Timer, Voter};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Leader {
+    /// The latest in the log, committed or not.
+    pub members: Members,
+    pub followers: Vec<Progress>,
+    /// Whether the earlier terms are sealed and applied.
+    pub serving: bool,
+    pub last: Index,
+    /// `last` at the previous timeout.
+    pub last_at_timeout: Index,
+    pub committed: IndexSet<Index>,
+    /// Those of the entries up to `last`, back at least to the applied prefix.
+    pub footprints: VecDeque<Range>,
+    /// The owner as of `last`, and its commands that are applied or in the log.
+    pub epoch: Epoch,
+    pub admitted: IndexSet<Seq>,
+    pub last_prepare: Index,
+    /// Whether an entry has found no majority with room since the last timeout.
+    pub was_short: bool,
+    pub rounds: Rounds,
+    pub transfer: Option<Transfer>,
+    pub failed_transfers: FailedTransfers,
+}
+
+/// What a leader knows of one follower.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Progress {
+    pub id: ReplicaId,
+    /// Whose acks the next fields sum up.
+    pub incarnation: Option<Incarnation>,
+    pub stage: Stage,
+    pub untrusted: bool,
+    pub stored: IndexSet<Index>,
+    pub applied: Index,
+    pub synced: Index,
+    pub base: Index,
+    pub refused_for: Index,
+    pub log_only_after: Option<Index>,
+    /// The slot of the intent whose payload it keeps.
+    pub intent: Option<Index>,
+    /// Whether it has answered since messages were last known to be lost.
+    pub heard: bool,
+    /// Whether it has been asked to.
+    pub asked: bool,
+    /// How far the leader's own disk had come when it was last asked.
+    pub told_stored: Index,
+    /// It has room reserved for the entries that it lacks through this slot.
+    pub reserved: Index,
+    /// Whether its node has refused room for the next one.
+    pub is_full: bool,
+    /// Whether it has been full since the last timeout, and in how many timeouts in a row.
+    pub was_full: bool,
+    pub full_timeouts: u8,
+    /// Entries through this slot have been sent.
+    pub sent: Index,
+    pub in_transit: InTransit,
+    /// The first slot that was sent and not stored at the last timeout, and for how many it has been.
+    pub stuck: Option<(Index, u8)>,
+    pub resyncing: bool,
+    /// The last round that it confirmed, and the last that it confirmed while not untrusted.
+    pub confirmed: Round,
+    pub vouched: Round,
+    pub readmission: Option<Readmission>,
+    /// The incarnation that needs only to join this leader's term history to be readmitted.
+    pub readmitted_on_joining: Option<Incarnation>,
+    /// Present from its refusal of the term history until it is told to reset.
+    pub diverged: Option<Voter>,
+}
+
+impl Progress {
+    /// Whether its acks count.
+    pub fn counts(&self) -> bool {
+        self.stage == Stage::Joined && !self.untrusted
+    }
+
+    /// Whether it counts, follows the log and has all its blocks.
+    pub fn is_in_sync(&self, links: &impl Links, base: Index) -> bool {
+        self.counts() && self.is_within_log(base, links) && !self.is_short_of_room()
+    }
+
+    /// Whether it is in touch, and the log has all that it lacks.
+    pub fn is_within_log(&self, base: Index, links: &impl Links) -> bool {
+        self.heard && self.stored.prefix() >= base && links.is_up(self.id.node)
+    }
+
+    /// Whether it is known to count, and to have every entry through this slot.
+    fn holds(&self, last: Index) -> bool {
+        self.heard && self.counts() && self.stored.prefix() >= last
+    }
+
+    /// Asks where it stands, and then sends again whatever it lacks.
+    pub fn start_over(&mut self) {
+        (self.heard, self.asked, self.sent, self.stuck) = (false, false, Index(0), None);
+    }
+}
+
+impl Leader {
+    pub fn new(me: ReplicaId, members: Members, last: Index, committed: IndexSet<Index>) -> Self {
+        let mut leader = Self {
+            members: members.clone(),
+            followers: Vec::new(),
+            serving: false,
+            last,
+            last_at_timeout: last,
+            committed,
+            footprints: VecDeque::new(),
+            epoch: Epoch::new(0),
+            admitted: IndexSet::default(),
+            last_prepare: Index(0),
+            was_short: false,
+            rounds: Rounds::default(),
+            transfer: None,
+            failed_transfers: FailedTransfers::default(),
+        };
+        leader.set_members(me, members);
+        leader
+    }
+
+    pub fn set_members(&mut self, me: ReplicaId, members: Members) {
+        self.followers.retain(|peer| members.all().any(|id| id == peer.id));
+        for id in members.all().filter(|&id| id != me) {
+            if self.follower(id).is_none() {
+                self.followers.reserve_exact(1);
+                self.followers.push(Progress { id, ..Progress::default() });
+            }
+        }
+        self.members = members;
+    }
+
+    pub fn follower(&mut self, id: ReplicaId) -> Option<&mut Progress> {
+        self.followers.iter_mut().find(|peer| peer.id == id)
+    }
+
+    /// What is known of a member. The leader itself is the only one without.
+    pub fn progress(&self, id: ReplicaId) -> Option<&Progress> {
+        self.followers.iter().find(|peer| peer.id == id)
+    }
+
+    /// The followers that are voters.
+    pub fn voters(&self) -> impl Iterator<Item = &Progress> {
+        self.followers.iter().filter(|peer| self.members.has_voter(peer.id))
+    }
+}
+
+impl Group {
+    pub(super) fn advance_leader(&mut self, links: &mut impl Links) {
+        let Role::Leader(leader) = &self.role else { return };
+        // Whoever waits here should look elsewhere.
+        if !self.reaches_quorum(&leader.members, links) {
+            return self.step_down();
+        }
+        let before = leader.committed.clone();
+        self.readmit_leader();
+        self.commit(links);
+        self.note_follower_copies();
+        // It holds every entry, so only a commit can let it apply more.
+        if !matches!(&self.role, Role::Leader(leader) if leader.serving && leader.committed == before) {
+            self.apply();
+        }
+        self.start_serving();
+        self.shorten_overgrown_term_history();
+        self.advance_membership(links);
+        self.hand_over_if_log_only(links);
+        self.advance_transfer();
+        self.reset_diverged_followers(links);
+        self.reserve_room(links);
+        self.replicate(links);
+        self.advance_readmission();
+        self.advance_rounds(links);
+        self.checkpoint_if_due();
+    }
+
+    fn start_serving(&mut self) {
+        let sealed = self.is_sealed();
+        if let Role::Leader(leader) = &mut self.role
+            && !leader.serving
+            && sealed
+            && self.log.applied.prefix() == leader.last
+        {
+            leader.serving = true;
+            (leader.epoch, leader.admitted) = (self.chunk_state.epoch, self.chunk_state.done.clone());
+        }
+    }
+
+    pub(super) fn leader_timer(&self, leader: &Leader, links: &impl Links) -> Option<Timer> {
+        let reachable = || leader.followers.iter().filter(|peer| links.is_up(peer.id.node));
+        let lacks = |peer: &Progress| !peer.holds(leader.last) || peer.log_only_after.is_some();
+        let is_sent_log = |peer: &Progress| !peer.resyncing || peer.stored.prefix() < peer.reserved;
+        let owes = |peer: &Progress| {
+            is_sent_log(peer) && lacks(peer)
+                || !peer.in_transit.is_empty()
+                || leader.awaits_confirmation(peer)
+        };
+        let may_withdraw = || self.is_log_only() || self.holds_unstorable_entries(links);
+        if leader.is_timing_transfer() || reachable().any(owes) || may_withdraw() {
+            return Some(Timer::Retransmit);
+        }
+        let is_untidy = self.can_checkpoint() || reachable().any(|peer| !self.is_settled(leader, peer));
+        // Repair waits for a change of members to be applied everywhere. And what a successor does not
+        // know to be committed, a follower without room would have to store.
+        let is_pressing = leader.members.index > self.log.base || reachable().any(Progress::is_short_of_room);
+        is_untidy.then_some(if is_pressing { Timer::Retransmit } else { Timer::IdleCheckpoint })
+    }
+
+    /// Whether a follower has nothing left to learn.
+    fn is_settled(&self, leader: &Leader, peer: &Progress) -> bool {
+        peer.resyncing
+            || peer.holds(leader.last)
+                && peer.applied >= self.log.applied.prefix()
+                && peer.told_stored >= leader.stored_here(&self.log)
+                && (peer.base >= self.log.base || peer.log_only_after.is_some())
+    }
+
+    pub(super) fn on_leader_timeout(&mut self, links: &impl Links) {
+        if self.holds_unstorable_entries(links) || self.lacks_a_successor(links) {
+            return self.withdraw_for(TURNS_OF_OTHERS);
+        }
+        let has_rested = self.timer(links) == Some(Timer::IdleCheckpoint);
+        let Role::Leader(leader) = &mut self.role else { return };
+        // While entries flow they carry the news, and checkpoints come by count.
+        let idle = std::mem::replace(&mut leader.last_at_timeout, leader.last) == leader.last || has_rested;
+        if idle {
+            if self.log.applied.prefix() == leader.last {
+                leader.footprints = VecDeque::new();
+            }
+            self.checkpoint_now();
+        }
+        let Role::Leader(leader) = &self.role else { return };
+        let unsettled: Vec<bool> =
+            leader.followers.iter().map(|peer| !self.is_settled(leader, peer)).collect();
+        let Role::Leader(leader) = &mut self.role else { return };
+        for (peer, unsettled) in leader.followers.iter_mut().zip(unsettled) {
+            if unsettled && (idle || !peer.heard || !peer.counts()) {
+                peer.asked = false;
+            }
+            if links.is_drained(peer.id.node) {
+                peer.resend_if_stuck(self.settings.timeout);
+                peer.in_transit.count_timeout(self.settings.timeout);
+            }
+            peer.count_full_timeout(self.settings.timeout);
+            if let Some(readmission) = &mut peer.readmission {
+                readmission.told = false;
+            }
+        }
+        (leader.rounds.repeat, leader.was_short) = (true, false);
+        leader.age_transfer(self.settings.timeout);
+    }
+
+    /// The group as its leader sees it, if this replica serves.
+    pub fn report(&self, links: &impl Links) -> Option<LeaderReport> {
+        let leader = self.serving_leader().ok()?;
+        let members = &self.chunk_state.members;
+        let in_sync = |id: &ReplicaId| {
+            *id == self.me
+                || leader.followers.iter().any(|peer| peer.id == *id && peer.is_in_sync(links, self.log.base))
+        };
+        let is_stuck = |peer: &&Progress| {
+            !(peer.is_in_sync(links, self.log.base) || peer.is_full && links.is_up(peer.id.node))
+        };
+        Some(LeaderReport {
+            members_index: members.index,
+            generation: members.generation,
+            voters: members.voters.clone(),
+            learners: members.learners.clone(),
+            in_sync: members.voters.iter().copied().filter(in_sync).collect(),
+            stuck: leader.followers.iter().filter(is_stuck).map(|peer| peer.id).collect(),
+            copy_bytes_left: 0,
+        })
+    }
+}

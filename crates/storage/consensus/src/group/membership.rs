@@ -1,0 +1,145 @@
+//! The leader moves the group to its target, one voter at a time: learn, promote, remove.
+
+use parvol_types::control::Target;
+use parvol_types::limits::REPLICAS;
+use parvol_types::{Index, ReplicaId};
+
+use super::Group;
+use super::leadership::{Leader, Progress};
+use crate::{Action, Links, Members, Stage};
+
+enum Step {
+    Change(Members),
+    HandOver(Vec<ReplicaId>),
+}
+
+impl Group {
+    /// Says which voters the group should have. It is not saved, and matters only on the leader.
+    pub fn set_target(&mut self, target: Target) {
+        let as_members = Members {
+            voters: target.voters.clone(),
+            learners: Vec::new(),
+            ..self.chunk_state.members.clone()
+        };
+        if target.voters.len() == REPLICAS && as_members.is_well_formed() {
+            self.target = Some(target);
+        }
+    }
+
+    /// The latest members that this replica knows of, whether or not they are committed.
+    pub fn latest_members(&self) -> &Members {
+        let pending = self.pending_members().max_by_key(|members| (members.generation, members.index));
+        pending.unwrap_or(&self.chunk_state.members)
+    }
+
+    /// Asks for an [`Effect::Save`](crate::Effect::Save), for a host that stores something with the state.
+    pub fn request_save(&mut self) {
+        self.save(false);
+    }
+
+    /// Every replica that this one may need to reach.
+    pub fn peers(&self) -> impl Iterator<Item = ReplicaId> {
+        let members = self.pending_members().chain([&self.chunk_state.members]).flat_map(Members::all);
+        members.chain(self.leader()).filter(|&id| id != self.me)
+    }
+
+    pub(super) fn advance_membership(&mut self, links: &impl Links) {
+        let Ok(leader) = self.serving_leader() else { return };
+        // The barrier: the last change is applied only once a majority of the new voters holds the
+        // whole log up to it. The seal is the same barrier against other terms' changes.
+        let passed =
+            self.log.applied.contains(leader.members.index) || planted!(self.settings, ChangeBeforeBarrier);
+        if !passed || leader.transfer.is_some() {
+            return;
+        }
+        match self.next_step(leader, links) {
+            Some(Step::Change(members)) => {
+                let members = Members { index: leader.last.next(), ..members };
+                // With the window full, the next poll tries again.
+                let _ = self.propose(Action::Members(Box::new(members)));
+            }
+            Some(Step::HandOver(successors)) => self.transfer_to_any(&successors),
+            None => {}
+        }
+    }
+
+    /// Whether a replica with this prefix is too far behind a slot to take another's place.
+    pub(super) fn is_far_behind(&self, prefix: Index, slot: Index) -> bool {
+        slot.0.saturating_sub(prefix.0) > self.settings.window / 4
+    }
+
+    fn next_step(&self, leader: &Leader, links: &impl Links) -> Option<Step> {
+        let members = &leader.members;
+        let is_close = |peer: &Progress| !self.is_far_behind(peer.stored.prefix(), leader.last);
+        let is_ready = |id: ReplicaId| {
+            leader.progress(id).is_some_and(|peer| peer.is_in_sync(links, self.log.base) && is_close(peer))
+        };
+        let hand_over =
+            || Some(Step::HandOver(members.voters.iter().copied().filter(|&id| is_ready(id)).collect()));
+        if !members.has_voter(self.me) {
+            return hand_over();
+        }
+        if self.is_unlogged(members) {
+            return Some(Step::Change(members.clone()));
+        }
+        let target = self.target.as_ref().filter(|target| target.generation >= members.generation)?;
+        if target.generation > members.generation {
+            // A target may go back to a voter that was about to be removed. Once it has been, it stays out.
+            let is_new = |id: &ReplicaId| members.all().all(|member| member.serial < id.serial);
+            let learners = target
+                .voters
+                .iter()
+                .copied()
+                .filter(|id| members.learners.contains(id) || is_new(id))
+                .collect();
+            return Some(Step::Change(Members {
+                generation: target.generation,
+                learners,
+                ..members.clone()
+            }));
+        }
+        // The leader goes last, and a voter that is of no use goes first.
+        let first_to_go = |voters: &[ReplicaId]| {
+            let unwanted = voters.iter().copied().filter(|id| !target.voters.contains(id));
+            unwanted.min_by_key(|&id| (id == self.me, is_ready(id)))
+        };
+        let mut next = members.clone();
+        if members.voters.len() == REPLICAS {
+            // A majority of four is larger by one, so the newcomer needs room for the writes in flight.
+            let has_room = |id| leader.progress(id).is_some_and(|peer| peer.can_finish(&self.log, links));
+            let promoted = members.learners.iter().copied().find(|&id| is_ready(id) && has_room(id))?;
+            let replaced = first_to_go(&members.voters)?;
+            next.learners.retain(|&id| id != promoted);
+            next.voters.retain(|&id| id != replaced);
+            next.voters.extend([replaced, promoted]);
+            return Some(Step::Change(next));
+        }
+        // Without either of the two that stay, majorities of the next voters would not meet these.
+        // So if the target has come to want both of the others, the newcomer goes back to learning.
+        let [.., old, new] = members.seats();
+        let removed = first_to_go(&[old, new]).unwrap_or(new);
+        next.learners.extend(target.voters.contains(&removed).then_some(removed));
+        if removed == self.me {
+            return hand_over();
+        }
+        next.voters.retain(|&id| id != removed);
+        // A second complete replica must stay. An untrusted replica will do, and may be waiting for this removal.
+        // A log-only voter can commit the removal, and what the leaving one holds would then be on one disk.
+        let is_any_short = leader.voters().any(|peer| peer.id != removed && peer.is_short_of_room());
+        let is_complete = |peer: &Progress| {
+            peer.stage == Stage::Joined
+                && (!is_any_short || peer.stored.prefix() >= self.log.applied.prefix())
+                && peer.is_within_log(self.log.base, links)
+                && !peer.is_short_of_room()
+                && is_close(peer)
+        };
+        if next.voters.iter().any(|&id| leader.progress(id).is_some_and(is_complete)) {
+            return Some(Step::Change(next));
+        }
+        // The newcomer has been given up too, and its successor is ready but for a seat. The old three
+        // hold two copies of every committed entry, so going back to them removes none that is needed.
+        let is_succeeded = !target.voters.contains(&new) && members.learners.iter().any(|&id| is_ready(id));
+        (is_succeeded && new != self.me)
+            .then(|| Step::Change(Members { voters: members.voters[..REPLICAS].to_vec(), ..members.clone() }))
+    }
+}

@@ -1,0 +1,257 @@
+//! The candidate's side of an election: it merges the voters' logs and decides how the open term ends.
+
+use std::collections::BTreeMap;
+
+use parvol_types::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN};
+use parvol_types::{EntryId, Index, ReplicaId, Term};
+
+use super::election::is_enough;
+use super::leadership::Leader;
+use super::{Group, Role, send};
+use crate::{Body, Effect, Entry, IndexSet, Members, Provenance, RequestVote, Vote, Voter};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Candidate {
+    /// Fixed at the start, whatever the voters go on to supply.
+    members: Members,
+    asked_to_vote: bool,
+    votes: BTreeMap<ReplicaId, Vote>,
+    /// What learners have answered, which counts for a vouch alone.
+    learners: BTreeMap<ReplicaId, Voter>,
+    filled: u64,
+}
+
+impl Candidate {
+    /// Who has voted for it.
+    pub fn voters(&self) -> impl Iterator<Item = ReplicaId> {
+        self.votes.keys().copied()
+    }
+
+    pub fn has_heard_of_damage(&self) -> bool {
+        self.votes.values().any(|vote| !vote.damaged.is_empty())
+    }
+}
+
+/// How the open term ends.
+struct Verdict {
+    /// Some voter has applied everything through this slot.
+    applied: Index,
+    end: Index,
+    skipped: Vec<Index>,
+}
+
+enum Fate {
+    Keep,
+    Skip,
+    Unknown,
+}
+
+impl Group {
+    pub(super) fn campaign(&mut self, term: Term) {
+        let members = self.log_position().1.clone();
+        // Only a liar's term is at the limit, and a state saved beyond it would not open again.
+        if members.has_voter(self.me) && term.0 <= MAX_COUNTER {
+            self.enter_term(term);
+            self.save(true);
+            self.role = Role::Candidate(Box::new(Candidate {
+                members,
+                asked_to_vote: false,
+                votes: BTreeMap::new(),
+                learners: BTreeMap::new(),
+                filled: 0,
+            }));
+        }
+    }
+
+    pub(super) fn on_vote(&mut self, from: ReplicaId, mut vote: Vote) {
+        // A voter that has diverged has applied other entries in those slots.
+        if self.log.accepted.term_history.may_drop(vote.applied)
+            && !planted!(self.settings, BelieveDivergedVoter)
+        {
+            vote.applied = Provenance::default();
+        }
+        let known = &self.log.accepted.known;
+        let plausible =
+            vote.applied.last.index <= known.prefix() || planted!(self.settings, SkipCheckpointed);
+        if let Role::Candidate(candidate) = &mut self.role
+            && vote.incarnation == self.incarnation
+            && plausible
+        {
+            if candidate.members.has_voter(from) {
+                candidate.votes.insert(from, vote);
+            } else if candidate.members.learners.contains(&from) {
+                candidate.learners.insert(from, vote.voter);
+            }
+        }
+    }
+
+    /// Any entry of the accepted term history is welcome, whoever sends it and however late.
+    pub(super) fn on_fetch_reply(&mut self, mut entry: Entry) {
+        if planted!(self.settings, NoSeal) && self.log.at(entry.id.index).is_none() {
+            entry.id = self.log.accepted.term_history.entry_at(entry.id.index).unwrap_or(entry.id);
+        }
+        let (view, id) = (&self.log.accepted, entry.id);
+        if let Role::Candidate(candidate) = &mut self.role
+            && view.term_history.keeps(id)
+            && view.known.reaches(id.index, MAX_INDEX_SET_SPAN)
+            && !self.log.applied.contains(id.index)
+            && self.log.sound(id).is_none()
+        {
+            candidate.filled += 1;
+            self.append(entry);
+        }
+    }
+
+    pub(super) fn advance_candidate(&mut self) {
+        let Role::Candidate(candidate) = &self.role else { return };
+        if !candidate.asked_to_vote {
+            return self.request_vote();
+        }
+        let Some((verdict, needs_vouch)) = self.decide(candidate) else { return };
+        let term_history = self.log.accepted.term_history.succeeded(self.term, verdict.end, &verdict.skipped);
+        if needs_vouch && !self.honours_vouch(&term_history) {
+            // Something was really forgotten, so the election needs the voter that remembers it.
+            self.vouch = None;
+            return;
+        }
+        let skipped = verdict.skipped.len() as u64;
+        self.effects.push(Effect::Elected { filled: candidate.filled, skipped });
+
+        self.accept(term_history);
+        let members =
+            self.counted(self.pending_members().last().unwrap_or(&self.chunk_state.members)).clone();
+        self.role = Role::Leader(Box::new(Leader::new(
+            self.me,
+            members,
+            verdict.end,
+            IndexSet::through(verdict.applied),
+        )));
+        self.lead_with_vouch();
+    }
+
+    fn request_vote(&mut self) {
+        if self.unsaved > 0 {
+            return;
+        }
+        let Vote { incarnation, known, damaged, .. } = self.vote(self.incarnation);
+        let request_vote =
+            Box::new(RequestVote { incarnation, log_position: self.log_position().0, known, damaged });
+        let Role::Candidate(candidate) = &mut self.role else { return };
+        candidate.asked_to_vote = true;
+        let members = candidate.members.clone();
+        for to in self.electorate(&members) {
+            self.effects.push(send(self.term, to, Body::RequestVote(request_vote.clone())));
+        }
+    }
+
+    /// Whether it is a candidate with too few votes.
+    pub fn awaits_votes(&self) -> bool {
+        matches!(&self.role, Role::Candidate(candidate) if !self.has_votes(candidate))
+    }
+
+    pub(super) fn has_votes(&self, candidate: &Candidate) -> bool {
+        self.has_votes_without_vouch(candidate) || self.vouched_voters(candidate).is_some()
+    }
+
+    fn vouched_voters(&self, candidate: &Candidate) -> Option<Vec<ReplicaId>> {
+        self.vouch.as_ref()?;
+        let voters = candidate.votes.iter().map(|(&id, vote)| (id, vote.voter));
+        let answers: Vec<_> =
+            voters.chain(candidate.learners.clone()).chain([(self.me, self.as_voter())]).collect();
+        let (term, named) = self.vouched_quorum(&candidate.members, &answers)?;
+        (term <= self.term && named.contains(&self.me)).then_some(named)
+    }
+
+    fn has_votes_without_vouch(&self, candidate: &Candidate) -> bool {
+        let vote = |id| candidate.votes.get(&id).map(|vote| vote.voter.untrusted);
+        is_enough(&candidate.members, |id| if id == self.me { Some(self.untrusted) } else { vote(id) })
+    }
+
+    /// The verdict, and whether it rests on a vouch. There is none while a vote or an entry is still needed.
+    fn decide(&self, candidate: &Candidate) -> Option<(Verdict, bool)> {
+        if self.has_votes_without_vouch(candidate)
+            && let Some(verdict) = self.merge(candidate, &[])
+        {
+            return Some((verdict, false));
+        }
+        Some((self.merge(candidate, &self.vouched_voters(candidate)?)?, true))
+    }
+
+    /// Decides every slot of the open term, and takes the word of the `vouched` voters even if they are untrusted.
+    fn merge(&self, candidate: &Candidate, vouched: &[ReplicaId]) -> Option<Verdict> {
+        let own = self.vote(self.incarnation);
+        let votes: BTreeMap<ReplicaId, &Vote> =
+            candidate.votes.iter().map(|(&id, vote)| (id, vote)).chain([(self.me, &own)]).collect();
+        let applied = votes
+            .values()
+            .map(|vote| vote.applied.last.index)
+            .filter(|&index| index <= own.known.prefix())
+            .max()?;
+        let sealed = self.log.accepted.term_history.sealed().max(applied);
+        // An earlier merge kept these. They cannot be dropped, so they wait for a sound copy.
+        if own.damaged.iter().any(|id| applied < id.index && id.index <= sealed) {
+            return None;
+        }
+        let last = votes
+            .values()
+            .filter(|vote| vote.term_history == own.term_history)
+            .map(|vote| vote.known.last())
+            .max()?;
+        if !own.known.reaches(last, MAX_INDEX_SET_SPAN) {
+            return None;
+        }
+
+        let mut verdict = Verdict { applied, end: sealed, skipped: Vec::new() };
+        for index in (sealed.0 + 1..=last.0).map(Index) {
+            let id = EntryId { index, term: own.term_history };
+            match self.fate(id, &votes, &candidate.members, vouched, &verdict.skipped) {
+                Fate::Keep => verdict.end = index,
+                Fate::Skip => verdict.skipped.push(index),
+                Fate::Unknown => return None,
+            }
+        }
+        Some(verdict)
+    }
+
+    fn fate(
+        &self,
+        id: EntryId,
+        votes: &BTreeMap<ReplicaId, &Vote>,
+        members: &Members,
+        vouched: &[ReplicaId],
+        skipped: &[Index],
+    ) -> Fate {
+        // An entry that waits for a no-op was never applied or answered, even if a majority has it.
+        // Keeping it would let the retry of its predecessor land on top of it.
+        if let Some(entry) = self.log.at(id.index)
+            && (skipped.first().is_some_and(|&first| entry.look_behind.waits_for(id.index, first))
+                || entry
+                    .look_behind
+                    .overlaps(id.index)
+                    .any(|earlier| skipped.binary_search(&earlier).is_ok()))
+            && !planted!(self.settings, RetryOverSuccessor)
+        {
+            return Fate::Skip;
+        }
+        if self.log.sound(id).is_some() || self.log.applied.contains(id.index) {
+            return Fate::Keep;
+        }
+        let has = |vote: &Vote| {
+            vote.term_history == id.term
+                && vote.known.contains(id.index)
+                && !(planted!(self.settings, SkipCheckpointed) && id.index <= vote.applied.last.index)
+        };
+        if !votes.values().any(|vote| has(vote)) {
+            return Fate::Skip;
+        }
+        // A sound copy is on its way, or there are only damaged ones. Damage is not absence, and
+        // neither is the word of an untrusted replica.
+        let sound_elsewhere = votes.values().any(|vote| has(vote) && !vote.damaged.contains(&id));
+        let never_had = |voter| {
+            votes
+                .get(&voter)
+                .is_some_and(|vote| !has(vote) && (!vote.voter.untrusted || vouched.contains(&voter)))
+        };
+        if !sound_elsewhere && members.majority(never_had) { Fate::Skip } else { Fate::Unknown }
+    }
+}

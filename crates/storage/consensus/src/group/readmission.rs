@@ -1,0 +1,101 @@
+//! A replica whose disk may be old is untrusted: its votes, acks and confirmations count for nothing
+//! until it has made up for whatever it may have forgotten.
+
+use parvol_types::{Incarnation, Index, ReplicaId};
+
+use super::leadership::{Leader, Progress};
+use super::{Group, Role, send};
+use crate::{Body, Round, Stage};
+
+/// What an untrusted replica must see happen, fixed when the leader first hears of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Readmission {
+    /// It may have voted in a later term. If so, the candidate will not confirm this round.
+    pub round: Round,
+    /// It may have acknowledged any entry through this slot, so it must hold them all again.
+    through: Index,
+    pub told: bool,
+}
+
+impl Progress {
+    /// Whether it is untrusted that only the word of every other voter can clear.
+    pub(super) fn awaits_all_voters(&self) -> bool {
+        self.untrusted && self.incarnation != self.readmitted_on_joining
+    }
+}
+
+impl Leader {
+    pub(super) fn readmit_on_joining(&mut self, id: ReplicaId, incarnation: Incarnation) {
+        if let Some(peer) = self.follower(id) {
+            peer.readmitted_on_joining = Some(incarnation);
+        }
+    }
+
+    fn may_readmit(&self, untrusted: &Progress, readmission: Readmission) -> bool {
+        if !untrusted.awaits_all_voters() {
+            return untrusted.stage == Stage::Joined;
+        }
+        let holds = |peer: &Progress, through| peer.stage == Stage::Joined && peer.stored.prefix() >= through;
+        let unrivalled = if self.members.has_voter(untrusted.id) {
+            // Every voter must be asked. A candidate that is not among them stands on earlier
+            // members, and none that holds the present ones will vote for it.
+            let mut others = self.voters().filter(|peer| peer.id != untrusted.id);
+            others.all(|peer| peer.confirmed >= readmission.round && holds(peer, self.members.index))
+        } else {
+            self.serving && self.rounds.confirmed >= readmission.round
+        };
+        unrivalled && holds(untrusted, readmission.through)
+    }
+}
+
+impl Group {
+    /// The operator vouches for this replica's disk.
+    pub fn trust(&mut self) {
+        if std::mem::take(&mut self.untrusted) {
+            self.save(true);
+            if let Role::Follower(follower) = &mut self.role {
+                follower.owes_ack = true;
+            }
+        }
+    }
+
+    pub(super) fn on_readmit(&mut self, from: ReplicaId, incarnation: Incarnation) {
+        let Some(follower) = self.hear_leader(from) else { return };
+        follower.owes_ack = true;
+        if incarnation == self.incarnation {
+            self.trust();
+        }
+    }
+
+    /// An untrusted replica wins only by hearing from every voter, so it has the entries that it forgot. But it
+    /// may also have voted for a candidate outside its members, whom no voter that has joined elects.
+    pub(super) fn readmit_leader(&mut self) {
+        if let Role::Leader(leader) = &self.role
+            && self.untrusted
+            && leader.voters().all(|peer| peer.stage == Stage::Joined)
+        {
+            self.trust();
+        }
+    }
+
+    pub(super) fn advance_readmission(&mut self) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        for at in 0..leader.followers.len() {
+            let peer = &leader.followers[at];
+            leader.followers[at].readmission =
+                match (peer.incarnation.filter(|_| peer.untrusted), peer.readmission) {
+                    (None, _) => None,
+                    (Some(_), None) => {
+                        Some(Readmission { round: leader.rounds.next(), through: leader.last, told: false })
+                    }
+                    (Some(incarnation), Some(readmission))
+                        if !readmission.told && leader.may_readmit(peer, readmission) =>
+                    {
+                        self.effects.push(send(self.term, peer.id, Body::Readmit(incarnation)));
+                        Some(Readmission { told: true, ..readmission })
+                    }
+                    (Some(_), waiting) => waiting,
+                };
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Reads without a lease: after a read arrives, a majority confirms that the term has not ended.
+
+use parvol_types::request::RequestError;
+use parvol_types::{Epoch, Range, ReplicaId};
+
+use super::leadership::{Leader, Progress};
+use super::{Group, Role, send};
+use crate::{Body, Effect, Links, Round};
+
+/// A leader's requests for confirmation. All reads between two polls share one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Rounds {
+    wanted: Round,
+    sent: Round,
+    pub confirmed: Round,
+    pub repeat: bool,
+}
+
+impl Rounds {
+    pub fn check_invariants(&self) {
+        assert!(
+            self.confirmed <= self.sent && self.sent <= self.wanted,
+            "a round is wanted, sent, then confirmed"
+        );
+    }
+
+    /// A round that starts after this call.
+    pub fn next(&mut self) -> Round {
+        self.wanted = Round(self.sent.0 + 1);
+        self.wanted
+    }
+}
+
+impl Leader {
+    pub(super) fn awaits_confirmation(&self, peer: &Progress) -> bool {
+        let for_readmission = self.followers.iter().filter_map(|other| other.readmission);
+        self.members.has_voter(peer.id)
+            && (self.rounds.confirmed < self.rounds.sent && peer.vouched < self.rounds.sent
+                || for_readmission.map(|readmission| readmission.round).any(|round| peer.confirmed < round))
+    }
+}
+
+impl Group {
+    /// Takes a read. The host reads the blocks as they are once the effects so far are carried out,
+    /// and answers when the round is [confirmed](Effect::Confirmed).
+    ///
+    /// Those blocks hold every answered write, since a leader answers only what it has applied.
+    pub fn read(&mut self, epoch: Epoch, range: Range) -> Result<Round, RequestError> {
+        if !range.is_sectors_within(self.settings.chunk_bytes) {
+            return Err(RequestError::Invalid);
+        }
+        self.serving_leader()?;
+        let is_taken_for_owner =
+            planted!(self.settings, EpochIsItsNumber) && epoch.number == self.chunk_state.epoch.number;
+        let epoch = if is_taken_for_owner { self.chunk_state.epoch } else { epoch };
+        if let Some(fenced) = self.fenced_read(epoch) {
+            return Err(fenced);
+        }
+        match &mut self.role {
+            Role::Leader(leader)
+                if epoch == self.chunk_state.epoch && !self.chunk_state.is_blocked(range) =>
+            {
+                Ok(leader.rounds.next())
+            }
+            _ => Err(RequestError::Busy),
+        }
+    }
+
+    /// The refusal of a read, if this replica leads and the reader has been fenced.
+    pub fn fenced_read(&self, epoch: Epoch) -> Option<RequestError> {
+        let is_fenced = self.serving_leader().is_ok() && epoch < self.chunk_state.epoch;
+        is_fenced.then_some(RequestError::Fenced { by: self.chunk_state.epoch, certain: true })
+    }
+
+    pub(super) fn on_confirm(&mut self, from: ReplicaId, round: Round) {
+        if self.hear_leader(from).is_some() {
+            self.send(from, Body::ReadIndexReply { round, untrusted: self.untrusted });
+        }
+    }
+
+    pub(super) fn on_confirmed(&mut self, from: ReplicaId, round: Round, untrusted: bool) {
+        if let Role::Leader(leader) = &mut self.role
+            && round <= leader.rounds.sent
+            && let Some(peer) = leader.follower(from)
+        {
+            peer.confirmed = peer.confirmed.max(round);
+            if !untrusted {
+                peer.vouched = peer.vouched.max(round);
+            }
+        }
+    }
+
+    pub(super) fn advance_rounds(&mut self, links: &impl Links) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let round = leader.rounds.wanted;
+        if std::mem::replace(&mut leader.rounds.sent, round) < round || leader.rounds.repeat {
+            leader.rounds.repeat = false;
+            let asked = leader
+                .followers
+                .iter()
+                .filter(|peer| links.is_up(peer.id.node) && leader.awaits_confirmation(peer));
+            self.effects.extend(asked.map(|peer| send(self.term, peer.id, Body::ReadIndex(round))));
+        }
+        if leader.rounds.confirmed == round {
+            return;
+        }
+        let vouched = |id| leader.progress(id).map_or(round, |peer| peer.vouched);
+        let round =
+            if planted!(self.settings, ReadUnconfirmed) { round } else { leader.members.majority(vouched) };
+        if round > leader.rounds.confirmed {
+            leader.rounds.confirmed = round;
+            self.effects.push(Effect::Confirmed(round));
+        }
+    }
+}

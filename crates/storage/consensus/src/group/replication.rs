@@ -1,0 +1,221 @@
+//! The leader sends entries, counts acks, and commits each entry by itself.
+
+use parvol_types::request::Command;
+use parvol_types::{EntryId, Index, ReplicaId};
+
+use super::in_transit::InTransit;
+use super::leadership::Progress;
+use super::{Group, Role, send};
+use crate::{Ack, Action, Body, CommitInfo, Effect, Entry, IndexSet, Links, Ordering, Stage};
+
+impl Group {
+    /// Sends each follower what it lacks. New entries and catch-up from the log are one thing.
+    pub(super) fn replicate(&mut self, links: &mut impl Links) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let (log, term) = (&self.log, self.term);
+        let is_complete = self.log_only_after.is_none();
+        let seal_lacks_room = !leader.serving && !leader.can_finish(self.untrusted, log, links);
+        let mut unreadable = None;
+        for at in 0..leader.followers.len() {
+            let stored_by_others = leader.stored_by_others(&leader.followers[at], log, &self.peer_copies);
+            let stored_here = leader.stored_here(log);
+            let stored_by_voter = leader.voter_ahead(leader.followers[at].id, log, &self.peer_copies);
+            let committed = &leader.committed;
+            let commit_info = || CommitInfo {
+                committed: committed.clone(),
+                base: log.base,
+                forgotten: log.accepted.term_history.base(),
+                stored_by_others,
+                stored_by_leader: is_complete.then_some(stored_here),
+                stored_by_voter,
+            };
+            let peer = &mut leader.followers[at];
+            if !links.is_up(peer.id.node) {
+                peer.start_over();
+                peer.in_transit = InTransit::default();
+                continue;
+            }
+            // A learner on a term history that is never sealed would refuse every candidate that counts
+            // it as a voter, and could not stand itself.
+            if !leader.serving && !leader.members.has_voter(peer.id) {
+                continue;
+            }
+            if !std::mem::replace(&mut peer.asked, true) {
+                let body = match peer.stage {
+                    Stage::Joined => {
+                        peer.told_stored = stored_here;
+                        Body::Commit(commit_info())
+                    }
+                    Stage::Joining | Stage::Unaware => Body::NewTerm(log.accepted.term_history.clone()),
+                };
+                self.effects.push(send(term, peer.id, body));
+            }
+            if !peer.heard || peer.stage == Stage::Unaware {
+                continue;
+            }
+            // A later entry may trim what a full follower has no room for. A copy carries the trims first.
+            let is_stuck =
+                peer.has_stayed_full(self.settings.timeout) && peer.stored.prefix() < log.applied.prefix();
+            let is_behind = peer.stored.prefix() < log.base;
+            // Those trims may free the room that the seal lacks. A follower that has applied more would refuse the copy.
+            let is_resync_useful =
+                leader.serving || seal_lacks_room && peer.is_full && peer.applied <= log.applied.prefix();
+            let needs_resync = is_behind || is_stuck || peer.log_only_after.is_some() && is_resync_useful;
+            if needs_resync && !peer.resyncing && is_complete {
+                // It applies and releases what it holds first, so that the copy does not store that twice.
+                self.effects.push(send(term, peer.id, Body::Commit(commit_info())));
+                peer.resyncing = true;
+                if is_behind {
+                    peer.keep_room_for_sent(log, peer.reserved);
+                    peer.reserved = Index(0);
+                }
+                self.effects
+                    .push(Effect::Resync { to: peer.id, since: peer.log_only_after.unwrap_or(peer.applied) });
+            }
+            if is_behind {
+                continue;
+            }
+            while let Some(index) = log.accepted.known.next_not_in(&peer.stored, peer.sent)
+                && index <= peer.reserved
+            {
+                if let Some(id) = log.accepted.term_history.entry_at(index) {
+                    let Some(entry) = log.sound(id) else {
+                        unreadable = Some(index);
+                        break;
+                    };
+                    if !links.reserve(peer.id.node, entry.payload_bytes()) {
+                        break;
+                    }
+                    self.effects.push(send(term, peer.id, Body::Append(entry.clone(), commit_info())));
+                }
+                peer.sent = index;
+            }
+        }
+        // The entry is applied, or this replica would have stepped down. Its blocks can be repaired
+        // from any replica, so a copy succeeds where the log cannot. A log-only replica sends no copy,
+        // and its earlier entries may be on only one other disk.
+        if let Some(index) = unreadable.filter(|&index| is_complete && index <= self.log.applied.prefix()) {
+            self.checkpoint_and_release(index);
+            self.replicate(links);
+        }
+    }
+
+    /// Sends a command's entry again to the followers that have yet to acknowledge it, without waiting
+    /// for a timeout. To them it is a duplicate like any other.
+    pub fn repeat(&mut self, command: &Command, links: &mut impl Links) {
+        let Ok(leader) = self.serving_leader() else { return };
+        let unapplied = (self.log.applied.prefix().0 + 1..=leader.last.0).rev().map(Index);
+        let action = Action::Command(command.seq, command.op, command.fingerprint);
+        let is_it = |entry: &&Entry| entry.action == action && !self.log.is_damaged(entry.id);
+        let Some(entry) = unapplied.filter_map(|index| self.log.at(index)).find(is_it) else {
+            return;
+        };
+        let (index, mut repeats) = (entry.id.index, Vec::new());
+        for peer in leader.voters().filter(|peer| index <= peer.sent && !peer.stored.contains(index)) {
+            if links.is_up(peer.id.node) && links.reserve(peer.id.node, entry.payload_bytes()) {
+                let commit_info = CommitInfo {
+                    committed: leader.committed.clone(),
+                    base: self.log.base,
+                    forgotten: self.log.accepted.term_history.base(),
+                    stored_by_others: Index(0),
+                    stored_by_leader: Some(leader.stored_here(&self.log)),
+                    stored_by_voter: None,
+                };
+                repeats.push(send(self.term, peer.id, Body::Append(entry.clone(), commit_info)));
+            }
+        }
+        self.effects.append(&mut repeats);
+    }
+
+    /// Whether this replica has synced the entry.
+    pub fn has_stored(&self, id: EntryId) -> bool {
+        self.log.accepted.term_history.keeps(id) && self.log.accepted.stored.contains(id.index)
+    }
+
+    pub(super) fn on_ack(&mut self, from: ReplicaId, ack: &Ack) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let last = leader.last;
+        let Some(peer) = leader.follower(from).filter(|_| ack.stored.last() <= last) else { return };
+        if peer.incarnation != Some(ack.incarnation) {
+            *peer = Progress {
+                id: from,
+                incarnation: Some(ack.incarnation),
+                untrusted: true,
+                asked: ack.stage != Stage::Unaware,
+                resyncing: peer.resyncing,
+                readmitted_on_joining: peer.readmitted_on_joining,
+                ..Progress::default()
+            };
+        }
+        peer.heard = true;
+        peer.stage = peer.stage.max(ack.stage);
+        peer.untrusted &= ack.untrusted;
+        peer.stored.extend(&ack.stored);
+        peer.in_transit.remove_stored(&peer.stored);
+        // Becoming log-only raises the applied prefix, so no overtaken ack can hide that.
+        if ack.applied >= peer.applied {
+            (peer.applied, peer.log_only_after, peer.intent) = (ack.applied, ack.log_only_after, ack.intent);
+        }
+        peer.synced = peer.synced.max(ack.synced);
+        peer.base = peer.base.max(ack.base);
+        peer.refused_for = peer.refused_for.max(ack.refused_for);
+    }
+
+    /// Whether a majority has accepted this leader's term history.
+    pub(super) fn is_sealed(&self) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let counts = |id| leader.progress(id).map_or(self.counts_itself(), Progress::counts);
+        leader.serving || leader.members.majority(counts)
+    }
+
+    fn counts_itself(&self) -> bool {
+        !self.untrusted && self.unsaved == 0
+    }
+
+    pub(super) fn commit(&mut self, links: &impl Links) {
+        let (sealed, counts_itself) = (self.is_sealed(), self.counts_itself());
+        let Role::Leader(leader) = &mut self.role else { return };
+        if !leader.serving {
+            if sealed {
+                leader.committed = IndexSet::through(leader.last);
+            }
+            return;
+        }
+        let (members, committed) = (&leader.members, &mut leader.committed);
+        let nothing = IndexSet::default();
+        let stored = |id| match leader.followers.iter().find(|peer| peer.id == id) {
+            Some(peer) if peer.counts() => &peer.stored,
+            None if counts_itself => &self.log.accepted.stored,
+            _ => &nothing,
+        };
+
+        // A change of members commits only when a majority of the new ones holds all before it.
+        let is_parallel = self.settings.ordering == Ordering::Parallel && committed.contains(members.index);
+        let has_large_holes = |id| {
+            leader.followers.iter().any(|peer| peer.id == id && !peer.could_fill_holes(&self.log, links))
+        };
+        if !is_parallel {
+            committed.extend(&IndexSet::through(members.majority(|id| stored(id).prefix())));
+        } else if members.voters.iter().any(|&id| has_large_holes(id)) {
+            let counted = |id| {
+                if has_large_holes(id) { IndexSet::through(stored(id).prefix()) } else { stored(id).clone() }
+            };
+            committed.extend_by_majority(members.seats().map(counted).each_ref());
+        } else {
+            committed.extend_by_majority(members.seats().map(stored));
+        }
+    }
+}
+
+impl Progress {
+    /// Starts over if the same entry has gone unacknowledged for more than `timeout` timeouts.
+    pub(super) fn resend_if_stuck(&mut self, timeout: u8) {
+        let hole = self.stored.prefix().next();
+        let waited = self.stuck.filter(|&(stuck, _)| stuck == hole).map_or(0, |(_, waited)| waited + 1);
+        self.stuck = (hole <= self.sent).then_some((hole, waited));
+        if self.stuck.is_some() && waited >= timeout {
+            // It may have lost the room that it reserved, for instance to its file system.
+            (self.asked, self.reserved, self.sent, self.stuck) = (false, Index(0), Index(0), None);
+        }
+    }
+}

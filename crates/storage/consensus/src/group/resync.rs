@@ -1,0 +1,90 @@
+//! The hand-over to a streamed copy, for a follower that the log cannot catch up.
+//!
+//! The host moves the blocks. They show only entries that are applied on the leader, and so final.
+//! A half-received copy therefore leaves the follower's old checkpoint valid, and it stays a voter.
+
+use parvol_types::{EntryId, Index, ReplicaId, Term};
+
+use super::{Group, Role};
+use crate::{Checkpoint, IndexSet, Stage};
+
+impl Group {
+    /// Agrees to take the blocks that changed after `since` from a leader whose checkpoint is at
+    /// `through`. It replaces any copy under way, and nothing is applied until it ends.
+    pub fn begin_resync(&mut self, from: ReplicaId, term: Term, since: Index, through: Index) -> bool {
+        let applied = self.log.applied.prefix();
+        let is_news = applied < through || applied == through && self.is_log_only();
+        let is_unchecked = self.stage() == Stage::Unaware && self.could_diverge();
+        if term != self.term || since > self.blocks_through() || !is_news || is_unchecked {
+            return false;
+        }
+        let Some(follower) = self.hear_leader(from) else { return false };
+        follower.resync = Some(through);
+        // The blocks may be older than an entry that was applied past a hole. Apply it again.
+        self.log.rewind();
+        true
+    }
+
+    /// Whether the blocks of the last copy that it agreed to may still be installed.
+    pub fn is_receiving_resync(&self) -> bool {
+        matches!(&self.role, Role::Follower(follower) if follower.resync.is_some())
+    }
+
+    /// Gives up on a copy.
+    pub fn abandon_resync(&mut self) {
+        if let Role::Follower(follower) = &mut self.role {
+            follower.resync = None;
+        }
+    }
+
+    /// A leader may give a copy up without a word, and then sends the log if that can serve.
+    pub(super) fn abandon_needless_resync(&mut self) {
+        if self.stage() == Stage::Joined
+            && !self.is_log_only()
+            && let Role::Follower(follower) = &mut self.role
+        {
+            follower.resync.take_if(|through| *through <= self.log.accepted.stored.prefix());
+        }
+    }
+
+    /// Whether it holds an entry with an undamaged payload, which a copy therefore need not find room for.
+    pub fn holds_sound(&self, id: EntryId) -> bool {
+        self.log.sound(id).is_some()
+    }
+
+    /// All blocks are installed, as ordered disk effects. If the checkpoint has an intent, its
+    /// payload comes with this call. Returns whether the checkpoint was taken.
+    pub fn finish_resync(&mut self, checkpoint: Checkpoint) -> bool {
+        self.take_checkpoint(checkpoint, None)
+    }
+
+    pub(super) fn take_checkpoint(&mut self, checkpoint: Checkpoint, log_only_after: Option<Index>) -> bool {
+        let Role::Follower(follower) = &mut self.role else { return false };
+        if follower.resync.take() != Some(checkpoint.index)
+            || !checkpoint.is_well_formed(self.settings.chunk_bytes)
+        {
+            return false;
+        }
+        follower.owes_ack = true;
+        self.note_copied(checkpoint.index);
+        (self.chunk_state, self.log_only_after) = (checkpoint.chunk_state, log_only_after);
+        (self.log.applied, self.log.base) = (IndexSet::through(checkpoint.index), checkpoint.index);
+        self.log.review();
+        if let Some(intent) = self.chunk_state.intent.filter(|_| log_only_after.is_none()) {
+            self.append(intent.to_entry());
+        }
+        self.save(true);
+        self.release();
+        true
+    }
+
+    /// An [`Effect::Copy`](crate::Effect::Copy) of this term is over, well or badly.
+    pub fn handle_resync_ended(&mut self, to: ReplicaId) {
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(peer) = leader.follower(to)
+        {
+            peer.resyncing = false;
+            peer.start_over();
+        }
+    }
+}

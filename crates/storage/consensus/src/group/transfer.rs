@@ -1,0 +1,122 @@
+//! A leader hands over: it stops admitting, lets its successor catch up, and tells it to stand.
+//!
+//! A transfer that fails is followed by a pause, in which the leader admits entries and starts no other.
+
+use parvol_types::ReplicaId;
+
+use super::leadership::Leader;
+use super::{Group, Role, send};
+use crate::Body;
+
+/// The pause after a failed transfer, as a multiple of the patience. It outlasts a gateway's back-off.
+const PAUSE: u8 = 4;
+/// How often the time that a successor gets to catch up can double.
+const MOST_DOUBLINGS: u8 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Transfer {
+    to: ReplicaId,
+    told: bool,
+    /// Whether the group cannot do without it.
+    is_needed: bool,
+    timeouts_left: u8,
+}
+
+/// What a leader remembers of its transfers that came to nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct FailedTransfers {
+    last_successor: Option<ReplicaId>,
+    pause_timeouts: u8,
+    /// How many needed ones ended before the successor had caught up.
+    doublings: u8,
+}
+
+impl Leader {
+    /// Whether a transfer, or the pause after one, waits for a timeout.
+    pub(super) fn is_timing_transfer(&self) -> bool {
+        self.transfer.is_some() || self.failed_transfers.pause_timeouts > 0
+    }
+
+    /// Counts a timeout, and gives up on a transfer whose time is over.
+    pub(super) fn age_transfer(&mut self, timeout: u8) {
+        let failed = &mut self.failed_transfers;
+        failed.pause_timeouts = failed.pause_timeouts.saturating_sub(1);
+        let Some(transfer) = self.transfer.take() else { return };
+        if let Some(timeouts_left) = transfer.timeouts_left.checked_sub(1) {
+            self.transfer = Some(Transfer { timeouts_left, ..transfer });
+            return;
+        }
+        *failed = FailedTransfers {
+            last_successor: Some(transfer.to),
+            pause_timeouts: timeout.saturating_mul(PAUSE),
+            doublings: MOST_DOUBLINGS.min(failed.doublings + u8::from(transfer.is_needed && !transfer.told)),
+        };
+        // It may have been mute since its last ack. It is no successor again until it has answered.
+        if let Some(peer) = self.follower(transfer.to) {
+            (peer.heard, peer.asked) = (false, false);
+        }
+    }
+}
+
+impl Group {
+    /// Starts to hand the leadership to a voter, if this replica serves and that one is close behind.
+    pub fn transfer(&mut self, to: ReplicaId) {
+        self.start_transfer(to, false);
+    }
+
+    /// Starts a transfer that the group needs, to the first of these voters that is fit to lead. They take
+    /// turns if transfers fail.
+    pub(super) fn transfer_to_any(&mut self, successors: &[ReplicaId]) {
+        let Role::Leader(leader) = &self.role else { return };
+        let failed = successors.iter().position(|&id| Some(id) == leader.failed_transfers.last_successor);
+        let (tried, untried) = successors.split_at(failed.map_or(0, |at| at + 1));
+        untried.iter().chain(tried).for_each(|&to| self.start_transfer(to, true));
+    }
+
+    fn start_transfer(&mut self, to: ReplicaId, is_needed: bool) {
+        if let Role::Leader(leader) = &mut self.role
+            && leader.serving
+            && !leader.is_timing_transfer()
+            && leader.voters().any(|peer| {
+                peer.id == to
+                    && peer.heard
+                    && peer.counts()
+                    && !peer.is_short_of_room()
+                    && peer.stored.reaches(leader.last, self.settings.window)
+            })
+        {
+            // On busy disks the entries in flight take long. Only a needed transfer may hold writes up for that.
+            let doublings = if is_needed { leader.failed_transfers.doublings } else { 0 };
+            let timeouts_left = self.settings.timeout.saturating_mul(1 << doublings);
+            leader.transfer = Some(Transfer { to, told: false, is_needed, timeouts_left });
+        }
+    }
+
+    /// Asks the leader to hand over to this replica.
+    pub fn request_lead(&mut self) {
+        if let Some(leader) = self.leader().filter(|&leader| leader != self.me) {
+            self.send(leader, Body::TransferLeader);
+        }
+    }
+
+    pub(super) fn advance_transfer(&mut self) {
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(transfer) = leader.transfer.as_mut().filter(|transfer| !transfer.told)
+            && self.log.applied.prefix() == leader.last
+            && leader
+                .followers
+                .iter()
+                .any(|peer| peer.id == transfer.to && peer.stored.prefix() == leader.last)
+        {
+            transfer.told = true;
+            transfer.timeouts_left = transfer.timeouts_left.min(self.settings.timeout);
+            self.effects.push(send(self.term, transfer.to, Body::TimeoutNow));
+        }
+    }
+
+    pub(super) fn on_take_over(&mut self, from: ReplicaId) {
+        if self.hear_leader(from).is_some() {
+            self.campaign(self.term.next());
+        }
+    }
+}

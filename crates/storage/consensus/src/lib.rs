@@ -1,0 +1,48 @@
+//! One ParallelRaft group. Events in, effects out: no socket, file, clock, thread or payload byte.
+//!
+//! A host makes a [`Group`] for each replica that it holds, feeds it what happens (`handle_*`,
+//! [`Group::submit`], [`Group::read`]), and then carries out, in order, the [`Effect`]s that
+//! [`Group::poll`] gives. Several events may share one poll, which is all the batching there is.
+//!
+//! `docs/protocol.md` explains the protocol and why it is safe.
+
+#[macro_use]
+mod planted;
+
+mod chunk_state;
+mod command_digest;
+mod effect;
+mod entry;
+mod group;
+mod log;
+mod look_behind;
+mod members;
+mod message;
+mod peer_copies;
+mod provenance;
+mod settings;
+mod term_history;
+mod v3;
+mod v4;
+
+pub use chunk_state::{Checkpoint, ChunkState, Intent};
+pub use command_digest::CommandDigest;
+pub use effect::{Admission, Asked, Demand, Effect, HardState, Links, Room, Timer};
+pub use entry::{Action, Entry};
+pub use group::{Group, Recovered};
+pub use look_behind::LookBehind;
+pub use members::Members;
+pub use message::{
+    Ack, Body, CommitInfo, LogPosition, Message, RequestVote, Reset, Round, Stage, Vote, Voter,
+};
+pub use parvol_types::IndexSet;
+use parvol_types::vouch;
+pub use peer_copies::PeerCopies;
+#[cfg(feature = "planted-faults")]
+pub use planted::Fault;
+pub use provenance::Provenance;
+pub use settings::{Ordering, Settings};
+pub use term_history::TermHistory;
+pub use v3::V3;
+pub use v4::V4;
+pub use vouch::{ChunkStatus, Expected, Identity, Receipts, Vouch};

@@ -1,0 +1,210 @@
+//! What replicas say to each other. Any message may be lost, repeated or overtaken.
+
+use parvol_types::limits::MAX_COUNTER;
+use parvol_types::{EntryId, Epoch, Incarnation, Index, ReplicaId, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::{Checkpoint, Entry, IndexSet, Provenance, TermHistory};
+
+/// One message. The host carries the sender, the receiver and any payload.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Message {
+    /// The sender's term.
+    pub term: Term,
+    /// The rest.
+    pub body: Body,
+}
+
+/// What a message says.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Body {
+    /// The pre-vote: would you elect me? It changes nobody's term. A leader answers with `NewTerm`.
+    PreVote(LogPosition),
+    /// I would.
+    PreVoteReply(Voter),
+    /// Elect me, and send what I lack.
+    RequestVote(Box<RequestVote>),
+    /// I do, and this is what I have.
+    Vote(Box<Vote>),
+    /// An entry that a candidate lacks, or that was wanted.
+    FetchReply(Entry),
+    /// From the leader: accept this term history once you hold what it seals.
+    NewTerm(TermHistory),
+    /// From the leader: store this entry.
+    Append(Entry, CommitInfo),
+    /// From the leader: this is where things stand. Checkpoint, and answer.
+    Commit(CommitInfo),
+    /// From a follower: this is where I stand.
+    Ack(Ack),
+    /// From the leader: is this still the term?
+    ReadIndex(Round),
+    /// It is.
+    ReadIndexReply {
+        /// As asked.
+        round: Round,
+        /// Whether the sender may have forgotten a later term.
+        untrusted: bool,
+    },
+    /// From the leader: you have made up for whatever you forgot.
+    Readmit(Incarnation),
+    /// From a follower: let me lead.
+    TransferLeader,
+    /// From the leader: stand for election now.
+    TimeoutNow,
+    /// Any term before this message's is over.
+    Stale,
+    /// My intent's payload is damaged. Supply this entry if you can.
+    Fetch(EntryId),
+    /// From a follower: your term history may drop something that I have applied, so I cannot join it.
+    Diverged(Voter),
+    /// From the leader: then drop all that you have.
+    Reset(Box<Reset>),
+}
+
+/// What decides whether a replica's word counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Voter {
+    /// Its own, by which an owner vouches for it.
+    pub incarnation: Incarnation,
+    /// Whether it counts only beside every other voter, or with a vouch.
+    pub untrusted: bool,
+    /// The latest epoch that it holds a fence for, even beyond a hole.
+    pub latest_epoch: Epoch,
+    /// How far its log runs without a hole.
+    pub prefix: Index,
+}
+
+/// Where a follower that has diverged starts again.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reset {
+    /// The follower's.
+    pub incarnation: Incarnation,
+    /// The leader's checkpoint, which the follower takes without its blocks.
+    pub checkpoint: Checkpoint,
+    /// What that checkpoint may show.
+    pub source: Provenance,
+}
+
+/// How good a candidate a replica is. No one votes for a worse one than itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The term of the term history that it has accepted.
+    pub term_history: Term,
+    /// How far its log runs without a hole.
+    pub prefix: Index,
+}
+
+/// A request for a vote.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestVote {
+    /// Echoed in the vote, because a rolled-back candidate may stand twice in one term.
+    pub incarnation: Incarnation,
+    /// The candidate's standing.
+    pub log_position: LogPosition,
+    /// The slots that it has.
+    pub known: IndexSet<Index>,
+    /// Those of its entries that need a sound copy.
+    pub damaged: Vec<EntryId>,
+}
+
+/// A vote, and the voter's part in the merge.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    /// The candidate's.
+    pub incarnation: Incarnation,
+    /// Whether the vote counts.
+    pub voter: Voter,
+    /// The term of its term history. If that is not the candidate's, it never had any entry in question.
+    pub term_history: Term,
+    /// Slots through this one are applied there, and may be checkpointed.
+    pub applied: Provenance,
+    /// The slots that it has. It never had the rest.
+    pub known: IndexSet<Index>,
+    /// Those of them that are damaged.
+    pub damaged: Vec<EntryId>,
+}
+
+/// The leader's news, which rides on every entry.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommitInfo {
+    /// The committed slots of the term history of the message's term.
+    pub committed: IndexSet<Index>,
+    /// Entries through this slot need not be kept once they are applied.
+    pub base: Index,
+    /// No member needs to know the terms of the slots through this one.
+    pub forgotten: Index,
+    /// For a log-only follower: every other voter holds the entries through this slot.
+    pub stored_by_others: Index,
+    /// The leader has synced every entry through this committed slot. Absent if it is log-only.
+    pub stored_by_leader: Option<Index>,
+    /// The same for another voter, if that one is ahead of the leader's own disk.
+    pub stored_by_voter: Option<(ReplicaId, Index)>,
+}
+
+/// All that a follower holds, so that any later ack makes up for a lost one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ack {
+    /// Within one incarnation and term, the other fields but the last two only move forward.
+    pub incarnation: Incarnation,
+    /// How far it has come with the leader's term history.
+    pub stage: Stage,
+    /// Whether it waits to be readmitted.
+    pub untrusted: bool,
+    /// The slots of that term history that it has synced and sound, or applied.
+    pub stored: IndexSet<Index>,
+    /// Its applied prefix.
+    pub applied: Index,
+    /// An applied prefix that would survive a crash.
+    pub synced: Index,
+    /// It has released the entries through this slot.
+    pub base: Index,
+    /// It has refused to have a copy cut short, because it would have given up this slot. Otherwise slot 0.
+    pub refused_for: Index,
+    /// Present while its blocks may lack the entries after this slot.
+    pub log_only_after: Option<Index>,
+    /// The slot of the intent whose payload it keeps.
+    pub intent: Option<Index>,
+}
+
+/// How far a follower has come with the leader's term history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Stage {
+    /// It has not seen it.
+    #[default]
+    Unaware,
+    /// It is collecting the entries that the term history seals.
+    Joining,
+    /// It has durably accepted it. Only now do its acks count.
+    Joined,
+}
+
+/// Numbers a leader's requests for confirmation within its term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Round(pub u64);
+
+impl Message {
+    /// The entry whose payload goes with this message.
+    pub fn entry(&self) -> Option<&Entry> {
+        match &self.body {
+            Body::Append(entry, _) | Body::FetchReply(entry) => Some(entry),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is_well_formed(&self, chunk_bytes: u64) -> bool {
+        self.term.0 <= MAX_COUNTER
+            && self
+                .entry()
+                .is_none_or(|entry| entry.id.term <= self.term && entry.is_well_formed(chunk_bytes))
+            && match &self.body {
+                Body::NewTerm(term_history) => {
+                    term_history.is_well_formed() && term_history.term() == self.term
+                }
+                Body::RequestVote(request_vote) => request_vote.log_position.term_history < self.term,
+                Body::Reset(reset) => {
+                    reset.checkpoint.is_well_formed(chunk_bytes) && reset.source.is_well_formed()
+                }
+                _ => true,
+            }
+    }
+}

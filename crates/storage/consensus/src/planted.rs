@@ -1,0 +1,87 @@
+//! Known mistakes that a test can switch on, to show that the checks can fail.
+
+#[cfg(all(feature = "planted-faults", not(debug_assertions)))]
+compile_error!("planted faults must never be part of a release build");
+
+/// One mistake.
+#[cfg(feature = "planted-faults")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fault {
+    /// Old terms are not closed: a merge fills a hole with an entry from any of them.
+    NoSeal,
+    /// Committed entries are applied as they come.
+    IgnoreLookBehind,
+    /// An entry counts as stored when its write is started.
+    AckBeforeSync,
+    /// A merge takes a voter's checkpointed slots for ones that it never had.
+    SkipCheckpointed,
+    /// A repeated command gets a second entry.
+    ApplyDuplicate,
+    /// A merge keeps an entry whose predecessor it drops.
+    RetryOverSuccessor,
+    /// A replica that may have been rolled back votes at once.
+    UntrustedVotes,
+    /// An abort is answered from what the leader knows, with no entry.
+    AbortWithoutEntry,
+    /// A read is answered without asking a majority.
+    ReadUnconfirmed,
+    /// A membership change does not wait for the last one.
+    ChangeBeforeBarrier,
+    /// Two epochs with the same number count as one.
+    EpochIsItsNumber,
+    /// A write gets a slot, and keeps it, although only the leader has room for it.
+    AdmitWithoutRoom,
+    /// A replica whose copy was cut short counts as complete.
+    LogOnlyServes,
+    /// A copy is cut short before the leader has synced what the follower gives up.
+    CutShortBeforeOwnSync,
+    /// A copy is cut short although no other voter holds what the follower gives up.
+    CutShortWithoutOtherVoter,
+    /// A leader forgets a term as soon as it has released that term's entries itself.
+    ForgetNeededTerm,
+    /// A vouched candidate wins although it lacks a command that the owner was promised.
+    VouchWithoutAcked,
+    /// A vouched candidate wins on an earlier term history than one that has answered the owner.
+    VouchWithoutHeard,
+    /// A vouch counts for a replica that holds a later owner's fence beyond a hole.
+    VouchDespiteLaterFence,
+    /// A vouched election takes the next term, which a voter may have forgotten.
+    VouchWithoutJump,
+    /// A vouch counts for two replicas of which the target has dropped one.
+    VouchOutsideTarget,
+    /// A vouch counts although a target in between may have removed one of its replicas.
+    VouchForAnyGeneration,
+    /// A replica joins a term history that drops an entry which it has applied.
+    JoinDespiteDivergence,
+    /// A replica keeps no note of the blocks that an unfinished copy has brought.
+    ForgetCopiedBlocks,
+    /// A candidate believes the applied prefix of a voter that has diverged.
+    BelieveDivergedVoter,
+    /// A leader serves an owner although it lacks a command that the owner was promised.
+    ServeWithoutAcked,
+    /// A vouch counts although the owner before had the same epoch number, and so the same terms.
+    VouchInSharedTerms,
+    /// An owner takes answers from terms before the one that it has vouched for.
+    VouchWithoutFloor,
+    /// An owner vouches although the manager names another.
+    VouchWithoutEpoch,
+    /// An owner vouches on the word of a manager that may have been restored since the chunk last gave its status.
+    VouchUnarmed,
+    /// A leader that was set back with its memory keeps the entries that it has made since.
+    KeepUnwitnessedEntries,
+}
+
+#[cfg(feature = "planted-faults")]
+macro_rules! planted {
+    ($settings:expr, $fault:ident) => {
+        $settings.planted == Some($crate::Fault::$fault)
+    };
+}
+
+#[cfg(not(feature = "planted-faults"))]
+macro_rules! planted {
+    ($settings:expr, $fault:ident) => {{
+        let _ = &$settings;
+        false
+    }};
+}

@@ -1,0 +1,157 @@
+//! Which entry belongs in each slot.
+
+use parvol_types::limits::{MAX_COUNTER, TERM_HISTORY_TERMS};
+use parvol_types::{EntryId, Index, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::vouch::era;
+use crate::{IndexSet, Provenance};
+
+/// One leader's account of the log: where each recent term began, and which slots are no-ops.
+///
+/// Since an entry is named by its slot and term, this settles the contents of every slot from
+/// [`base`](Self::base) on, and any other entry is an orphan. A majority that accepts a term history has
+/// sealed every term before its last.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TermHistory {
+    /// Each term, with the slot before its first. Never empty; both columns rise.
+    pub(crate) terms: Vec<(Term, Index)>,
+    /// Rising, and all in sealed terms.
+    pub(crate) skipped: Vec<Index>,
+}
+
+impl TermHistory {
+    pub(crate) fn initial_config() -> Self {
+        Self { terms: vec![(Term(0), Index(0))], skipped: Vec::new() }
+    }
+
+    /// The term of the leader whose account this is.
+    pub fn term(&self) -> Term {
+        self.open_term().0
+    }
+
+    /// The last slot of the terms that it seals.
+    pub fn sealed(&self) -> Index {
+        self.open_term().1
+    }
+
+    /// It says nothing of this slot and those before it.
+    pub fn base(&self) -> Index {
+        self.terms[0].1
+    }
+
+    /// Whether the slot is a no-op.
+    pub fn skips(&self, index: Index) -> bool {
+        self.skipped.binary_search(&index).is_ok()
+    }
+
+    /// The entry that belongs in the slot.
+    pub fn entry_at(&self, index: Index) -> Option<EntryId> {
+        let term = self.term_at(index)?;
+        (!self.skips(index)).then_some(EntryId { index, term })
+    }
+
+    /// Whether the entry belongs in its slot.
+    pub fn keeps(&self, id: EntryId) -> bool {
+        self.entry_at(id.index) == Some(id)
+    }
+
+    /// The term that the slot belongs to, if it is recalled.
+    pub(crate) fn term_at(&self, index: Index) -> Option<Term> {
+        self.terms.iter().rev().find(|&&(_, before)| before < index).map(|&(term, _)| term)
+    }
+
+    /// Names this term history's slots through `index`.
+    pub(crate) fn provenance(&self, index: Index) -> Provenance {
+        let own = self.terms.partition_point(|&(_, before)| before < index).saturating_sub(1);
+        // A later term's leader made the no-ops.
+        let at = if self.is_unchanged_since(own, index) { own } else { own + 1 };
+        let last = EntryId { index, term: self.term_at(index).unwrap_or_default() };
+        Provenance { last, term_history: self.terms[at].0 }
+    }
+
+    /// Whether it is known to fill the slots of `source` as their own term history does.
+    pub(crate) fn continues(&self, source: Provenance) -> bool {
+        let found = self.terms.binary_search_by_key(&source.term_history, |&(term, _)| term);
+        source.last.index == Index(0) || found.is_ok_and(|at| self.is_unchanged_since(at, source.last.index))
+    }
+
+    /// Whether it may drop one of those entries although that was applied. No election in the entry's own era can.
+    pub(crate) fn may_drop(&self, source: Provenance) -> bool {
+        era(source.last.term) < era(self.term()) && !self.continues(source)
+    }
+
+    /// Whether both term histories are known to fill these slots alike. Two that share a term agree on all before it.
+    pub(crate) fn agrees_on(&self, slots: &IndexSet<Index>, other: &Self) -> bool {
+        let last = slots.last();
+        let from = self.terms.partition_point(|&(_, before)| before < last);
+        let differs = |&slot: &Index| {
+            slot > self.base().max(other.base())
+                && slots.contains(slot)
+                && self.skips(slot) != other.skips(slot)
+        };
+        self.terms[from..].iter().any(|later| other.terms.binary_search(later).is_ok())
+            || self.term_at(last).is_some_and(|term| other.term_at(last) == Some(term))
+                && !self.skipped.iter().chain(&other.skipped).any(differs)
+    }
+
+    /// Whether the slots through `index` are as the leader of the `at`th term had them.
+    fn is_unchanged_since(&self, at: usize, index: Index) -> bool {
+        let first_skipped = self.skipped.get(self.skipped.partition_point(|&slot| slot <= self.terms[at].1));
+        self.terms.get(at + 1).is_none_or(|&(_, end)| index <= end)
+            && first_skipped.is_none_or(|&slot| slot > index)
+    }
+
+    /// The account of `term`'s leader, who ends the open term at `end` and makes no-ops of `skipped`.
+    pub(crate) fn succeeded(&self, term: Term, end: Index, skipped: &[Index]) -> Self {
+        assert!(term > self.term() && end >= self.sealed());
+        let mut next = self.clone();
+        next.terms.retain(|&(_, before)| before < end);
+        next.terms.push((term, end));
+        next.skipped.extend(skipped.iter().filter(|&&index| index < end));
+        next
+    }
+
+    /// Forgets old terms. Nobody needs those through `unneeded`, but they outlive that by `margin` slots,
+    /// so that a follower whose disk was rolled back can still check what it holds.
+    pub(crate) fn trim(&mut self, unneeded: Index, margin: u64) {
+        let surplus_end = self.terms[self.terms.len().saturating_sub(TERM_HISTORY_TERMS)].1;
+        let beyond_margin = Index(unneeded.0.saturating_sub(margin).saturating_sub(1));
+        self.forget_through(surplus_end.min(unneeded).max(beyond_margin));
+    }
+
+    /// Forgets the terms that end at this slot or before it. Once an owner has vouched, the slot's own term stays:
+    /// a replica that has applied just that far needs it to tell that it has not diverged.
+    pub(crate) fn forget_through(&mut self, slot: Index) {
+        let slot = Index(slot.0.saturating_sub(era(self.term()).min(1)));
+        let ended = self.terms[1..].partition_point(|&(_, end)| end <= slot);
+        self.terms.drain(..ended);
+        let base = self.base();
+        self.skipped.drain(..self.skipped.partition_point(|&index| index <= base));
+    }
+
+    /// How many terms it recalls.
+    pub(crate) fn terms(&self) -> usize {
+        self.terms.len()
+    }
+
+    /// How many terms and no-ops it recalls.
+    pub(crate) fn items(&self) -> usize {
+        self.terms.len() + self.skipped.len()
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        !self.terms.is_empty()
+            && self.terms.is_sorted_by(|a, b| a.0 < b.0 && a.1 < b.1)
+            && self.sealed().0 <= MAX_COUNTER
+            && self.skipped.is_sorted_by(|a, b| a < b)
+            && self.skipped.iter().all(|&index| self.base() < index && index < self.sealed())
+    }
+
+    fn open_term(&self) -> (Term, Index) {
+        self.terms[self.terms.len() - 1]
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,93 @@
+//! The layout of what a group has its host store, in version 3 of the node's state: its state and its entries.
+//!
+//! It is frozen: see [`parvol_types::format`]. Messages are encoded by serde, and may change without it.
+
+use parvol_types::format::Codec;
+use parvol_types::request::{CrossChunkId, Decision, Op};
+use parvol_types::{EntryId, Epoch, Index, Range, ReplicaId, Seq, Term, layout};
+
+use crate::{
+    Action, Checkpoint, ChunkState, Entry, HardState, IndexSet, Intent, LookBehind, Members, PeerCopies,
+    TermHistory, V4,
+};
+
+/// Version 3 of what a node stores beside payloads.
+pub struct V3;
+
+layout!([V3, V4] {
+    struct Entry { id: EntryId, look_behind: LookBehind, action: Action };
+    struct LookBehind { depth: u16, overlaps: [u16; 3] };
+    enum Op {
+        0 => Write(range: Range),
+        1 => Zero(range: Range),
+        2 => Prepare(id: CrossChunkId, range: Range),
+        3 => Decide(id: CrossChunkId, range: Range),
+        4 => Abort(id: CrossChunkId),
+        5 => Resolve(id: CrossChunkId, decision: Decision),
+        6 => Cancel(range: Range),
+    };
+    struct Range { offset: u64, len: u64 };
+    struct CrossChunkId { epoch: Epoch, seq: Seq };
+    enum Decision { 0 => Commit, 1 => Abort };
+    struct Members { index: Index, generation: u64, voters: Vec<ReplicaId>, learners: Vec<ReplicaId> };
+
+    struct TermHistory { terms: Vec<(Term, Index)>, skipped: Vec<Index> };
+    struct Checkpoint { index: Index, chunk_state: ChunkState };
+    struct PeerCopies { 0: Vec<(ReplicaId, Index)> };
+});
+
+layout!([V3] {
+    enum ActionV3 {
+        0 => Command(seq: Seq, op: Op),
+        1 => Fence(epoch: Epoch),
+        2 => Members(members: Box<Members>),
+    };
+    struct Intent { border: CrossChunkId, range: Range, entry: EntryId } without { fingerprint: Default::default() };
+    struct HardState {
+        term: Term,
+        untrusted: bool,
+        term_history: TermHistory,
+        base: Index,
+        checkpoint: Checkpoint,
+        log_only_after: Option<Index>,
+        peer_copies: PeerCopies,
+    } without { foreign: None };
+    struct ChunkState {
+        epoch: Epoch,
+        done: IndexSet<Seq>,
+        previous: Option<(Epoch, IndexSet<Seq>)>,
+        intent: Option<Intent>,
+        decision: Option<(CrossChunkId, Decision)>,
+        last_write: Index,
+        members: Members,
+    } without { digest: Default::default(), previous_digest: Default::default() };
+});
+
+/// An action without a fingerprint. No owner whose commands were stored like this outlives the upgrade.
+enum ActionV3 {
+    Command(Seq, Op),
+    Fence(Epoch),
+    Members(Box<Members>),
+}
+
+impl Codec<V3> for Action {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        let action = match self.clone() {
+            Self::Command(seq, op, _) => ActionV3::Command(seq, op),
+            Self::Fence(epoch) => ActionV3::Fence(epoch),
+            Self::Members(members) => ActionV3::Members(members),
+        };
+        action.encode(bytes);
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        Some(match ActionV3::decode(bytes)? {
+            ActionV3::Command(seq, op) => Self::Command(seq, op, Default::default()),
+            ActionV3::Fence(epoch) => Self::Fence(epoch),
+            ActionV3::Members(members) => Self::Members(members),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,83 @@
+//! What a caller may say, given what it has proved (C14), and how many connections it may have (C15).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parvol_io::Conn;
+use parvol_types::access::{Principal, VolumeKey};
+use parvol_types::limits::CALLER_CONNECTIONS;
+use parvol_types::{Epoch, NodeId, VolumeId};
+use parvol_wire::{Caller, Hello, RequestBody};
+
+/// Whether the caller is who it says.
+pub(crate) fn may_greet(principal: Principal, hello: &Hello) -> bool {
+    match (principal, hello.from) {
+        (Principal::Unchecked, _) | (Principal::Admin, Caller::Client { .. }) => true,
+        (Principal::Node(proved), Caller::Node { node, .. }) => proved == node,
+        (Principal::Owner(proved, _), Caller::Client { volume }) => {
+            proved == VolumeKey { cluster: hello.cluster, volume }
+        }
+        _ => false,
+    }
+}
+
+/// Whether a client may ask this about its volume. A digest gives away data and is not fenced, so no
+/// owner gets one.
+pub(crate) fn may_ask(principal: Principal, ask: &RequestBody) -> bool {
+    match (principal, ask) {
+        (Principal::Unchecked, _)
+        | (Principal::Admin, RequestBody::Digest { .. })
+        | (Principal::Owner(..), RequestBody::Lead | RequestBody::Identify) => true,
+        (Principal::Owner(_, granted), ask) => ask.epoch() == Some(granted),
+        _ => false,
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Party {
+    Peer(NodeId),
+    Users(VolumeId),
+    Admin(VolumeId),
+}
+
+/// Each party's connections. One with too many loses its own oldest, and a volume's earlier owners
+/// lose theirs first, so nobody can crowd out another.
+#[derive(Default)]
+pub(crate) struct Quotas {
+    parties: BTreeMap<Party, BTreeSet<(Epoch, Conn)>>,
+    places: BTreeMap<Conn, (Party, Epoch)>,
+}
+
+impl Quotas {
+    /// Gives the connection that must now be closed, which may be the new one.
+    pub fn enter(&mut self, conn: Conn, principal: Principal, caller: Caller) -> Option<Conn> {
+        let (party, rank) = match (caller, principal) {
+            (Caller::Node { node, .. }, _) => (Party::Peer(node), Epoch::default()),
+            (Caller::Client { volume }, Principal::Admin) => (Party::Admin(volume), Epoch::default()),
+            (Caller::Client { volume }, Principal::Owner(_, epoch)) => (Party::Users(volume), epoch),
+            (Caller::Client { volume }, _) => (Party::Users(volume), Epoch::default()),
+        };
+        self.places.insert(conn, (party, rank));
+        let connections = self.parties.entry(party).or_default();
+        connections.insert((rank, conn));
+        connections.first().filter(|_| connections.len() > CALLER_CONNECTIONS).map(|&(_, oldest)| oldest)
+    }
+
+    pub fn leave(&mut self, conn: Conn) {
+        let Some((party, rank)) = self.places.remove(&conn) else { return };
+        let connections = self.parties.get_mut(&party).expect("a place has a party");
+        connections.remove(&(rank, conn));
+        if connections.is_empty() {
+            self.parties.remove(&party);
+        }
+    }
+
+    /// `introduced` are the connections that have had their hello, in order.
+    pub fn check_invariants<'a>(&self, introduced: impl Iterator<Item = &'a Conn>) {
+        assert!(self.places.keys().eq(introduced), "each connection with a hello counts for a party");
+        assert_eq!(self.parties.values().map(BTreeSet::len).sum::<usize>(), self.places.len());
+        assert!(
+            self.parties.values().all(|conns| (1..=CALLER_CONNECTIONS).contains(&conns.len())),
+            "a party has no connection, or too many"
+        );
+    }
+}

@@ -1,0 +1,81 @@
+//! The components that all replicas of a node share.
+
+use std::time::Duration;
+
+use parvol_consensus::Effect;
+use parvol_io::{Disk, Net};
+use parvol_types::{ChunkId, DiskId, NodeId, Time, TrustId};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::disk_history::StaleDiskDetector;
+use crate::health::{self, NodeHealth};
+use crate::links::GroupLinks;
+use crate::meters::Meters;
+use crate::peers::Peers;
+use crate::resync::ResyncPacer;
+use crate::schedule::Scheduler;
+use crate::space::{Reservations, Space};
+use crate::{Condition, Config};
+
+pub(crate) type Store = parvol_store::Store<Box<dyn Disk>>;
+
+/// Holds the components and decides nothing. Its methods only pass one component what it needs of another.
+pub(crate) struct NodeContext {
+    pub config: Config,
+    pub now: Time,
+    pub rng: ChaCha8Rng,
+    pub store: Store,
+    pub disk: DiskId,
+    pub trust: TrustId,
+    pub stale_disk_detector: StaleDiskDetector,
+    pub peers: Peers,
+    pub health: NodeHealth,
+    pub scheduler: Scheduler,
+    pub space: Space,
+    pub reservations: Reservations,
+    pub resync_pacer: ResyncPacer,
+    pub meters: Meters,
+    /// Empty between uses, and kept for its memory.
+    pub effects: Vec<Effect>,
+}
+
+/// The node's components and the network, for the length of one step.
+pub(crate) struct Turn<'a> {
+    pub context: &'a mut NodeContext,
+    pub net: &'a mut dyn Net,
+}
+
+impl Turn<'_> {
+    pub fn links(&mut self, chunk: ChunkId) -> GroupLinks<'_> {
+        GroupLinks { context: self.context, net: self.net, chunk }
+    }
+}
+
+impl NodeContext {
+    /// Between `wait` and half as much again from now, so that rivals fall out of step.
+    pub fn jittered(&mut self, wait: Duration) -> Time {
+        self.now + wait + self.rng.random_range(Duration::ZERO..=wait / 2)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.space.is_full(&self.store, self.now)
+    }
+
+    pub fn disk_wait(&self) -> Duration {
+        health::disk_wait(&self.store, self.now)
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.health.is_behind(&self.store, self.now)
+    }
+
+    pub fn is_up_for(&self, chunk: ChunkId, peer: NodeId) -> bool {
+        self.health.is_up_for(&self.peers, chunk, peer)
+    }
+
+    pub fn condition(&self, peer: NodeId) -> Condition {
+        let has_failed_path_check = self.peers.health(peer).path_check.has_failed();
+        self.health.condition(&self.store, self.scheduler.disk_load(), has_failed_path_check, self.now)
+    }
+}

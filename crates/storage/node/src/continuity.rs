@@ -1,0 +1,288 @@
+//! The proof that this process has run without a break, and so has forgotten nothing (C8, C9).
+//!
+//! A machine may be set back together with its memory, so nothing inside it can tell. Its peers can: a TCP
+//! connection that has carried a ping since the snapshot no longer works, and one that has not is closed within
+//! seconds. So the answer to a ping on an old connection proves every connection that was open when that ping left.
+//!
+//! - A connection carries group messages only once both of its ends have proved it.
+//! - A node that has no proved connection left to ping on is *isolated*. It is so when it starts, too. Its
+//!   replicas do nothing until it reaches a peer, and are then reopened as untrusted replicas (`crate::reopen`).
+//! - Both ends give up a silent connection, and a node that was itself held up gives up all of them.
+
+mod leases;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use parvol_io::{Conn, Net};
+use parvol_types::{NodeId, Time};
+use parvol_wire::Payload;
+
+use self::leases::Leases;
+use crate::{HostId, PeerMessage};
+
+/// About what a waiting message takes beside its payload.
+const MESSAGE_BYTES: u64 = 256;
+
+/// Numbers connections in the order in which they were seen to be open at both ends. One that is still being
+/// dialled has none, because a restored machine could complete it.
+type Serial = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Isolated,
+    /// It has just been given its first replicas, so it has nothing to forget yet. The time of its first step
+    /// with them is filled in by that step.
+    New(Option<Time>),
+    Proved,
+}
+
+/// The connection on which this node pings one peer.
+#[derive(Default)]
+struct PingLink {
+    /// Given by its first pong.
+    serial: Option<Serial>,
+    /// The latest serial when the last ping left.
+    pinged_after: Serial,
+    host: Option<HostId>,
+    /// Whether an earlier connection to this peer was proved.
+    was_proved: bool,
+}
+
+/// A connection that this node has dialled and that carries no group message yet.
+#[derive(Default)]
+struct Unopened {
+    /// Given when the other end says that it has proved it.
+    serial: Option<Serial>,
+    waiting: Vec<(PeerMessage, Payload)>,
+    waiting_bytes: u64,
+}
+
+pub(crate) struct Continuity {
+    state: State,
+    host: Option<HostId>,
+    hang_up_after: Duration,
+    latest: Serial,
+    proved_through: Serial,
+    links: BTreeMap<NodeId, PingLink>,
+    dialled: BTreeMap<Conn, Unopened>,
+    /// The accepted connections that are not proved yet, and whether the caller waits to hear of that.
+    accepted: BTreeMap<Conn, (Serial, bool)>,
+    leases: Leases,
+    /// When the next step is due at the latest.
+    step_due: Option<Time>,
+}
+
+impl Continuity {
+    /// Peers ping at least every `ping_every`, and give up on an answer after `hang_up_after`.
+    pub fn new(host: Option<HostId>, ping_every: Duration, hang_up_after: Duration) -> Self {
+        Self {
+            state: State::Isolated,
+            host,
+            hang_up_after,
+            latest: 0,
+            proved_through: 0,
+            links: BTreeMap::new(),
+            dialled: BTreeMap::new(),
+            accepted: BTreeMap::new(),
+            leases: Leases::new(ping_every + hang_up_after),
+            step_due: None,
+        }
+    }
+
+    pub fn is_isolated(&self) -> bool {
+        self.state == State::Isolated
+    }
+
+    /// The node holds no replica, and a manager says that it never held those that it is about to make.
+    pub fn note_first_replicas(&mut self) {
+        if self.is_isolated() {
+            self.state = State::New(None);
+        }
+    }
+
+    /// Begins a step. Returns whether the process was held up for so long that it must hang up on every peer.
+    pub fn begin_step(&mut self, now: Time) -> bool {
+        if let State::New(since) = &mut self.state
+            && now - *since.get_or_insert(now) >= self.leases.length()
+        {
+            self.state = State::Isolated;
+        }
+        let was_held_up = self.step_due.is_some_and(|due| now >= due + self.hang_up_after);
+        if was_held_up {
+            self.state = State::Isolated;
+            self.leases.end_all();
+        }
+        was_held_up
+    }
+
+    pub fn expect_step_by(&mut self, due: Option<Time>) {
+        self.step_due = due;
+    }
+
+    /// Whether the node is isolated, and a peer now answers it.
+    pub fn can_rejoin(&self) -> bool {
+        self.is_isolated() && self.links.values().any(|link| link.serial.is_some() && self.counts(link))
+    }
+
+    /// The node has just drawn new identities, under which it has forgotten nothing.
+    pub fn rejoin(&mut self, net: &mut dyn Net) {
+        self.state = State::Proved;
+        self.prove_through(net, self.latest);
+    }
+
+    /// The peers whose pongs prove connections, each with whether its last ping left too early to prove them all.
+    /// There are none while every connection is proved.
+    pub fn provers(&self) -> impl Iterator<Item = (NodeId, bool)> {
+        let is_needed = self.state == State::Proved && self.proved_through < self.latest;
+        let provers = self.links.iter().take_while(move |_| is_needed).filter(|(_, link)| self.proves(link));
+        provers.map(|(&node, link)| (node, link.pinged_after < self.latest))
+    }
+
+    pub fn on_ping_sent(&mut self, to: NodeId) {
+        self.links.entry(to).or_default().pinged_after = self.latest;
+    }
+
+    pub fn on_pong(&mut self, net: &mut dyn Net, from: NodeId, host: Option<HostId>) {
+        let Some(link) = self.links.get_mut(&from) else { return };
+        link.host = host;
+        link.serial.get_or_insert_with(|| next(&mut self.latest));
+        let link = &self.links[&from];
+        match self.state {
+            State::New(_) if self.counts(link) => self.rejoin(net),
+            State::Proved if self.proves(link) => self.prove_through(net, link.pinged_after),
+            _ => {}
+        }
+    }
+
+    /// The connection on which this node pings a peer is gone.
+    pub fn on_hang_up(&mut self, node: NodeId) {
+        let Some(link) = self.links.get_mut(&node) else { return };
+        link.was_proved |= link.serial.take().is_some_and(|serial| serial <= self.proved_through);
+        if self.state == State::Proved && !self.links.values().any(|link| self.proves(link)) {
+            self.state = State::Isolated;
+        }
+    }
+
+    /// The node is no longer a peer, or has another address.
+    pub fn forget(&mut self, node: NodeId) {
+        self.on_hang_up(node);
+        self.links.remove(&node);
+    }
+
+    /// Asks the other end of a new connection to prove it.
+    pub fn on_dialled(&mut self, net: &mut dyn Net, conn: Conn) {
+        self.dialled.insert(conn, Unopened::default());
+        parvol_wire::send(net, conn, &PeerMessage::Prove);
+    }
+
+    /// The other end has done so.
+    pub fn on_proved_by_peer(&mut self, conn: Conn) {
+        if let Some(unopened) = self.dialled.get_mut(&conn) {
+            unopened.serial.get_or_insert_with(|| next(&mut self.latest));
+        }
+    }
+
+    /// Sends a message on a connection that this node has dialled, as soon as both ends have proved it.
+    pub fn send(&mut self, net: &mut dyn Net, conn: Conn, message: &PeerMessage, payload: &Payload) {
+        assert!(!self.is_isolated(), "an isolated node sends nothing but pings");
+        let Some(unopened) = self.dialled.get_mut(&conn) else {
+            return parvol_wire::send_with(net, conn, message, payload);
+        };
+        unopened.waiting_bytes += MESSAGE_BYTES + payload.len() as u64;
+        unopened.waiting.push((message.clone(), payload.clone()));
+    }
+
+    /// What [`Self::send`] has been given and the socket has not taken. The caller bounds this.
+    pub fn unsent_bytes(&self, net: &dyn Net, conn: Option<Conn>) -> u64 {
+        let waiting_bytes = |conn| self.dialled.get(&conn).map_or(0, |unopened| unopened.waiting_bytes);
+        conn.map_or(0, |conn| net.unsent_bytes(conn) as u64 + waiting_bytes(conn))
+    }
+
+    /// A peer has called.
+    pub fn on_hello(&mut self, conn: Conn, from: NodeId, now: Time) {
+        self.on_client_hello(conn);
+        self.leases.begin(from, conn, now);
+    }
+
+    pub fn on_client_hello(&mut self, conn: Conn) {
+        self.accepted.insert(conn, (next(&mut self.latest), false));
+    }
+
+    pub fn on_asked_to_prove(&mut self, net: &mut dyn Net, conn: Conn) {
+        match self.accepted.get_mut(&conn) {
+            Some((_, is_awaited)) => *is_awaited = true,
+            None => parvol_wire::send(net, conn, &PeerMessage::Proved),
+        }
+    }
+
+    pub fn on_ping(&mut self, conn: Conn, from: NodeId, now: Time) {
+        self.leases.renew(from, conn, now);
+    }
+
+    /// Whether group messages may be taken from a connection that a peer has dialled.
+    pub fn admits(&self, conn: Conn) -> bool {
+        self.state == State::Proved && !self.accepted.contains_key(&conn)
+    }
+
+    /// The accepted connections that must now be closed.
+    pub fn take_expired(&mut self, now: Time) -> Vec<Conn> {
+        self.leases.take_expired(now)
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.leases.deadline()
+    }
+
+    pub fn on_closed(&mut self, conn: Conn) {
+        self.dialled.remove(&conn);
+        self.accepted.remove(&conn);
+    }
+
+    /// Nothing more will be taken from a connection that a peer has dialled.
+    pub fn end_lease(&mut self, conn: Conn, from: NodeId) {
+        self.leases.end(from, conn);
+    }
+
+    fn prove_through(&mut self, net: &mut dyn Net, serial: Serial) {
+        if serial <= self.proved_through {
+            return;
+        }
+        self.proved_through = serial;
+        self.dialled.retain(|&conn, unopened| {
+            let is_proved = unopened.serial.is_some_and(|its| its <= serial);
+            for (message, payload) in unopened.waiting.iter().take_while(|_| is_proved) {
+                parvol_wire::send_with(net, conn, message, payload);
+            }
+            !is_proved
+        });
+        self.accepted.retain(|&conn, &mut (its, is_awaited)| {
+            if its <= serial && is_awaited {
+                parvol_wire::send(net, conn, &PeerMessage::Proved);
+            }
+            its > serial
+        });
+    }
+
+    fn proves(&self, link: &PingLink) -> bool {
+        self.is_proved(link) && self.counts(link)
+    }
+
+    fn is_proved(&self, link: &PingLink) -> bool {
+        link.serial.is_some_and(|serial| serial <= self.proved_through)
+    }
+
+    /// A peer on this host would be restored together with this node. It counts only until the node has had
+    /// peers on two other hosts, because until then it may be all that one failure leaves.
+    fn counts(&self, link: &PingLink) -> bool {
+        let is_local = |link: &PingLink| link.host.is_some() && link.host == self.host;
+        let others =
+            self.links.iter().filter(|(_, it)| !is_local(it) && (it.was_proved || self.is_proved(it)));
+        !is_local(link) || others.map(|(&node, it)| it.host.ok_or(node)).collect::<BTreeSet<_>>().len() < 2
+    }
+}
+
+fn next(latest: &mut Serial) -> Serial {
+    *latest += 1;
+    *latest
+}

@@ -1,0 +1,93 @@
+//! Whether a group does without its stalled peers, or needs them for a majority.
+//!
+//! An untrusted replica does not count towards that majority, but only a leader knows which of its peers are untrusted.
+//! So a follower goes by the outcome: it turns to the stalled peers if the others have long elected nobody.
+
+use std::time::Duration;
+
+use parvol_consensus::Group;
+use parvol_types::{ChunkId, ReplicaId, Time};
+
+use crate::context::{NodeContext, Turn};
+use crate::replica::ReplicaInfo;
+
+/// The other peers get this long to elect a leader, and a few writes of this node's disk on top.
+const LEAST_WAIT: Duration = Duration::from_secs(3);
+const WRITES_AWAITED: u32 = 2;
+
+#[derive(Default)]
+pub(crate) struct QuorumWatch {
+    /// The replica that last asked for a pre-vote.
+    last_poller: Option<ReplicaId>,
+    attempt: Attempt,
+    /// Whether the operator has just vouched for this replica.
+    is_newly_trusted: bool,
+}
+
+/// How a follower that seems to have a majority without its stalled peers is getting on.
+#[derive(Clone, Copy, Default)]
+enum Attempt {
+    #[default]
+    None,
+    /// It has had no leader since then, and ignores them.
+    WithoutStalled(Time),
+    /// That took too long, so it listens to them.
+    Failed,
+    /// It has followed one of them since then. What made the attempt fail may pass, so it will make another.
+    FollowsStalled(Time),
+}
+
+impl Attempt {
+    fn next(self, context: &NodeContext, leader: Option<ReplicaId>) -> Self {
+        let (now, wait) = (context.now, LEAST_WAIT + WRITES_AWAITED * context.disk_wait());
+        match (self, leader) {
+            (_, Some(leader)) if !context.peers.is_stalled(leader.node) => Self::None,
+            (Self::None, _) => Self::WithoutStalled(now),
+            (Self::WithoutStalled(since), _) if now - since >= wait => Self::Failed,
+            (Self::Failed, Some(_)) => Self::FollowsStalled(now),
+            (Self::FollowsStalled(since), _) if now - since >= 2 * wait => Self::WithoutStalled(now),
+            _ => self,
+        }
+    }
+}
+
+impl QuorumWatch {
+    /// Tells the node whether the group now needs its stalled peers.
+    pub fn update(&mut self, context: &mut NodeContext, chunk: ChunkId, group: &Group) {
+        // Its own members are out of date if a newer one stands, and that one has a majority in reach.
+        let voters = &group.chunk_state().members.voters;
+        let is_newer = |id: ReplicaId| voters.iter().all(|voter| voter.serial < id.serial);
+        let has_newer_voter = self.last_poller.is_some_and(|id| is_newer(id) && context.peers.is_up(id.node));
+        let has_quorum = has_newer_voter || group.has_quorum(|node| context.peers.is_up(node));
+        // The attempt goes on while a slow peer is stalled now and then, but one that was absent gets a new one.
+        let awaits_return = !has_quorum && group.peers().any(|peer| !context.peers.is_reachable(peer.node));
+        self.attempt = if awaits_return { Attempt::None } else { self.attempt.next(context, group.leader()) };
+        let can_do_without = has_quorum && matches!(self.attempt, Attempt::None | Attempt::WithoutStalled(_));
+        context.health.set_needs_stalled_peers(chunk, !can_do_without);
+    }
+
+    /// The operator has vouched for this replica.
+    pub fn trust(&mut self, group: &mut Group) {
+        if group.is_untrusted() {
+            // It now counts, so the attempt that failed for want of its vote may succeed.
+            (self.is_newly_trusted, self.attempt) = (true, Attempt::None);
+        }
+        group.trust();
+    }
+
+    /// A candidate may be in a long wait for a hung voter, whom it no longer needs. The message only states the
+    /// term, and makes it ask again soon.
+    pub fn announce_trust(&mut self, turn: &mut Turn, replica: &ReplicaInfo, group: &Group) {
+        if std::mem::take(&mut self.is_newly_trusted) {
+            group.peers().for_each(|peer| replica.announce_term(turn, peer, group.term()));
+        }
+    }
+
+    pub fn note_poller(&mut self, context: &NodeContext, from: ReplicaId) {
+        self.last_poller = Some(from);
+        // A sound peer has given up on the stalled leader too, so the two try again without it.
+        if context.peers.is_up(from.node) && matches!(self.attempt, Attempt::FollowsStalled(_)) {
+            self.attempt = Attempt::None;
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Notices that a leader gets no work done, although its peers answer pings.
+//!
+//! The remedies come in the order of their cost. A follower that stores nothing has its path checked, which
+//! finds most causes and marks the link as down on both sides. Then its connections are replaced. If nothing
+//! commits even so, or the leader does not get to serve, it resigns. Only the check is made while a follower is
+//! busy, and none of this concerns one that is full: a successor would wait just as long.
+
+use std::time::Duration;
+
+use parvol_consensus::Group;
+use parvol_types::{ChunkId, Index, NodeId, ReplicaId, Time};
+
+use crate::DiskLoad;
+use crate::context::{NodeContext, Turn};
+use crate::resync::ResyncSender;
+
+const PERIOD: Duration = Duration::from_secs(1);
+const RECONNECT_AFTER_PERIODS: u32 = 4;
+const RESIGN_AFTER_PERIODS: u32 = 7;
+
+#[derive(Default)]
+pub(crate) struct Watchdog {
+    next_look: Time,
+    awaited: Vec<Awaited>,
+    applied: Index,
+    periods_without_commit: u32,
+}
+
+/// A follower that lacked entries at the last look.
+struct Awaited {
+    node: NodeId,
+    stored: Index,
+    idle_periods: u32,
+}
+
+impl Watchdog {
+    pub fn advance(&mut self, turn: &mut Turn, chunk: ChunkId, group: &mut Group, resyncs: &ResyncSender) {
+        if turn.context.now < self.next_look {
+            return;
+        }
+        self.next_look = turn.context.now + PERIOD;
+        transfer_if_overloaded(turn, chunk, group);
+        check_paths_of_resyncs(turn, group, resyncs);
+        let is_any_storing = self.watch_followers(turn, group);
+
+        let applied = group.applied().prefix();
+        let is_stuck = std::mem::replace(&mut self.applied, applied) == applied
+            && !is_any_storing
+            && holds_up_sound_voters(turn, chunk, group)
+            && !has_reason_to_wait(turn.context, group, resyncs);
+        let periods = &mut self.periods_without_commit;
+        *periods = if is_stuck { *periods + 1 } else { 0 };
+        if *periods >= RESIGN_AFTER_PERIODS {
+            *periods = 0;
+            tracing::warn!(%chunk, "giving up the lead, since nothing commits");
+            group.resign();
+            turn.context.health.note_resignation(turn.context.now);
+        }
+    }
+
+    /// The group's own timer does not run for a voter that is down, or that is being resynced.
+    pub fn deadline(&self, turn: &mut Turn, chunk: ChunkId, group: &Group) -> Option<Time> {
+        (self.periods_without_commit > 0 || holds_up_sound_voters(turn, chunk, group))
+            .then_some(self.next_look)
+    }
+
+    /// Returns whether an awaited follower has got further since the last look.
+    fn watch_followers(&mut self, turn: &mut Turn, group: &Group) -> bool {
+        let (before, peers) = (std::mem::take(&mut self.awaited), &mut turn.context.peers);
+        let mut is_any_storing = false;
+        for (node, stored) in group.awaited_followers() {
+            let mut idle_periods = 0;
+            match before.iter().find(|earlier| earlier.node == node) {
+                Some(earlier) if earlier.stored == stored => {
+                    peers.check_path(node, turn.context.now);
+                    // A quiet link's pongs are too rare to say whether the peer is busy.
+                    peers.ping_now(node, turn.context.now);
+                    idle_periods = if peers.health(node).is_busy() { 0 } else { earlier.idle_periods + 1 };
+                }
+                earlier => is_any_storing |= earlier.is_some(),
+            }
+            if idle_periods > 0 && idle_periods % RECONNECT_AFTER_PERIODS == 0 && peers.is_up(node) {
+                // The group then asks the follower where it stands, and one that is mute is no longer in sync.
+                peers.reconnect(turn.net, turn.context.now, node);
+            }
+            self.awaited.push(Awaited { node, stored, idle_periods });
+        }
+        is_any_storing
+    }
+}
+
+fn holds_up_sound_voters(turn: &mut Turn, chunk: ChunkId, group: &Group) -> bool {
+    let links = turn.links(chunk);
+    // A voter that is not up may be at fault itself, or cut off from this node alone. The leader finds out only
+    // by resigning, so it must have no slow start to repeat, and for a silent voter no reads that it serves.
+    let (context, is_serving) = (&*links.context, group.is_serving());
+    let may_try = group.is_untrusted() || !context.is_behind();
+    let may_take_part =
+        |node| context.is_up_for(chunk, node) || may_try && (!is_serving || context.peers.is_reachable(node));
+    group.holds_up_sound_voters(may_take_part, &links)
+}
+
+/// Whether a successor would wait just as long: for a voter's resync, for room, or for a busy peer.
+fn has_reason_to_wait(context: &NodeContext, group: &Group, resyncs: &ResyncSender) -> bool {
+    let peers = &context.peers;
+    let has_path = |node| peers.is_reachable(node) && !peers.health(node).is_path_down();
+    let is_resync_slow = |to: ReplicaId| {
+        group.latest_members().has_voter(to)
+            && (resyncs.is_catching_up(context, to) || has_path(to.node) && peers.is_full(to.node))
+    };
+    // An untrusted replica that lacks a path to a voter would not serve however fast the others were.
+    let could_serve = !group.is_untrusted() || group.has_quorum(has_path);
+    let is_busy = |peer: ReplicaId| peers.is_reachable(peer.node) && peers.health(peer.node).is_busy();
+    resyncs.followers().any(is_resync_slow) || could_serve && group.peers().any(is_busy)
+}
+
+/// A leader takes writes no faster than its own disk does, although they commit without it. The followers
+/// store the same writes, so if they are mostly idle, their disks are several times as fast.
+fn transfer_if_overloaded(turn: &mut Turn, chunk: ChunkId, group: &mut Group) {
+    if turn.context.scheduler.disk_load() == DiskLoad::Overloaded {
+        let mut successors: Vec<ReplicaId> =
+            group.report(&turn.links(chunk)).map_or(Vec::new(), |report| report.in_sync);
+        successors.retain(|&voter| voter != group.id());
+        let peers = &turn.context.peers;
+        let is_light = |peer: &ReplicaId| {
+            peers.knows(peer.node) && peers.health(peer.node).disk_load() == DiskLoad::Light
+        };
+        if successors.len() >= 2 && successors.iter().all(is_light) {
+            group.transfer(successors[chunk.index as usize % successors.len()]);
+        }
+    }
+}
+
+/// A path that is down may be this node's fault. A follower that is being resynced cannot be handed the lead,
+/// and helps to elect another only once its own path is down too.
+fn check_paths_of_resyncs(turn: &mut Turn, group: &Group, resyncs: &ResyncSender) {
+    let peers = &mut turn.context.peers;
+    if resyncs.is_active() && group.peers().any(|peer| peers.health(peer.node).is_path_down()) {
+        resyncs.followers().for_each(|to| peers.check_path(to.node, turn.context.now));
+    }
+}

@@ -1,0 +1,396 @@
+//! Connections that others opened: who is calling, and how fast they may talk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parvol_io::Conn;
+use parvol_types::limits::{
+    CLIENT_UNSENT_BYTES, NODE_CONNECTIONS, SMALL_WRITE_BYTES, UNAUTHENTICATED_CALLERS,
+};
+use parvol_types::request::RequestError;
+use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
+use parvol_wire::{Caller, DiskIdentity, Frame, FrameError, Request, RequestBody, ResponseBody};
+
+use crate::access::{self, Quotas};
+use crate::context::{NodeContext, Turn};
+use crate::disk_history;
+use crate::replica::Client;
+use crate::replicas::Replicas;
+use crate::{CreditGrant, GroupMessage, PeerMessage, Recognition};
+
+const HELLO_WITHIN: Duration = Duration::from_secs(10);
+/// A caller of another version calls again at once, and must not fill the log.
+const WARN_EVERY: Duration = Duration::from_secs(60);
+
+/// A connection's caller, and a frame of theirs that there is no room for yet. While one is held the
+/// rest stays unread, which is how TCP comes to push back.
+enum InboundState {
+    Unauthenticated,
+    Peer((NodeId, DiskId, TrustId), Option<Box<Frame<PeerMessage>>>),
+    Client(VolumeId, Option<Box<Frame<Request>>>),
+    /// A peer that has had its echo. No message is lost when it hangs up.
+    Echoed,
+}
+
+/// Why a connection is closed.
+#[derive(Debug, thiserror::Error)]
+enum CloseReason {
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error("it belongs to another cluster, or this node has yet to learn its own")]
+    Cluster,
+    #[error("it says that it is what its credential does not")]
+    Impostor,
+    #[error("it does not read its pongs")]
+    Deaf,
+    #[error("a later connection has named another copy of its disk")]
+    Overtaken,
+    #[error("it runs on an old copy of its disk, at an address that the managers have not given it")]
+    LeftBehind,
+}
+
+#[derive(Default)]
+pub(crate) struct Inbound {
+    connections: BTreeMap<Conn, InboundState>,
+    /// When each is given up on. The oldest comes first.
+    unauthenticated_callers: BTreeMap<Conn, Time>,
+    quotas: Quotas,
+    /// When each last had its turn. Room goes to the one that has waited longest.
+    held: BTreeMap<Conn, Time>,
+    next_warning: Time,
+}
+
+impl Inbound {
+    pub fn on_accepted(&mut self, turn: &mut Turn, conn: Conn) {
+        if self.unauthenticated_callers.len() >= UNAUTHENTICATED_CALLERS
+            || self.connections.len() >= NODE_CONNECTIONS
+        {
+            // An honest caller is an unauthenticated caller only for a moment, so the oldest is the least likely one.
+            let Some((&oldest, _)) = self.unauthenticated_callers.first_key_value() else {
+                return turn.net.close(conn);
+            };
+            self.close(turn, oldest);
+        }
+        self.connections.insert(conn, InboundState::Unauthenticated);
+        self.unauthenticated_callers.insert(conn, turn.context.now + HELLO_WITHIN);
+    }
+
+    fn close(&mut self, turn: &mut Turn, conn: Conn) {
+        turn.net.close(conn);
+        self.on_closed(turn, conn);
+    }
+
+    pub fn on_closed(&mut self, turn: &mut Turn, conn: Conn) {
+        self.held.remove(&conn);
+        self.unauthenticated_callers.remove(&conn);
+        self.quotas.leave(conn);
+        turn.context.peers.continuity.on_closed(conn);
+        if let Some(InboundState::Peer((node, ..), _)) = self.connections.remove(&conn) {
+            turn.context.peers.continuity.end_lease(conn, node);
+            turn.context.peers.note_lost_messages(node);
+        }
+    }
+
+    pub fn on_received(
+        &mut self,
+        turn: &mut Turn,
+        replicas: &mut Replicas,
+        cluster: Option<ClusterId>,
+        conn: Conn,
+    ) {
+        let Some(inbound_state) = self.connections.get_mut(&conn) else { return };
+        match inbound_state.listen(turn, replicas, cluster, conn) {
+            Ok(Flow::Drained) => drop(self.held.remove(&conn)),
+            Ok(Flow::Held { had_turn: true }) => drop(self.held.insert(conn, turn.context.now)),
+            Ok(Flow::Held { had_turn: false }) => drop(self.held.entry(conn).or_insert(turn.context.now)),
+            Ok(Flow::Introduced(caller)) => {
+                self.unauthenticated_callers.remove(&conn);
+                if let Some(surplus) = self.quotas.enter(conn, turn.net.principal(conn), caller) {
+                    self.close(turn, surplus);
+                }
+                self.on_received(turn, replicas, cluster, conn);
+            }
+            Err(close_reason) => {
+                if matches!(close_reason, CloseReason::Frame(FrameError::Version(_)))
+                    && self.next_warning <= turn.context.now
+                {
+                    tracing::warn!(
+                        "refusing a caller, since {close_reason}; run the same version of parvol everywhere"
+                    );
+                    self.next_warning = turn.context.now + WARN_EVERY;
+                }
+                tracing::debug!(%close_reason, "closing a connection");
+                self.close(turn, conn);
+            }
+        }
+    }
+
+    /// Goes on with held connections. What frees them, a finished write or a drained socket, also
+    /// wakes the loop.
+    pub fn advance(&mut self, turn: &mut Turn, replicas: &mut Replicas, cluster: Option<ClusterId>) {
+        for conn in turn.context.peers.continuity.take_expired(turn.context.now) {
+            self.close(turn, conn);
+        }
+        let mut queue: Vec<_> = self.held.iter().map(|(&conn, &since)| (since, conn)).collect();
+        queue.sort_unstable();
+        for (_, conn) in queue {
+            self.on_received(turn, replicas, cluster, conn);
+        }
+        while let Some((&conn, &expires)) = self.unauthenticated_callers.first_key_value()
+            && expires <= turn.context.now
+        {
+            self.close(turn, conn);
+        }
+    }
+
+    pub fn is_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.unauthenticated_callers.first_key_value().map(|(_, &expires)| expires)
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.connections.len() <= NODE_CONNECTIONS, "too many connections");
+        let those = |are_strangers| {
+            self.connections
+                .iter()
+                .filter(move |(_, state)| matches!(state, InboundState::Unauthenticated) == are_strangers)
+                .map(|(conn, _)| conn)
+        };
+        assert!(
+            self.unauthenticated_callers.keys().eq(those(true)),
+            "exactly the connections without a hello have a timeout"
+        );
+        assert!(
+            self.held.keys().all(|conn| self.connections.contains_key(conn)),
+            "a closed connection is held"
+        );
+        self.quotas.check_invariants(those(false));
+    }
+}
+
+enum Flow {
+    Drained,
+    Held { had_turn: bool },
+    Introduced(Caller),
+}
+
+impl InboundState {
+    fn listen(
+        &mut self,
+        turn: &mut Turn,
+        replicas: &mut Replicas,
+        cluster: Option<ClusterId>,
+        conn: Conn,
+    ) -> Result<Flow, CloseReason> {
+        let mut had_turn = false;
+        loop {
+            match self {
+                Self::Unauthenticated => {
+                    let Some(hello) = parvol_wire::receive_hello(turn.net, conn)? else {
+                        return Ok(Flow::Drained);
+                    };
+                    if Some(hello.cluster) != cluster {
+                        return Err(CloseReason::Cluster);
+                    }
+                    if !access::may_greet(turn.net.principal(conn), &hello) {
+                        return Err(CloseReason::Impostor);
+                    }
+                    *self = match hello.from {
+                        Caller::Client { volume } => {
+                            turn.context.peers.continuity.on_client_hello(conn);
+                            Self::Client(volume, None)
+                        }
+                        Caller::Node { node, disk } => {
+                            let caller = admit(turn, conn, node, &disk, None)?;
+                            turn.context.peers.on_hello(conn, node, turn.context.now);
+                            Self::Peer(caller, None)
+                        }
+                    };
+                    return Ok(Flow::Introduced(hello.from));
+                }
+                // What a frame makes the node save must be durable no earlier than the caller's trust id.
+                Self::Peer(..) if turn.context.stale_disk_detector.is_unsaved => {
+                    return Ok(Flow::Held { had_turn });
+                }
+                Self::Peer(caller, held) => {
+                    let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
+                    if frame.header == PeerMessage::Echo {
+                        parvol_wire::send_with(turn.net, conn, &frame.header, &frame.payload);
+                        turn.context.peers.continuity.end_lease(conn, caller.0);
+                        *self = Self::Echoed;
+                        return Ok(Flow::Drained);
+                    }
+                    let is_repair = matches!(
+                        frame.header,
+                        PeerMessage::Group { group_message: GroupMessage::Resync(..), .. }
+                    );
+                    let may_change = matches!(frame.header, PeerMessage::Group { .. });
+                    if may_change && is_journal_behind(turn)
+                        || !turn.context.scheduler.admits(&turn.context.store, &frame.payload, is_repair)
+                    {
+                        turn.context.health.note_behind(turn.context.now);
+                        *held = Some(Box::new(frame));
+                        return Ok(Flow::Held { had_turn });
+                    }
+                    // This also holds a copy that is starting on an idle disk, so the node does not count as behind.
+                    if is_repair
+                        && !frame.payload.is_empty()
+                        && turn.context.scheduler.is_resync_queue_full(&turn.context.store)
+                    {
+                        *held = Some(Box::new(frame));
+                        return Ok(Flow::Held { had_turn });
+                    }
+                    from_peer(turn, replicas, conn, caller, frame)?;
+                }
+                Self::Client(volume, held) => {
+                    let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
+                    let is_reading = turn.net.unsent_bytes(conn) as u64 <= CLIENT_UNSENT_BYTES;
+                    let may_change =
+                        matches!(frame.header.ask, RequestBody::Command(_) | RequestBody::Fence(_));
+                    let needs_disk = frame.header.ask != RequestBody::Ping;
+                    // A leader that has been restored must make no entry. The gateway's old connections to it are dead.
+                    let continuity = &turn.context.peers.continuity;
+                    if may_change && !continuity.is_isolated() && !continuity.admits(conn) {
+                        *held = Some(Box::new(frame));
+                        return Ok(Flow::Held { had_turn });
+                    }
+                    if !is_reading
+                        || may_change && is_journal_behind(turn)
+                        || needs_disk
+                            && !turn.context.scheduler.admits(&turn.context.store, &frame.payload, false)
+                    {
+                        turn.context.health.note_behind(turn.context.now);
+                        *held = Some(Box::new(frame));
+                        return Ok(Flow::Held { had_turn });
+                    }
+                    from_client(turn, replicas, conn, *volume, frame);
+                }
+                Self::Echoed => return Ok(Flow::Drained),
+            }
+            had_turn = true;
+        }
+    }
+}
+
+/// Takes in what a peer says of its disk. `replaces` is the trust id that it has named on this connection before.
+fn admit(
+    turn: &mut Turn,
+    conn: Conn,
+    node: NodeId,
+    disk: &DiskIdentity,
+    replaces: Option<TrustId>,
+) -> Result<(NodeId, DiskId, TrustId), CloseReason> {
+    let NodeContext { peers, stale_disk_detector, .. } = &mut *turn.context;
+    // Taking it for the latest copy would stop the one that the managers have accepted.
+    if disk.address.is_some_and(|it| peers.is_elsewhere(node, it))
+        && stale_disk_detector.history.is_restored(node, disk)
+    {
+        Err(CloseReason::LeftBehind)
+    } else if stale_disk_detector.admit(conn, node, disk, replaces) {
+        Ok((node, disk.disk, disk.trust))
+    } else {
+        Err(CloseReason::Overtaken)
+    }
+}
+
+/// Changes without a payload add to the journal too, and only this holds them back.
+fn is_journal_behind(turn: &Turn) -> bool {
+    turn.context.store.journal_backlog().is_half_full()
+}
+
+fn next_frame<H: serde::de::DeserializeOwned>(
+    turn: &mut Turn,
+    conn: Conn,
+    held: &mut Option<Box<Frame<H>>>,
+) -> Result<Option<Frame<H>>, FrameError> {
+    if let Some(frame) = held.take() {
+        return Ok(Some(*frame));
+    }
+    let frame = parvol_wire::receive(turn.net, conn)?;
+    if let Some(Frame { payload, .. }) = frame.as_ref().filter(|frame| !frame.payload.is_empty()) {
+        turn.net.set_class(conn, payload.class());
+    }
+    Ok(frame)
+}
+
+fn from_peer(
+    turn: &mut Turn,
+    replicas: &mut Replicas,
+    conn: Conn,
+    caller: &mut (NodeId, DiskId, TrustId),
+    frame: Frame<PeerMessage>,
+) -> Result<(), CloseReason> {
+    let (node, disk, trust) = *caller;
+    let recognition = turn.context.stale_disk_detector.recognise(node, disk, trust);
+    let is_old_copy = recognition == Recognition::Superseded;
+    match frame.header {
+        PeerMessage::Ping(_) | PeerMessage::Prove
+            if turn.net.unsent_bytes(conn) as u64 > SMALL_WRITE_BYTES =>
+        {
+            return Err(CloseReason::Deaf);
+        }
+        PeerMessage::Ping(claim) => {
+            let context = &mut *turn.context;
+            context.peers.continuity.on_ping(conn, node, context.now);
+            let grant = if context.peers.knows(node) && !is_old_copy {
+                context.space.grant(&context.store, node, claim, context.peers.count(), context.now)
+            } else {
+                CreditGrant::default()
+            };
+            let pong = PeerMessage::Pong {
+                node: context.config.id,
+                host: context.config.host,
+                condition: context.condition(node),
+                grant,
+                recognition,
+            };
+            parvol_wire::send(turn.net, conn, &pong);
+        }
+        PeerMessage::RecallCredit => turn.context.peers.ping_now(node, turn.context.now),
+        PeerMessage::Prove => turn.context.peers.continuity.on_asked_to_prove(turn.net, conn),
+        PeerMessage::Reopened(identity) => {
+            if !is_old_copy || turn.context.stale_disk_detector.history.is_latest(node, disk, identity.trust)
+            {
+                *caller = admit(turn, conn, node, &identity, Some(trust))?;
+                turn.context.peers.note_lost_messages(node);
+            }
+        }
+        PeerMessage::Pong { .. } | PeerMessage::Proved | PeerMessage::Echo => {
+            return Err(FrameError::Malformed.into());
+        }
+        PeerMessage::Group { .. } if is_old_copy || !turn.context.peers.continuity.admits(conn) => {}
+        PeerMessage::Group { chunk, from, to, group_message } => {
+            let from = ReplicaId { node, serial: from };
+            disk_history::deliver(turn, replicas, chunk, (from, to), group_message, frame.payload);
+        }
+    }
+    Ok(())
+}
+
+fn from_client(
+    turn: &mut Turn,
+    replicas: &mut Replicas,
+    conn: Conn,
+    volume: VolumeId,
+    frame: Frame<Request>,
+) {
+    let Request { tag, chunk, ask, expected } = frame.header;
+    let client = Client { conn, tag, asked_at: turn.context.now, term: Term(0), is_untrusted: false };
+    if ask == RequestBody::Ping {
+        let is_busy =
+            !frame.payload.is_empty() && (turn.context.is_behind() || turn.context.peers.is_any_busy());
+        let answer = if is_busy { Err(RequestError::Busy) } else { Ok(ResponseBody::Pong) };
+        parvol_wire::send_with(turn.net, conn, &client.response(answer), &frame.payload);
+    } else if chunk.volume != volume || !access::may_ask(turn.net.principal(conn), &ask) {
+        client.answer(turn, Err(RequestError::Invalid));
+    } else if !turn.context.peers.continuity.is_isolated()
+        && let Some(replica) = replicas.touch(chunk)
+    {
+        replica.on_request(turn, client, ask, expected, frame.payload);
+    } else {
+        client.answer(turn, Err(RequestError::NotLeader { leader: None }));
+    }
+}

@@ -1,0 +1,44 @@
+//! A storage node: many groups on one disk and one event loop.
+//!
+//! The owner's loop is [`Node::step`], then a wait for the disk, the network or [`Node::deadline`].
+//! Between steps it may hand over the manager's orders and take a report. The node needs neither to
+//! serve what it already holds.
+//!
+//! A write comes in through `inbound`, is given to its group in `replica::requests`, and is written
+//! and sent on in `replica`. `peers` knows who is alive, once for all groups, and `space`
+//! knows who has room.
+
+mod access;
+mod blocks;
+mod config;
+mod context;
+mod continuity;
+mod disk_history;
+mod duplicates;
+mod health;
+mod inbound;
+mod invariants;
+mod links;
+mod message;
+mod meters;
+mod node;
+mod node_spec;
+mod peers;
+mod reopen;
+mod replica;
+mod replicas;
+mod resync;
+mod saved;
+mod schedule;
+mod space;
+
+pub use config::{Config, HostId};
+pub use message::{
+    AssignmentMessage, BlockRepairMessage, Condition, CreditGrant, CreditRequest, DiskLoad, GroupMessage,
+    PeerMessage, Piece, Recognition, ResyncMessage,
+};
+pub use node::{Node, OpenError};
+pub use node_spec::SpecError;
+pub use parvol_consensus::Ordering;
+pub use parvol_store::Options as StoreOptions;
+pub use saved::inspect;

@@ -1,0 +1,70 @@
+//! What a group is told about other nodes and about disk space.
+
+use parvol_consensus::{Demand, Links, Room};
+use parvol_io::Net;
+use parvol_types::limits::QUEUE_SHARE_BYTES;
+use parvol_types::{ChunkId, NodeId};
+
+use crate::context::NodeContext;
+use crate::health::is_disk_slow;
+
+/// The node as one group sees it.
+pub(crate) struct GroupLinks<'a> {
+    pub context: &'a mut NodeContext,
+    pub net: &'a dyn Net,
+    pub chunk: ChunkId,
+}
+
+impl Links for GroupLinks<'_> {
+    fn is_up(&self, node: NodeId) -> bool {
+        self.context.is_up_for(self.chunk, node)
+    }
+
+    fn is_drained(&self, node: NodeId) -> bool {
+        self.context.peers.is_drained(self.net, node)
+    }
+
+    fn reserve(&mut self, node: NodeId, payload_bytes: u64) -> bool {
+        // The entries that are not yet queued may be reads of the log, which an election's saves wait behind.
+        let has_share = self.context.peers.reserved_bytes(node, payload_bytes) < QUEUE_SHARE_BYTES;
+        let fits = (has_share || !is_disk_slow(&self.context.store, self.context.now))
+            && self.context.peers.reserve(self.net, self.context.now, node, self.chunk, payload_bytes);
+        if !fits {
+            self.context.scheduler.block(self.chunk);
+        }
+        fits
+    }
+
+    fn room(&mut self, node: NodeId, demand: Demand) -> Room {
+        let NodeContext { config, now, store, space, peers, scheduler, .. } = &mut *self.context;
+        let room = if node == config.id {
+            space.room(store, demand, *now)
+        } else {
+            peers.use_credit(node, *now, |credit| credit.room(demand)).unwrap_or(Room::No)
+        };
+        if room == Room::Pending {
+            scheduler.block(self.chunk);
+        }
+        room
+    }
+
+    fn has_standby_room(&mut self, node: NodeId, bytes: u64) -> bool {
+        let bytes = bytes + self.context.reservations.standby_bytes_except(self.chunk);
+        self.context.peers.use_credit(node, self.context.now, |credit| credit.has_standby_room(bytes))
+            == Some(true)
+    }
+
+    fn has_spare_room(&mut self, node: NodeId, bytes: u64) -> bool {
+        self.context.peers.use_credit(node, self.context.now, |credit| credit.has_spare_room(bytes))
+            == Some(true)
+    }
+
+    fn headroom_bytes(&self, node: NodeId) -> u64 {
+        self.context.peers.headroom_bytes(node)
+    }
+
+    fn take_room(&mut self, node: NodeId, demand: Demand) {
+        self.context.peers.use_credit(node, self.context.now, |credit| credit.spend(demand));
+        self.context.reservations.note_reserved(self.chunk);
+    }
+}

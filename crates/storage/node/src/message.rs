@@ -1,0 +1,222 @@
+//! What nodes say to each other.
+
+use std::time::Duration;
+
+use parvol_consensus::{Body, Checkpoint, Message, Provenance};
+use parvol_types::{ChunkId, Index, NodeId, Range, ReplicaId, Term};
+use parvol_wire::DiskIdentity;
+use serde::{Deserialize, Serialize};
+
+use crate::HostId;
+
+/// The header of a frame between nodes. Only a `Pong`, a `Proved` or an `Echo` goes back along the caller's connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Are you there?
+    Ping(CreditRequest),
+    /// I am.
+    Pong {
+        /// Who answers, in case the address has changed hands.
+        node: NodeId,
+        /// Its machine.
+        host: Option<HostId>,
+        /// How well it works.
+        condition: Condition,
+        /// The answer to the ping's claim.
+        grant: CreditGrant,
+        /// What it knows of the disk that the caller's hello named.
+        recognition: Recognition,
+    },
+    /// You have more credit than I can spare: ping me now.
+    RecallCredit,
+    /// From one replica to another.
+    Group {
+        /// The group.
+        chunk: ChunkId,
+        /// The sender's serial. Its node is the connection's.
+        from: u32,
+        /// The receiver.
+        to: ReplicaId,
+        /// What is said.
+        group_message: GroupMessage,
+    },
+    /// Send this payload back, for a [`PathCheck`](parvol_wire::PathCheck). Nothing follows on the connection.
+    Echo,
+    /// Say when you have proved that this connection was opened to the process that your peers know.
+    Prove,
+    /// I have, so it may carry group messages.
+    Proved,
+    /// I have reopened my replicas under a new trust id. This replaces what my hello said.
+    Reopened(Box<DiskIdentity>),
+}
+
+/// What a node tells a peer about its ability to work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    /// How long its disk has kept it waiting, if that is more than its `disk_timeout`.
+    pub stalled_for: Option<Duration>,
+    /// Whether entries wait for its disk.
+    pub is_behind: bool,
+    /// Whether its last check of the path to the peer failed.
+    pub has_failed_path_check: bool,
+    /// Whether it asks not to be handed a leadership.
+    pub declines_lead: bool,
+    /// How hard its disk has lately worked.
+    pub load: DiskLoad,
+}
+
+/// How hard writes make a disk work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskLoad {
+    /// It is idle for most of the time.
+    #[default]
+    Light,
+    /// Neither of the others.
+    Heavy,
+    /// It has been saturated for seconds, at a speed that shows it to be very slow.
+    Overloaded,
+}
+
+impl PeerMessage {
+    pub(crate) fn is_ack(&self) -> bool {
+        matches!(
+            self,
+            Self::Group { group_message: GroupMessage::Consensus(Message { body: Body::Ack(_), .. }), .. }
+        )
+    }
+}
+
+/// What a node knows of the trust id under which a peer has called it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recognition {
+    /// It is the disk's latest, but a crash could still make the node forget that.
+    Saving,
+    /// It is durably stored as the disk's latest.
+    Stored,
+    /// The disk has since run under another, so the caller has an old copy of it (C9).
+    Superseded,
+}
+
+/// What the leaders on one node need of another node's disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreditRequest {
+    /// The room for entries that are made and not yet acknowledged.
+    pub reserved_bytes: u64,
+    /// The credit that they may still spend until the answer arrives.
+    pub credit_bytes: u64,
+    /// The largest entry that waits for credit.
+    pub wanted_bytes: u64,
+    /// The largest entry that did not fit the free space in the last grant.
+    pub refused_bytes: u64,
+}
+
+/// What a node's disk offers to the leaders on another node. It replaces the last grant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreditGrant {
+    /// The room that is set aside for writes made after the claim.
+    pub credit_bytes: u64,
+    /// All room for writes, of which more could be set aside.
+    pub writable_bytes: u64,
+    /// That, and the usable part of the reserve and the headroom.
+    pub spare_bytes: u64,
+    /// The share of the spare room for writes that it would have to store only if another node failed.
+    pub standby_bytes: u64,
+    /// The part of the spare room that no write will take.
+    pub headroom_bytes: u64,
+    /// Whether it has lately refused anything for lack of room.
+    pub is_full: bool,
+}
+
+/// What one replica says to another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupMessage {
+    /// The protocol proper. The payload is that of its entry.
+    Consensus(Message),
+    /// Part of the streamed copy with this random name.
+    Resync(u64, ResyncMessage),
+    /// Part of the repair with this random name.
+    Repair(u64, BlockRepairMessage),
+    /// About orders that the sender or the receiver may have missed.
+    Assignment(AssignmentMessage),
+}
+
+/// What a replica that may have missed orders asks of another member, and the answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AssignmentMessage {
+    /// How large is the volume?
+    AskSize,
+    /// It has at least this many bytes.
+    Size(u64),
+    /// Does this node hold the chunk? Only yes is answered.
+    AskHolder(NodeId),
+    /// It does.
+    Holder(NodeId),
+}
+
+/// One pass of a streamed copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResyncMessage {
+    /// From the leader: stop applying, and say how far you are.
+    Begin {
+        /// The leader's term.
+        term: Term,
+        /// The index of the checkpoint that will end the pass.
+        through: Index,
+        /// The name of the interrupted pass that the leader could go on with.
+        resumes: Option<u64>,
+    },
+    /// Send what changed after this slot. If ranges follow, the follower still has all that it acknowledged in
+    /// the interrupted pass, except for those.
+    Ready(Index, Option<Vec<Range>>),
+    /// From the leader: these ranges are zeroes, each with its stamp. Pieces will say so again.
+    Trim(Vec<(Range, Index)>),
+    /// From the leader: some blocks. The payload is the written parts, end to end.
+    Piece(Piece),
+    /// The piece with this range and this much payload is installed. The range is empty for anything else.
+    Got(Range, u64),
+    /// There was no room for the piece with this range and this much payload, or for a probe or an end.
+    /// An empty range says that asking again soon is of no use.
+    NoRoom(Range, u64),
+    /// From the leader, after `NoRoom`: would this piece fit now? `Got` says yes. It has no payload.
+    Probe(Piece),
+    /// From the leader: that was all. The payload is that of the checkpoint's intent.
+    End(Box<Checkpoint>),
+    /// From the leader: like `End`, but blocks are missing, and so is the intent's payload. The checkpoint shows no
+    /// entry after the first slot. Two other replicas hold everything through the second, and the follower refuses
+    /// to give up more.
+    CutShort(Box<Checkpoint>, Index, Index),
+    /// The checkpoint is taken.
+    Done,
+    /// The pass cannot go on.
+    Refused,
+}
+
+/// The shape of some blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// All that it describes.
+    pub range: Range,
+    /// The parts that hold data, in order. The rest is zeroes.
+    pub written: Vec<Range>,
+    /// No later slot has touched the range.
+    pub stamp: Index,
+    /// Whether the piece may use the follower's headroom.
+    pub may_use_headroom: bool,
+}
+
+impl Piece {
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.written.iter().map(|part| part.len).sum()
+    }
+}
+
+/// The repair of damaged blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BlockRepairMessage {
+    /// Send this range, if you have applied everything through this slot.
+    Ask(Range, Index),
+    /// The payload is the range, and no later slot than this has touched it. It comes from this history.
+    Data(Index, Provenance),
+    /// Not from here, or not yet.
+    Refused,
+}

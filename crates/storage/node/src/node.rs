@@ -1,0 +1,429 @@
+//! The event loop's one step, start-up and shutdown.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use parvol_consensus::Group;
+use parvol_io::{Disk, Net, NetEvent};
+use parvol_store::{Event, RecoveredChunk, Ticket};
+use parvol_types::control::Assignment;
+use parvol_types::limits::NODE_RETAIN_BYTES;
+use parvol_types::{ChunkId, ClusterId, MetadataVersion, NodeId, Time, TrustId};
+use parvol_wire::{Caller, Hello, Payload};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::context::{NodeContext, Store, Turn};
+use crate::disk_history::{self, StaleDiskDetector};
+use crate::health::NodeHealth;
+use crate::inbound::Inbound;
+use crate::meters::Meters;
+use crate::peers::{Channel, Peers};
+use crate::reopen::Activity;
+use crate::replica::Replica;
+use crate::replicas::Replicas;
+use crate::resync::ResyncPacer;
+use crate::saved::{self, SavedNode};
+use crate::schedule::{ReadPurpose, Scheduler, Scrub};
+use crate::space::{allowance, spare_bytes};
+use crate::{Config, PeerMessage, StoreOptions};
+
+/// How soon after any work the node looks at its space and its report.
+const HOUSEKEEPING: Duration = Duration::from_millis(25);
+
+/// Why a node did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The store did not open.
+    #[error(transparent)]
+    Store(#[from] parvol_store::OpenError),
+    /// The disk is another node's.
+    #[error("this disk belongs to node {0}; give the node that id, or another directory")]
+    OtherNode(NodeId),
+    /// The store is sound, and what it holds makes no sense.
+    #[error("the disk was written by another version of parvol; run that version")]
+    Unreadable,
+}
+
+/// A storage node.
+pub struct Node {
+    pub(crate) context: NodeContext,
+    pub(crate) replicas: Replicas,
+    /// Absent until a new disk first obeys orders.
+    pub(crate) saved: Option<SavedNode>,
+    pub(crate) is_refused: bool,
+    /// The last `saved.version` that is known to be durable, and the save of a later one.
+    pub(crate) durable_version: MetadataVersion,
+    pub(crate) saving: Option<Ticket>,
+    /// Whether orders since the last step have given a replica a greater volume size.
+    pub(crate) has_grown: bool,
+    pub(crate) report_version: u64,
+    /// Replicas that the node has been told to hold, and has no room to make yet.
+    pub(crate) deferred: BTreeMap<ChunkId, Assignment>,
+    pub(crate) activity: Activity,
+    pub(crate) inbound: Inbound,
+    pub(crate) scrub: Scrub,
+    housekeeping: Option<Time>,
+    was_full: bool,
+}
+
+impl Node {
+    /// Formats or recovers a disk, and blocks until that is done. All randomness comes from the
+    /// options' seed.
+    pub fn open(
+        config: Config,
+        disk: impl Disk + 'static,
+        options: StoreOptions,
+        now: Time,
+    ) -> Result<Self, OpenError> {
+        let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+        let options = StoreOptions { seed: rng.random(), node: config.id, ..options };
+        let (mut store, found) = Store::open(Box::new(disk), options)?;
+        store.set_state_allowance(config.replica_metadata_bytes);
+        let state = found.node_state.unwrap_or_default();
+        let saved = Some(state.strip_prefix(saved::REFUSED).unwrap_or(&state))
+            .filter(|bytes| !bytes.is_empty())
+            .map(|bytes| saved::decode::<SavedNode>(bytes).ok_or(OpenError::Unreadable))
+            .transpose()?;
+        if let Some(other) = saved.as_ref().filter(|saved| saved.id != config.id) {
+            return Err(OpenError::OtherNode(other.id));
+        }
+        let disks = saved.as_ref().map(|saved| saved.disks.clone()).unwrap_or_default();
+        let mut node = Self {
+            context: NodeContext {
+                config,
+                now,
+                rng,
+                store,
+                disk: found.disk,
+                trust: found.trust,
+                stale_disk_detector: StaleDiskDetector::new(disks, config.id, found.disk, found.trust),
+                peers: Peers::new(&config),
+                health: NodeHealth::new(config.disk_timeout),
+                scheduler: Scheduler::new(now),
+                space: Default::default(),
+                reservations: Default::default(),
+                resync_pacer: ResyncPacer::new(config.copy_bytes_per_second),
+                meters: Meters::new(now),
+                effects: Vec::new(),
+            },
+            replicas: Replicas::default(),
+            durable_version: saved.as_ref().map(|saved| saved.version).unwrap_or_default(),
+            saving: None,
+            has_grown: false,
+            saved,
+            is_refused: state.starts_with(saved::REFUSED),
+            report_version: 0,
+            deferred: BTreeMap::new(),
+            activity: Activity::default(),
+            inbound: Inbound::default(),
+            scrub: Scrub::new(now + config.scrub_pause),
+            housekeeping: None,
+            was_full: false,
+        };
+        node.configure_peers();
+        for chunk in found.chunks {
+            node.recover(chunk).ok_or(OpenError::Unreadable)?;
+        }
+        Ok(node)
+    }
+
+    fn recover(&mut self, found: RecoveredChunk) -> Option<()> {
+        let (saved, entries) = saved::decode_replica(&found)?;
+        self.context.meters.counters.damage_found +=
+            entries.iter().filter(|found| found.damaged).count() as u64;
+        self.replicas.insert(found.chunk, Replica::open(&mut self.context, found.chunk, saved, entries));
+        Some(())
+    }
+
+    pub(crate) fn configure_peers(&mut self) {
+        if let Some(saved) = &self.saved {
+            let disk = self.context.stale_disk_detector.history.identity(
+                saved.id,
+                self.context.disk,
+                self.context.config.address,
+            );
+            let from = Caller::Node { node: saved.id, disk };
+            self.context.peers.configure(
+                Hello { cluster: saved.cluster, from },
+                &saved.peers,
+                self.context.now,
+            );
+        }
+    }
+
+    /// Does all that can be done now. An error means that a write or a sync failed: the disk is
+    /// retired, and the node must be dropped.
+    ///
+    /// `now` must go on while the machine is suspended. `fresh_seed` is called only when the node rejoins its peers,
+    /// and must not repeat itself even if the machine has been set back with its memory.
+    pub fn step(&mut self, now: Time, net: &mut dyn Net, fresh_seed: impl FnOnce() -> u64) -> io::Result<()> {
+        self.context.now = now;
+        let cluster = self.cluster();
+        let turn = &mut Turn { context: &mut self.context, net };
+        turn.context.peers.begin_step(turn.net, now);
+
+        // The disk comes first, so that no write that has finished is taken for a stalled one.
+        while let Some(event) = turn.context.store.poll() {
+            if let Event::Saved { chunk: None, ticket } = event
+                && self.saving.take_if(|saving| *saving == ticket).is_some()
+            {
+                if !self.has_grown {
+                    self.durable_version = self.saved.as_ref().expect("it has just been saved").version;
+                }
+                self.report_version += 1;
+                turn.context.stale_disk_detector.is_saving = false;
+            }
+            if let Event::Saved { ticket, .. } = event {
+                self.activity.on_saved(ticket);
+            }
+            on_store_event(turn, &mut self.replicas, &mut self.scrub, event)?;
+        }
+        turn.context.scheduler.measure_speed(&turn.context.store, now);
+        self.replicas.answer_abandoned(turn);
+        self.inbound.advance(turn, &mut self.replicas, cluster);
+        while let Some(event) = turn.net.poll() {
+            on_net_event(turn, &mut self.replicas, &mut self.inbound, cluster, event);
+        }
+        if let Some(ticket) = self.saved.as_mut().and_then(|saved| save_disk_history(turn.context, saved)) {
+            self.saving = Some(ticket);
+            self.inbound.advance(turn, &mut self.replicas, cluster);
+        }
+        let reservations =
+            || turn.context.reservations.totals(|chunk| self.replicas.get(chunk).map(Replica::group));
+        turn.context.peers.advance(turn.net, now, turn.context.config.peer_timeout, reservations);
+        if let Some(saved) = &mut self.saved
+            && self.activity.advance(turn, &mut self.replicas, saved, fresh_seed)
+        {
+            self.saving = save_disk_history(turn.context, saved).or(self.saving);
+            self.report_version += 1;
+        }
+        while let Some((peer, change)) = turn.context.peers.changed.pop() {
+            self.replicas.touch_where(
+                |replica| replica.knows(peer),
+                |replica| replica.on_peer_changed(turn.context, peer, change),
+            );
+        }
+        for chunk in turn.context.scheduler.take_due_retries(now).into_iter().flatten() {
+            self.replicas.touch(chunk);
+        }
+        let is_running = self.activity.is_running();
+        if is_running {
+            self.scrub.advance(turn.context, &self.replicas);
+        }
+        let worked = is_running && self.replicas.advance(turn, self.has_grown);
+        // A manager takes a reported version to mean that the size is durable too, since a recovery reads
+        // it from the replicas. They have saved it only now, so the report waits for a later save.
+        if let Some(saved) = self.saved.as_ref().filter(|_| is_running && std::mem::take(&mut self.has_grown))
+        {
+            self.saving = Some(turn.context.store.save_node(saved::encode(saved), true));
+        }
+
+        // The longer way starts first. For a read that is the disk, and for a write a follower's copy.
+        turn.context.store.disk_mut().hurry();
+        turn.net.flush();
+        turn.context.store.keep_free(turn.context.space.write_floor_bytes(&turn.context.store));
+        turn.context.store.flush(now);
+        turn.context.scheduler.measure_backlog(
+            &turn.context.store,
+            turn.context.meters.counters.read_bytes,
+            now,
+        );
+
+        let is_due = self.housekeeping.take_if(|due| *due <= now).is_some();
+        if is_due {
+            self.keep_house(net);
+        }
+        if worked && !is_due || self.needs_housekeeping() {
+            self.housekeeping.get_or_insert(now + HOUSEKEEPING);
+        }
+        self.context.scheduler.plan_retry(self.inbound.is_holding(), now);
+        self.context.peers.end_step(now);
+        Ok(())
+    }
+
+    /// When to step again if nothing happens before.
+    pub fn deadline(&self) -> Option<Time> {
+        let Self { context, replicas, inbound, scrub, housekeeping, .. } = self;
+        [
+            // The end of the journal's write wakes the loop.
+            replicas
+                .deadline()
+                .filter(|_| self.activity.is_running() && !context.store.journal_backlog().is_full()),
+            context.store.deadline(),
+            context.peers.deadline(),
+            inbound.deadline(),
+            scrub.deadline().filter(|_| self.activity.is_running()),
+            *housekeeping,
+            context.scheduler.deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    /// Whether all its work is a queue of pages, so that the loop may take long turns.
+    pub fn is_streaming(&self) -> bool {
+        self.context.scheduler.is_streaming(&self.context.store, self.context.now)
+    }
+
+    /// Whether a peer knows that another copy of this disk has run since this one did. That peer ignores
+    /// the node, which must stop (C9).
+    pub fn is_superseded(&self) -> bool {
+        self.context.peers.is_superseded
+    }
+
+    /// Changes whenever the node starts or rejoins its peers.
+    pub fn trust_id(&self) -> TrustId {
+        self.context.trust
+    }
+
+    /// Finishes the disk's work and stops.
+    pub fn stop(self) -> io::Result<()> {
+        self.context.store.stop()
+    }
+
+    /// How many of its groups wait for something. An idle node has none.
+    pub fn busy_groups(&self) -> usize {
+        self.replicas.iter().filter(|replica| replica.is_busy()).count()
+    }
+
+    /// The room that is left for short trims and for entries that a chunk cannot go on without.
+    pub fn spare_bytes(&self) -> u64 {
+        spare_bytes(&self.context.store)
+    }
+
+    /// The state of one group, for finding out why it is stuck.
+    pub fn group(&self, chunk: ChunkId) -> Option<&Group> {
+        self.replicas.get(chunk).map(Replica::group)
+    }
+
+    pub(crate) fn cluster(&self) -> Option<ClusterId> {
+        self.saved.as_ref().map(|saved| saved.cluster)
+    }
+
+    /// Whether something has changed, or may, without any replica's work.
+    fn needs_housekeeping(&self) -> bool {
+        let context = &self.context;
+        context.is_full() != self.was_full
+            || context.space.has_lately_refused(context.now)
+            || context.space.is_contended(context.now)
+            || !self.deferred.is_empty()
+    }
+
+    fn keep_house(&mut self, net: &mut dyn Net) {
+        self.make_deferred_replicas();
+        let is_full = self.context.is_full();
+        let mut changed = std::mem::replace(&mut self.was_full, is_full) != is_full;
+        let turn = &mut Turn { context: &mut self.context, net };
+        let retained_bytes =
+            self.replicas.review(|replica| changed |= replica.refresh_report(&turn.links(replica.chunk())));
+        self.report_version += u64::from(changed);
+        if !self.activity.is_running() {
+            return;
+        }
+
+        let NodeContext { space, store, peers, now, .. } = &mut self.context;
+        // Doing this only when a peer goes down would miss a ping of its own that arrives later.
+        space.forget_where(|peer| !peers.is_up(peer));
+        for peer in space.overpromised(store, peers.count(), *now) {
+            peers.send(net, *now, peer, Channel::Control, &PeerMessage::RecallCredit, &Payload::EMPTY);
+        }
+        net.flush();
+
+        if self.context.store.journal_backlog().is_full() {
+            // Releasing entries saves state, which must wait too.
+            self.housekeeping = Some(self.context.now + HOUSEKEEPING);
+        } else if is_full || self.context.space.is_contended(self.context.now) {
+            let turn = &mut Turn { context: &mut self.context, net };
+            self.replicas
+                .touch_where(|replica| replica.group().can_make_room(), |replica| replica.make_room(turn));
+        } else if retained_bytes > NODE_RETAIN_BYTES.min(self.context.store.capacity_bytes() / 4) {
+            let greatest = self
+                .replicas
+                .iter()
+                .filter(|replica| replica.group().can_compact())
+                .max_by_key(|replica| allowance::retained_bytes(replica.group()))
+                .map(Replica::chunk);
+            self.replicas.touch_where(|replica| Some(replica.chunk()) == greatest, Replica::compact);
+        }
+    }
+}
+
+/// Starts to save the trust ids that the node has learnt, if any are new.
+fn save_disk_history(context: &mut NodeContext, saved: &mut SavedNode) -> Option<Ticket> {
+    let NodeContext { stale_disk_detector, peers, store, .. } = context;
+    std::mem::take(&mut stale_disk_detector.is_unsaved).then(|| {
+        stale_disk_detector.shrink(|node| peers.knows(node));
+        saved.disks = stale_disk_detector.history.clone();
+        stale_disk_detector.is_saving = true;
+        store.save_node(saved::encode(saved), true)
+    })
+}
+
+fn on_net_event(
+    turn: &mut Turn,
+    replicas: &mut Replicas,
+    inbound: &mut Inbound,
+    cluster: Option<ClusterId>,
+    event: NetEvent,
+) {
+    let now = turn.context.now;
+    match event {
+        NetEvent::Accepted(conn) => inbound.on_accepted(turn, conn),
+        NetEvent::Received(conn) if turn.context.peers.has_dialled(conn) => {
+            let own_wait = turn.context.disk_wait();
+            turn.context.peers.on_received(turn.net, now, conn, own_wait);
+            disk_history::deliver_delayed(turn, replicas);
+        }
+        NetEvent::Received(conn) | NetEvent::Drained(conn) => {
+            inbound.on_received(turn, replicas, cluster, conn)
+        }
+        NetEvent::Closed(conn) => {
+            turn.context.peers.on_closed(turn.net, now, conn);
+            inbound.on_closed(turn, conn);
+        }
+    }
+}
+
+fn on_store_event(
+    turn: &mut Turn,
+    replicas: &mut Replicas,
+    scrub: &mut Scrub,
+    event: Event,
+) -> io::Result<()> {
+    match event {
+        Event::Appended { chunk, id } => {
+            if let Some(replica) = replicas.touch(chunk) {
+                replica.on_appended(turn.context, id);
+            }
+        }
+        Event::Saved { chunk, ticket } => {
+            if let Some(chunk) =
+                chunk.filter(|&chunk| replicas.get(chunk).is_some_and(|replica| replica.awaits(ticket)))
+            {
+                replicas.touch(chunk).expect("it was just seen").on_saved();
+            }
+        }
+        Event::Read { id, result } => {
+            let reading = turn.context.scheduler.finish_read(id);
+            if let Ok(bytes) = &result {
+                assert_eq!(bytes.len() as u64, reading.bytes, "a read returns all that it asked for");
+            }
+            match &reading.purpose {
+                ReadPurpose::Entry { to, .. } => turn.context.peers.unreserve(to.node, reading.bytes),
+                ReadPurpose::Scrub(range) => scrub.on_read(turn.context, *range),
+                _ => {}
+            }
+            if let Some(replica) =
+                replicas.touch(reading.chunk).filter(|replica| replica.id() == reading.replica)
+                && !turn.context.peers.continuity.is_isolated()
+            {
+                replica.on_read(turn, id, reading.purpose, result);
+            }
+        }
+        Event::Failed(error) => return Err(error),
+    }
+    Ok(())
+}

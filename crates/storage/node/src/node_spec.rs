@@ -1,0 +1,200 @@
+//! The node's side of the control plane: it obeys orders and writes reports.
+
+use std::collections::BTreeMap;
+
+use parvol_consensus::HardState;
+use parvol_types::ReplicaId;
+use parvol_types::control::{Assignment, Inventory, NodeReport, NodeSpec};
+use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES};
+
+use crate::Node;
+use crate::replica::Replica;
+use crate::saved::{self, MetadataCopy, SavedNode, SavedReplica};
+use crate::space::has_room_for_replica;
+
+/// Why a node ignored orders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SpecError {
+    /// They come from a manager with other metadata.
+    #[error("the manager belongs to another cluster than this node's disk; check the list of managers")]
+    OtherCluster,
+    /// They are for the disk that this one replaced, or their metadata lacks a decision that this
+    /// node has obeyed. Old metadata could otherwise make a destroyed replica again, empty (C16).
+    #[error("the orders are out of date")]
+    Stale,
+}
+
+impl Node {
+    /// Makes, steers and destroys replicas as the manager says. The next step carries it out.
+    pub fn reconcile(&mut self, node_spec: NodeSpec) -> Result<(), SpecError> {
+        if self.cluster().is_some_and(|cluster| cluster != node_spec.cluster) {
+            return Err(SpecError::OtherCluster);
+        }
+        let reconciled = self.saved.as_ref().map(|saved| saved.version).unwrap_or_default();
+        let follows = reconciled.is_within(node_spec.version) || reconciled.is_within(node_spec.ancestor);
+        if node_spec.disk != self.context.disk || !follows {
+            return Err(SpecError::Stale);
+        }
+
+        let id = self.context.config.id;
+        let kept = self.saved.iter().filter(|_| node_spec.keep_peers).flat_map(|saved| &saved.peers);
+        let peers: BTreeMap<_, _> = kept.chain(&node_spec.peers).map(|&peer| (peer.node, peer)).collect();
+        let peers = peers.into_values().filter(|peer| peer.node != id).collect();
+        let record =
+            Some(node_spec.record).filter(|record| record.len() <= MAX_RECORD_BYTES).unwrap_or_default();
+        let disks = self.context.stale_disk_detector.history.clone();
+        let registered_as = (self.context.config.address, self.context.trust);
+        let saved = SavedNode {
+            id,
+            cluster: node_spec.cluster,
+            peers,
+            version: node_spec.version,
+            record,
+            disks,
+            registered_as,
+        };
+        if self.saved.as_ref() != Some(&saved) {
+            // The store keeps changes in order, so the version is durable before anything below is.
+            self.saving = Some(self.context.store.save_node(saved::encode(&saved), true));
+            let has_new_peers = self.saved.as_ref().is_none_or(|old| old.peers != saved.peers);
+            self.saved = Some(saved);
+            if has_new_peers {
+                self.configure_peers();
+            }
+        }
+        self.context.space.set_reserve_released(node_spec.reserve_released);
+        for (chunk, id) in node_spec.removals {
+            if self.deferred.get(&chunk).is_some_and(|deferred| deferred.replica == id) {
+                self.deferred.remove(&chunk);
+            }
+            if self.replicas.get(chunk).is_some_and(|replica| replica.id() == id) {
+                self.replicas.destroy(&mut self.context, chunk);
+                self.report_version += 1;
+            }
+        }
+        if node_spec.is_first && self.replicas.is_empty() && !node_spec.assignments.is_empty() {
+            self.context.peers.continuity.note_first_replicas();
+        }
+        for assignment in node_spec.assignments {
+            self.assign(assignment);
+        }
+        if node_spec.trusted == Some(self.context.trust) {
+            self.replicas.touch_where(Replica::is_untrusted, Replica::trust);
+        }
+        Ok(())
+    }
+
+    /// Whether the last orders are durable. Each is saved, so a caller that does not wait for this can give
+    /// them faster than the disk takes them.
+    pub fn is_ready_for_node_spec(&self) -> bool {
+        self.saving.is_none()
+    }
+
+    pub(crate) fn make_deferred_replicas(&mut self) {
+        let possible = self.deferred.values().filter(|assignment| self.may_make(assignment));
+        for assignment in possible.cloned().collect::<Vec<_>>() {
+            self.assign(assignment);
+        }
+    }
+
+    /// Whether there is room for a new replica. A founder may use the journal's reserve while another
+    /// founder is down, since the chunk's first election then needs it.
+    fn may_make(&self, assignment: &Assignment) -> bool {
+        let founders = &assignment.initial_config.voters;
+        let is_down = |id: &ReplicaId| *id != assignment.replica && !self.context.peers.is_up(id.node);
+        let is_needed = founders.contains(&assignment.replica) && founders.iter().any(is_down);
+        has_room_for_replica(&self.context.store) || is_needed && self.context.store.has_room_for_state()
+    }
+
+    fn assign(&mut self, assignment: Assignment) {
+        self.deferred.remove(&assignment.chunk);
+        if self.replicas.get(assignment.chunk).is_none() && !self.may_make(&assignment) {
+            self.deferred.insert(assignment.chunk, assignment);
+            return;
+        }
+        let Assignment {
+            chunk,
+            chunk_bytes,
+            replica: id,
+            trust,
+            initial_config,
+            target,
+            preferred_leader,
+            ..
+        } = assignment;
+        let members = [&target.voters[..], &assignment.leaving].concat();
+        let metadata =
+            MetadataCopy { volume_bytes: assignment.volume_bytes, record: assignment.record, members };
+        if metadata.record.len() > MAX_RECORD_BYTES || metadata.members.len() > MAX_ASSIGNED_MEMBERS {
+            return tracing::error!(%chunk, "ignoring a malformed assignment");
+        }
+        if self.replicas.get(chunk).is_none() {
+            let state = HardState::initial_config(&initial_config);
+            let saved = SavedReplica { id, chunk_bytes, trust, state, metadata: metadata.clone() };
+            if id.node != self.context.config.id
+                || chunk_bytes > MAX_CHUNK_BYTES
+                || !saved.state.is_well_formed(chunk_bytes)
+            {
+                return tracing::error!(%chunk, "ignoring a malformed assignment");
+            }
+            self.context.store.save(chunk, saved::encode(&saved), false);
+            let mut replica = Replica::open(&mut self.context, chunk, saved, Vec::new());
+            if preferred_leader == Some(id) && target.generation == 0 {
+                replica.wake();
+            }
+            self.replicas.insert(chunk, replica);
+            self.report_version += 1;
+        }
+        // An earlier member on this node stays until the manager names it for removal.
+        let Some(replica) = self.replicas.get(chunk).filter(|replica| replica.id() == id) else { return };
+        let (is_steered, is_stored) =
+            (replica.is_steered(&target, preferred_leader), *replica.metadata() == metadata);
+        self.has_grown |= replica.metadata().volume_bytes < metadata.volume_bytes;
+        if !is_steered {
+            self.replicas.touch(chunk).expect("it was just seen").steer(target, preferred_leader);
+        }
+        if let Some(successor) = assignment.vouched_successor {
+            self.replicas.touch(chunk).expect("it was just seen").waive_predecessor(successor);
+        }
+        if !is_stored {
+            self.replicas.touch(chunk).expect("it was just seen").set_metadata(metadata);
+        }
+    }
+
+    /// What the node holds of the metadata.
+    pub fn inventory(&self) -> Inventory {
+        let (record, peers) =
+            self.saved.as_ref().map(|saved| (saved.record.clone(), saved.peers.clone())).unwrap_or_default();
+        let replicas = self.replicas.iter().map(Replica::inventory).collect();
+        Inventory { report: self.report(), record, peers, replicas }
+    }
+
+    /// Changes whenever the report has news other than counters, space used or a copy's progress.
+    pub fn report_version(&self) -> u64 {
+        self.report_version
+    }
+
+    /// What the node has to say of itself, at most a few hundredths of a second old.
+    pub fn report(&self) -> NodeReport {
+        let usage = self.context.store.usage();
+        NodeReport {
+            node: self.context.config.id,
+            cluster: self.cluster(),
+            disk: self.context.disk,
+            trust: self.context.trust,
+            version: self.durable_version,
+            is_saving_node_spec: self.saving.is_some() || self.has_grown,
+            is_volatile: self.context.config.is_volatile,
+            capacity_bytes: usage.capacity_bytes,
+            used_bytes: usage.used_bytes,
+            room_bytes: self.context.space.writable_bytes(&self.context.store),
+            reserve_bytes: self.context.space.reserve_bytes(&self.context.store),
+            full: self.context.is_full(),
+            replicas: self.replicas.iter().map(|replica| replica.report(&self.context)).collect(),
+            is_isolated: self.context.peers.continuity.is_isolated() && !self.replicas.is_empty(),
+            reachable_peers: self.context.peers.reachable().collect(),
+            counters: self.context.meters.counters,
+            meters: self.context.meters.report(&self.context.store, self.context.now),
+        }
+    }
+}

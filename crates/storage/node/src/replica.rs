@@ -1,0 +1,629 @@
+//! One replica: it feeds its group events, and carries out the group's effects.
+//!
+//! All else is done by components that own their state. None of them knows the replica: each is handed the
+//! group, and whatever it needs of another component.
+
+mod assignment;
+mod block_repair;
+mod client;
+mod digest;
+mod info;
+mod invariants;
+mod parked;
+mod reads;
+mod report;
+mod requests;
+mod spec;
+mod timer;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use parvol_consensus::{Body, Effect, Group, Links, Message, Recovered, Settings};
+use parvol_store::{Damage, ReadId, Ticket};
+use parvol_types::control::{ReplicaInventory, ReplicaReport, Target};
+use parvol_types::limits::space_for_entry;
+use parvol_types::{ChunkId, EntryId, Incarnation, NodeId, Range, ReplicaId, Time};
+use parvol_wire::Payload;
+use rand::Rng;
+
+use self::assignment::AssignmentCheck;
+use self::block_repair::BlockRepair;
+pub(crate) use self::client::Client;
+pub(crate) use self::info::ReplicaInfo;
+use self::report::ReportCache;
+use self::spec::ReplicaSpec;
+use crate::context::{NodeContext, Turn};
+use crate::health::{LeaderTransfer, PeerChange, PreferredLeader, QuorumWatch, Watchdog};
+use crate::peers::Channel;
+use crate::resync::{IncomingPass, ResyncReceiver, ResyncSender};
+use crate::saved::{self, MetadataCopy, SavedReplica};
+use crate::schedule::ReadPurpose;
+use crate::space::{allowance, spare_bytes};
+use crate::{BlockRepairMessage, GroupMessage, ResyncMessage};
+
+pub(crate) struct Replica {
+    chunk: ChunkId,
+    chunk_bytes: u64,
+    group: Group,
+    timer: timer::GroupTimer,
+    /// The payloads of the entries made in this step. Any other is read back from the store.
+    fresh: Vec<(EntryId, Payload)>,
+    urgent_saves: VecDeque<Ticket>,
+    requests: requests::Requests,
+    spec: ReplicaSpec,
+    assignment: AssignmentCheck,
+    report: ReportCache,
+    resync_sender: ResyncSender,
+    resync_receiver: ResyncReceiver,
+    repair: BlockRepair,
+    quorum: QuorumWatch,
+    watchdog: Watchdog,
+    preferred_leader: PreferredLeader,
+    transfer: LeaderTransfer,
+}
+
+impl Replica {
+    pub fn open(
+        context: &mut NodeContext,
+        chunk: ChunkId,
+        saved: SavedReplica,
+        entries: Vec<Recovered>,
+    ) -> Self {
+        let SavedReplica { id, chunk_bytes, trust, mut state, metadata } = saved;
+        state.untrusted |= trust != context.trust;
+        let retain_bytes = context.config.group.retain_bytes.min(context.store.capacity_bytes() / 8);
+        let settings = Settings { chunk_bytes, retain_bytes, ..context.config.group };
+        let mut group = Group::open(settings, id, Incarnation(context.rng.random()), state, entries);
+        group.note_highest_stamp(context.store.max_stamp(chunk, Range::ALL));
+        let (info, spec) = (ReplicaInfo { id, chunk, chunk_bytes }, ReplicaSpec::new(metadata));
+        let report = ReportCache::new(chunk, &group, &spec);
+        Self {
+            chunk,
+            chunk_bytes,
+            group,
+            timer: Default::default(),
+            fresh: Vec::new(),
+            urgent_saves: VecDeque::new(),
+            requests: Default::default(),
+            assignment: AssignmentCheck::new(info),
+            spec,
+            report,
+            resync_sender: ResyncSender::new(info),
+            resync_receiver: ResyncReceiver::new(info),
+            repair: BlockRepair::new(info),
+            quorum: QuorumWatch::default(),
+            watchdog: Watchdog::default(),
+            preferred_leader: PreferredLeader::new(context.now),
+            transfer: LeaderTransfer::default(),
+        }
+    }
+
+    pub fn destroy(mut self, context: &mut NodeContext, abandoned: &mut Vec<Client>) {
+        self.release(context, abandoned);
+        context.store.remove(self.chunk);
+    }
+
+    /// The node is isolated, and so may have been set back.
+    pub fn stop(&mut self, turn: &mut Turn, abandoned: &mut Vec<Client>) {
+        self.group.drop_unwitnessed_entries();
+        self.store_payload(turn, &Payload::EMPTY);
+        self.release(turn.context, abandoned);
+    }
+
+    /// Gives back what it holds of the node's shared state.
+    fn release(&mut self, context: &mut NodeContext, abandoned: &mut Vec<Client>) {
+        context.reservations.set_standby_bytes(self.chunk, 0);
+        context.health.set_needs_stalled_peers(self.chunk, false);
+        self.resync_sender.stop(context);
+        std::mem::take(&mut self.requests).abandon(context, abandoned);
+    }
+
+    /// Starts again from what the store holds, all of which must be durable. It keeps only its orders, and what
+    /// it knows of damage.
+    pub fn reopen(&mut self, context: &mut NodeContext) {
+        let found = context.store.contents(self.chunk).expect("a replica has a chunk in the store");
+        let entries = found.entries.iter().map(|found| Recovered {
+            entry: saved::decode(&found.header).expect("it has been read or written by this process"),
+            damaged: self.group.is_damaged(found.id),
+        });
+        let saved = saved::decode(&found.state).expect("it has been read or written by this process");
+        let old = std::mem::replace(self, Self::open(context, self.chunk, saved, entries.collect()));
+        if let Some(target) = old.spec.target() {
+            self.steer(target.clone(), old.preferred_leader.get());
+        }
+        if old.metadata() != self.metadata() {
+            self.set_metadata(old.metadata().clone());
+        }
+    }
+
+    /// Does what the events of this step have made possible. Returns when it next needs a turn.
+    pub fn advance(&mut self, turn: &mut Turn) -> Option<Time> {
+        self.quorum.update(turn.context, self.chunk, &self.group);
+        self.quorum.announce_trust(turn, &self.info(), &self.group);
+        self.watchdog.advance(turn, self.chunk, &mut self.group, &self.resync_sender);
+        if self.timer.has_run_out(turn.context.now, self.group.term())
+            && !self.preferred_leader.has_head_start(turn.context, &self.group)
+            && !self.transfer.awaits_successor(&self.group, turn.context.now)
+        {
+            self.timer.note_timeout(&self.group);
+            self.group.handle_timeout(&turn.links(self.chunk));
+        }
+        self.spec.save_if_changed(&mut self.group);
+        self.preferred_leader.advance(turn.context, &mut self.group, self.resync_sender.is_active());
+        self.repair.advance(turn, &mut self.group);
+        loop {
+            self.poll(turn);
+            self.resync_sender.advance_throttle(turn.context, &self.group);
+            let admitted = self.retry_parked(turn);
+            let ended = self.resync_sender.advance(turn, &mut self.group, self.repair.is_active());
+            if !admitted && !ended && !self.resync_receiver.expire(turn, &mut self.group) {
+                break;
+            }
+        }
+        self.fresh.clear();
+
+        let waits_for = self.group.timer(&turn.links(self.chunk));
+        self.timer.note_saving(turn.context.now, !self.urgent_saves.is_empty());
+        let is_reachable = |peer: &ReplicaId| turn.context.peers.is_reachable(peer.node);
+        let reachable = self.group.awaits_votes().then(|| self.group.peers().filter(is_reachable).count());
+        self.timer.note_reachable_peers(turn.context.now, reachable);
+        let due = self.timer.set(turn.context, waits_for, self.group.term());
+        if due.is_none() {
+            self.fresh.shrink_to_fit();
+            self.requests.shrink();
+        }
+        let due = due.or_else(|| self.watchdog.deadline(turn, self.chunk, &self.group));
+        let (context, requests) = (&*turn.context, &self.requests);
+        [
+            due,
+            requests.deadline(context.now),
+            self.resync_sender.deadline(context, self.repair.is_active()),
+            self.resync_receiver.deadline(),
+            self.repair.deadline(),
+            self.preferred_leader.deadline(context, &self.group),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    fn poll(&mut self, turn: &mut Turn) {
+        let mut effects = std::mem::take(&mut turn.context.effects);
+        self.group.poll(&mut turn.links(self.chunk), &mut effects);
+        self.note_standby_bytes(turn.context);
+        effects.drain(..).for_each(|effect| self.carry_out(turn, effect, &Payload::EMPTY));
+        turn.context.effects = effects;
+    }
+
+    fn note_standby_bytes(&self, context: &mut NodeContext) {
+        context.reservations.set_standby_bytes(self.chunk, self.group.standby_bytes());
+    }
+
+    /// Carries out the effects of the event that brought `payload`, while the store has room for it.
+    fn store_payload(&mut self, turn: &mut Turn, payload: &Payload) {
+        let mut effects = std::mem::take(&mut turn.context.effects);
+        self.group.take_effects(&mut effects);
+        effects.drain(..).for_each(|effect| self.carry_out(turn, effect, payload));
+        turn.context.effects = effects;
+    }
+
+    fn carry_out(&mut self, turn: &mut Turn, effect: Effect, payload: &Payload) {
+        let (chunk, store) = (self.chunk, &mut turn.context.store);
+        match effect {
+            Effect::Send { to, message } => self.send_message(turn, to, message),
+            Effect::Append(entry) => {
+                assert_eq!(
+                    entry.payload_bytes(),
+                    payload.len() as u64,
+                    "an entry is stored with its own payload"
+                );
+                if Channel::for_payload(payload) == Channel::Urgent {
+                    turn.context.scheduler.note_awaited(turn.context.now);
+                }
+                store.append_as(
+                    payload.class(),
+                    chunk,
+                    entry.id,
+                    saved::encode(&entry),
+                    payload.bytes().clone(),
+                );
+            }
+            Effect::Store { entry, range, stamp } => {
+                assert!(
+                    range.is_sectors_within(self.chunk_bytes),
+                    "a group applies only well-formed entries"
+                );
+                store.apply(chunk, entry, range.offset, stamp);
+                self.note_applied(range);
+            }
+            Effect::Zero { range, stamp } => {
+                // Where nothing is written, the stamp would take space and tell a copy nothing: an
+                // earlier trim's stamp already covers any data that another replica has there.
+                if store.may_hold_data(chunk, range) {
+                    store.zero(chunk, range, stamp);
+                    self.resync_sender.note_trim(range);
+                }
+                self.note_applied(range);
+            }
+            Effect::Release(id) => store.release(chunk, id),
+            Effect::Save { state, urgent } => {
+                let saved = SavedReplica {
+                    id: self.group.id(),
+                    chunk_bytes: self.chunk_bytes,
+                    trust: turn.context.trust,
+                    state: *state,
+                    metadata: self.spec.metadata().clone(),
+                };
+                let ticket = store.save(chunk, saved::encode(&saved), urgent);
+                self.urgent_saves.extend(urgent.then_some(ticket));
+            }
+            Effect::Answer { asked, outcome } => {
+                self.requests.on_answer(turn, self.group.chunk_state(), asked, outcome)
+            }
+            Effect::Confirmed(round) => self.requests.on_confirmed(turn, round),
+            Effect::Resync { to, .. } => self.resync_sender.start(to, turn.context.now),
+            Effect::Elected { filled, skipped } => {
+                tracing::debug!(%chunk, term = %self.group.term(), filled, skipped, "elected");
+                turn.context.meters.record_election(filled, skipped);
+                self.preferred_leader.postpone_transfer(turn.context);
+            }
+            Effect::Deposed => {
+                self.requests.on_deposed(turn, self.group.leader().map(|leader| leader.node));
+                self.resync_sender.stop(turn.context);
+            }
+        }
+    }
+
+    fn send_message(&mut self, turn: &mut Turn, to: ReplicaId, message: Message) {
+        if matches!(message.body, Body::TimeoutNow) {
+            self.transfer.begin(to, message.term);
+        }
+        let Some((id, bytes)) =
+            message.entry().map(|entry| (entry.id, entry.payload_bytes())).filter(|&(_, bytes)| bytes > 0)
+        else {
+            return self.send(turn, to, Channel::Control, message, &Payload::EMPTY);
+        };
+        if let Ok(at) = self.fresh.binary_search_by_key(&id, |(id, _)| *id) {
+            turn.context.peers.unreserve(to.node, bytes);
+            let channel = turn.context.peers.channel_for_entry(turn.net, to.node, &self.fresh[at].1);
+            self.send(turn, to, channel, message, &self.fresh[at].1);
+        } else {
+            self.info().read_entry(turn.context, id, bytes, ReadPurpose::Entry { to, message });
+        }
+    }
+
+    /// Sends a message of the consensus protocol.
+    fn send(&self, turn: &mut Turn, to: ReplicaId, channel: Channel, message: Message, payload: &Payload) {
+        self.info().send(turn, to, channel, GroupMessage::Consensus(message), payload);
+    }
+
+    /// An entry has changed the blocks of a range.
+    fn note_applied(&mut self, range: Range) {
+        note_change(&mut self.resync_sender, &mut self.repair, range);
+        self.note_own_change(range);
+    }
+
+    /// An entry or a block repair has changed them, which matters to a resync that is resumed.
+    fn note_own_change(&mut self, range: Range) {
+        self.resync_sender.note_own_change(range);
+        self.resync_receiver.note_own_change(range);
+    }
+
+    pub fn on_group_message(
+        &mut self,
+        turn: &mut Turn,
+        from: ReplicaId,
+        group_message: GroupMessage,
+        payload: Payload,
+    ) {
+        if !self.assignment.check_sender(turn, &self.spec, &self.group, from.node, &group_message) {
+            return;
+        }
+        match group_message {
+            GroupMessage::Consensus(message) => self.on_message(turn, from, message, &payload),
+            GroupMessage::Resync(id, message) => self.on_resync_message(turn, from, id, message, &payload),
+            GroupMessage::Repair(id, message) => {
+                let data = match message {
+                    BlockRepairMessage::Ask(range, through) => {
+                        return self.repair.on_request(turn, &self.group, from, id, range, through);
+                    }
+                    BlockRepairMessage::Data(stamp, source) => {
+                        let is_admitted = self.repair.awaits(id) && self.group.admit_repair(source);
+                        self.store_payload(turn, &Payload::EMPTY);
+                        is_admitted.then_some((stamp, payload.bytes()))
+                    }
+                    BlockRepairMessage::Refused => None,
+                };
+                if let Some(repaired) = self.repair.on_reply(turn.context, from, id, data) {
+                    self.note_own_change(repaired);
+                }
+            }
+            GroupMessage::Assignment(message) => {
+                self.assignment.on_message(turn, &self.spec, &self.group, from, message)
+            }
+        }
+    }
+
+    fn on_resync_message(
+        &mut self,
+        turn: &mut Turn,
+        from: ReplicaId,
+        id: u64,
+        message: ResyncMessage,
+        payload: &Payload,
+    ) {
+        match message {
+            // Whatever can be applied from the log need not be sent.
+            ResyncMessage::Begin { .. } => self.poll(turn),
+            // Effects of earlier events come first, as they would have on any other disk.
+            ResyncMessage::Trim(_) | ResyncMessage::Piece(_) => {
+                self.resync_receiver.note_stamps(
+                    turn.context,
+                    &mut self.group,
+                    IncomingPass { from, id },
+                    &message,
+                );
+                self.store_payload(turn, &Payload::EMPTY);
+            }
+            _ => {}
+        }
+        let Self { group, resync_sender: sender, resync_receiver: receiver, repair, .. } = self;
+        let (context, pass) = (&mut *turn.context, IncomingPass { from, id });
+        let on_change = |range| note_change(sender, repair, range);
+        let reply = match message {
+            ResyncMessage::Begin { term, through, resumes } => {
+                let reply = receiver.on_begin(group, pass, (term, through), resumes, context.now);
+                if reply != ResyncMessage::Refused {
+                    // A repair that was asked for before may bring older blocks than an earlier pass has.
+                    repair.note_change(Range::ALL);
+                }
+                reply
+            }
+            ResyncMessage::Trim(ranges) => receiver.on_trim(context, group, pass, &ranges, on_change),
+            ResyncMessage::Probe(piece) => receiver.on_probe(context, group, pass, &piece),
+            ResyncMessage::Piece(piece) => {
+                receiver.on_piece(context, group, pass, &piece, payload, on_change)
+            }
+            ResyncMessage::End(checkpoint) => {
+                let reply = receiver.on_end(context, group, pass, *checkpoint, payload.len() as u64);
+                if !matches!(reply, ResyncMessage::NoRoom(..)) {
+                    self.store_payload(turn, payload);
+                }
+                reply
+            }
+            ResyncMessage::CutShort(checkpoint, last_applied, held_twice_through) => {
+                let reply = receiver.on_cut_short(
+                    group,
+                    pass,
+                    (*checkpoint, last_applied),
+                    held_twice_through,
+                    context.now,
+                );
+                self.store_payload(turn, &Payload::EMPTY);
+                reply
+            }
+            reply => return sender.on_reply(context, from, id, &reply),
+        };
+        self.resync_receiver.reply(turn, &mut self.group, pass, reply);
+    }
+
+    fn on_message(&mut self, turn: &mut Turn, from: ReplicaId, message: Message, payload: &Payload) {
+        let context = &mut *turn.context;
+        let bytes = payload.len() as u64;
+        // A leader that cannot hear this node, or whose disk is stuck, must not keep it from electing another.
+        let leads = matches!(
+            message.body,
+            Body::NewTerm(_) | Body::Append(..) | Body::Commit(_) | Body::ReadIndex(_)
+        );
+        // Nor may a stalled peer win the election that is held to replace it.
+        let stands = matches!(message.body, Body::PreVote(_) | Body::RequestVote(_));
+        if stands {
+            self.quorum.update(context, self.chunk, &self.group);
+        }
+        self.timer.note_message(context.now, from, &message);
+        let may_hold_up = stands || self.timer.distrusts(&message.body);
+        if (leads || may_hold_up && context.peers.is_stalled(from.node))
+            && !context.is_up_for(self.chunk, from.node)
+            || bytes != message.entry().map_or(0, |entry| entry.payload_bytes())
+            || self.transfer.take_announcement(context, from, &message)
+        {
+            return;
+        }
+        if message
+            .entry()
+            .is_some_and(|entry| !allowance::may_accept(turn, &self.info(), &mut self.group, entry))
+        {
+            return;
+        }
+        let context = &mut *turn.context;
+        if let Some(entry) = message.entry() {
+            // The sender has reserved room for it, or it comes with a vote. So it may use all headroom.
+            if !context.store.has_room(bytes) {
+                return;
+            }
+            // While the node can keep its promises, the holes have their room, whatever their size.
+            if context.space.is_overcommitted(&context.store)
+                && self
+                    .group
+                    .would_leave_holes(&message, spare_bytes(&context.store) / space_for_entry(bytes))
+            {
+                return;
+            }
+            context.resync_pacer.note_foreground(context.now);
+            if Channel::for_payload(payload) == Channel::Urgent && self.group.has_stored(entry.id) {
+                context.peers.divert_acks(from.node, context.now);
+            }
+        }
+        if matches!(message.body, Body::PreVote(_)) && !self.group.is_leader() {
+            self.quorum.note_poller(context, from);
+        }
+        let (is_told_to_stand, term) = (matches!(message.body, Body::TimeoutNow), self.group.term());
+        self.group.handle_message(from, message);
+        if is_told_to_stand && self.group.term() > term {
+            self.info().announce_term(turn, from, self.group.term());
+        }
+        self.store_payload(turn, payload);
+    }
+
+    pub fn on_appended(&mut self, context: &mut NodeContext, id: EntryId) {
+        context.meters.counters.entries_past_holes += u64::from(self.group.has_hole_before(id.index));
+        self.group.handle_appended(id);
+    }
+
+    pub fn awaits(&self, ticket: Ticket) -> bool {
+        self.urgent_saves.front() == Some(&ticket)
+    }
+
+    pub fn on_saved(&mut self) {
+        self.urgent_saves.pop_front().expect("a save was awaited");
+        self.group.handle_saved();
+    }
+
+    pub fn on_read(
+        &mut self,
+        turn: &mut Turn,
+        id: ReadId,
+        purpose: ReadPurpose,
+        result: Result<Bytes, Damage>,
+    ) {
+        if let Err(Damage(ranges)) = &result {
+            tracing::warn!(chunk = %self.chunk, ?ranges, "found damage");
+            turn.context.meters.counters.damage_found += 1;
+            match &purpose {
+                ReadPurpose::Entry { message, .. } => {
+                    self.group.handle_damaged(message.entry().expect("it was read for one").id)
+                }
+                ReadPurpose::Intent { entry, .. } => {
+                    self.group.handle_damaged(*entry);
+                    self.repair.on_damaged_intent(&mut self.group, turn.context.now);
+                }
+                _ => self.repair.on_damaged_blocks(&mut self.group, ranges, turn.context.now),
+            }
+        }
+        match (purpose, result.ok()) {
+            (ReadPurpose::Client, bytes) => self.requests.on_read(turn, id, bytes),
+            (ReadPurpose::Entry { to, message }, Some(bytes)) => {
+                turn.context.meters.counters.entries_resent += 1;
+                let payload = Payload::new(bytes);
+                self.send(turn, to, Channel::for_payload(&payload), message, &payload);
+            }
+            (ReadPurpose::Piece { pass, piece }, bytes) => {
+                self.resync_sender.on_piece_read(turn, &self.group, pass, piece, bytes)
+            }
+            (ReadPurpose::Probe { pass, piece }, bytes) => {
+                self.resync_sender.on_probe_read(turn, &self.group, pass, piece, bytes)
+            }
+            (ReadPurpose::Intent { pass, .. }, bytes) => self.resync_sender.on_intent_read(pass, bytes),
+            (ReadPurpose::Repair { to, request, stamp }, bytes) => {
+                self.repair.reply(turn, &self.group, to, request, bytes.map(|bytes| (stamp, bytes)))
+            }
+            (ReadPurpose::Entry { .. }, None) | (ReadPurpose::Scrub(_), _) => {}
+        }
+    }
+
+    /// Whether news of a node could matter to this replica.
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.group.peers().any(|peer| peer.node == node)
+    }
+
+    /// A peer has gone or come back, or a connection to it has broken.
+    pub fn on_peer_changed(&mut self, context: &mut NodeContext, node: NodeId, change: PeerChange) {
+        self.group.handle_disconnect(node);
+        self.transfer.on_peer_changed(node);
+        self.timer.forget_failures();
+        self.resync_sender.on_peer_changed(node);
+        // A leader whose disk takes long over each read stalls and recovers in turns.
+        if change != PeerChange::Recovered {
+            self.resync_receiver.on_peer_disrupted(context, node);
+        }
+        self.preferred_leader.on_peer_changed(context, node);
+    }
+
+    pub fn chunk(&self) -> ChunkId {
+        self.chunk
+    }
+
+    pub fn info(&self) -> ReplicaInfo {
+        ReplicaInfo { id: self.id(), chunk: self.chunk, chunk_bytes: self.chunk_bytes }
+    }
+
+    pub fn id(&self) -> ReplicaId {
+        self.group.id()
+    }
+
+    pub fn group(&self) -> &Group {
+        &self.group
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.timer.is_set()
+            || self.resync_sender.is_active()
+            || self.resync_receiver.is_active()
+            || self.is_repairing()
+    }
+
+    pub fn is_repairing(&self) -> bool {
+        self.repair.is_active()
+    }
+
+    pub fn is_untrusted(&self) -> bool {
+        self.group.is_untrusted()
+    }
+
+    pub fn wake(&mut self) {
+        self.group.wake();
+    }
+
+    pub fn make_room(&mut self, turn: &mut Turn) {
+        self.group.make_room(&turn.links(self.chunk));
+    }
+
+    pub fn compact(&mut self) {
+        self.group.compact();
+    }
+
+    pub fn trust(&mut self) {
+        self.quorum.trust(&mut self.group);
+    }
+
+    pub fn is_steered(&self, target: &Target, preferred_leader: Option<ReplicaId>) -> bool {
+        (self.spec.target(), self.preferred_leader.get()) == (Some(target), preferred_leader)
+    }
+
+    pub fn steer(&mut self, target: Target, preferred_leader: Option<ReplicaId>) {
+        self.spec.set_target(&mut self.group, target);
+        self.preferred_leader.set(preferred_leader);
+    }
+
+    pub fn waive_predecessor(&mut self, successor: ReplicaId) {
+        self.group.waive_predecessor(successor);
+    }
+
+    pub fn metadata(&self) -> &MetadataCopy {
+        self.spec.metadata()
+    }
+
+    pub fn set_metadata(&mut self, metadata: MetadataCopy) {
+        self.spec.set_metadata(metadata);
+    }
+
+    pub fn inventory(&self) -> ReplicaInventory {
+        self.spec.inventory(&self.group)
+    }
+
+    /// Returns whether the report has changed.
+    pub fn refresh_report(&mut self, links: &impl Links) -> bool {
+        self.report.refresh(&self.group, &self.spec, links)
+    }
+
+    pub fn report(&self, context: &NodeContext) -> ReplicaReport {
+        self.report.complete(context, &self.resync_sender)
+    }
+}
+
+/// An entry or a resync has changed the blocks of a range.
+fn note_change(sender: &mut ResyncSender, repair: &mut BlockRepair, range: Range) {
+    sender.note_change(range);
+    repair.note_change(range);
+}

@@ -1,0 +1,248 @@
+//! Block repair: damaged blocks are rewritten from another replica.
+//!
+//! That replica's blocks will do if it has applied every entry that this one has applied to the
+//! range. They may be newer: such entries are final, and will be applied here too.
+//!
+//! A leader whose damage cannot be repaired, or keeps coming, gives way: reads and resyncs wait for
+//! it, and the other two may be sound.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_consensus::Group;
+use parvol_types::limits::{MAX_COUNTER, NODE_HELD_BYTES, REPAIR_PIECE_BYTES, REPAIR_RANGES, SECTOR_BYTES};
+use parvol_types::{Index, Range, ReplicaId, Time};
+use parvol_wire::Payload;
+use rand::Rng;
+
+use super::ReplicaInfo;
+use crate::blocks::{BLOCK_BYTES, nonzero_parts, slice_of};
+use crate::context::{NodeContext, Turn};
+use crate::peers::Channel;
+use crate::schedule::ReadPurpose;
+use crate::{BlockRepairMessage, GroupMessage};
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// A follower learns of the last commits about this soon.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(40);
+const ATTEMPTS: usize = 6;
+/// More damage this soon after a repair shows a failing disk.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(1);
+
+pub(super) struct BlockRepair {
+    replica: ReplicaInfo,
+    queue: Option<Box<RepairQueue>>,
+    last_repair: Option<Time>,
+}
+
+/// The ranges that wait to be repaired. One that is dropped is found again by a read or the scrub.
+struct RepairQueue {
+    ranges: VecDeque<Range>,
+    /// For the first range: the open request, and how many were made.
+    asked: Option<u64>,
+    attempts: usize,
+    due: Time,
+    /// Whose turn it is to be asked. One that has helped is asked first for the next range.
+    source: usize,
+}
+
+impl RepairQueue {
+    fn drop_first(&mut self) {
+        self.ranges.pop_front();
+        (self.asked, self.attempts, self.due) = (None, 0, Time::default());
+    }
+}
+
+impl BlockRepair {
+    pub fn new(replica: ReplicaInfo) -> Self {
+        Self { replica, queue: None, last_repair: None }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.queue.is_some()
+    }
+
+    /// Whether some of a range waits to be repaired.
+    pub fn overlaps(&self, range: Range) -> bool {
+        self.queue.as_ref().is_some_and(|queue| queue.ranges.iter().any(|damaged| damaged.overlaps(range)))
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.queue.as_ref().map(|queue| queue.due)
+    }
+
+    pub fn on_damaged_blocks(&mut self, group: &mut Group, damaged: &[Range], now: Time) {
+        self.give_way_after_relapse(group, now);
+        let new = || {
+            Box::new(RepairQueue { ranges: VecDeque::new(), asked: None, attempts: 0, due: now, source: 1 })
+        };
+        let ranges = &mut self.queue.get_or_insert_with(new).ranges;
+        for range in damaged {
+            let end = range.end().min(self.replica.chunk_bytes);
+            for offset in (range.offset..end).step_by(REPAIR_PIECE_BYTES as usize) {
+                let piece = Range::new(offset, REPAIR_PIECE_BYTES.min(end - offset));
+                if ranges.len() < REPAIR_RANGES && !ranges.iter().any(|known| known.covers(piece)) {
+                    ranges.push_back(piece);
+                }
+            }
+        }
+    }
+
+    /// The group fetches an intent again by itself. No resync can end while this disk keeps losing it.
+    pub fn on_damaged_intent(&mut self, group: &mut Group, now: Time) {
+        self.give_way_after_relapse(group, now);
+        self.last_repair = Some(now);
+    }
+
+    fn give_way_after_relapse(&self, group: &mut Group, now: Time) {
+        if self.last_repair.is_some_and(|last_repair| now - last_repair < RELAPSE_WITHIN) {
+            self.give_way(group);
+        }
+    }
+
+    fn give_way(&self, group: &mut Group) {
+        if group.is_leader() {
+            tracing::warn!(chunk = %self.replica.chunk, "giving up the lead, since damage here is not being repaired");
+            group.withdraw();
+        }
+    }
+
+    /// The blocks of a range have changed. An answer that is on its way could be older, so it is not awaited.
+    pub fn note_change(&mut self, changed: Range) {
+        if let Some(queue) = &mut self.queue
+            && queue.asked.is_some()
+            && queue.ranges.front().is_some_and(|range| range.overlaps(changed))
+        {
+            (queue.asked, queue.due) = (None, Time::default());
+        }
+    }
+
+    /// Asks another replica for the first damaged range, if that is due.
+    pub fn advance(&mut self, turn: &mut Turn, group: &mut Group) {
+        let (context, chunk) = (&mut *turn.context, self.replica.chunk);
+        if self.queue.as_ref().is_some_and(|queue| queue.due <= context.now && queue.attempts >= ATTEMPTS) {
+            self.give_way(group);
+        }
+        let Some(queue) = self.queue.as_mut().filter(|queue| queue.due <= context.now) else { return };
+        if let Some(&range) = queue.ranges.front().filter(|_| queue.attempts >= ATTEMPTS) {
+            queue.drop_first();
+            // Every other replica may be damaged too, each in another place.
+            let half = (range.len / 2).next_multiple_of(8 * SECTOR_BYTES);
+            if half < range.len && queue.ranges.len() < REPAIR_RANGES {
+                queue.ranges.extend([
+                    Range::new(range.offset, half),
+                    Range::new(range.offset + half, range.len - half),
+                ]);
+            } else {
+                tracing::error!(%chunk, ?range, "no replica within reach can repair this range");
+            }
+        }
+        let Some(&range) = queue.ranges.front() else {
+            self.queue = None;
+            return;
+        };
+        queue.source += usize::from(queue.attempts > 0);
+        queue.attempts += 1;
+        (queue.asked, queue.due) = (None, context.now + ASK_AGAIN_AFTER);
+        let mut sources: Vec<ReplicaId> =
+            group.peers().filter(|peer| context.is_up_for(chunk, peer.node)).collect();
+        sources.sort_unstable();
+        sources.dedup();
+        let Some(&source) = sources.get(queue.source % sources.len().max(1)) else { return };
+
+        let id = context.rng.random();
+        (queue.asked, queue.due) = (Some(id), context.now + ANSWER_WITHIN);
+        // What the blocks show beyond the applied entries will be applied again, unless a resync brought it.
+        let stamp = context.store.max_stamp(chunk, range);
+        let through = if group.is_receiving_resync() { stamp } else { stamp.min(group.applied().last()) };
+        let request = GroupMessage::Repair(id, BlockRepairMessage::Ask(range, through));
+        self.replica.send(turn, source, Channel::Control, request, &Payload::EMPTY);
+    }
+
+    pub fn awaits(&self, id: u64) -> bool {
+        self.queue.as_ref().is_some_and(|queue| queue.asked == Some(id))
+    }
+
+    /// Takes the answer to a request: the stamp and the bytes of the blocks, or a refusal. Returns the range
+    /// that it has rewritten.
+    pub fn on_reply(
+        &mut self,
+        context: &mut NodeContext,
+        from: ReplicaId,
+        id: u64,
+        data: Option<(Index, &Bytes)>,
+    ) -> Option<Range> {
+        let queue = self.queue.as_mut().filter(|queue| queue.asked == Some(id))?;
+        let (chunk, range) = (self.replica.chunk, queue.ranges[0]);
+        (queue.asked, queue.due) = (None, context.now + ASK_AGAIN_AFTER);
+        let (stamp, bytes) =
+            data.filter(|(stamp, bytes)| stamp.0 <= MAX_COUNTER && bytes.len() as u64 == range.len)?;
+        // A store that cannot read a page of its index reports unwritten blocks as damaged too, and
+        // repair must not fill it with them.
+        let parts = nonzero_parts(range, bytes);
+        if !context.store.has_room(parts.iter().map(|part| part.len.next_multiple_of(BLOCK_BYTES)).sum()) {
+            return None;
+        }
+        tracing::info!(%chunk, ?range, source = %from, "repaired damaged blocks");
+        range.gaps(&parts).for_each(|gap| context.store.zero(chunk, gap, stamp));
+        for part in parts {
+            context.store.install(chunk, part.offset, slice_of(bytes, range, part), stamp);
+        }
+        context.meters.counters.damage_repaired += 1;
+        self.last_repair = Some(context.now);
+        queue.drop_first();
+        Some(range)
+    }
+
+    /// Another replica asks for blocks, which must show every entry through a slot.
+    pub fn on_request(
+        &self,
+        turn: &mut Turn,
+        group: &Group,
+        from: ReplicaId,
+        id: u64,
+        range: Range,
+        through: Index,
+    ) {
+        let context = &mut *turn.context;
+        let is_fair = range.len <= REPAIR_PIECE_BYTES && range.is_sectors_within(self.replica.chunk_bytes);
+        if !is_fair
+            || group.blocks_through() < through
+            || context.scheduler.held_bytes() >= 2 * NODE_HELD_BYTES
+        {
+            return self.reply(turn, group, from, id, None);
+        }
+        let stamp = context.store.max_stamp(self.replica.chunk, range);
+        self.replica.read_blocks(context, range, ReadPurpose::Repair { to: from, request: id, stamp });
+    }
+
+    /// Answers another replica's request with the stamp and the bytes of the blocks, or refuses it.
+    pub fn reply(
+        &self,
+        turn: &mut Turn,
+        group: &Group,
+        to: ReplicaId,
+        id: u64,
+        data: Option<(Index, Bytes)>,
+    ) {
+        let (channel, message, payload) = match data {
+            Some((stamp, bytes)) => {
+                (Channel::Repair, BlockRepairMessage::Data(stamp, group.provenance()), Payload::new(bytes))
+            }
+            None => (Channel::Control, BlockRepairMessage::Refused, Payload::EMPTY),
+        };
+        self.replica.send(turn, to, channel, GroupMessage::Repair(id, message), &payload);
+    }
+
+    pub fn check_invariants(&self) {
+        if let Some(queue) = &self.queue {
+            assert!(
+                queue.asked.is_none() || !queue.ranges.is_empty(),
+                "a repair is asked for without damage"
+            );
+            // A range that is split in two may add one.
+            assert!(queue.ranges.len() <= REPAIR_RANGES + 1, "too many ranges wait for repair");
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Which replica a component works for.
+
+use parvol_consensus::{Body, Message};
+use parvol_store::ReadId;
+use parvol_types::{ChunkId, EntryId, Range, ReplicaId, Term};
+use parvol_wire::Payload;
+
+use crate::context::{NodeContext, Turn};
+use crate::peers::Channel;
+use crate::schedule::{PendingRead, ReadPurpose};
+use crate::{GroupMessage, PeerMessage};
+
+/// What never changes about a replica. It is enough to send messages and start reads in its name.
+#[derive(Clone, Copy)]
+pub(crate) struct ReplicaInfo {
+    pub id: ReplicaId,
+    pub chunk: ChunkId,
+    pub chunk_bytes: u64,
+}
+
+impl ReplicaInfo {
+    pub fn send(
+        &self,
+        turn: &mut Turn,
+        to: ReplicaId,
+        channel: Channel,
+        group_message: GroupMessage,
+        payload: &Payload,
+    ) {
+        let message = PeerMessage::Group { chunk: self.chunk, from: self.id.serial, to, group_message };
+        turn.context.peers.send(turn.net, turn.context.now, to.node, channel, &message, payload);
+    }
+
+    /// States the group's term, as the group would in answer to any message of an earlier term's leader.
+    pub fn announce_term(&self, turn: &mut Turn, to: ReplicaId, term: Term) {
+        let stale = Message { term, body: Body::Stale };
+        self.send(turn, to, Channel::Control, GroupMessage::Consensus(stale), &Payload::EMPTY);
+    }
+
+    /// Starts to read blocks. The result comes to [`Replica::on_read`](super::Replica::on_read).
+    pub fn read_blocks(&self, context: &mut NodeContext, range: Range, purpose: ReadPurpose) -> ReadId {
+        let read = context.store.read(self.chunk, range);
+        self.track_read(context, read, range.len, purpose);
+        read
+    }
+
+    /// The same for the payload of an entry that the group holds.
+    pub fn read_entry(&self, context: &mut NodeContext, entry: EntryId, bytes: u64, purpose: ReadPurpose) {
+        let read =
+            context.store.read_entry(self.chunk, entry).expect("the store has each entry that is held");
+        self.track_read(context, read, bytes, purpose);
+    }
+
+    fn track_read(&self, context: &mut NodeContext, read: ReadId, bytes: u64, purpose: ReadPurpose) {
+        context
+            .scheduler
+            .track_read(read, PendingRead { chunk: self.chunk, replica: self.id, bytes, purpose });
+    }
+
+    /// The part of a range that lies in the chunk.
+    pub fn clip(&self, range: Range) -> Range {
+        let offset = range.offset.min(self.chunk_bytes);
+        Range::new(offset, range.end().min(self.chunk_bytes) - offset)
+    }
+}

@@ -1,0 +1,244 @@
+//! Clients' reads. One is answered when the disk has returned its blocks and its round has confirmed the leader.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use parvol_consensus::{Group, Round};
+use parvol_store::ReadId;
+use parvol_types::limits::{
+    CLIENT_UNSENT_BYTES, MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS, SECTOR_BYTES,
+};
+use parvol_types::request::{Applied, RequestError};
+use parvol_types::{Epoch, Range};
+use parvol_wire::{Payload, Response, ResponseBody};
+
+use super::ReplicaInfo;
+use super::block_repair::BlockRepair;
+use super::client::Request;
+use super::digest::digest_of;
+use crate::context::{NodeContext, Turn};
+use crate::schedule::{ReadPurpose, Scheduler};
+
+/// A read whose blocks are chosen, and that waits for them or for its round.
+pub(super) struct Read {
+    request: Request,
+    round: Round,
+    answer: ResponseBody,
+    applied: Option<Applied>,
+    /// Absent once the blocks are here, as the request's payload.
+    blocks: Option<ReadId>,
+}
+
+impl Read {
+    fn held_bytes(&self) -> u64 {
+        let answer_bytes = match &self.answer {
+            ResponseBody::Extents { written, .. } => written.capacity() * size_of::<Range>(),
+            ResponseBody::Checked(status) => status.done.heap_bytes(),
+            _ => 0,
+        };
+        self.request.held_bytes()
+            + (answer_bytes + self.applied.as_ref().map_or(0, |it| it.done.heap_bytes())) as u64
+    }
+}
+
+/// A read's round, its answer but for the blocks, and the store's read of those.
+pub(super) type Started = (Round, ResponseBody, Option<ReadId>);
+
+#[derive(Default)]
+pub(super) struct ClientReads {
+    reads: VecDeque<Read>,
+    confirmed: Round,
+}
+
+impl ClientReads {
+    pub fn start_read(
+        &self,
+        context: &mut NodeContext,
+        replica: &ReplicaInfo,
+        group: &mut Group,
+        repair: &BlockRepair,
+        epoch: Epoch,
+        range: Range,
+    ) -> Result<Started, RequestError> {
+        // A fenced owner must not be left waiting for damaged blocks, which may never be repaired.
+        self.may_read(context, replica, repair, range)
+            .map_err(|refusal| group.fenced_read(epoch).unwrap_or(refusal))?;
+        let round = group.read(epoch, range)?;
+        context.scheduler.note_awaited(context.now);
+        Ok((round, ResponseBody::Data, Some(replica.read_blocks(context, range, ReadPurpose::Client))))
+    }
+
+    /// Starts the round of a read that fetches no blocks.
+    fn start_round(
+        &self,
+        context: &NodeContext,
+        group: &mut Group,
+        epoch: Epoch,
+        range: Range,
+    ) -> Result<Round, RequestError> {
+        if self.reads.len() >= REPLICA_REQUESTS || context.scheduler.held_bytes() >= NODE_HELD_BYTES / 2 {
+            return Err(RequestError::Busy);
+        }
+        group.read(epoch, range)
+    }
+
+    pub fn start_check(
+        &self,
+        context: &NodeContext,
+        group: &mut Group,
+        epoch: Epoch,
+    ) -> Result<Started, RequestError> {
+        let round = self.start_round(context, group, epoch, Range::new(0, SECTOR_BYTES))?;
+        Ok((round, ResponseBody::Checked(Box::new(group.status())), None))
+    }
+
+    pub fn start_extents(
+        &self,
+        context: &mut NodeContext,
+        replica: &ReplicaInfo,
+        group: &mut Group,
+        epoch: Epoch,
+        range: Range,
+    ) -> Result<Started, RequestError> {
+        let round = self.start_round(context, group, epoch, range)?;
+        let walk = context.store.extents(replica.chunk, range);
+        if walk.resume == Some(range.offset) {
+            return Err(RequestError::Busy);
+        }
+        let mut written = walk.found;
+        let through = written.get(MAX_EXTENTS).map_or(walk.resume.unwrap_or(range.end()), |cut| cut.offset);
+        written.truncate(MAX_EXTENTS);
+        Ok((round, ResponseBody::Extents { written, through }, None))
+    }
+
+    /// A digest is this replica's own word, so it waits for no round.
+    pub fn start_digest(
+        &self,
+        context: &mut NodeContext,
+        replica: &ReplicaInfo,
+        group: &Group,
+        repair: &BlockRepair,
+        range: Range,
+    ) -> Result<Started, RequestError> {
+        self.may_read(context, replica, repair, range)?;
+        let after =
+            context.store.extents(replica.chunk, Range::new(range.end(), replica.chunk_bytes - range.end()));
+        let answer = ResponseBody::Digest {
+            replica: replica.id,
+            digest: 0,
+            applied: group.blocks_through(),
+            stamp: context.store.max_stamp(replica.chunk, range),
+            next_written: after.found.first().map(|written| written.offset).or(after.resume),
+        };
+        Ok((Round::default(), answer, Some(replica.read_blocks(context, range, ReadPurpose::Client))))
+    }
+
+    fn may_read(
+        &self,
+        context: &NodeContext,
+        replica: &ReplicaInfo,
+        repair: &BlockRepair,
+        range: Range,
+    ) -> Result<(), RequestError> {
+        if range.len > MAX_REQUEST_BYTES || !range.is_sectors_within(replica.chunk_bytes) {
+            return Err(RequestError::Invalid);
+        }
+        let crowded =
+            self.reads.len() >= REPLICA_REQUESTS || context.scheduler.held_bytes() >= NODE_HELD_BYTES;
+        if crowded || repair.overlaps(range) { Err(RequestError::Busy) } else { Ok(()) }
+    }
+
+    /// Keeps a request that one of the `start_` methods has accepted.
+    pub fn push(
+        &mut self,
+        scheduler: &mut Scheduler,
+        request: Request,
+        (round, answer, blocks): Started,
+        applied: Option<Applied>,
+    ) {
+        let read =
+            Read { request: Request { payload: Payload::EMPTY, ..request }, round, answer, applied, blocks };
+        scheduler.hold(read.held_bytes());
+        self.reads.push_back(read);
+    }
+
+    pub fn on_confirmed(&mut self, turn: &mut Turn, round: Round) {
+        assert!(round >= self.confirmed, "a term's rounds are confirmed in order");
+        self.confirmed = round;
+        let mut at = 0;
+        while at < self.reads.len() {
+            at += usize::from(!self.finish_read(turn, at));
+        }
+    }
+
+    /// Without `bytes` the blocks were damaged, and the request is returned.
+    pub fn on_read(&mut self, turn: &mut Turn, id: ReadId, bytes: Option<Bytes>) -> Option<Request> {
+        let at = self.reads.iter().position(|read| read.blocks == Some(id))?;
+        let Some(bytes) = bytes else {
+            let read = self.reads.remove(at).expect("it was just seen");
+            turn.context.scheduler.release(read.held_bytes());
+            return Some(read.request);
+        };
+        let read = &mut self.reads[at];
+        read.blocks = None;
+        if let ResponseBody::Digest { digest, .. } = &mut read.answer {
+            *digest = digest_of(&bytes);
+        } else {
+            turn.context.scheduler.hold(bytes.len() as u64);
+            read.request.payload = Payload::new(bytes);
+        }
+        self.finish_read(turn, at);
+        None
+    }
+
+    fn finish_read(&mut self, turn: &mut Turn, at: usize) -> bool {
+        if self.reads[at].blocks.is_some() || self.reads[at].round > self.confirmed {
+            return false;
+        }
+        turn.context.scheduler.release(self.reads[at].held_bytes());
+        let Read { request: Request { client, payload, .. }, answer, applied, .. } =
+            self.reads.remove(at).expect("it was just seen");
+        // Closing the inbox is not enough: a few bytes that were taken before can ask for gigabytes.
+        if turn.net.unsent_bytes(client.conn) as u64 > CLIENT_UNSENT_BYTES {
+            client.answer(turn, Err(RequestError::Busy));
+            return true;
+        }
+        if answer == ResponseBody::Data {
+            turn.context.meters.record_read(turn.context.now - client.asked_at);
+        }
+        turn.context.meters.counters.read_bytes += payload.len() as u64;
+        parvol_wire::send_with(
+            turn.net,
+            client.conn,
+            &Response { applied, ..client.response(Ok(answer)) },
+            &payload,
+        );
+        true
+    }
+
+    pub fn cancel_oldest(&mut self, scheduler: &mut Scheduler) -> Option<Request> {
+        let read = self.reads.pop_front()?;
+        scheduler.release(read.held_bytes());
+        Some(Request { payload: Payload::EMPTY, ..read.request })
+    }
+
+    pub fn shrink(&mut self) {
+        self.reads.shrink_to(1);
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.reads.iter().map(Read::held_bytes).sum()
+    }
+
+    pub fn awaits_round(&self) -> bool {
+        self.reads.iter().any(|read| read.round > self.confirmed)
+    }
+
+    pub fn check_invariants(&self, scheduler: &Scheduler) {
+        assert!(self.reads.len() <= REPLICA_REQUESTS, "too many reads wait");
+        for read in &self.reads {
+            let is_waiting = read.blocks.map_or(read.round > self.confirmed, |id| scheduler.is_reading(id));
+            assert!(is_waiting, "a read waits neither for the disk nor for its round");
+        }
+    }
+}

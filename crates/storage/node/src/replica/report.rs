@@ -1,0 +1,56 @@
+//! What a replica tells the manager.
+
+use parvol_consensus::{Group, Links};
+use parvol_types::ChunkId;
+use parvol_types::control::ReplicaReport;
+
+use super::spec::ReplicaSpec;
+use crate::context::NodeContext;
+use crate::resync::ResyncSender;
+
+/// The part of the report whose changes a manager must hear of at once.
+pub(super) struct ReportCache(ReplicaReport);
+
+impl ReportCache {
+    pub fn new(chunk: ChunkId, group: &Group, spec: &ReplicaSpec) -> Self {
+        Self(ReplicaReport {
+            chunk,
+            replica: group.id(),
+            term: group.term(),
+            untrusted: group.is_untrusted(),
+            data_bytes: 0,
+            leading: None,
+            newest: spec.newest(group),
+        })
+    }
+
+    /// Returns whether it has changed.
+    pub fn refresh(&mut self, group: &Group, spec: &ReplicaSpec, links: &impl Links) -> bool {
+        let old = &mut self.0;
+        let new = ReplicaReport {
+            term: group.term(),
+            untrusted: group.is_untrusted(),
+            leading: group.report(links),
+            newest: spec.newest(group),
+            ..*old
+        };
+        if old.untrusted && !new.untrusted {
+            tracing::debug!(chunk = %old.chunk, "cleared to vote again");
+        }
+        std::mem::replace(old, new) != *old
+    }
+
+    /// The whole report, with the figures that change all the time.
+    pub fn complete(&self, context: &NodeContext, resyncs: &ResyncSender) -> ReplicaReport {
+        let mut report = self.0.clone();
+        report.data_bytes = context.store.data_bytes(report.chunk);
+        if context.peers.continuity.is_isolated() {
+            (report.untrusted, report.leading) = (true, None);
+        }
+        if let Some(leading) = &mut report.leading {
+            leading.copy_bytes_left = resyncs.bytes_left();
+            leading.stuck.retain(|&member| !resyncs.is_converging(context, member));
+        }
+        report
+    }
+}

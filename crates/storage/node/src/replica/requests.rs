@@ -1,0 +1,324 @@
+//! What gateways ask of a replica: commands, fences and reads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_consensus::{Action, Admission, Asked, ChunkState, Expected, Round};
+use parvol_store::ReadId;
+use parvol_types::access::Principal;
+use parvol_types::limits::REPLICA_REQUESTS;
+use parvol_types::request::{Command, Outcome, RequestError};
+use parvol_types::{Epoch, Incarnation, NodeId, Time};
+use parvol_wire::{Payload, RequestBody, ResponseBody};
+
+use super::Replica;
+use super::client::{Client, Request};
+use super::parked::ParkedRequests;
+use super::reads::ClientReads;
+use crate::context::{NodeContext, Turn};
+use crate::peers::Channel;
+use crate::schedule::Scheduler;
+use crate::space::allowance;
+
+/// How long after a fence was turned away the commands of earlier owners yield to it. It is repeated sooner.
+const FENCE_PRIORITY: Duration = Duration::from_secs(1);
+/// A replica asks for the leadership at most this often, so that the group has a leader to fence in between.
+const LEAD_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+/// That interval doubles with every so many terms that the saved state recalls, as it does while a member is away.
+/// So the elections that an owner asks for cannot make the state outgrow its share of the journal's reserve.
+const TERMS_PER_DOUBLING: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Requests {
+    /// The last incarnation of this replica that an owner vouched for.
+    vouched_as: Option<Incarnation>,
+    parked: ParkedRequests,
+    /// Who waits for each entry, and whether an earlier request made it.
+    admitted: BTreeMap<Asked, (Client, bool)>,
+    reads: ClientReads,
+    /// The epoch of the last new fence that was asked for, and until when it has priority if it has no slot yet.
+    waiting_fence: (Epoch, Time),
+    may_request_lead_at: Time,
+}
+
+impl Replica {
+    pub fn on_request(
+        &mut self,
+        turn: &mut Turn,
+        client: Client,
+        ask: RequestBody,
+        expected: Expected,
+        payload: Payload,
+    ) {
+        turn.context.resync_pacer.note_foreground(turn.context.now);
+        self.serve(turn, Request { client, ask, expected, payload });
+    }
+
+    /// Tries the parked requests again. Returns whether any got further.
+    pub(super) fn retry_parked(&mut self, turn: &mut Turn) -> bool {
+        let parked = self.requests.parked.count();
+        for _ in 0..parked {
+            let request = self.requests.parked.pop(&mut turn.context.scheduler).expect("they were counted");
+            self.serve(turn, request);
+        }
+        self.requests.parked.count() < parked
+    }
+
+    /// Answers a request, starts on it, or parks it.
+    fn serve(&mut self, turn: &mut Turn, mut request: Request) {
+        (request.client.term, request.client.is_untrusted) = (self.group.term(), self.group.is_untrusted());
+        let Request { client, ref ask, ref expected, ref payload } = request;
+        if matches!(ask, RequestBody::Command(command) if self.resync_sender.throttle().hold_back(turn.context.now, command.op, payload))
+        {
+            return self.requests.parked.hold_or_refuse(turn, request);
+        }
+        let may_serve = match ask {
+            RequestBody::Vouch(_) => Ok(()),
+            _ => ask.epoch().map_or(Ok(()), |epoch| self.group.check_owner(epoch, expected)),
+        };
+        let info = self.info();
+        let started = may_serve.and_then(|()| match *ask {
+            RequestBody::Command(ref command) => self.submit(turn, client, command, payload).map(|()| None),
+            RequestBody::Fence(epoch) => self.fence(turn, client, epoch).map(|()| None),
+            RequestBody::Read { epoch, range } => self
+                .requests
+                .reads
+                .start_read(turn.context, &info, &mut self.group, &self.repair, epoch, range)
+                .map(Some),
+            RequestBody::Extents { epoch, range } => self
+                .requests
+                .reads
+                .start_extents(turn.context, &info, &mut self.group, epoch, range)
+                .map(Some),
+            RequestBody::Digest { range } => self
+                .requests
+                .reads
+                .start_digest(turn.context, &info, &self.group, &self.repair, range)
+                .map(Some),
+            RequestBody::Check(epoch) => {
+                self.requests.reads.start_check(turn.context, &mut self.group, epoch).map(Some)
+            }
+            RequestBody::Ping | RequestBody::Lead | RequestBody::Identify | RequestBody::Vouch(_) => {
+                let answer = self.answer_in_any_role(turn, client, ask);
+                client.answer(turn, answer);
+                Ok(None)
+            }
+        });
+        match started {
+            Ok(None) => {}
+            Ok(Some(started)) => {
+                let applied =
+                    request.ask.epoch().and_then(|epoch| self.group.chunk_state().applied(epoch, None));
+                self.requests.reads.push(&mut turn.context.scheduler, request, started, applied);
+            }
+            Err(refusal @ RequestError::NotLeader { leader }) => {
+                // A gateway comes to a follower when it has lost the leader. So may the group have.
+                if !self.preferred_leader.has_head_start(turn.context, &self.group) {
+                    self.group.wake();
+                }
+                // Waiting is of use only if an election can be held here.
+                if leader.is_none() && self.group.timer(&turn.links(self.chunk)).is_some() {
+                    self.requests.parked.park_or_refuse(turn, request, refusal);
+                } else {
+                    client.answer(turn, Err(refusal));
+                }
+            }
+            // It may follow a write that is held. After a refusal, the gateway would delay the log as well.
+            Err(RequestError::Busy)
+                if matches!(ask, RequestBody::Command(_)) && self.resync_sender.throttle().is_holding() =>
+            {
+                self.requests.parked.hold_or_refuse(turn, request)
+            }
+            Err(RequestError::Busy) => self.requests.parked.park_or_refuse(turn, request, RequestError::Busy),
+            Err(refusal) => client.answer(turn, Err(refusal)),
+        }
+    }
+
+    /// Whether an owner has vouched for the group's present incarnation.
+    pub fn is_vouched_for(&self) -> bool {
+        self.requests.vouched_as == Some(self.group.identity().incarnation)
+    }
+
+    /// These requests need no leader, and never wait.
+    fn answer_in_any_role(
+        &mut self,
+        turn: &mut Turn,
+        client: Client,
+        ask: &RequestBody,
+    ) -> Result<ResponseBody, RequestError> {
+        match ask {
+            RequestBody::Lead => Err(self.on_lead(turn, client)),
+            RequestBody::Vouch(vouch) => {
+                self.group.vouch((**vouch).clone())?;
+                let me = self.group.identity();
+                if vouch.replicas.contains(&(me.replica, me.incarnation)) {
+                    self.requests.vouched_as = Some(me.incarnation);
+                }
+                // The pre-votes that failed for want of this have backed off to seconds.
+                self.timer.forget_failures();
+                Ok(ResponseBody::Identity(self.group.identity()))
+            }
+            RequestBody::Identify => Ok(ResponseBody::Identity(self.group.identity())),
+            _ => Ok(ResponseBody::Pong),
+        }
+    }
+
+    /// Asks for the leadership on behalf of an owner that has not been fenced.
+    fn on_lead(&mut self, turn: &mut Turn, client: Client) -> RequestError {
+        let owner = self.group.chunk_state().epoch;
+        if matches!(turn.net.principal(client.conn), Principal::Owner(_, granted) if granted < owner) {
+            return RequestError::Fenced { by: owner, certain: true };
+        }
+        if turn.context.now >= self.requests.may_request_lead_at {
+            let doublings = (self.group.recalled_terms() / TERMS_PER_DOUBLING).min(20);
+            self.requests.may_request_lead_at = turn.context.now + LEAD_REQUEST_INTERVAL * (1 << doublings);
+            self.preferred_leader.request_lead(turn.context, &mut self.group);
+        }
+        RequestError::Busy
+    }
+
+    fn submit(
+        &mut self,
+        turn: &mut Turn,
+        client: Client,
+        command: &Command,
+        payload: &Payload,
+    ) -> Result<(), RequestError> {
+        let bytes = command.op.payload_bytes();
+        if bytes != payload.len() as u64 {
+            return Err(RequestError::Invalid);
+        }
+        // Otherwise an owner could keep the window so full that its successor's fence never got a slot.
+        let (fence, until) = self.requests.waiting_fence;
+        if turn.context.now < until
+            && self.group.is_serving()
+            && command.epoch < fence
+            && self.group.latest_epoch() < fence
+        {
+            return Err(RequestError::Busy);
+        }
+        self.assignment.check_within_volume(turn, &self.spec, &self.group, command)?;
+        allowance::check_next_entry(
+            turn,
+            &self.info(),
+            &mut self.group,
+            &Action::Command(command.seq, command.op, command.fingerprint),
+        )?;
+        let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
+        self.note_standby_bytes(turn.context);
+        if let Admission::Appended(id) = admission {
+            self.resync_sender.throttle().note_admitted(turn.context.now, id.index, command.op, payload);
+        }
+        if admission == Admission::Pending && Channel::for_payload(payload) == Channel::Urgent {
+            self.repeat(turn, command);
+        }
+        self.admit(turn, client, Asked::Command(command.epoch, command.seq), admission, payload);
+        Ok(())
+    }
+
+    fn fence(&mut self, turn: &mut Turn, client: Client, epoch: Epoch) -> Result<(), RequestError> {
+        if self.group.is_serving() && epoch > self.group.latest_epoch() {
+            self.requests.waiting_fence = (epoch, turn.context.now + FENCE_PRIORITY);
+            allowance::check_next_entry(turn, &self.info(), &mut self.group, &Action::Fence(epoch))?;
+        }
+        let admission = self.group.fence(epoch)?;
+        self.admit(turn, client, Asked::Fence(epoch), admission, &Payload::EMPTY);
+        Ok(())
+    }
+
+    /// A gateway repeats a log append that is late, which makes it the timer for this hop as well.
+    fn repeat(&mut self, turn: &mut Turn, command: &Command) {
+        let (peers, now) = (&mut turn.context.peers, turn.context.now);
+        self.group.peers().for_each(|peer| peers.divert_entries(peer.node, now));
+        self.group.repeat(command, &mut turn.links(self.chunk));
+        // The entry that is read must not be released by an effect that comes before.
+        self.store_payload(turn, &Payload::EMPTY);
+    }
+
+    fn admit(
+        &mut self,
+        turn: &mut Turn,
+        client: Client,
+        asked: Asked,
+        admission: Admission,
+        payload: &Payload,
+    ) {
+        match admission {
+            Admission::Answered(outcome) => {
+                return client.acknowledge(turn, self.group.chunk_state(), asked, outcome, true);
+            }
+            Admission::Pending => {}
+            Admission::Appended(id) => {
+                turn.context.meters.counters.write_bytes += payload.len() as u64;
+                assert!(self.fresh.last().is_none_or(|(last, _)| *last < id), "entries are made in order");
+                self.fresh.push((id, payload.clone()));
+                self.store_payload(turn, payload);
+            }
+        }
+        self.requests.admitted.insert(asked, (client, admission == Admission::Pending));
+    }
+}
+
+impl Requests {
+    pub fn on_answer(&mut self, turn: &mut Turn, chunk_state: &ChunkState, asked: Asked, outcome: Outcome) {
+        if let Some((client, is_repeat)) = self.admitted.remove(&asked) {
+            turn.context.meters.record_write(turn.context.now - client.asked_at);
+            client.acknowledge(turn, chunk_state, asked, outcome, is_repeat);
+        }
+    }
+
+    pub fn on_confirmed(&mut self, turn: &mut Turn, round: Round) {
+        self.reads.on_confirmed(turn, round);
+    }
+
+    /// After damage the read starts again, round and all: repaired blocks may be newer than its round.
+    pub fn on_read(&mut self, turn: &mut Turn, id: ReadId, bytes: Option<Bytes>) {
+        if let Some(request) = self.reads.on_read(turn, id, bytes) {
+            self.parked.park_or_refuse(turn, request, RequestError::Busy);
+        }
+    }
+
+    pub fn on_deposed(&mut self, turn: &mut Turn, leader: Option<NodeId>) {
+        for (client, _) in std::mem::take(&mut self.admitted).into_values() {
+            client.answer(turn, Err(RequestError::NotLeader { leader }));
+        }
+        // Rounds are numbered within a term, so none may outlive it.
+        let mut reads = std::mem::take(&mut self.reads);
+        while let Some(request) = reads.cancel_oldest(&mut turn.context.scheduler) {
+            self.parked.park_or_refuse(turn, request, RequestError::Busy);
+        }
+    }
+
+    pub fn deadline(&self, now: Time) -> Option<Time> {
+        self.parked.deadline(now)
+    }
+
+    pub fn abandon(mut self, context: &mut NodeContext, abandoned: &mut Vec<Client>) {
+        abandoned.extend(self.admitted.into_values().map(|(client, _)| client));
+        let scheduler = &mut context.scheduler;
+        while let Some(request) = self.parked.pop(scheduler).or_else(|| self.reads.cancel_oldest(scheduler)) {
+            abandoned.push(request.client);
+        }
+    }
+
+    /// Gives back the memory of a busy time.
+    pub fn shrink(&mut self) {
+        self.parked.shrink();
+        self.reads.shrink();
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.parked.held_bytes() + self.reads.held_bytes()
+    }
+
+    /// Whether any request waits for a commit or for a round.
+    pub fn awaits_group(&self) -> bool {
+        !self.admitted.is_empty() || self.reads.awaits_round()
+    }
+
+    pub fn check_invariants(&self, scheduler: &Scheduler) {
+        assert!(self.parked.count() <= REPLICA_REQUESTS, "too many requests are parked");
+        self.reads.check_invariants(scheduler);
+    }
+}

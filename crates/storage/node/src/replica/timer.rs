@@ -1,0 +1,169 @@
+//! How long a group waits for each thing.
+//!
+//! An election needs one save on the candidate and then one on a voter, and must end however long those take.
+//! So no election's timer runs during the replica's own save, and the wait for votes has no fixed limit.
+
+use std::time::Duration;
+
+use parvol_consensus::{Body, Group, Message, Timer, Voter};
+use parvol_types::{ReplicaId, Term, Time};
+
+use crate::context::NodeContext;
+
+const LEAD: Duration = Duration::from_millis(50);
+const REST: Duration = Duration::from_millis(500);
+const POLL: Duration = Duration::from_millis(40);
+const DOUBT: Duration = Duration::from_millis(200);
+const MERGE: Duration = Duration::from_millis(300);
+const LONGEST: Duration = Duration::from_secs(3);
+const MOST_DOUBLINGS: u32 = 12;
+
+#[derive(Default)]
+pub(super) struct GroupTimer {
+    running: Option<(Timer, Term, Time)>,
+    /// Timeouts since the group last had a working leader. Each doubles the next wait, up to `LONGEST`.
+    failures: u32,
+    /// Those of them in which it stood and the votes did not come. Each doubles the next wait for votes.
+    unanswered_candidacies: u32,
+    /// Whether the last timeout ended such a candidacy.
+    has_just_stood_in_vain: bool,
+    /// Whether the last candidacy that timed out had its votes, and waited for entries.
+    has_lacked_entries: bool,
+    /// A peer that has voted as untrusted in this election, and has given no sign since that it is trusted.
+    untrusted_voter: Option<ReplicaId>,
+    /// The last term in which a peer stood.
+    rival_term: Option<Term>,
+    /// How many peers answer pings, while it waits for votes.
+    reachable_peers: Option<usize>,
+    /// How many waits for votes a returning peer has cut short in this election.
+    shortened_waits: u32,
+    saving_since: Option<Time>,
+    /// How long its last save in this election took. A voter's is likely to take as long.
+    save_time: Duration,
+}
+
+impl GroupTimer {
+    /// The messages of this step may have begun a new term, which the timer of the last one must not end.
+    pub fn has_run_out(&mut self, now: Time, term: Term) -> bool {
+        let ran_out = self.running.take_if(|(_, set_in, due)| *due <= now && *set_in == term).is_some();
+        self.failures = self.failures.saturating_add(ran_out.into());
+        ran_out
+    }
+
+    pub fn note_timeout(&mut self, group: &Group) {
+        let awaited_votes = group.awaits_votes();
+        if group.leader() == Some(group.id()) {
+            self.has_lacked_entries = !group.is_leader() && !awaited_votes;
+        }
+        self.unanswered_candidacies += u32::from(awaited_votes);
+        self.has_just_stood_in_vain = awaited_votes;
+    }
+
+    /// A voter announces with [`Body::Stale`] that it is no longer untrusted, so its vote may now suffice.
+    pub fn note_message(&mut self, now: Time, from: ReplicaId, message: &Message) {
+        let body = &message.body;
+        match body {
+            Body::RequestVote(_) => self.rival_term = Some(message.term),
+            Body::Vote(vote) if vote.voter.untrusted => self.untrusted_voter = Some(from),
+            Body::Vote(_) | Body::PreVoteReply(Voter { untrusted: false, .. }) | Body::Stale => {
+                self.untrusted_voter.take_if(|voter| *voter == from);
+            }
+            _ => {}
+        }
+        if matches!(body, Body::Stale) && self.reachable_peers.is_some() {
+            self.shorten_wait_for_votes(now);
+        }
+    }
+
+    /// Whether to do without this message if its sender is stalled. Such a peer can back a candidate and then
+    /// not vote, or vote and then not supply its entries. Only the next attempt does without it, and none
+    /// beside an untrusted voter, since that election needs all three.
+    pub fn distrusts(&self, body: &Body) -> bool {
+        match body {
+            _ if self.untrusted_voter.is_some() => false,
+            Body::PreVoteReply(_) => self.has_just_stood_in_vain,
+            Body::Vote(_) => self.has_lacked_entries,
+            _ => false,
+        }
+    }
+
+    /// A peer that returns has not been asked for its vote, so a long wait for another's is cut short.
+    pub fn note_reachable_peers(&mut self, now: Time, count: Option<usize>) {
+        let before = std::mem::replace(&mut self.reachable_peers, count);
+        if before.is_some_and(|before| Some(before) < count) {
+            self.shorten_wait_for_votes(now);
+        }
+    }
+
+    /// Each time it is left twice as long, or a peer that keeps returning would let no slow voter finish.
+    fn shorten_wait_for_votes(&mut self, now: Time) {
+        if let Some((Timer::Election, _, due)) = &mut self.running
+            && *due > now + LONGEST * (1 << self.shortened_waits)
+        {
+            *due = now + LONGEST * (1 << self.shortened_waits);
+            self.shortened_waits = (self.shortened_waits + 1).min(MOST_DOUBLINGS);
+        }
+    }
+
+    /// Says whether an urgent save of the replica is in flight.
+    pub fn note_saving(&mut self, now: Time, is_saving: bool) {
+        if is_saving {
+            self.saving_since.get_or_insert(now);
+        } else if let Some(since) = self.saving_since.take() {
+            self.save_time = now - since;
+        }
+    }
+
+    /// Keeps the timer running if it is for the same thing, and returns when it runs out.
+    pub fn set(&mut self, context: &mut NodeContext, wanted: Option<Timer>, term: Term) -> Option<Time> {
+        if matches!(wanted, None | Some(Timer::Retransmit | Timer::IdleCheckpoint)) {
+            (self.failures, self.unanswered_candidacies, self.save_time) = (0, 0, Duration::ZERO);
+            (self.shortened_waits, self.untrusted_voter) = (0, None);
+        } else if self.saving_since.is_some() {
+            self.running = None;
+            return None;
+        }
+        if self.running.map(|(timer, term, _)| (timer, term)) != wanted.map(|timer| (timer, term)) {
+            self.running = wanted.map(|timer| (timer, term, context.jittered(self.wait(timer))));
+        }
+        // If the only peer that answers stands in the same term, no vote can come.
+        if let Some((Timer::Election, _, due)) = &mut self.running
+            && self.rival_term == Some(term)
+            && self.reachable_peers == Some(1)
+        {
+            *due = (*due).min(context.now + POLL);
+        }
+        self.deadline()
+    }
+
+    fn wait(&self, timer: Timer) -> Duration {
+        let backed_off = |first: Duration| (first * (1 << self.failures.min(8))).min(LONGEST);
+        // It is capped because the save may have met a hang that is over.
+        let for_a_save = (2 * self.save_time).min(LONGEST);
+        match timer {
+            Timer::Retransmit => LEAD,
+            Timer::IdleCheckpoint => REST,
+            Timer::PreVote => backed_off(POLL),
+            Timer::LeaderSilence => backed_off(DOUBT) + for_a_save,
+            Timer::Election => {
+                let for_votes = (MERGE + for_a_save) * (1 << self.unanswered_candidacies.min(MOST_DOUBLINGS));
+                for_votes.max(backed_off(MERGE))
+            }
+        }
+    }
+
+    /// What made the last attempts fail may have changed.
+    pub fn forget_failures(&mut self) {
+        if self.running.take_if(|(timer, ..)| *timer == Timer::PreVote).is_some() {
+            self.failures = 0;
+        }
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.running.is_some() || self.saving_since.is_some()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.running.map(|(_, _, due)| due)
+    }
+}

@@ -1,0 +1,183 @@
+//! A node's replicas, and which of them need attention. An idle one costs nothing here.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use parvol_types::request::RequestError;
+use parvol_types::{ChunkId, Time};
+
+use crate::context::{NodeContext, Turn};
+use crate::replica::{Client, Replica};
+use crate::space::allowance;
+
+struct Slot {
+    replica: Replica,
+    is_touched: bool,
+    is_unreviewed: bool,
+    /// As of its last review.
+    retained_bytes: u64,
+    /// Its place in `wakeups`. It may be earlier than need be, which saves moving it at every step.
+    wakeup: Option<Time>,
+}
+
+#[derive(Default)]
+pub(crate) struct Replicas {
+    slots: BTreeMap<ChunkId, Box<Slot>>,
+    touched: VecDeque<ChunkId>,
+    /// Those that have been advanced since the last review.
+    unreviewed: Vec<ChunkId>,
+    retained_bytes: u64,
+    wakeups: BTreeSet<(Time, ChunkId)>,
+    /// Clients that waited for a replica that has been destroyed. They are answered in the next step.
+    abandoned: Vec<Client>,
+}
+
+impl Replicas {
+    pub fn insert(&mut self, chunk: ChunkId, replica: Replica) {
+        self.slots.insert(
+            chunk,
+            Box::new(Slot {
+                replica,
+                is_touched: false,
+                is_unreviewed: false,
+                retained_bytes: 0,
+                wakeup: None,
+            }),
+        );
+        self.touch(chunk);
+    }
+
+    /// Deletes a replica and its data.
+    pub fn destroy(&mut self, context: &mut NodeContext, chunk: ChunkId) {
+        if let Some(slot) = self.slots.remove(&chunk) {
+            self.retained_bytes -= slot.retained_bytes;
+            slot.replica.destroy(context, &mut self.abandoned);
+        }
+    }
+
+    /// Makes every replica give up its clients and its resyncs. None may be advanced until it is reopened.
+    pub fn stop_all(&mut self, turn: &mut Turn) {
+        self.slots.values_mut().for_each(|slot| slot.replica.stop(turn, &mut self.abandoned));
+        self.answer_abandoned(turn);
+    }
+
+    pub fn reopen_all(&mut self, context: &mut NodeContext) {
+        self.touch_where(|_| true, |replica| replica.reopen(context));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    /// Refuses the requests that waited for replicas that have been destroyed or stopped.
+    pub fn answer_abandoned(&mut self, turn: &mut Turn) {
+        while let Some(client) = self.abandoned.pop() {
+            client.answer(turn, Err(RequestError::NotLeader { leader: None }));
+        }
+    }
+
+    pub fn get(&self, chunk: ChunkId) -> Option<&Replica> {
+        self.slots.get(&chunk).map(|slot| &slot.replica)
+    }
+
+    /// A replica to change. It is advanced at the end of the step, once however often it is touched.
+    pub fn touch(&mut self, chunk: ChunkId) -> Option<&mut Replica> {
+        let slot = self.slots.get_mut(&chunk)?;
+        if !std::mem::replace(&mut slot.is_touched, true) {
+            self.touched.push_back(chunk);
+        }
+        Some(&mut slot.replica)
+    }
+
+    /// Touches every replica that `wanted` picks, and applies `change` to it.
+    pub fn touch_where(&mut self, wanted: impl Fn(&Replica) -> bool, mut change: impl FnMut(&mut Replica)) {
+        for chunk in self.iter().filter(|replica| wanted(replica)).map(Replica::chunk).collect::<Vec<_>>() {
+            change(self.touch(chunk).expect("it was just seen"));
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Replica> {
+        self.slots.values().map(|slot| &slot.replica)
+    }
+
+    /// Shows `look` each replica that has been advanced since the last time, for changes that leave
+    /// nothing to advance. Returns the payload that all replicas together retain.
+    pub fn review(&mut self, mut look: impl FnMut(&mut Replica)) -> u64 {
+        for chunk in self.unreviewed.drain(..) {
+            let Some(slot) = self.slots.get_mut(&chunk) else { continue };
+            look(&mut slot.replica);
+            self.retained_bytes -= slot.retained_bytes;
+            (slot.is_unreviewed, slot.retained_bytes) =
+                (false, allowance::retained_bytes(slot.replica.group()));
+            self.retained_bytes += slot.retained_bytes;
+        }
+        self.retained_bytes
+    }
+
+    /// The first replica from `chunk` on.
+    pub fn first_from(&self, chunk: ChunkId) -> Option<&Replica> {
+        self.slots.range(chunk..).next().map(|(_, slot)| &slot.replica)
+    }
+
+    /// Advances the replicas that were touched or are due. Returns whether there were any.
+    ///
+    /// Each may save its state. So once the journal's backlog is full the rest wait for a later step, in order,
+    /// unless `must_finish`.
+    pub fn advance(&mut self, turn: &mut Turn, must_finish: bool) -> bool {
+        while let Some(&(due, chunk)) = self.wakeups.first().filter(|(due, _)| *due <= turn.context.now) {
+            self.wakeups.pop_first();
+            if let Some(slot) = self.slots.get_mut(&chunk).filter(|slot| slot.wakeup == Some(due)) {
+                slot.wakeup = None;
+                self.touch(chunk);
+            }
+        }
+        let any = !self.touched.is_empty();
+        while (must_finish || !turn.context.store.journal_backlog().is_full())
+            && let Some(chunk) = self.touched.pop_front()
+        {
+            let Some(slot) = self.slots.get_mut(&chunk) else { continue };
+            slot.is_touched = false;
+            if !std::mem::replace(&mut slot.is_unreviewed, true) {
+                self.unreviewed.push(chunk);
+            }
+            if let Some(due) =
+                slot.replica.advance(turn).filter(|&due| slot.wakeup.is_none_or(|set| due < set))
+            {
+                if let Some(set) = slot.wakeup.replace(due) {
+                    self.wakeups.remove(&(set, chunk));
+                }
+                self.wakeups.insert((due, chunk));
+            }
+        }
+        any
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        if self.touched.is_empty() {
+            self.wakeups.first().map(|&(due, _)| due)
+        } else {
+            Some(Time::default())
+        }
+    }
+
+    pub fn check_invariants(&self, context: &NodeContext) {
+        let retained_bytes: u64 = self.slots.values().map(|slot| slot.retained_bytes).sum();
+        assert_eq!(self.retained_bytes, retained_bytes, "the sum of retained bytes");
+        for (&chunk, slot) in &self.slots {
+            assert_eq!((slot.replica.chunk(), slot.replica.id().node), (chunk, context.config.id));
+            assert!(!slot.is_touched || self.touched.contains(&chunk), "{chunk} will not be advanced");
+            assert!(!slot.is_unreviewed || self.unreviewed.contains(&chunk), "{chunk} will not be reviewed");
+            assert!(
+                slot.wakeup.is_none_or(|due| self.wakeups.contains(&(due, chunk))),
+                "{chunk} will not be woken"
+            );
+            slot.replica.check_invariants(context);
+            if !slot.is_touched {
+                slot.replica.check_advanced(context, slot.wakeup);
+            }
+            // This walks the group's log, so a busy group has it done only once for each review.
+            if !slot.is_touched && !slot.is_unreviewed {
+                context.reservations.check_group(chunk, slot.replica.group());
+            }
+        }
+    }
+}

@@ -1,0 +1,539 @@
+//! One pass of a resync, on the leader.
+//!
+//! A pass frees space before it uses any: it first sends the ranges that are zeroes, and any trim
+//! that is applied later goes ahead of the remaining data. If the follower runs out of room all the
+//! same, the pass pauses where it is, lets other resyncs have its place, and probes for room.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_consensus::{Checkpoint, Group};
+use parvol_types::limits::{COPY_WINDOW_PIECES, EXTENT_BYTES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
+use parvol_types::{Index, Range, ReplicaId, Time};
+use parvol_wire::Payload;
+use rand::Rng;
+
+use super::ResyncPacer;
+use super::resume::{InterruptedPasses, SentRecord};
+use super::source::{self, IndexNotCached};
+use super::throttle::WriteThrottle;
+use super::window::SendWindow;
+use crate::blocks::{BLOCK_BYTES, BlockSet, nonzero_parts};
+use crate::context::{NodeContext, Turn};
+use crate::peers::Channel;
+use crate::replica::ReplicaInfo;
+use crate::schedule::ReadPurpose;
+use crate::{GroupMessage, Piece, ResyncMessage};
+
+/// A part of the follower's index that a refused piece made it read is still cached after this long.
+const FIRST_PROBE_AFTER: Duration = Duration::from_millis(10);
+const PROBE_AFTER: Duration = Duration::from_millis(250);
+/// How long the store is given to read a part of its index.
+const INDEX_RETRY: Duration = Duration::from_millis(1);
+
+/// What all passes of one leader share. It outlives each of them.
+#[derive(Default)]
+pub(super) struct SharedByPasses {
+    /// What the store is reading for pieces, also for passes that have failed.
+    pub piece_read_bytes: u64,
+    pub interrupted: InterruptedPasses,
+    pub throttle: WriteThrottle,
+}
+
+/// Every block that an entry after a slot has changed on the leader.
+pub(super) struct ChangedBlocks {
+    pub after: Index,
+    pub blocks: BlockSet,
+}
+
+pub(super) struct Pass {
+    replica: ReplicaInfo,
+    to: ReplicaId,
+    id: u64,
+    phase: Phase,
+    checkpoint: Checkpoint,
+    /// The last slot that the checkpoint shows, perhaps beyond a hole.
+    last_applied: Index,
+    /// Absent until it is read, and empty if there is no intent.
+    intent: Option<Payload>,
+    /// What changed during the pass before.
+    earlier: Option<ChangedBlocks>,
+    is_first: bool,
+    todo: BlockSet,
+    /// Those of `todo` in which the search for zeroes has found data.
+    written: BlockSet,
+    /// The blocks that have yet to be searched for zeroes.
+    to_trim: BlockSet,
+    /// Present once it is sending.
+    record: Option<SentRecord>,
+    /// The most that a piece may span. It shrinks when the follower is short of room.
+    piece_bytes: u64,
+    /// Present while the follower has no room, or needs it for something else.
+    pause: Option<Pause>,
+    /// It does nothing before this, while the store reads its index.
+    waits_until: Time,
+    /// Whether the [`ResyncPacer`] counts it.
+    is_active: bool,
+    window: SendWindow,
+    pieces_in_flight: usize,
+    bytes_in_flight: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Pause {
+    /// Absent while a probe is unanswered.
+    probe_at: Option<Time>,
+    /// Whether room was still lacking when it was asked for again.
+    is_lasting: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Offered,
+    Planning {
+        since: Index,
+        offset: u64,
+    },
+    Sending,
+    /// It sends nothing more, and ends without the remaining blocks.
+    CuttingShort,
+    CutShort,
+    Ending,
+    Done,
+    Failed,
+}
+
+impl Pass {
+    /// Makes a pass that will end with `checkpoint`. `earlier` and `window` are from the pass before.
+    pub fn new(
+        context: &mut NodeContext,
+        replica: ReplicaInfo,
+        to: ReplicaId,
+        (checkpoint, last_applied): (Checkpoint, Index),
+        earlier: Option<ChangedBlocks>,
+        window: SendWindow,
+    ) -> Self {
+        let id = context.rng.random();
+        if let Some(intent) = checkpoint.chunk_state.intent {
+            let purpose = ReadPurpose::Intent { pass: id, entry: intent.entry };
+            replica.read_entry(context, intent.entry, intent.range.len, purpose);
+        }
+        context.resync_pacer.note_activity(false, true);
+        Self {
+            replica,
+            to,
+            id,
+            phase: Phase::Offered,
+            intent: checkpoint.chunk_state.intent.is_none().then_some(Payload::EMPTY),
+            checkpoint,
+            last_applied,
+            earlier,
+            is_first: true,
+            todo: BlockSet::default(),
+            written: BlockSet::default(),
+            to_trim: BlockSet::default(),
+            record: None,
+            piece_bytes: REPAIR_PIECE_BYTES,
+            pause: None,
+            waits_until: Time::default(),
+            is_active: true,
+            window,
+            pieces_in_flight: 0,
+            bytes_in_flight: 0,
+        }
+    }
+
+    /// Must be called before the pass is dropped. Returns what the next one can use.
+    pub fn end(&mut self, pacer: &mut ResyncPacer) -> (SendWindow, Option<SentRecord>) {
+        self.set_active(pacer, false);
+        (std::mem::take(&mut self.window), self.record.take())
+    }
+
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.phase == Phase::Done
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.phase == Phase::Failed
+    }
+
+    pub fn fail(&mut self) {
+        self.phase = Phase::Failed;
+    }
+
+    pub fn bytes_left(&self) -> u64 {
+        self.todo.bytes()
+    }
+
+    pub fn note_trim(&mut self, range: Range) {
+        self.to_trim.insert(range);
+    }
+
+    /// Sends all that may go now. No piece is read while the leader `is_repairing` its own blocks.
+    pub fn advance(
+        &mut self,
+        turn: &mut Turn,
+        group: &Group,
+        shared: &mut SharedByPasses,
+        is_repairing: bool,
+    ) {
+        let (now, chunk, to) = (turn.context.now, self.replica.chunk, self.to);
+        // Blocks that only overwrite fit on a full node, so a pause may be a whole chunk away.
+        let lacks_room =
+            self.pause.is_some_and(|pause| pause.is_lasting) || turn.context.peers.is_full(to.node);
+        if matches!(self.phase, Phase::Planning { .. } | Phase::Sending)
+            && group.must_cut_resync_short(to, lacks_room, &turn.links(chunk))
+        {
+            tracing::info!(%chunk, %to, "cutting a resync short, since the chunk cannot wait for it");
+            (self.phase, self.pause) = (Phase::CuttingShort, None);
+        }
+        if now < self.waits_until {
+            return;
+        }
+        if let Phase::Planning { since, offset } = self.phase {
+            match source::find_changed(&mut turn.context.store, &self.replica, since, offset, &mut self.todo)
+            {
+                Err(IndexNotCached) => return self.wait_for_index(now),
+                Ok(Some(offset)) => self.phase = Phase::Planning { since, offset },
+                Ok(None) => self.start_sending(since, &mut shared.throttle, now),
+            }
+        }
+        if self.may_trim() {
+            self.send_trims(turn);
+        }
+        let has_more = self.phase == Phase::Sending && self.todo.bytes() > 0;
+        if has_more && self.pause.is_none() && group.resync_must_only_trim(to) {
+            self.pause(&mut turn.context.resync_pacer, now + PROBE_AFTER, false);
+        }
+        if let Some(pause) = self.pause
+            && self.probe_at().is_some_and(|due| due <= now)
+        {
+            self.start_probe(turn.context, group, pause);
+        }
+        while self.next_piece_at(turn.context, shared, is_repairing).is_some_and(|due| due <= now) {
+            self.start_piece(turn, shared);
+        }
+        if self.pieces_in_flight == 0 && self.pause.is_none() {
+            self.send_end(turn, group);
+        }
+    }
+
+    /// When it next has something to do, given when it is taken to have stalled.
+    pub fn deadline(
+        &self,
+        context: &NodeContext,
+        shared: &SharedByPasses,
+        is_repairing: bool,
+        stalls_at: Time,
+    ) -> Time {
+        if context.now < self.waits_until {
+            self.waits_until
+        } else if matches!(self.phase, Phase::Planning { .. }) || self.may_trim() {
+            context.now
+        } else {
+            let next = self.next_piece_at(context, shared, is_repairing).or(self.probe_at());
+            next.map_or(stalls_at, |next| next.min(stalls_at))
+        }
+    }
+
+    fn start_sending(&mut self, since: Index, throttle: &mut WriteThrottle, now: Time) {
+        assert!(matches!(self.phase, Phase::Offered | Phase::Planning { .. }), "a pass is planned once");
+        let (name, to, is_first) = (self.id, self.to, self.is_first);
+        throttle.note_pass(now, to, self.todo.bytes(), self.record.is_some());
+        self.record.get_or_insert_with(|| SentRecord { name, to, since, left: self.todo.clone(), is_first });
+        self.to_trim.insert_all(&self.todo);
+        self.phase = Phase::Sending;
+    }
+
+    fn may_trim(&self) -> bool {
+        self.phase == Phase::Sending && self.to_trim.bytes() > 0 && self.has_window()
+    }
+
+    /// Sends the ranges of zeroes among the first blocks that have yet to be searched.
+    fn send_trims(&mut self, turn: &mut Turn) {
+        let (store, mut trims) = (&mut turn.context.store, Vec::new());
+        if source::find_zeroes(store, &self.replica, &mut self.to_trim, &mut self.written, &mut trims)
+            .is_err()
+        {
+            self.wait_for_index(turn.context.now);
+        }
+        if !trims.is_empty() {
+            self.pieces_in_flight += 1;
+            self.send(turn, ResyncMessage::Trim(trims), &Payload::EMPTY);
+        }
+    }
+
+    fn next_piece_at(
+        &self,
+        context: &NodeContext,
+        shared: &SharedByPasses,
+        is_repairing: bool,
+    ) -> Option<Time> {
+        let pacer = &context.resync_pacer;
+        let may_send = self.phase == Phase::Sending
+            && self.todo.bytes() > 0
+            && self.to_trim.bytes() == 0
+            && self.pause.is_none()
+            && self.has_window()
+            && shared.piece_read_bytes
+                < context.scheduler.resync_queue_bytes() / pacer.active_passes().max(1) as u64
+            && !is_repairing;
+        may_send.then(|| if self.is_first { pacer.next_piece() } else { context.now }.max(self.waits_until))
+    }
+
+    fn start_piece(&mut self, turn: &mut Turn, shared: &mut SharedByPasses) {
+        let context = &mut *turn.context;
+        // Neither disk must take so long over a piece that it counts as stalled. The store reads whole extents.
+        let bytes = (self.window.bytes() / 8).min(context.scheduler.resync_queue_bytes() / 4);
+        let most_bytes = self.piece_bytes.min((bytes / EXTENT_BYTES).max(1) * EXTENT_BYTES);
+        let mut describe =
+            |bytes| source::describe_first(&mut context.store, &self.replica, &mut self.todo, bytes);
+        let Ok(mut piece) = describe(most_bytes) else { return self.wait_for_index(context.now) };
+        if piece.written.is_empty() {
+            // A large trim goes in few pieces.
+            piece =
+                describe(MIN_CHUNK_BYTES).ok().filter(|longer| longer.written.is_empty()).unwrap_or(piece);
+        }
+        assert!(piece.range.len > 0, "a pass sends only blocks of its chunk");
+        self.todo.remove(piece.range);
+        self.written.remove(piece.range);
+        self.pieces_in_flight += 1;
+        if piece.written.is_empty() {
+            self.window.note_sent(context.now);
+            return self.send(turn, ResyncMessage::Piece(piece), &Payload::EMPTY);
+        }
+        self.bytes_in_flight += piece.written_bytes();
+        shared.piece_read_bytes += piece.range.len;
+        if self.is_first {
+            context.resync_pacer.pay(context.now, piece.written_bytes());
+        }
+        self.replica.read_blocks(context, piece.range, ReadPurpose::Piece { pass: self.id, piece });
+    }
+
+    /// Without `bytes` the piece was damaged, and is sent after it has been repaired.
+    pub fn on_piece_read(&mut self, turn: &mut Turn, group: &Group, piece: Piece, bytes: Option<Bytes>) {
+        let counted_bytes = piece.written_bytes();
+        let Some(bytes) = bytes else {
+            self.note_answered(counted_bytes);
+            return self.put_back(piece.range);
+        };
+        self.window.note_sent(turn.context.now);
+        let piece = self.refine(turn, group, piece, &bytes);
+        self.bytes_in_flight = (self.bytes_in_flight + piece.written_bytes()).saturating_sub(counted_bytes);
+        let payload = source::pack(&piece, &bytes);
+        turn.context.meters.counters.copy_bytes += payload.len() as u64;
+        self.send(turn, ResyncMessage::Piece(piece), &payload);
+    }
+
+    /// Describes a piece by its bytes. The store may keep zeroes where the follower has nothing, or many
+    /// short extents in one block, and either would take room on the follower for no reason.
+    fn refine(&self, turn: &mut Turn, group: &Group, piece: Piece, bytes: &[u8]) -> Piece {
+        let unstored_bytes = self.written.bytes() + self.bytes_in_flight;
+        let may_use_headroom =
+            group.resync_may_use_headroom(self.to, unstored_bytes, &mut turn.links(self.replica.chunk));
+        Piece { written: nonzero_parts(piece.range, bytes), may_use_headroom, ..piece }
+    }
+
+    /// When to probe. Only one thing is then unanswered, so the answer needs no name.
+    fn probe_at(&self) -> Option<Time> {
+        self.pause?.probe_at.filter(|_| self.pieces_in_flight == 0)
+    }
+
+    /// Asks whether the next piece would fit, as it is now: it may have been trimmed meanwhile.
+    fn start_probe(&mut self, context: &mut NodeContext, group: &Group, pause: Pause) {
+        if self.todo.bytes() == 0 {
+            // Only the intent is left, and the end asks about that. A later checkpoint may do without it.
+            self.pause = None;
+            if self.checkpoint.chunk_state.intent != group.chunk_state().intent {
+                self.fail();
+            }
+            return;
+        }
+        let Ok(piece) =
+            source::describe_first(&mut context.store, &self.replica, &mut self.todo, self.piece_bytes)
+        else {
+            return self.wait_for_index(context.now);
+        };
+        (self.pause, self.pieces_in_flight) = (Some(Pause { probe_at: None, ..pause }), 1);
+        self.replica.read_blocks(context, piece.range, ReadPurpose::Probe { pass: self.id, piece });
+    }
+
+    pub fn on_probe_read(&mut self, turn: &mut Turn, group: &Group, piece: Piece, bytes: Option<Bytes>) {
+        // Damage leaves the store's description, which asks for at least as much room.
+        let piece = match bytes {
+            Some(bytes) => self.refine(turn, group, piece, &bytes),
+            None => piece,
+        };
+        self.send(turn, ResyncMessage::Probe(piece), &Payload::EMPTY);
+    }
+
+    pub fn on_intent_read(&mut self, bytes: Option<Bytes>) {
+        match bytes {
+            Some(bytes) => self.intent = Some(Payload::new(bytes)),
+            None => self.fail(),
+        }
+    }
+
+    /// Sends the checkpoint, if that is all that is left. Nothing may be unanswered.
+    fn send_end(&mut self, turn: &mut Turn, group: &Group) {
+        let checkpoint = || Box::new(self.checkpoint.clone());
+        match (self.phase, &self.intent) {
+            (Phase::Sending, Some(intent)) if self.todo.bytes() == 0 => {
+                self.send(turn, ResyncMessage::End(checkpoint()), intent);
+                self.phase = Phase::Ending;
+            }
+            (Phase::CuttingShort, _) => {
+                let message = ResyncMessage::CutShort(
+                    checkpoint(),
+                    self.last_applied,
+                    group.held_twice_through(self.to),
+                );
+                self.send(turn, message, &Payload::EMPTY);
+                self.phase = Phase::CutShort;
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether its pieces are still [too short](SendWindow::is_opening) to show progress.
+    pub fn is_opening(&self, now: Time) -> bool {
+        self.window.is_opening(now)
+    }
+
+    pub fn on_reply(
+        &mut self,
+        context: &mut NodeContext,
+        shared: &mut SharedByPasses,
+        reply: &ResyncMessage,
+    ) {
+        let (now, chunk_bytes) = (context.now, self.replica.chunk_bytes);
+        if let ResyncMessage::Got(range, _) | ResyncMessage::NoRoom(range, _) = reply
+            && range.len > 0
+        {
+            self.window.note_answer(now, range.len);
+        }
+        match (reply, self.phase) {
+            (ResyncMessage::Ready(since, overwritten), Phase::Offered) => {
+                self.on_ready(shared, *since, overwritten.as_deref(), now)
+            }
+            (&ResyncMessage::Got(range, bytes), Phase::Sending) => {
+                if let Some(record) = self.record.as_mut().filter(|_| range.is_sectors_within(chunk_bytes)) {
+                    record.left.remove(range);
+                }
+                self.note_answered(bytes);
+                shared.throttle.note_piece(now, self.to, range);
+                if bytes > 0 {
+                    self.piece_bytes = (self.piece_bytes + EXTENT_BYTES).min(REPAIR_PIECE_BYTES);
+                }
+                if self.pause.take_if(|pause| pause.probe_at.is_none()).is_some() {
+                    if context.resync_pacer.has_vacancy() {
+                        self.set_active(&mut context.resync_pacer, true);
+                    } else {
+                        self.pause(&mut context.resync_pacer, now + PROBE_AFTER, false);
+                    }
+                }
+            }
+            (&ResyncMessage::NoRoom(range, bytes), Phase::Sending | Phase::Ending)
+                if range.end() <= chunk_bytes =>
+            {
+                self.note_answered(bytes);
+                self.put_back(range);
+                (self.phase, self.piece_bytes) = (Phase::Sending, BLOCK_BYTES);
+                // The pieces before it may free room as soon as they are durable.
+                let is_lasting = range.len == 0;
+                let wait = if is_lasting { PROBE_AFTER } else { FIRST_PROBE_AFTER };
+                self.pause(&mut context.resync_pacer, now + wait, is_lasting);
+            }
+            (&ResyncMessage::Got(_, bytes) | &ResyncMessage::NoRoom(_, bytes), Phase::CuttingShort) => {
+                self.note_answered(bytes)
+            }
+            (ResyncMessage::Done, Phase::Ending | Phase::CutShort) => self.phase = Phase::Done,
+            (_, Phase::Failed) => {}
+            _ => {
+                let (chunk, from) = (self.replica.chunk, self.to);
+                tracing::info!(%chunk, %from, "a follower gave up a resync, or no longer needs it");
+                self.fail();
+            }
+        }
+    }
+
+    /// The follower has applied everything through `since`, and says so. This decides which blocks it is sent.
+    fn on_ready(
+        &mut self,
+        shared: &mut SharedByPasses,
+        since: Index,
+        overwritten: Option<&[Range]>,
+        now: Time,
+    ) {
+        let earlier = self.earlier.take().filter(|earlier| earlier.after <= since);
+        if let Some(record) = shared.interrupted.resume(self.to, since, overwritten, self.replica.chunk_bytes)
+        {
+            (self.todo, self.is_first) = (record.left.clone(), record.is_first);
+            self.record = Some(record);
+        } else if let Some(earlier) = earlier {
+            (self.todo, self.is_first) = (earlier.blocks, false);
+        } else {
+            self.phase = Phase::Planning { since, offset: 0 };
+            return;
+        }
+        self.start_sending(since, &mut shared.throttle, now);
+    }
+
+    fn send(&self, turn: &mut Turn, message: ResyncMessage, payload: &Payload) {
+        self.replica.send(turn, self.to, Channel::Repair, GroupMessage::Resync(self.id, message), payload);
+    }
+
+    fn has_window(&self) -> bool {
+        self.pieces_in_flight < COPY_WINDOW_PIECES && self.bytes_in_flight < self.window.bytes()
+    }
+
+    /// The amounts come from the follower, so they may be wrong.
+    fn note_answered(&mut self, bytes: u64) {
+        self.pieces_in_flight = self.pieces_in_flight.saturating_sub(1);
+        self.bytes_in_flight = self.bytes_in_flight.saturating_sub(bytes);
+    }
+
+    /// Has a piece with data sent again.
+    fn put_back(&mut self, range: Range) {
+        self.todo.insert(range);
+        self.written.insert(range);
+    }
+
+    fn pause(&mut self, pacer: &mut ResyncPacer, probe_at: Time, is_lasting: bool) {
+        self.set_active(pacer, false);
+        self.pause = Some(Pause { probe_at: Some(probe_at), is_lasting });
+    }
+
+    fn set_active(&mut self, pacer: &mut ResyncPacer, is_active: bool) {
+        pacer.note_activity(std::mem::replace(&mut self.is_active, is_active), is_active);
+    }
+
+    fn wait_for_index(&mut self, now: Time) {
+        self.waits_until = now + INDEX_RETRY;
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_active
+    }
+
+    /// `changed` is what the next pass would send.
+    pub fn check_invariants(&self, changed: &ChangedBlocks) {
+        assert_eq!(changed.after, self.checkpoint.index, "the next pass starts where this one ends");
+        assert!(self.pause.is_none() || !self.is_active, "a paused pass keeps its place");
+        assert!((BLOCK_BYTES..=REPAIR_PIECE_BYTES).contains(&self.piece_bytes));
+        match self.phase {
+            Phase::Offered | Phase::Planning { .. } => {
+                assert!(self.record.is_none() && self.pieces_in_flight == 0)
+            }
+            Phase::Sending => assert!(self.record.is_some(), "a pass sends without a record to resume from"),
+            Phase::Ending | Phase::CutShort => {
+                assert_eq!(self.pieces_in_flight, 0, "the end follows all pieces")
+            }
+            Phase::CuttingShort | Phase::Done | Phase::Failed => {}
+        }
+    }
+}

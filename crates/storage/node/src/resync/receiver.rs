@@ -1,0 +1,242 @@
+//! The follower's side of a resync.
+
+use parvol_consensus::{Checkpoint, Group};
+use parvol_types::limits::MAX_COUNTER;
+use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
+use parvol_wire::Payload;
+
+use super::resume::ReceivedRecord;
+use super::{STALLED_AFTER, sink};
+use crate::context::{NodeContext, Turn};
+use crate::peers::Channel;
+use crate::replica::ReplicaInfo;
+use crate::{GroupMessage, Piece, ResyncMessage};
+
+/// The pass that a leader's message is about.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct IncomingPass {
+    pub from: ReplicaId,
+    pub id: u64,
+}
+
+/// Each `on_` method for a message returns the answer. The caller carries out the group's effects, and then
+/// gives the answer to [`Self::reply`].
+pub(crate) struct ResyncReceiver {
+    replica: ReplicaInfo,
+    /// The pass that this replica last agreed to, and when it gives up on it.
+    current: Option<(IncomingPass, Time)>,
+    record: Option<ReceivedRecord>,
+}
+
+impl ResyncReceiver {
+    pub fn new(replica: ReplicaInfo) -> Self {
+        Self { replica, current: None, record: None }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.current.is_some()
+    }
+
+    pub fn on_begin(
+        &mut self,
+        group: &mut Group,
+        pass: IncomingPass,
+        (term, through): (Term, Index),
+        resumes: Option<u64>,
+        now: Time,
+    ) -> ResyncMessage {
+        let since = group.blocks_through();
+        if !group.begin_resync(pass.from, term, since, through) {
+            return ResyncMessage::Refused;
+        }
+        self.current = Some((pass, now + STALLED_AFTER));
+        // A record that is resumed stays, since this answer may be lost.
+        let overwritten = self.record.as_ref().and_then(|record| record.resume(pass.from, resumes?));
+        if overwritten.is_none() {
+            self.record = Some(ReceivedRecord::new(pass.from, pass.id));
+        }
+        ResyncMessage::Ready(since, overwritten)
+    }
+
+    /// Tells the group how far the leader's blocks in a message reach. It must save that before any is written.
+    pub fn note_stamps(
+        &mut self,
+        context: &NodeContext,
+        group: &mut Group,
+        pass: IncomingPass,
+        message: &ResyncMessage,
+    ) {
+        let stamp = match message {
+            ResyncMessage::Trim(ranges) => ranges.iter().map(|&(_, stamp)| stamp).max(),
+            ResyncMessage::Piece(piece) => Some(piece.stamp),
+            _ => None,
+        };
+        if let Some(stamp) = stamp.filter(|stamp| stamp.0 <= MAX_COUNTER)
+            && self.expects(group, pass, context.now)
+        {
+            group.note_copied(stamp);
+        }
+    }
+
+    /// Calls `on_change` with each range whose blocks it changes.
+    pub fn on_trim(
+        &mut self,
+        context: &mut NodeContext,
+        group: &Group,
+        pass: IncomingPass,
+        ranges: &[(Range, Index)],
+        mut on_change: impl FnMut(Range),
+    ) -> ResyncMessage {
+        let fits = |(range, stamp): &(Range, Index)| {
+            range.is_sectors_within(self.replica.chunk_bytes) && stamp.0 <= MAX_COUNTER
+        };
+        if !ranges.iter().all(fits) || !self.expects(group, pass, context.now) {
+            return ResyncMessage::Refused;
+        }
+        for &(range, stamp) in ranges {
+            if sink::trim(context, self.replica.chunk, range, stamp) {
+                on_change(range);
+            }
+        }
+        ResyncMessage::Got(Range::default(), 0)
+    }
+
+    pub fn on_probe(
+        &mut self,
+        context: &mut NodeContext,
+        group: &Group,
+        pass: IncomingPass,
+        piece: &Piece,
+    ) -> ResyncMessage {
+        let ReplicaInfo { chunk, chunk_bytes, .. } = self.replica;
+        if !sink::is_well_formed(piece, chunk_bytes) || !self.expects(group, pass, context.now) {
+            ResyncMessage::Refused
+        } else if sink::has_room_for(context, chunk, piece) {
+            ResyncMessage::Got(Range::default(), 0)
+        } else if sink::may_fit_soon(&mut context.store, chunk, piece) {
+            ResyncMessage::NoRoom(piece.range, 0)
+        } else {
+            ResyncMessage::NoRoom(Range::default(), 0)
+        }
+    }
+
+    /// Calls `on_change` with the piece's range before it changes any block.
+    pub fn on_piece(
+        &mut self,
+        context: &mut NodeContext,
+        group: &Group,
+        pass: IncomingPass,
+        piece: &Piece,
+        payload: &Payload,
+        on_change: impl FnOnce(Range),
+    ) -> ResyncMessage {
+        let (ReplicaInfo { chunk, chunk_bytes, .. }, bytes) = (self.replica, payload.len() as u64);
+        if !self.expects(group, pass, context.now)
+            || !sink::is_well_formed(piece, chunk_bytes)
+            || piece.written_bytes() != bytes
+        {
+            return ResyncMessage::Refused;
+        }
+        if sink::has_room_for(context, chunk, piece) {
+            on_change(piece.range);
+            if sink::install(&mut context.store, chunk, piece, payload) {
+                return ResyncMessage::Got(piece.range, bytes);
+            }
+        }
+        ResyncMessage::NoRoom(piece.range, bytes)
+    }
+
+    /// The group's effects then need the intent's payload, which has `intent_bytes`.
+    pub fn on_end(
+        &mut self,
+        context: &NodeContext,
+        group: &mut Group,
+        pass: IncomingPass,
+        checkpoint: Checkpoint,
+        intent_bytes: u64,
+    ) -> ResyncMessage {
+        let intent = checkpoint.chunk_state.intent;
+        if !self.expects(group, pass, context.now)
+            || intent.map_or(0, |intent| intent.range.len) != intent_bytes
+        {
+            return ResyncMessage::Refused;
+        }
+        let is_held = intent.is_some_and(|intent| group.holds_sound(intent.entry));
+        if !is_held && !context.store.has_room(intent_bytes) {
+            ResyncMessage::NoRoom(Range::default(), intent_bytes)
+        } else if group.finish_resync(checkpoint) {
+            ResyncMessage::Done
+        } else {
+            ResyncMessage::Refused
+        }
+    }
+
+    pub fn on_cut_short(
+        &mut self,
+        group: &mut Group,
+        pass: IncomingPass,
+        (checkpoint, last_applied): (Checkpoint, Index),
+        held_twice_through: Index,
+        now: Time,
+    ) -> ResyncMessage {
+        if !self.expects(group, pass, now) {
+            return ResyncMessage::Refused;
+        }
+        group.note_copied(last_applied);
+        let is_taken = group.cut_resync_short(checkpoint, held_twice_through);
+        if is_taken { ResyncMessage::Done } else { ResyncMessage::Refused }
+    }
+
+    /// Whether the pass may go on. Hearing of it puts off its timeout.
+    fn expects(&mut self, group: &Group, pass: IncomingPass, now: Time) -> bool {
+        let Some((_, expires)) = self.current.as_mut().filter(|(current, _)| *current == pass) else {
+            return false;
+        };
+        *expires = now + STALLED_AFTER;
+        group.is_receiving_resync()
+    }
+
+    /// Sends an answer. `Done` and `Refused` end the pass.
+    pub fn reply(&mut self, turn: &mut Turn, group: &mut Group, pass: IncomingPass, reply: ResyncMessage) {
+        self.record.take_if(|_| reply == ResyncMessage::Done);
+        let is_over = matches!(reply, ResyncMessage::Done | ResyncMessage::Refused);
+        if self.current.take_if(|(current, _)| is_over && current.id == pass.id).is_some() {
+            group.abandon_resync();
+        }
+        self.replica.send(
+            turn,
+            pass.from,
+            Channel::Control,
+            GroupMessage::Resync(pass.id, reply),
+            &Payload::EMPTY,
+        );
+    }
+
+    /// An entry or a block repair has changed this replica's blocks.
+    pub fn note_own_change(&mut self, range: Range) {
+        self.record.take_if(|record| !record.note_overwritten(self.replica.clip(range)));
+    }
+
+    /// Messages to a node may have been lost. If its leader sends the pass, it would wait long for those answers.
+    pub fn on_peer_disrupted(&mut self, context: &NodeContext, node: NodeId) {
+        if let Some((pass, expires)) = &mut self.current
+            && pass.from.node == node
+            && context.is_up_for(self.replica.chunk, node)
+        {
+            *expires = context.now;
+        }
+    }
+
+    /// Gives up a pass whose time has run out. Returns whether it did, since the group then applies again.
+    pub fn expire(&mut self, turn: &mut Turn, group: &mut Group) -> bool {
+        let Some((pass, _)) = self.current.filter(|&(_, expires)| expires <= turn.context.now) else {
+            return false;
+        };
+        self.reply(turn, group, pass, ResyncMessage::Refused);
+        true
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.current.map(|(_, expires)| expires)
+    }
+}

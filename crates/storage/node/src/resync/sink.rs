@@ -1,0 +1,71 @@
+//! Stores what a follower is sent by a resync.
+
+use std::collections::BTreeSet;
+
+use parvol_types::limits::{MAX_COUNTER, space_for_entry, space_for_trim};
+use parvol_types::{ChunkId, Index, Range};
+use parvol_wire::Payload;
+
+use crate::Piece;
+use crate::blocks::BLOCK_BYTES;
+use crate::context::{NodeContext, Store};
+
+/// The other functions take only pieces that pass this check.
+pub(super) fn is_well_formed(piece: &Piece, chunk_bytes: u64) -> bool {
+    let fits = |part: &Range| part.is_sectors_within(chunk_bytes) && piece.range.covers(*part);
+    piece.range.is_sectors_within(chunk_bytes)
+        && piece.stamp.0 <= MAX_COUNTER
+        && piece.written.iter().all(fits)
+        && piece.written.is_sorted_by(|a, b| a.end() <= b.offset)
+}
+
+/// Zeroes a range if it may hold data, and says whether it did. Trims only free space early, so one that needs
+/// room and finds none is left to its piece.
+pub(super) fn trim(context: &mut NodeContext, chunk: ChunkId, range: Range, stamp: Index) -> bool {
+    let is_worthwhile = context.store.may_hold_data(chunk, range)
+        && context.space.has_room_for_resync(&context.store, space_for_trim(range), true, context.now);
+    if is_worthwhile {
+        context.store.zero(chunk, range, stamp);
+    }
+    is_worthwhile
+}
+
+pub(super) fn has_room_for(context: &mut NodeContext, chunk: ChunkId, piece: &Piece) -> bool {
+    // The leader's store may have filled the gaps within a block with zeroes, so blocks are compared.
+    let blocks = |ranges: &[Range]| {
+        let touched = |range: &Range| range.offset / BLOCK_BYTES..range.end().div_ceil(BLOCK_BYTES);
+        ranges.iter().flat_map(touched).collect::<BTreeSet<u64>>().len()
+    };
+    let is_overwrite = blocks(&piece.written) <= blocks(&context.store.extents(chunk, piece.range).found);
+    let data_bytes: u64 = piece.written.iter().map(|part| space_for_entry(part.len)).sum();
+    let bytes = data_bytes + piece.range.gaps(&piece.written).map(space_for_trim).sum::<u64>();
+    context.space.has_room_for_resync(
+        &context.store,
+        bytes,
+        is_overwrite || piece.may_use_headroom,
+        context.now,
+    )
+}
+
+/// Whether a piece without room may turn out to be an overwrite, once the store has read that part of its index.
+pub(super) fn may_fit_soon(store: &mut Store, chunk: ChunkId, piece: &Piece) -> bool {
+    store.extents(chunk, piece.range).resume.is_some()
+}
+
+/// Returns whether all of the piece was stored.
+///
+/// Each sector changes once, straight to the leader's value. Zeroing the whole range first would
+/// let a crash leave zeroes where no entry will ever put the data back.
+pub(super) fn install(store: &mut Store, chunk: ChunkId, piece: &Piece, payload: &Payload) -> bool {
+    piece.range.gaps(&piece.written).for_each(|gap| store.zero(chunk, gap, piece.stamp));
+    let mut rest = payload.bytes().clone();
+    for part in &piece.written {
+        // The file may have yet to grow.
+        if !store.has_room(part.len) {
+            return false;
+        }
+        store.install(chunk, part.offset, rest.split_to(part.len as usize), piece.stamp);
+    }
+    assert!(rest.is_empty(), "a piece describes all of its payload");
+    true
+}

@@ -1,0 +1,79 @@
+//! What the node keeps in the store beside payloads: a version byte, then the layout in [`v3`].
+
+mod v3;
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use parvol_consensus::{HardState, Recovered, V3, V4};
+use parvol_store::RecoveredChunk;
+use parvol_types::control::NodeAddress;
+use parvol_types::format::{Codec, decode_all, encode_after};
+use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
+
+use crate::disk_history::DiskHistory;
+
+/// Raise the store's version with it. This one is read only after the clean mark is used up and the disk is written.
+const VERSION: u8 = 4;
+/// Goes before the node's state, or stands alone, on a disk that a manager has refused as a duplicate.
+pub(crate) const REFUSED: &[u8] = &[u8::MAX];
+
+/// All that a node needs to start without a manager.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct SavedNode {
+    pub id: NodeId,
+    pub cluster: ClusterId,
+    pub peers: Vec<NodeAddress>,
+    /// Of the last orders that it obeyed.
+    pub version: MetadataVersion,
+    pub record: Vec<u8>,
+    pub disks: DiskHistory,
+    /// The address and the trust id under which it obeyed those orders.
+    pub registered_as: (Option<SocketAddr>, TrustId),
+}
+
+/// What a replica keeps of its last assignment, to serve without a manager and so that the metadata can be
+/// checked and rebuilt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct MetadataCopy {
+    pub volume_bytes: u64,
+    pub record: Vec<u8>,
+    /// The target's voters and the leaving members. The replica hears them even if its log lacks them.
+    pub members: Vec<ReplicaId>,
+}
+
+#[derive(Debug)]
+pub(crate) struct SavedReplica {
+    pub id: ReplicaId,
+    pub chunk_bytes: u64,
+    /// The disk's trust when this was saved. Under any other the replica is untrusted, so one write
+    /// by the store makes untrusted replicas of them all, durably.
+    pub trust: TrustId,
+    pub state: HardState,
+    pub metadata: MetadataCopy,
+}
+
+pub(crate) fn encode(value: &impl Codec<V4>) -> Bytes {
+    encode_after(&[VERSION], value).into()
+}
+
+pub(crate) fn decode<T: Codec<V3> + Codec<V4>>(bytes: &[u8]) -> Option<T> {
+    match bytes.split_first()? {
+        (3, rest) => decode_all::<V3, T>(rest),
+        (&VERSION, rest) => decode_all::<V4, T>(rest),
+        _ => None,
+    }
+}
+
+/// The state and the entries of a replica that the store has recovered, unless they make no sense.
+pub(crate) fn decode_replica(found: &RecoveredChunk) -> Option<(SavedReplica, Vec<Recovered>)> {
+    let saved = decode(&found.state).filter(|it: &SavedReplica| it.state.is_well_formed(it.chunk_bytes))?;
+    let entries =
+        found.entries.iter().map(|it| Some(Recovered { entry: decode(&it.header)?, damaged: it.damaged }));
+    Some((saved, entries.collect::<Option<_>>()?))
+}
+
+/// What a node would open a replica's group from, for looking into a store without running it.
+pub fn inspect(found: &RecoveredChunk) -> Option<(HardState, Vec<Recovered>)> {
+    decode_replica(found).map(|(saved, entries)| (saved.state, entries))
+}

@@ -1,0 +1,33 @@
+//! The layout of a node's state and of a replica's, in versions 3 and 4. That of a group's own part is with [`V3`]
+//! and [`V4`].
+//!
+//! It is frozen: see [`parvol_types::format`].
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use parvol_consensus::{HardState, V3, V4};
+use parvol_types::control::NodeAddress;
+use parvol_types::{ClusterId, DiskId, MetadataVersion, NodeId, ReplicaId, TrustId, layout};
+
+use super::{MetadataCopy, SavedNode, SavedReplica};
+use crate::disk_history::DiskHistory;
+
+layout!([V3, V4] {
+    struct SavedNode {
+        id: NodeId,
+        cluster: ClusterId,
+        peers: Vec<NodeAddress>,
+        version: MetadataVersion,
+        record: Vec<u8>,
+        disks: DiskHistory,
+        registered_as: (Option<SocketAddr>, TrustId),
+    };
+    struct DiskHistory { 0: BTreeMap<NodeId, Vec<(DiskId, TrustId)>> };
+
+    struct SavedReplica { id: ReplicaId, chunk_bytes: u64, trust: TrustId, state: HardState, metadata: MetadataCopy };
+    struct MetadataCopy { volume_bytes: u64, record: Vec<u8>, members: Vec<ReplicaId> };
+});
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,222 @@
+//! How a node divides its free space, and how much of it the leaders on other nodes may count on.
+//!
+//! Free space has four parts. Each kind of work stops where the next part begins:
+//!
+//! | Part | Used by |
+//! |---|---|
+//! | all but the following | clients' writes |
+//! | the *reserve* | the same, once the operator releases it |
+//! | half of the *headroom* | resync of a replica that is behind |
+//! | the other half | short trims, and entries that a chunk cannot go on without. Its last half is kept for elections, new replicas and block repair |
+//!
+//! A leader gives a write a slot only if it has *credit*: room that a follower's node has set aside
+//! for it. Each ping carries a [`CreditRequest`], and its answer a [`CreditGrant`] that replaces the last one. A node
+//! with much room gives credit before it is asked, so a write normally waits for neither.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parvol_consensus::{Demand, Room};
+use parvol_types::limits::{
+    HEADROOM_BYTES, HEADROOM_DIVISOR, SECTOR_BYTES, STANDING_CREDIT_BYTES, reserve_bytes, space_for_entry,
+};
+use parvol_types::{NodeId, Time};
+
+use crate::context::Store;
+use crate::{CreditGrant, CreditRequest};
+
+/// How long a node counts as full after it has refused something. Whatever it refused is tried
+/// again sooner than this.
+const FULL_FOR: Duration = Duration::from_secs(2);
+/// All peers together are given this fraction of the room for writes before they ask.
+const STANDING_CREDIT_DIVISOR: u64 = 4;
+
+/// The spare room is shared among at least this many peers, since each chunk may exceed its node's
+/// share by one write.
+const STANDBY_LEAST_SHARES: usize = 2;
+
+/// What one peer may count on.
+#[derive(Clone, Copy, Default)]
+struct Promise {
+    /// For entries that it has already made.
+    reserved_bytes: u64,
+    credit_bytes: u64,
+}
+
+impl Promise {
+    fn bytes(self) -> u64 {
+        self.reserved_bytes + self.credit_bytes
+    }
+}
+
+/// This node's free space.
+#[derive(Default)]
+pub(crate) struct Space {
+    is_reserve_released: bool,
+    promises: BTreeMap<NodeId, Promise>,
+    /// The sum of the promises.
+    promised_bytes: u64,
+    full_until: Time,
+    /// Until then credit is given only on request, because unused credit has kept something waiting.
+    contended_until: Time,
+}
+
+impl Space {
+    /// Whether the operator lets writes use the reserve.
+    pub fn set_reserve_released(&mut self, is_released: bool) {
+        self.is_reserve_released = is_released;
+    }
+
+    /// How much of the reserve is kept from writes.
+    pub fn reserve_bytes(&self, store: &Store) -> u64 {
+        if self.is_reserve_released { 0 } else { reserve_bytes(store.capacity_bytes()) }
+    }
+
+    /// The room that is kept from writes.
+    pub fn write_floor_bytes(&self, store: &Store) -> u64 {
+        self.reserve_bytes(store) + headroom_bytes(store)
+    }
+
+    /// The room for writes, whether or not it is promised.
+    pub fn writable_bytes(&self, store: &Store) -> u64 {
+        store.room_bytes().saturating_sub(self.write_floor_bytes(store))
+    }
+
+    /// Whether writes or resyncs are being refused.
+    pub fn is_full(&self, store: &Store, now: Time) -> bool {
+        self.has_lately_refused(now) || self.writable_bytes(store) < space_for_entry(SECTOR_BYTES)
+    }
+
+    /// Whether an entry that a peer has reserved room for may yet find none, or only headroom.
+    pub fn is_overcommitted(&self, store: &Store) -> bool {
+        self.promised_bytes >= self.writable_bytes(store)
+    }
+
+    pub fn has_lately_refused(&self, now: Time) -> bool {
+        now < self.full_until
+    }
+
+    /// Whether credit is being recalled.
+    pub fn is_contended(&self, now: Time) -> bool {
+        now < self.contended_until
+    }
+
+    /// Whether a leader on this node has room for an entry.
+    pub fn room(&mut self, store: &Store, demand: Demand, now: Time) -> Room {
+        let (free_bytes, promised_bytes) = match demand {
+            Demand::Write(_) => (self.writable_bytes(store), self.promised_bytes),
+            Demand::Headroom(_) => (spare_bytes(store), 0),
+        };
+        if demand.bytes() > free_bytes {
+            self.refuse(store, demand.bytes(), now);
+            Room::No
+        } else if demand.bytes() + promised_bytes > free_bytes {
+            self.contended_until = now + FULL_FOR;
+            Room::Pending
+        } else if store.has_room(demand.bytes()) {
+            Room::Yes
+        } else {
+            Room::Pending
+        }
+    }
+
+    /// Whether part of a resync fits. One that frees as much as it takes, or that a group waits for,
+    /// may use the spare room.
+    pub fn has_room_for_resync(&mut self, store: &Store, bytes: u64, may_use_spare: bool, now: Time) -> bool {
+        let floor_bytes = self.reserve_bytes(store) + headroom_bytes(store) / 2 + self.promised_bytes;
+        let free_bytes =
+            if may_use_spare { spare_bytes(store) } else { store.room_bytes().saturating_sub(floor_bytes) };
+        if bytes > free_bytes {
+            self.refuse(store, bytes, now);
+            self.contended_until = now + FULL_FOR;
+        }
+        bytes <= free_bytes
+    }
+
+    /// Answers the claim of one of `peers` nodes.
+    pub fn grant(
+        &mut self,
+        store: &Store,
+        to: NodeId,
+        claim: CreditRequest,
+        peers: usize,
+        now: Time,
+    ) -> CreditGrant {
+        let before = self.promises.remove(&to).unwrap_or_default();
+        self.promised_bytes -= before.bytes();
+        let writable_bytes = self.writable_bytes(store);
+        if claim.refused_bytes > writable_bytes {
+            self.refuse(store, claim.refused_bytes, now);
+        }
+        let reserved_bytes = claim.reserved_bytes.min(store.room_bytes());
+        let unpromised_bytes = writable_bytes.saturating_sub(self.promised_bytes + reserved_bytes);
+        if claim.wanted_bytes > unpromised_bytes {
+            self.contended_until = now + FULL_FOR;
+        }
+        let wanted_bytes = if claim.wanted_bytes <= unpromised_bytes { claim.wanted_bytes } else { 0 };
+        let credit_bytes =
+            self.standing_credit_bytes(store, peers, now).min(unpromised_bytes).max(wanted_bytes);
+        assert!(credit_bytes <= unpromised_bytes, "no room is promised twice");
+        // Until the answer arrives, the peer may spend the credit that it had.
+        let kept_bytes = claim.credit_bytes.min(before.credit_bytes);
+        let promise = Promise { reserved_bytes, credit_bytes: credit_bytes.max(kept_bytes) };
+        self.promised_bytes += promise.bytes();
+        self.promises.insert(to, promise);
+        CreditGrant {
+            credit_bytes,
+            writable_bytes,
+            spare_bytes: spare_bytes(store),
+            standby_bytes: spare_bytes(store) / peers.max(STANDBY_LEAST_SHARES) as u64,
+            headroom_bytes: spare_bytes(store).min(headroom_bytes(store) / 2),
+            is_full: self.is_full(store, now),
+        }
+    }
+
+    /// Ends the promises to peers that are down. One that comes back claims again what it still needs.
+    pub fn forget_where(&mut self, is_down: impl Fn(NodeId) -> bool) {
+        self.promises.retain(|&peer, _| !is_down(peer));
+        self.promised_bytes = self.promises.values().map(|promise| promise.bytes()).sum();
+    }
+
+    /// The peers that have far more credit than they would be given now.
+    pub fn overpromised(&self, store: &Store, peers: usize, now: Time) -> Vec<NodeId> {
+        let most_bytes = 2 * self.standing_credit_bytes(store, peers, now);
+        let excessive = self.promises.iter().filter(|(_, promise)| promise.credit_bytes > most_bytes);
+        excessive.map(|(&peer, _)| peer).collect()
+    }
+
+    fn standing_credit_bytes(&self, store: &Store, peers: usize, now: Time) -> u64 {
+        if self.is_contended(now) {
+            return 0;
+        }
+        (self.writable_bytes(store) / STANDING_CREDIT_DIVISOR / peers.max(1) as u64)
+            .min(STANDING_CREDIT_BYTES)
+    }
+
+    fn refuse(&mut self, store: &Store, bytes: u64, now: Time) {
+        self.full_until = now + FULL_FOR;
+        // A refused request makes the store try to grow, in case its file system has room again.
+        store.has_room(bytes.saturating_add(self.write_floor_bytes(store)).min(store.capacity_bytes()));
+    }
+
+    pub fn check_invariants(&self) {
+        let promised_bytes: u64 = self.promises.values().map(|promise| promise.bytes()).sum();
+        assert_eq!(self.promised_bytes, promised_bytes, "the sum of the promises");
+    }
+}
+
+/// Whether the journal's reserve for one more replica fits. An election may be waiting for that replica.
+pub(crate) fn has_room_for_replica(store: &Store) -> bool {
+    let bytes = store.room_bytes_per_chunk();
+    store.has_room(bytes) && store.room_bytes() > bytes + headroom_bytes(store) / 8
+}
+
+fn headroom_bytes(store: &Store) -> u64 {
+    (store.capacity_bytes() / HEADROOM_DIVISOR).min(HEADROOM_BYTES)
+}
+
+/// The room for a [`Demand::Headroom`]. It is not set aside for anyone, so leaders that use it at the
+/// same moment can overdraw it. The last quarter of the headroom absorbs that.
+pub(crate) fn spare_bytes(store: &Store) -> u64 {
+    store.room_bytes().saturating_sub(headroom_bytes(store) / 4)
+}

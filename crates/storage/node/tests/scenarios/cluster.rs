@@ -1,0 +1,519 @@
+//! Three nodes and one volume on virtual hardware, with the orders written by hand.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_client::{Reply, Request, State, Verifier, Volume};
+use parvol_io::virt::{Drive, DriveConfig, Host, VirtNet, World};
+use parvol_node::{Config, Node, Ordering, StoreOptions};
+use parvol_types::control::{
+    Assignment, InitialConfig, Layout, NodeAddress, NodeCounters, NodeReport, NodeSpec, Target,
+};
+use parvol_types::limits::{INDEX_MEMORY_BYTES, MIB, MIN_CHUNK_BYTES};
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::{
+    ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, Time, TrustId, VolumeId,
+};
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub const PAGE: u64 = 16 << 10;
+pub const PORT: u16 = 7000;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Machine {
+    pub drive: Drive,
+    pub host: Host,
+    pub running: Option<(Node, VirtNet)>,
+    pub is_paused: bool,
+    pub index_memory_bytes: u64,
+    trusted: Option<TrustId>,
+    awaits_trust: bool,
+    /// Whether its disk has yet to get orders.
+    is_new: bool,
+    pub capacity_bytes: u64,
+    /// The member that it is in every group, and its trust when it became that.
+    member: ReplicaId,
+    trust: Option<TrustId>,
+    admin_state: AdminState,
+    /// The chunks that it holds.
+    chunks: std::ops::Range<u32>,
+}
+
+/// What the orders say of a machine's replicas.
+#[derive(Clone, Copy, PartialEq)]
+enum AdminState {
+    Wanted,
+    Leaving,
+    Retired,
+}
+
+impl Machine {
+    fn new(world: &World, at: usize, capacity_bytes: u64) -> Self {
+        Self {
+            drive: world.drive(DriveConfig::default()),
+            host: world.host([10, 0, 0, at as u8 + 1]),
+            running: None,
+            is_paused: false,
+            trusted: None,
+            awaits_trust: false,
+            is_new: true,
+            index_memory_bytes: INDEX_MEMORY_BYTES,
+            capacity_bytes,
+            member: founder(at),
+            trust: None,
+            admin_state: AdminState::Wanted,
+            chunks: 0..u32::MAX,
+        }
+    }
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub machines: Vec<Machine>,
+    pub config: Config,
+    /// Whether the nodes get orders.
+    pub has_manager: bool,
+    /// Whether a gateway that has attached reaches that manager, without which it cannot vouch.
+    pub gateway_has_manager: bool,
+    vouched_successor: Option<ReplicaId>,
+    chunks: u32,
+    generation: u64,
+    /// The chunks that prefer another leader than machine 0.
+    preferred: BTreeMap<u32, usize>,
+    owners: u64,
+    pub volume: Volume,
+    net: VirtNet,
+    rng: ChaCha8Rng,
+    /// The last page written at each offset.
+    pages: BTreeMap<u64, Bytes>,
+}
+
+fn founder(at: usize) -> ReplicaId {
+    ReplicaId { node: NodeId(at as u32 + 1), serial: at as u32 }
+}
+
+impl Cluster {
+    /// Machine 0 is the preferred leader of every chunk.
+    pub fn start(chunks: u32, tune: impl FnOnce(&mut Config)) -> Self {
+        let mut cluster = Self::new(chunks, tune);
+        cluster.settle();
+        cluster
+    }
+
+    /// The same before any time has passed.
+    pub fn new(chunks: u32, tune: impl FnOnce(&mut Config)) -> Self {
+        Self::build(chunks, [512; 3], tune)
+    }
+
+    pub fn with_capacities(chunks: u32, capacities_mib: [u64; 3]) -> Self {
+        Self::tuned(chunks, capacities_mib, |_| {})
+    }
+
+    pub fn tuned(chunks: u32, capacities_mib: [u64; 3], tune: impl FnOnce(&mut Config)) -> Self {
+        let mut cluster = Self::build(chunks, capacities_mib, tune);
+        cluster.settle();
+        cluster
+    }
+
+    /// Each of the first machines leads a chunk of its own. The last two hold every chunk, and the very last has
+    /// the given capacity.
+    pub fn with_leaders(leaders: u32, capacity_mib: u64) -> Self {
+        let world = World::new(1);
+        let machine = |at: u32| {
+            let mib = if at > leaders { capacity_mib } else { 1024 };
+            let chunks = if at < leaders { at..at + 1 } else { 0..u32::MAX };
+            Machine { chunks, ..Machine::new(&world, at as usize, mib * MIB) }
+        };
+        let machines = (0..leaders + 2).map(machine).collect();
+        let mut cluster = Self::assemble(world, machines, leaders, |_| {});
+        cluster.run_within(Duration::from_secs(5), |_| false);
+        cluster
+    }
+
+    fn build(chunks: u32, capacities_mib: [u64; 3], tune: impl FnOnce(&mut Config)) -> Self {
+        let world = World::new(1);
+        let machines = (0..3).map(|at| Machine::new(&world, at, capacities_mib[at] * MIB)).collect();
+        Self::assemble(world, machines, chunks, tune)
+    }
+
+    fn assemble(world: World, machines: Vec<Machine>, chunks: u32, tune: impl FnOnce(&mut Config)) -> Self {
+        let mut config = Config::new(NodeId(0), Ordering::Parallel);
+        tune(&mut config);
+        let mut cluster = Self {
+            volume: Volume::attach(layout(&machines, chunks), Epoch::new(1), Default::default()).unwrap(),
+            net: world.host([10, 0, 1, 1]).start(),
+            world,
+            machines,
+            config,
+            has_manager: true,
+            gateway_has_manager: true,
+            vouched_successor: None,
+            chunks,
+            generation: 0,
+            preferred: BTreeMap::new(),
+            owners: 1,
+            rng: ChaCha8Rng::seed_from_u64(2),
+            pages: BTreeMap::new(),
+        };
+        (0..cluster.machines.len()).for_each(|at| cluster.boot(at));
+        cluster
+    }
+
+    pub fn boot(&mut self, at: usize) {
+        let machine = &mut self.machines[at];
+        let config = Config { id: machine.member.node, ..self.config };
+        let options = StoreOptions {
+            initial_bytes: 8 * MIB,
+            index_memory_bytes: machine.index_memory_bytes,
+            ..StoreOptions::new(machine.capacity_bytes, self.rng.random())
+        };
+        let node = Node::open(config, machine.drive.open(), options, self.world.now()).unwrap();
+        machine.trust.get_or_insert(node.report().trust);
+        machine.running = Some((node, machine.host.listen(PORT)));
+        self.give_node_spec();
+    }
+
+    /// Boots a machine, and gives the operator's word for it once, when it has reached a peer.
+    pub fn boot_trusted(&mut self, at: usize) {
+        self.boot(at);
+        self.machines[at].awaits_trust = true;
+    }
+
+    /// Boots a machine, which is trusted unless it is the `untrusted`.
+    pub fn boot_beside(&mut self, at: usize, untrusted: Option<usize>) {
+        if untrusted == Some(at) { self.boot(at) } else { self.boot_trusted(at) }
+    }
+
+    pub fn kill(&mut self, at: usize) {
+        self.machines[at].running = None;
+    }
+
+    /// Empties a dead machine's disk, and makes it a new member of every group.
+    pub fn wipe(&mut self, at: usize) {
+        self.generation += 1;
+        let machine = &mut self.machines[at];
+        machine.drive.restore(&Default::default());
+        machine.is_new = true;
+        (machine.member.serial, machine.trust) = (2 + self.generation as u32, None);
+    }
+
+    /// Begins to move a machine's replicas to a new machine.
+    pub fn start_move(&mut self, from: usize) {
+        self.generation += 1;
+        let to = self.machines.len();
+        let mut machine = Machine::new(&self.world, to, self.machines[from].capacity_bytes);
+        machine.member.serial = 2 + self.generation as u32;
+        self.machines.push(machine);
+        self.machines[from].admin_state = AdminState::Leaving;
+        self.boot(to);
+    }
+
+    /// Waits until machine 0 has removed a leaving machine from every group, and stops that one for good.
+    pub fn finish_move(&mut self, from: usize) {
+        let member = self.machines[from].member;
+        self.run_until(|cluster| {
+            let is_out = |voters: &[ReplicaId]| !voters.contains(&member);
+            cluster
+                .report(0)
+                .replicas
+                .iter()
+                .all(|it| it.leading.as_ref().is_some_and(|it| is_out(&it.voters)))
+        });
+        self.kill(from);
+        self.machines[from].admin_state = AdminState::Retired;
+        self.give_node_spec();
+    }
+
+    /// Does what `parvol node trust` does for a machine that was wiped.
+    pub fn vouch_for_successor(&mut self, at: usize) {
+        self.vouched_successor = Some(self.machines[at].member);
+        self.give_node_spec();
+    }
+
+    /// Does the same for a machine that is untrusted. As with the command, the word is for its present trust id.
+    pub fn vouch_for(&mut self, at: usize) {
+        let report = self.report(at);
+        self.machines[at].awaits_trust = report.is_isolated;
+        self.machines[at].trusted = Some(report.trust);
+        self.give_node_spec();
+    }
+
+    /// Tells the nodes, in a new version of the metadata, that the volume has one more chunk.
+    pub fn grow(&mut self) {
+        (self.chunks, self.generation) = (self.chunks + 1, self.generation + 1);
+        self.give_node_spec();
+    }
+
+    pub fn prefer_leader(&mut self, chunk: u32, at: usize) {
+        self.preferred.insert(chunk, at);
+        self.generation += 1;
+        self.give_node_spec();
+    }
+
+    fn give_node_spec(&mut self) {
+        for at in 0..self.machines.len() {
+            if let Some(node_spec) = self.node_spec(at, &self.layout()).filter(|_| self.has_manager) {
+                self.machines[at].running.as_mut().unwrap().0.reconcile(node_spec).unwrap();
+                self.machines[at].is_new = false;
+            }
+        }
+    }
+
+    pub fn layout(&self) -> Layout {
+        layout(&self.machines, self.chunks)
+    }
+
+    /// The orders that make a machine hold a volume, if it runs.
+    pub fn node_spec(&self, at: usize, volume: &Layout) -> Option<NodeSpec> {
+        let machine = &self.machines[at];
+        let (node, _) = machine.running.as_ref()?;
+        let members = |index, admin_state| -> Vec<_> {
+            holders(&self.machines, index)
+                .filter(|it| it.admin_state == admin_state)
+                .map(|it| it.member)
+                .collect()
+        };
+        let founders = |index| {
+            holders(&self.machines, index).take(3).map(|it| founder(it.member.node.0 as usize - 1)).collect()
+        };
+        let assignment = |index| Assignment {
+            chunk: ChunkId { volume: volume.volume, index },
+            chunk_bytes: MIN_CHUNK_BYTES,
+            replica: machine.member,
+            trust: machine.trust.unwrap(),
+            initial_config: InitialConfig { voters: founders(index), epoch: Epoch::new(0) },
+            target: Target { generation: self.generation, voters: members(index, AdminState::Wanted) },
+            leaving: members(index, AdminState::Leaving),
+            preferred_leader: Some(
+                members(index, AdminState::Wanted)[self.preferred.get(&index).copied().unwrap_or(0)],
+            ),
+            vouched_successor: self.vouched_successor,
+            volume_bytes: volume.size_bytes,
+            record: Vec::new(),
+        };
+        Some(NodeSpec {
+            cluster: ClusterId(1),
+            disk: node.report().disk,
+            version: MetadataVersion { revision: self.generation, ..Default::default() },
+            ancestor: Default::default(),
+            record: Vec::new(),
+            assignments: (0..volume.chunks.len() as u32)
+                .filter(|index| machine.chunks.contains(index))
+                .map(assignment)
+                .collect(),
+            removals: Vec::new(),
+            peers: volume.nodes.clone(),
+            trusted: machine.trusted,
+            reserve_released: false,
+            keep_peers: false,
+            is_first: machine.is_new,
+        })
+    }
+
+    pub fn report(&self, at: usize) -> NodeReport {
+        self.machines[at].running.as_ref().unwrap().0.report()
+    }
+
+    pub fn counters(&self, at: usize) -> NodeCounters {
+        self.report(at).counters
+    }
+
+    /// Lets time pass until the next event or `deadline`, then steps everything that runs.
+    fn turn(&mut self, deadline: Time) {
+        let nodes = self
+            .machines
+            .iter()
+            .filter(|machine| !machine.is_paused)
+            .filter_map(|machine| machine.running.as_ref());
+        let deadlines = nodes
+            .filter_map(|(node, _)| node.deadline())
+            .chain(self.volume.deadline())
+            .chain(self.volume.manager_deadline());
+        self.world.wait(Some(deadlines.fold(deadline, Time::min)));
+        for machine in self.machines.iter_mut().filter(|machine| !machine.is_paused) {
+            if let Some((node, net)) = &mut machine.running {
+                node.step(self.world.now(), net, || self.world.now().nanos).unwrap();
+                node.check_invariants();
+            }
+        }
+        for at in 0..self.machines.len() {
+            let machine = &self.machines[at];
+            if machine.awaits_trust && machine.running.is_some() && !self.report(at).is_isolated {
+                self.vouch_for(at);
+            }
+        }
+        self.volume.step(self.world.now(), &mut self.net);
+        if let Some(query) = self.volume.poll_manager_query(self.world.now()) {
+            let is_heard =
+                self.has_manager && self.gateway_has_manager || self.volume.state() == State::Attaching;
+            self.volume.handle_manager_reply(self.world.now(), is_heard.then(|| self.answer_owner(&query)));
+            self.volume.step(self.world.now(), &mut self.net);
+        }
+    }
+
+    /// What a manager that hears every running node tells a gateway.
+    pub fn answer_owner(&self, query: &OwnerQuery) -> OwnerReply {
+        let target = |&index: &u32| {
+            let wanted = holders(&self.machines, index).filter(|it| it.admin_state == AdminState::Wanted);
+            (index, Target { generation: self.generation, voters: wanted.map(|it| it.member).collect() })
+        };
+        let running = self.machines.iter().filter(|it| !it.is_paused).filter_map(|it| it.running.as_ref());
+        let untrusted_replicas =
+            running.flat_map(|(node, _)| node.report().replicas).filter(|it| it.untrusted);
+        OwnerReply {
+            epoch: Epoch::new(self.owners),
+            targets: query.chunks.iter().map(target).collect(),
+            leaderless: untrusted_replicas.map(|it| it.chunk.index).collect(),
+            ..OwnerReply::confirming(query)
+        }
+    }
+
+    /// Whether the condition came true in time.
+    pub fn run_within(&mut self, limit: Duration, mut condition: impl FnMut(&mut Self) -> bool) -> bool {
+        let deadline = self.world.now() + limit;
+        while !condition(self) {
+            if self.world.now() >= deadline {
+                return false;
+            }
+            self.turn(deadline);
+        }
+        true
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl FnMut(&mut Self) -> bool) {
+        assert!(
+            self.run_within(TIMEOUT, condition),
+            "it never happened: {:#?}",
+            self.report(0).replicas.first()
+        );
+    }
+
+    /// Whether machine 0 leads every chunk with exactly the present members, all in sync.
+    pub fn is_whole(&self) -> bool {
+        self.report(0).replicas.iter().all(|replica| {
+            replica.leading.as_ref().is_some_and(|leading| {
+                leading.voters.len() == 3
+                    && self.machines.iter().all(|machine| leading.in_sync.contains(&machine.member))
+            })
+        })
+    }
+
+    /// Runs until the cluster is whole and every group is silent.
+    #[track_caller]
+    pub fn settle(&mut self) {
+        self.run_until(|cluster| {
+            let mut nodes = cluster.machines.iter().filter_map(|machine| machine.running.as_ref());
+            cluster.volume.is_idle() && nodes.all(|(node, _)| node.busy_groups() == 0) && cluster.is_whole()
+        });
+    }
+
+    pub fn submit(&mut self, request: Request) {
+        self.volume.submit(self.world.now(), request).unwrap();
+        self.volume.step(self.world.now(), &mut self.net);
+    }
+
+    pub fn reply_within(&mut self, limit: Duration) -> Option<Reply> {
+        let mut reply = None;
+        self.run_within(limit, |cluster| {
+            reply = cluster.volume.poll().map(|completion| completion.result.unwrap());
+            reply.is_some()
+        });
+        reply
+    }
+
+    /// Writes new bytes to these pages, 32 at a time.
+    pub fn write(&mut self, pages: impl IntoIterator<Item = u64>) {
+        let mut in_flight = 0;
+        for page in pages {
+            let mut data = vec![0; PAGE as usize];
+            self.rng.fill_bytes(&mut data);
+            self.pages.insert(page * PAGE, data.into());
+            self.submit(Request::Write { offset: page * PAGE, data: self.pages[&(page * PAGE)].clone() });
+            in_flight += 1;
+            if in_flight == 32 {
+                assert_eq!(self.reply_within(TIMEOUT), Some(Reply::Done));
+                in_flight -= 1;
+            }
+        }
+        (0..in_flight).for_each(|_| assert_eq!(self.reply_within(TIMEOUT), Some(Reply::Done)));
+    }
+
+    pub fn trim(&mut self, pages: std::ops::Range<u64>) {
+        let range = Range::new(pages.start * PAGE, (pages.end - pages.start) * PAGE);
+        let zeroes = Bytes::from(vec![0; PAGE as usize]);
+        self.pages.range_mut(range.offset..range.end()).for_each(|(_, page)| *page = zeroes.clone());
+        self.submit(Request::Zero(range));
+        assert_eq!(self.reply_within(TIMEOUT), Some(Reply::Done));
+    }
+
+    /// Drops the gateway with whatever it waits for, and attaches another.
+    pub fn take_over(&mut self) {
+        self.owners += 1;
+        let (layout, epoch) = (layout(&self.machines, self.chunks), Epoch::new(self.owners));
+        self.volume = Volume::attach(layout, epoch, Default::default()).unwrap();
+        self.net = self.world.host([10, 0, 2, self.owners as u8]).start();
+    }
+
+    /// The machine of the first gateway.
+    pub fn gateway(&self) -> Host {
+        self.world.host([10, 0, 1, 1])
+    }
+
+    pub fn page(&self, page: u64) -> Bytes {
+        self.pages[&(page * PAGE)].clone()
+    }
+
+    /// Flips a bit in the copy of a page that one machine holds.
+    pub fn damage(&self, at: usize, page: u64) {
+        let (drive, wanted) = (&self.machines[at].drive, self.page(page));
+        let (image, mut sector) = (drive.snapshot(), [0; 512]);
+        let found = (0..image.size_bytes()).step_by(512).find(|&offset| {
+            image.read(offset, &mut sector);
+            sector == wanted[..512]
+        });
+        drive.flip_bit(found.expect("the page is on the disk"), 3);
+    }
+
+    /// Every page reads back right.
+    pub fn read_back(&mut self) {
+        for (offset, data) in self.pages.clone() {
+            self.submit(Request::Read(Range::new(offset, PAGE)));
+            assert!(self.reply_within(TIMEOUT) == Some(Reply::Data(data)), "the page at {offset} is wrong");
+        }
+    }
+
+    /// Every page reads back right, and the replicas are equal.
+    pub fn check(&mut self) {
+        self.settle();
+        self.read_back();
+        let mut verifier = Verifier::new(layout(&self.machines, self.chunks)).unwrap();
+        let mut net = self.world.host([10, 0, 1, 2]).start();
+        self.run_until(|cluster| {
+            verifier.step(cluster.world.now(), &mut net);
+            verifier.is_done()
+        });
+        assert_eq!(verifier.findings(), []);
+    }
+}
+
+fn holders(machines: &[Machine], index: u32) -> impl Iterator<Item = &Machine> {
+    machines.iter().filter(move |machine| machine.chunks.contains(&index))
+}
+
+fn layout(machines: &[Machine], chunks: u32) -> Layout {
+    let address =
+        |machine: &Machine| NodeAddress { node: machine.member.node, address: machine.host.address(PORT) };
+    Layout {
+        cluster: ClusterId(1),
+        volume: VolumeId(1),
+        size_bytes: u64::from(chunks) * MIN_CHUNK_BYTES,
+        chunk_bytes: MIN_CHUNK_BYTES,
+        chunks: (0..chunks)
+            .map(|index| holders(machines, index).map(|it| it.member.node).collect())
+            .collect(),
+        nodes: machines.iter().map(address).collect(),
+    }
+}

@@ -1,0 +1,250 @@
+//! Opening a store: formats a blank disk, or recovers as the tables in `docs/format.md` say.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use parvol_io::{Disk, DiskOp};
+use parvol_types::limits::OPEN_VERIFY_BYTES;
+use parvol_types::{ChunkId, DiskId, Time, TrustId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::checkpoint::Checkpoints;
+use crate::checksum::Key;
+use crate::device::Device;
+use crate::format::{FIRST_PAGE, erase, is_blank};
+use crate::journal::Journal;
+use crate::layout::{BLOCK_BYTES, LEAST_BLOCKS, Piece, Run, SEGMENT_BLOCKS, UNUSED_BLOCK};
+use crate::margins;
+use crate::paging::Paging;
+use crate::reads::Reads;
+use crate::record::{Position, Record, Summary};
+use crate::replay::{Replayed, replay};
+use crate::salvage::{Salvage, bad_pieces, salvage};
+use crate::space::{Growth, Space};
+use crate::state::State;
+use crate::superblock::{Copies, Superblock, VERSION};
+use crate::write_queues::WriteQueues;
+use crate::{OpenError, Options, Recovered, RecoveredChunk, RecoveredEntry, Store};
+
+/// What was on the disk.
+struct Found {
+    superblock: Superblock,
+    replayed: Replayed,
+    salvage: Salvage,
+    checkpoints: Checkpoints,
+}
+
+impl<D: Disk> Store<D> {
+    /// Formats a blank disk or recovers a store, blocking until what it reports is durable.
+    pub fn open(disk: D, options: Options) -> Result<(Self, Recovered), OpenError> {
+        Self::start(disk, options, false)
+    }
+
+    /// Makes a new store, whatever the disk holds. Pages and batches of an old store that survive carry
+    /// another key or session, so they are never taken for the new store's.
+    pub fn format(disk: D, options: Options) -> Result<(Self, Recovered), OpenError> {
+        Self::start(disk, options, true)
+    }
+
+    fn start(disk: D, options: Options, overwrite: bool) -> Result<(Self, Recovered), OpenError> {
+        options.check()?;
+        let mut capacity = options.capacity_bytes / BLOCK_BYTES;
+        if disk.is_device() {
+            margins::check_fit(LEAST_BLOCKS, &disk)?;
+            capacity = capacity.min(margins::blocks_between(&disk).into());
+        }
+        let initial = (options.initial_bytes / BLOCK_BYTES).clamp(LEAST_BLOCKS.into(), capacity);
+        let mut device = Device::new(disk);
+        // A process that crashed may have left writes that can be read and are not durable.
+        if !planted!(NoSyncAtOpen) {
+            device.run(DiskOp::Sync)?;
+        }
+        let copies = if overwrite { Copies::default() } else { Copies::read(&mut device)? };
+        let found = match copies.newest() {
+            Some(superblock) => {
+                let found = recover(superblock, &options, &mut device)?;
+                // Only now is it certain that the disk still holds a store, and not just one of its blocks.
+                copies.repair(superblock, &mut device)?;
+                found
+            }
+            None if overwrite || is_blank(&mut device) => {
+                format(initial as u32, &options, &mut random(&options, 0), &mut device)?
+            }
+            None => return Err(OpenError::NotAStore),
+        };
+
+        let Found { superblock, mut replayed, salvage, checkpoints } = found;
+        let mut random = random(&options, replayed.last.session ^ superblock.disk.0);
+        let key = Key::new(superblock.secret);
+        let (session, trust) = (random.random(), TrustId(random.random()));
+        let mut space = free_space(&mut replayed, &salvage, capacity, &device.disk);
+        let journal =
+            Journal::resume(key.clone(), replayed.pages, replayed.tail, replayed.last.position, &mut space);
+        let mut store = Self {
+            device,
+            session,
+            trust,
+            state: replayed.state,
+            space,
+            journal,
+            checkpoints,
+            compaction: Default::default(),
+            write_queues: WriteQueues::new(key.clone()),
+            appends: Default::default(),
+            reads: Reads::new(key.clone()),
+            answered: Vec::new(),
+            paging: Paging::new(options.index_memory_bytes),
+            recount: None,
+            merge: Default::default(),
+            growth: Growth::new(capacity, initial),
+            now: Time::default(),
+            events: VecDeque::new(),
+            failed: false,
+        };
+        store.begin_session(salvage)?;
+        let chunks = store.recovered_chunks(&key);
+        let node_state = store.state.node.clone();
+        Ok((store, Recovered { disk: superblock.disk, trust, node_state, chunks }))
+    }
+
+    /// Moves the salvaged entries into the journal, in the one commit that also names the new session.
+    fn begin_session(&mut self, salvage: Salvage) -> std::io::Result<()> {
+        // First, since what it releases would otherwise wait for the records below to be durable.
+        self.settle_after_replay();
+        for entry in salvage.entries {
+            if self.state.chunks.contains_key(&entry.chunk) {
+                self.issue(Record::Hold(entry));
+            }
+        }
+        // A crash before that commit is durable must find the same batches again.
+        let blocks = if planted!(RecoveryOverwritesHeaders) { &[][..] } else { &salvage.header_blocks };
+        let headers = || blocks.iter().map(|&block| Run::block(block));
+        headers().for_each(|run| self.space.pin(run));
+        // A store that stopped for lack of room can be opened with a greater capacity.
+        while self.room_blocks() == 0 && self.space.total() < self.growth.limit_blocks(&self.space) {
+            self.growth.grow(SEGMENT_BLOCKS.into(), &self.space, &mut self.device, self.now);
+            self.settle()?;
+        }
+        // Until its file system has refused it, a store counts its whole capacity as room, and its node promises that.
+        // A first step may show only that the file system cannot allocate.
+        let total = self.space.total();
+        while self.space.total() == total && self.growth.expects_refusal(&self.space, &self.device.disk) {
+            self.growth.grow(SEGMENT_BLOCKS.into(), &self.space, &mut self.device, self.now);
+            self.settle()?;
+        }
+        self.refill_reserved_space();
+        self.commit_and_wait()?;
+        headers().for_each(|run| self.space.unpin(run));
+        // This commit carries a slice of any checkpoint, so even a crash loop finishes one.
+        while self.checkpoints.is_behind() {
+            self.checkpoints.sweep(&self.state, &mut self.journal);
+        }
+        self.commit_and_wait()
+    }
+
+    fn recovered_chunks(&mut self, key: &Key) -> Vec<RecoveredChunk> {
+        let mut newest_first: Vec<_> =
+            self.state.chunks.values().flat_map(|chunk| chunk.held.values().rev().enumerate()).collect();
+        newest_first.sort_by_key(|&(age, _)| age);
+        let mut bytes = 0;
+        let checked = newest_first.into_iter().map(|(_, held)| held).take_while(|held| {
+            bytes += held.payload_bytes();
+            bytes <= OPEN_VERIFY_BYTES
+        });
+        let pieces: BTreeSet<_> = checked.flat_map(|held| held.pieces.iter().copied()).collect();
+        let bad = bad_pieces(key, pieces, &mut self.device);
+        self.state.chunks.keys().filter_map(|&chunk| self.describe(chunk, &bad)).collect()
+    }
+
+    /// A chunk as [`Store::open`] would find it once all that has been issued is durable. No payload is read, so
+    /// none is reported as damaged.
+    pub fn contents(&self, chunk: ChunkId) -> Option<RecoveredChunk> {
+        self.describe(chunk, &BTreeSet::new())
+    }
+
+    fn describe(&self, chunk: ChunkId, bad: &BTreeSet<Piece>) -> Option<RecoveredChunk> {
+        let found = self.state.chunks.get(&chunk)?;
+        let entries = found.held.iter().map(|(&id, held)| RecoveredEntry {
+            id,
+            header: held.header.clone(),
+            payload_bytes: held.payload_bytes(),
+            damaged: held.pieces.iter().any(|piece| bad.contains(piece)),
+        });
+        Some(RecoveredChunk { chunk, state: found.state.clone(), entries: entries.collect() })
+    }
+}
+
+/// Stirs in what is known of the past, so that even a repeated seed rarely repeats an identity.
+fn random(options: &Options, past: u64) -> ChaCha8Rng {
+    let words = [options.seed, 0, past, 0];
+    ChaCha8Rng::from_seed(words.map(u64::to_le_bytes).concat().try_into().expect("four words are a seed"))
+}
+
+/// Writes only zeroes. The disk stays blank until its first commit is durable and a superblock follows.
+fn format(
+    blocks: u32,
+    options: &Options,
+    random: &mut ChaCha8Rng,
+    device: &mut Device<impl Disk>,
+) -> Result<Found, OpenError> {
+    erase(blocks, device)?;
+    let superblock = Superblock {
+        version: VERSION,
+        disk: DiskId(random.random()),
+        secret: options.secret,
+        start: FIRST_PAGE,
+        whole_at: Position(0),
+        node: options.node,
+    };
+    let last = Summary { blocks, written: blocks, ..Summary::default() };
+    Ok(Found {
+        superblock,
+        replayed: Replayed {
+            state: State::default(),
+            last,
+            pages: VecDeque::new(),
+            tail: FIRST_PAGE,
+            progress: None,
+        },
+        salvage: Salvage::default(),
+        checkpoints: Checkpoints::unpublished(superblock),
+    })
+}
+
+fn recover(
+    superblock: Superblock,
+    options: &Options,
+    device: &mut Device<impl Disk>,
+) -> Result<Found, OpenError> {
+    let key = Key::new(superblock.secret);
+    device.filler = random(options, superblock.disk.0).random();
+    let replayed = replay(&superblock, &key, device)?;
+    let last = &replayed.last;
+    let salvage = salvage(&key, last, margins::blocks_between(&device.disk), device);
+    if salvage.journal_cut {
+        tracing::warn!(
+            "damage has cut the store's journal short, so it has forgotten writes; let the node catch up, and do \
+             not run `parvol node trust` for it"
+        );
+    }
+    let checkpoints = Checkpoints::resume(superblock, replayed.progress);
+    Ok(Found { superblock, replayed, salvage, checkpoints })
+}
+
+/// Counts all that is in use. A file may be longer than the journal says, but its end is not known to
+/// be allocated. A device is all there from the start.
+fn free_space(replayed: &mut Replayed, salvage: &Salvage, capacity: u64, disk: &impl Disk) -> Space {
+    let mut pins = replayed.state.resume();
+    pins.add(Run::block(UNUSED_BLOCK));
+    let pieces = salvage.entries.iter().flat_map(|entry| &entry.pieces).map(|piece| piece.run().end());
+    let pages = replayed.pages.iter().chain([&replayed.tail.blocks]).flatten();
+    let blocks = pages.chain(&salvage.header_blocks).map(|block| block + 1);
+    let end = pieces.chain(blocks).fold(pins.end(), u32::max);
+    let total = end.max(replayed.last.blocks);
+    if disk.is_device() {
+        let total = total.max(capacity as u32);
+        Space::new(pins, total, total)
+    } else {
+        Space::new(pins, end.max(replayed.last.written).min(total), total)
+    }
+}

@@ -1,0 +1,95 @@
+//! Finds the appends that were in batches and not yet in the journal when the last session ended.
+
+use std::collections::BTreeSet;
+
+use parvol_io::Disk;
+use parvol_types::limits::RESERVED_SPACE_SEGMENTS;
+
+use crate::batch::Header;
+use crate::checksum::Key;
+use crate::device::Device;
+use crate::layout::{BLOCK_BYTES, Piece, Run, SEGMENT_BLOCKS};
+use crate::record::{Entry, Summary};
+
+/// How much is read at once, and how many such reads run together.
+const WINDOW_BLOCKS: u32 = 64;
+const WINDOWS_IN_FLIGHT: usize = 16;
+
+#[derive(Default)]
+pub struct Salvage {
+    /// In the order in which they were appended.
+    pub entries: Vec<Entry>,
+    pub header_blocks: Vec<u32>,
+    /// A batch shows that the journal once went further than it does now.
+    pub journal_cut: bool,
+}
+
+pub fn salvage(key: &Key, last: &Summary, file_blocks: u32, device: &mut Device<impl Disk>) -> Salvage {
+    let segments = last
+        .reserved_space
+        .iter()
+        .take(RESERVED_SPACE_SEGMENTS)
+        .filter_map(|segment| segment.checked_mul(SEGMENT_BLOCKS));
+    let starts = segments
+        .filter(|&start| start < file_blocks)
+        .flat_map(|start| (start..file_blocks.min(start + SEGMENT_BLOCKS)).step_by(WINDOW_BLOCKS as usize));
+    let windows: Vec<Run> =
+        starts.map(|start| Run { start, len: WINDOW_BLOCKS.min(file_blocks - start) }).collect();
+
+    let mut salvage = Salvage::default();
+    let mut found = Vec::new();
+    read_windows(&windows, device, |window, bytes| {
+        for (block, bytes) in (window.start..).zip(bytes.chunks(BLOCK_BYTES as usize)) {
+            let Some((header, entries)) = Header::decode(key, last.session, block, bytes) else { continue };
+            if header.number < last.first_batch
+                || !entries.iter().all(|(_, entry)| entry.is_within(file_blocks))
+            {
+                continue;
+            }
+            salvage.journal_cut |= header.durable > last.position;
+            salvage.header_blocks.push(block);
+            let later = entries.into_iter().filter(|&(position, _)| position > last.position);
+            found.extend(later);
+        }
+    });
+    if salvage.journal_cut {
+        // They may belong to chunks that were removed and made again in the part that is lost.
+        return Salvage { journal_cut: true, ..Salvage::default() };
+    }
+
+    // Here damage cannot be told from a torn write. Dropping both is safe, because a replica that has just
+    // started does not vote on the strength of what it lacks (C9).
+    let bad =
+        bad_pieces(key, found.iter().flat_map(|(_, entry)| entry.pieces.iter().copied()).collect(), device);
+    found.retain(|(_, entry)| !entry.pieces.iter().any(|piece| bad.contains(piece)));
+    found.sort_by_key(|&(position, ..)| position);
+    salvage.entries = found.into_iter().map(|(_, entry)| entry).collect();
+    salvage
+}
+
+/// Those of `pieces` that the disk does not hold.
+pub fn bad_pieces(key: &Key, mut pieces: BTreeSet<Piece>, device: &mut Device<impl Disk>) -> BTreeSet<Piece> {
+    let mut windows: Vec<Run> = Vec::new();
+    for run in pieces.iter().map(|piece| piece.run()) {
+        match windows.last_mut() {
+            Some(window) if run.start <= window.end() + 4 && run.end() - window.start <= WINDOW_BLOCKS => {
+                window.len = window.len.max(run.end() - window.start);
+            }
+            _ => windows.push(run),
+        }
+    }
+    let mut bad = BTreeSet::new();
+    read_windows(&windows, device, |window, bytes| {
+        while let Some(&piece) = pieces.first().filter(|piece| piece.run().end() <= window.end()) {
+            pieces.pop_first();
+            bad.extend((!piece.matches(key, &bytes[window.place_of(piece.block)..])).then_some(piece));
+        }
+    });
+    bad
+}
+
+fn read_windows(windows: &[Run], device: &mut Device<impl Disk>, mut take: impl FnMut(Run, &[u8])) {
+    for together in windows.chunks(WINDOWS_IN_FLIGHT) {
+        together.iter().zip(device.read_all(together)).for_each(|(&window, buffer)| take(window, &buffer));
+    }
+}

@@ -1,0 +1,146 @@
+//! Each row of recovery's tables that is about damage, and damage that a read finds (C10).
+
+use bytes::Bytes;
+use parvol_io::virt::Failure;
+use parvol_store::{Damage, OpenError};
+use parvol_types::limits::MIB;
+use parvol_types::{Index, Range};
+
+use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR, payload};
+
+#[test]
+fn flipped_lost_misdirected_and_unreadable_blocks_are_damage_until_overwritten() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    let written = rig.write(0, 8 * PAGE);
+    let places = [0, 2, 4, 6].map(|page| rig.place_of(&written[page * PAGE as usize..]));
+    rig.drive.flip_bit(places[0] + 9000, 3);
+    rig.drive.damage(places[1], &[0; PAGE as usize]);
+    rig.drive.damage(places[2], &written[PAGE as usize..][..PAGE as usize]);
+    rig.drive.fail(Failure::BadSectors(places[3]..places[3] + SECTOR));
+    let damage = Err(Damage([0, 2, 4, 6].map(|page| Range::new(page * PAGE, PAGE)).into()));
+    assert_eq!(rig.read(CHUNK, 0, MIB), damage);
+    rig.store().scrub_metadata();
+    rig.settle();
+    rig.reopen();
+    assert_eq!(rig.read(CHUNK, 0, MIB), damage);
+    rig.store().install(CHUNK, 0, written.clone(), Index(1));
+    rig.settle();
+    assert!(rig.read(CHUNK, 0, 8 * PAGE) == Ok(written));
+}
+
+#[test]
+fn compaction_does_not_launder_damage() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    let written = rig.write(0, 2 * MIB);
+    rig.drive.flip_bit(rig.place_of(&written), 0);
+    rig.settle();
+    let before = rig.store().usage().used_bytes;
+    for page in 0..128 {
+        rig.store().zero(CHUNK, Range::new(page * PAGE + BLOCK, 3 * BLOCK), Index(2));
+    }
+    rig.settle();
+    assert!(rig.store().usage().used_bytes < before - MIB);
+    assert_eq!(rig.read(CHUNK, 0, 2 * MIB), Err(Damage(vec![Range::new(0, BLOCK)])));
+}
+
+#[test]
+fn a_damaged_entry_is_held_can_be_applied_and_is_repaired_by_appending_it_again() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    let (id, bytes) = rig.append(PAGE);
+    rig.settle();
+    rig.lose_power();
+    rig.drive.flip_bit(rig.place_of(&bytes), 0);
+    assert!(rig.reopen().chunks[0].entries[0].damaged);
+    rig.store().apply(CHUNK, id, PAGE, id.index);
+    assert_eq!(rig.read(CHUNK, 0, MIB), Err(Damage(vec![Range::new(PAGE, PAGE)])));
+    rig.store().append(CHUNK, id, Bytes::new(), bytes.clone());
+    rig.until_appended(id);
+    assert!(!rig.reopen().chunks[0].entries[0].damaged);
+    rig.store().apply(CHUNK, id, PAGE, id.index);
+    assert!(rig.read(CHUNK, PAGE, PAGE) == Ok(bytes));
+}
+
+#[test]
+fn a_bad_payload_is_damaged_if_the_journal_has_reached_it_and_else_torn() {
+    for is_in_journal in [true, false] {
+        let (mut rig, first) = Rig::new(4 * MIB);
+        let (id, bytes) = rig.append(PAGE);
+        rig.until_appended(id);
+        if is_in_journal {
+            rig.settle();
+        }
+        rig.drive.flip_bit(rig.place_of(&bytes), 0);
+        let found = rig.reopen();
+        assert_eq!(found.chunks[0].entries.first().map(|entry| entry.damaged), is_in_journal.then_some(true));
+        assert_ne!(found.trust, first.trust);
+    }
+}
+
+#[test]
+fn a_damaged_batch_header_costs_the_trust() {
+    let (mut rig, first) = Rig::new(4 * MIB);
+    let (id, bytes) = rig.append(PAGE);
+    rig.until_appended(id);
+    rig.drive.flip_bit(rig.place_of(&bytes) - BLOCK + 60, 0);
+    let found = rig.reopen();
+    assert!(found.chunks[0].entries.is_empty() && found.trust != first.trust);
+}
+
+#[test]
+fn a_payload_that_copies_a_batch_header_is_not_taken_for_one() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    let (first, bytes) = rig.append(BLOCK);
+    rig.until_appended(first);
+    let place = rig.place_of(&bytes) - BLOCK;
+    let mut header = vec![0; BLOCK as usize];
+    rig.drive.snapshot().read(place, &mut header);
+    let second = crate::rig::id(77);
+    rig.store().append(CHUNK, second, Bytes::new(), header.into());
+    rig.until_appended(second);
+    rig.drive.damage(place, &payload(5, BLOCK));
+    assert_eq!(rig.reopen().chunks[0].entries.iter().map(|entry| entry.id).collect::<Vec<_>>(), [second]);
+}
+
+#[test]
+fn one_bad_copy_of_metadata_is_repaired_when_the_store_opens() {
+    let (mut rig, first) = Rig::new(4 * MIB);
+    for needle in [&b"first"[..], b"parvolst"] {
+        let copies = rig.find(needle);
+        assert_eq!(copies.len(), 2);
+        for copy in copies {
+            rig.drive.fail(Failure::BadSectors(copy..copy + SECTOR));
+            let found = rig.reopen();
+            assert!(found.disk == first.disk && found.chunks[0].state == "first");
+        }
+    }
+}
+
+#[test]
+fn two_bad_copies_of_a_later_page_leave_an_older_state_under_a_new_trust() {
+    let (mut rig, first) = Rig::new(4 * MIB);
+    for state in ["second", "third"] {
+        rig.store().save(CHUNK, state.into(), true);
+        rig.settle();
+    }
+    rig.write(0, PAGE);
+    rig.find(b"second").into_iter().for_each(|copy| rig.drive.flip_bit(copy + 99, 1));
+    let found = rig.reopen();
+    assert!(
+        found.trust != first.trust && found.chunks[0].state == "first" && found.chunks[0].entries.is_empty()
+    );
+}
+
+#[test]
+fn two_bad_copies_of_the_checkpoint_or_the_superblock_are_refused() {
+    for needle in [&b"first"[..], b"parvolst"] {
+        let (mut rig, _) = Rig::new(4 * MIB);
+        rig.store().scrub_metadata();
+        rig.settle();
+        rig.find(needle).into_iter().for_each(|copy| rig.drive.flip_bit(copy + 99, 1));
+        match rig.try_open() {
+            Err(OpenError::Damaged(_)) => assert_eq!(needle, b"first"),
+            Err(OpenError::NotAStore) => assert_eq!(needle, b"parvolst"),
+            other => panic!("{other:?}"),
+        }
+    }
+}

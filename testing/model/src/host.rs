@@ -1,0 +1,526 @@
+//! The least host that a group needs: it carries out effects, and does what their comments say.
+
+mod copy;
+
+use parvol_consensus::{
+    Admission, Asked, Body, ChunkStatus, Demand, Effect, Expected, Group, HardState, IndexSet, Links,
+    Message, Recovered, Room, Round, Settings,
+};
+use parvol_types::limits::{SECTOR_BYTES, space_for_entry};
+use parvol_types::request::{Outcome, RequestError};
+use parvol_types::{EntryId, Incarnation, Index, NodeId, Range, ReplicaId, Term};
+
+use self::copy::{Incoming, Outgoing, Piece, Stream};
+use crate::disk::{Block, Change, Completion, Disk, HEADROOM, Image, Record, span};
+use crate::oracle::{Reading, WriteId};
+use crate::owners::Request;
+use crate::shared::Shared;
+use crate::{Sight, Sights};
+
+/// What one host sends another.
+#[derive(Clone, Debug, Hash)]
+pub enum Packet {
+    /// A message, and the payload of its entry.
+    Message(Message, WriteId),
+    /// The numbered piece of a copy.
+    Piece(Stream, usize, Piece),
+    /// The receiver of a copy asks for this piece, or for no more.
+    Next(Stream, Option<usize>),
+    /// The receiver of a copy has no room for the last piece.
+    NoRoom(Stream),
+}
+
+/// What a host believes of the way to another, rightly or not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Link {
+    /// It works.
+    Up,
+    /// Its backlog has no room.
+    Full,
+    /// The other seems dead.
+    Down,
+}
+
+/// What a host believes of each node.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Beliefs {
+    /// One bit for each.
+    down: u64,
+    full: u64,
+    /// For how many more payloads each has room. It is empty if no disk can fill.
+    pub rooms: Vec<usize>,
+}
+
+/// How many payloads this much reserved space stands for. A trim takes no space here.
+pub fn payloads_in(bytes: u64) -> usize {
+    (bytes / space_for_entry(SECTOR_BYTES)) as usize
+}
+
+impl Beliefs {
+    pub fn set(&mut self, node: NodeId, link: Link) {
+        self.down = self.down & !(1 << node.0) | u64::from(link == Link::Down) << node.0;
+        self.full = self.full & !(1 << node.0) | u64::from(link == Link::Full) << node.0;
+    }
+}
+
+impl Links for Beliefs {
+    fn is_up(&self, node: NodeId) -> bool {
+        self.down.checked_shr(node.0).is_some_and(|bits| bits & 1 == 0)
+    }
+
+    fn is_drained(&self, node: NodeId) -> bool {
+        self.full.checked_shr(node.0).is_none_or(|bits| bits & 1 == 0)
+    }
+
+    fn reserve(&mut self, node: NodeId, _payload_bytes: u64) -> bool {
+        self.is_drained(node)
+    }
+
+    fn room(&mut self, node: NodeId, demand: Demand) -> Room {
+        let kept = if matches!(demand, Demand::Write(_)) { HEADROOM } else { 0 };
+        let fits = |&room: &usize| room >= kept + payloads_in(demand.bytes());
+        if self.rooms.get(node.0 as usize).is_none_or(fits) { Room::Yes } else { Room::No }
+    }
+
+    fn take_room(&mut self, node: NodeId, demand: Demand) {
+        if let Some(room) = self.rooms.get_mut(node.0 as usize) {
+            let payloads = payloads_in(demand.bytes());
+            // Only short trims that already have a slot may take more than is left, and they take headroom.
+            assert!(payloads <= *room || matches!(demand, Demand::Headroom(_)), "a write took absent room");
+            *room = room.saturating_sub(payloads);
+        }
+    }
+}
+
+/// What the rest of the world learns from a host.
+#[derive(Debug)]
+pub enum Event {
+    Send(ReplicaId, Packet),
+    Answer(Term, Asked, Result<Outcome, RequestError>),
+    Read(Term, Reading, Vec<WriteId>),
+    /// The answer to a check that was sent in this session with the manager.
+    Checked(Term, Reading, u64, ChunkStatus),
+    Elected(Term),
+    /// A slot was applied, as this entry or as a no-op.
+    Applied(Index, Option<EntryId>),
+    /// A serving leader put the first write over the second, which was issued later.
+    Reordered(WriteId, WriteId),
+    /// An effect named an entry that the host had never been given, or had been told to forget.
+    Missing(EntryId),
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    pub events: Vec<Event>,
+    pub sights: Sights,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct PendingRead {
+    reading: Reading,
+    range: Range,
+    round: Round,
+    term: Term,
+    /// For a check: the owner's session with the manager, and the answer.
+    status: Option<(u64, ChunkStatus)>,
+    found: Option<Vec<WriteId>>,
+}
+
+/// All that a crash takes away.
+#[derive(Clone, Debug, Hash)]
+pub struct Process {
+    pub group: Group,
+    pub links: Beliefs,
+    pub waiting: Vec<Asked>,
+    /// The payloads that have come since the last poll.
+    arrived: Vec<(EntryId, WriteId)>,
+    reads: Vec<PendingRead>,
+    /// What the effects since the last poll have shown.
+    confirmed: Option<Round>,
+    damaged: Vec<EntryId>,
+    outgoing: Vec<Outgoing>,
+    incoming: Option<Incoming>,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Host {
+    pub id: ReplicaId,
+    pub chunk: usize,
+    pub disk: Disk,
+    pub process: Option<Process>,
+    starts: u64,
+    /// Whether its peers have yet to notice that it restarted.
+    pub unannounced: bool,
+    pub backup: Option<Shared<Image>>,
+    /// Its disk and its memory at one instant.
+    pub snapshot: Option<Shared<(Disk, Process)>>,
+    /// Whether it was set back with its memory and has yet to reopen its replica. Owners reach it, and no peer does.
+    pub is_unproved: bool,
+    /// The same, whether or not its peers have noticed.
+    pub is_set_back: bool,
+    /// Whether it was rolled back and is not yet readmitted.
+    pub forgetful: bool,
+    /// Whether a rollback took blocks that its image, of a log-only replica, lacks, and no copy has finished
+    /// since. Readmission it does not bring them back.
+    pub lost_its_blocks: bool,
+    /// The synced entries that it has lost to a rollback or to damage, and the slot through which it had blocks.
+    pub forgotten: Vec<EntryId>,
+    pub forgotten_through: Index,
+    /// The host whose place it was made to take.
+    pub successor_to: Option<ReplicaId>,
+    pub retired: bool,
+}
+
+impl Host {
+    pub fn new(
+        id: ReplicaId,
+        chunk: usize,
+        state: HardState,
+        settings: Settings,
+        capacity: Option<usize>,
+    ) -> Self {
+        let blocks = vec![Block::default(); span(Range::new(0, settings.chunk_bytes)).len()];
+        let image = Image { state: Shared::new(state), records: Default::default(), blocks };
+        Self {
+            id,
+            chunk,
+            disk: Disk::holding(Shared::new(image), capacity),
+            process: None,
+            starts: 0,
+            unannounced: false,
+            backup: None,
+            snapshot: None,
+            is_unproved: false,
+            is_set_back: false,
+            forgetful: false,
+            lost_its_blocks: false,
+            forgotten: Vec::new(),
+            forgotten_through: Index(0),
+            successor_to: None,
+            retired: false,
+        }
+    }
+
+    pub fn group(&self) -> Option<&Group> {
+        self.process.as_ref().map(|process| &process.group)
+    }
+
+    pub fn crash(&mut self, out: &mut Outbox) {
+        out.sights.note(Sight::LostInCrash, self.disk.awaited().next().is_some());
+        self.disk = Disk::holding(self.disk.survivors(), self.disk.capacity);
+        (self.process, self.is_unproved, self.is_set_back) = (None, false, false);
+    }
+
+    /// Puts the backup in the place of a stopped host's disk.
+    pub fn restore(&mut self, out: &mut Outbox) {
+        let Some(mut backup) = self.backup.take() else { return };
+        backup.state.untrusted = true;
+        self.note_loss(&backup, out);
+        self.disk = Disk::holding(backup, self.disk.capacity);
+    }
+
+    /// Puts the snapshot in the place of a stopped host.
+    pub fn resume(&mut self, out: &mut Outbox) {
+        let Some(snapshot) = self.snapshot.take() else { return };
+        let (disk, process) = (*snapshot).clone();
+        self.note_loss(&disk.durable, out);
+        // It may also forget that an entry was witnessed, and then drop it.
+        self.forgotten
+            .extend(disk.live.records.keys().filter(|id| !process.group.applied().contains(id.index)));
+        out.sights.note(Sight::Resumed, true);
+        (self.disk, self.process, self.is_unproved, self.is_set_back) = (disk, Some(process), true, true);
+    }
+
+    /// Whether it has all that it has ever synced, or has made up for it.
+    pub fn is_whole(&self) -> bool {
+        !self.forgetful
+            && !self.lost_its_blocks
+            && self.disk.durable.records.values().all(|record| !record.damaged)
+    }
+
+    fn note_loss(&mut self, backup: &Image, out: &mut Outbox) {
+        let before = self.forgotten.len();
+        let lost = &self.disk.durable;
+        let is_lost =
+            |id: &&EntryId| !backup.records.contains_key(id) || lost.keeps(**id) && !backup.keeps(**id);
+        self.forgotten.extend(lost.records.keys().filter(is_lost));
+        self.forgotten_through = self.forgotten_through.max(lost.complete_through());
+        out.sights.note(Sight::Forgot, self.forgotten.len() > before);
+        self.lost_its_blocks =
+            backup.state.log_only_after.is_some_and(|after| after < self.forgotten_through);
+        self.forgetful = true;
+    }
+
+    pub fn rot(&mut self, id: EntryId) {
+        self.disk.damage(id);
+        self.forgotten.push(id);
+    }
+
+    pub fn start(&mut self, settings: Settings, untrusted: bool) {
+        let mut image = self.disk.survivors();
+        image.state.untrusted |= untrusted;
+        let found = image.records.values();
+        let found = found.map(|record| Recovered { entry: record.entry.clone(), damaged: record.damaged });
+        let incarnation = Incarnation(self.starts << 32);
+        let mut group = Group::open(settings, self.id, incarnation, (*image.state).clone(), found.collect());
+        group.note_highest_stamp(image.blocks.iter().map(|block| block.stamp).max().unwrap_or_default());
+        self.process = Some(Process {
+            group,
+            links: Beliefs::default(),
+            waiting: Vec::new(),
+            arrived: Vec::new(),
+            reads: Vec::new(),
+            confirmed: None,
+            damaged: Vec::new(),
+            outgoing: Vec::new(),
+            incoming: None,
+        });
+        self.disk = Disk::holding(image, self.disk.capacity);
+        self.unannounced = self.starts > 0;
+        self.starts += 1;
+    }
+
+    pub fn receive(&mut self, from: ReplicaId, packet: Packet, out: &mut Outbox) {
+        let Some(process) = self.process.as_mut().filter(|_| !self.is_unproved) else { return };
+        match packet {
+            Packet::Message(message, payload)
+                if message.entry().is_some_and(|entry| entry.payload_bytes() > 0)
+                    && !self.disk.has_room_for(payload, 0) => {}
+            Packet::Message(message, payload) => {
+                process.arrived.extend(message.entry().map(|entry| (entry.id, payload)));
+                let was_untrusted = process.group.is_untrusted();
+                let (is_reset, before) = (matches!(message.body, Body::Reset(_)), process.group.identity());
+                process.group.handle_message(from, message);
+                out.sights.note(Sight::Readmitted, was_untrusted && !process.group.is_untrusted());
+                if is_reset && process.group.identity().incarnation != before.incarnation {
+                    out.sights.note(Sight::Reset, true);
+                    self.forgotten.extend(self.disk.live.records.keys());
+                    self.forgotten_through = self.forgotten_through.max(self.disk.live.complete_through());
+                    (self.forgetful, self.lost_its_blocks) = (true, true);
+                }
+            }
+            Packet::Piece(stream, n, piece) => process.on_piece(&mut self.disk, from, stream, n, piece, out),
+            Packet::Next(stream, n) => process.on_next(&self.disk, from, stream, n, out),
+            Packet::NoRoom(stream) => process.pause_resyncs(Some((from, stream))),
+        }
+    }
+
+    pub fn report(&mut self, n: usize, out: &mut Outbox) {
+        let (completion, Some(process)) = (self.disk.unreported.remove(n), &mut self.process) else { return };
+        match completion {
+            Completion::Appended(id) => {
+                let term = process.group.term();
+                out.sights.note(Sight::LateCompletion, id.term < term && process.group.leader().is_some());
+                process.group.handle_appended(id);
+            }
+            Completion::Saved => process.group.handle_saved(),
+        }
+    }
+
+    /// Takes a request. The answer, now or later, reaches the owner only if it is `heard`.
+    pub fn submit(&mut self, request: &Request, expected: &Expected, heard: bool, out: &mut Outbox) {
+        let Some(process) = &mut self.process else { return };
+        let admission =
+            process.group.check_owner(request.epoch, expected).and_then(|()| match &request.command {
+                Some(command) => process.group.submit(command, &mut process.links),
+                None => process.group.fence(request.epoch),
+            });
+        let term = process.group.term();
+        let (asked, repeated) = (request.asked(), matches!(admission, Ok(Admission::Answered(_))));
+        out.sights.note(Sight::Duplicate, repeated && request.command.is_some());
+        let is_short = process.links.rooms.iter().any(|&room| room <= HEADROOM);
+        out.sights.note(Sight::NoRoom, is_short && admission == Err(RequestError::Busy));
+        if let Ok(Admission::Appended(id)) = admission {
+            process.arrived.push((id, request.write));
+        }
+        match admission {
+            _ if !heard => {}
+            Ok(Admission::Answered(outcome)) => out.events.push(Event::Answer(term, asked, Ok(outcome))),
+            Ok(_) => {
+                if let Err(at) = process.waiting.binary_search(&asked) {
+                    process.waiting.insert(at, asked);
+                }
+            }
+            Err(refusal) => out.events.push(Event::Answer(term, asked, Err(refusal))),
+        }
+    }
+
+    /// With the owner's `session` with the manager, it is a check, whose answer is the chunk's status.
+    pub fn read(&mut self, reading: Reading, range: Range, expected: &Expected, session: Option<u64>) {
+        if let Some(process) = &mut self.process
+            && process.group.check_owner(reading.epoch, expected).is_ok()
+            && let Ok(round) = process.group.read(reading.epoch, range)
+        {
+            let (term, status) =
+                (process.group.term(), session.map(|session| (session, process.group.status())));
+            process.reads.push(PendingRead { reading, range, round, term, status, found: None });
+        }
+    }
+
+    pub fn poll(&mut self, out: &mut Outbox) {
+        let (is_untrusted, is_log_only) =
+            self.group().map_or((true, false), |it| (it.is_untrusted(), it.is_log_only()));
+        self.forgetful &= self.disk.durable.state.untrusted || is_untrusted || self.is_set_back;
+        self.lost_its_blocks &= self.disk.durable.state.log_only_after.is_some() || is_log_only;
+        if let Some(process) = &mut self.process {
+            while process.poll(&mut self.disk, out) {}
+            if self.disk.room() <= HEADROOM && process.group.can_compact() {
+                process.group.make_room(&process.links);
+                while process.poll(&mut self.disk, out) {}
+            }
+            process.cut_resyncs_short(out);
+        }
+    }
+}
+
+impl Process {
+    /// Whether it has nothing under way.
+    pub fn is_idle(&self) -> bool {
+        self.group.timer(&self.links).is_none()
+            && self.waiting.is_empty()
+            && self.reads.is_empty()
+            && !self.is_resyncing()
+    }
+
+    /// Returns whether it found damage, and so has more to do.
+    fn poll(&mut self, disk: &mut Disk, out: &mut Outbox) -> bool {
+        let before = self.group.applied().clone();
+        let (serving, untrusted) = (self.group.is_serving(), self.group.is_untrusted());
+        let mut effects = Vec::new();
+        self.group.poll(&mut self.links, &mut effects);
+        out.sights.note(Sight::UntrustedElected, untrusted && !self.group.is_untrusted());
+
+        self.carry_out(effects, disk, serving, out);
+        self.arrived.clear();
+        self.note_applied(disk, &before, out);
+        self.answer_reads(disk, out);
+        let damaged = std::mem::take(&mut self.damaged);
+        damaged.iter().for_each(|&id| self.group.handle_damaged(id));
+        !damaged.is_empty()
+    }
+
+    /// Carries out a follower's effects so far, without a poll.
+    fn carry_out_effects(&mut self, disk: &mut Disk, out: &mut Outbox) {
+        let mut effects = Vec::new();
+        self.group.take_effects(&mut effects);
+        self.carry_out(effects, disk, false, out);
+    }
+
+    fn carry_out(&mut self, effects: Vec<Effect>, disk: &mut Disk, serving: bool, out: &mut Outbox) {
+        for effect in effects {
+            match effect {
+                Effect::Send { to, message } => self.damaged.extend(send(disk, to, message, out)),
+                Effect::Confirmed(round) => self.confirmed = Some(round),
+                Effect::Answer { asked, outcome } => {
+                    if let Ok(at) = self.waiting.binary_search(&asked) {
+                        out.events.push(Event::Answer(
+                            self.group.term(),
+                            self.waiting.remove(at),
+                            Ok(outcome),
+                        ));
+                    }
+                }
+                Effect::Resync { to, since } => self.start_resync(disk, to, since, out),
+                Effect::Elected { filled, skipped } => {
+                    out.sights.note(Sight::Filled, filled > 0);
+                    out.sights.note(Sight::Skipped, skipped > 0);
+                    out.events.push(Event::Elected(self.group.term()));
+                }
+                Effect::Deposed => (self.waiting, self.reads, self.outgoing) = Default::default(),
+                effect => match self.change_for(disk, effect, serving, out) {
+                    Ok(change) => disk.write(change),
+                    Err(id) => out.events.push(Event::Missing(id)),
+                },
+            }
+        }
+    }
+
+    fn change_for(
+        &self,
+        disk: &Disk,
+        effect: Effect,
+        serving: bool,
+        out: &mut Outbox,
+    ) -> Result<Change, EntryId> {
+        let Image { records, blocks, state: saved } = &*disk.live;
+        // A damaged payload is stored as if sound: repairing blocks is the node's work.
+        let mut put = |record: &Record, range, stamp| {
+            let newer = blocks[span(range)].iter().find(|block| serving && block.write > record.payload);
+            out.events.extend(newer.map(|newer| Event::Reordered(record.payload, newer.write)));
+            Change::Put(
+                range,
+                Block { write: record.payload, stamp, takes_space: record.entry.payload_bytes() > 0 },
+            )
+        };
+        Ok(match effect {
+            Effect::Store { entry, range, stamp } => put(records.get(&entry).ok_or(entry)?, range, stamp),
+            Effect::Zero { range, stamp: Index(0) } => Change::Put(range, Block::default()),
+            Effect::Zero { range, stamp } => {
+                let in_slot = records.values().find(|record| record.entry.id.index == stamp);
+                put(in_slot.ok_or(EntryId { index: stamp, term: Term(0) })?, range, stamp)
+            }
+            Effect::Append(entry) => {
+                let id = entry.id;
+                out.sights.note(Sight::Repaired, records.get(&id).is_some_and(|record| record.damaged));
+                let in_slot = self.arrived.iter().filter(|(other, _)| other.index == id.index);
+                let payload = in_slot.max_by_key(|(other, _)| *other == id).map(|arrived| arrived.1);
+                let payload = payload.or((entry.payload_bytes() == 0).then(WriteId::default)).ok_or(id)?;
+                Change::Append(Record { entry, payload, damaged: false })
+            }
+            Effect::Release(id) => {
+                out.sights.note(Sight::Released, saved.term_history.keeps(id));
+                Change::Release(id)
+            }
+            Effect::Save { state, urgent } => {
+                let dropped = records.iter().any(|(&id, record)| {
+                    let ahead = id.index > state.base && !record.damaged;
+                    ahead && saved.term_history.keeps(id) && !state.term_history.keeps(id)
+                });
+                let leading = self.group.leader() == Some(self.group.id());
+                out.sights.note(if leading { Sight::CascadedSkip } else { Sight::Orphan }, dropped);
+                Change::Save { state: Shared::new(*state), urgent }
+            }
+            _ => unreachable!("{effect:?} is not for the disk"),
+        })
+    }
+
+    fn note_applied(&self, disk: &Disk, before: &IndexSet<Index>, out: &mut Outbox) {
+        let (applied, term_history) = (self.group.applied(), &disk.live.state.term_history);
+        let mut after = term_history.base();
+        while let Some(index) = applied.next_not_in(before, after) {
+            out.sights.note(Sight::OutOfOrderApply, index > applied.prefix());
+            out.events.push(Event::Applied(index, term_history.entry_at(index)));
+            after = index;
+        }
+    }
+
+    fn answer_reads(&mut self, disk: &Disk, out: &mut Outbox) {
+        let confirmed = self.confirmed.take();
+        for read in self.reads.iter_mut().filter(|read| read.found.is_none()) {
+            read.found = Some(disk.live.blocks[span(read.range)].iter().map(|block| block.write).collect());
+        }
+        let answered = self.reads.extract_if(.., |read| Some(read.round) <= confirmed);
+        out.events.extend(answered.filter_map(|read| match read.status {
+            Some((session, status)) => Some(Event::Checked(read.term, read.reading, session, status)),
+            None => Some(Event::Read(read.term, read.reading, read.found?)),
+        }));
+    }
+}
+
+/// Sends a message with its payload, or returns the entry whose payload turns out to be damaged.
+fn send(disk: &Disk, to: ReplicaId, message: Message, out: &mut Outbox) -> Option<EntryId> {
+    let mut payload = WriteId::default();
+    if let Some(entry) = message.entry() {
+        match disk.live.records.get(&entry.id) {
+            Some(record) if record.damaged => return Some(entry.id),
+            Some(record) => payload = record.payload,
+            None => out.events.push(Event::Missing(entry.id)),
+        }
+    }
+    match &message.body {
+        Body::Ack(ack) => out.sights.note(Sight::Hole, ack.stored.last() > ack.stored.prefix()),
+        body => out.sights.note(Sight::HandedOver, *body == Body::TimeoutNow),
+    }
+    out.events.push(Event::Send(to, Packet::Message(message, payload)));
+    None
+}

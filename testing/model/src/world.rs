@@ -1,0 +1,474 @@
+//! Hosts, the network between them, the owners, and every step that can happen to them.
+
+mod copies;
+mod full;
+mod heal;
+mod loss;
+mod manager;
+mod play;
+mod two_faults;
+mod vouching;
+mod watch;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use parvol_consensus::{Body, Expected, Group, HardState, Message, Settings};
+use parvol_types::control::{InitialConfig, Target};
+use parvol_types::limits::{REPLICAS, SECTOR_BYTES};
+use parvol_types::{EntryId, Epoch, NodeId, Range, ReplicaId, Term};
+
+use self::vouching::Vouching;
+use self::watch::History;
+use crate::host::{Host, Outbox, Process};
+use crate::oracle::Oracle;
+use crate::owners::Owners;
+use crate::shared::Shared;
+use crate::{Job, Link, Packet, Promise, RequestId, Sights, Violation};
+
+/// Numbers the hosts from 0: three founders for each chunk, then those that join. Each is a disk
+/// that holds one replica, whose serial is that number. So is its node's id, but after [`Step::ReplaceDisk`].
+pub type HostId = usize;
+
+/// `count` sectors from the `first`.
+pub const fn sectors(first: u64, count: u64) -> Range {
+    Range::new(first * SECTOR_BYTES, count * SECTOR_BYTES)
+}
+
+/// What stays the same throughout a run.
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct Setup {
+    /// One or two.
+    pub chunks: usize,
+    /// Those of every replica.
+    pub settings: Settings,
+    /// Whether to judge by answers and final disks alone, without looking inside the replicas.
+    pub black_box: bool,
+    /// How many writes' payloads each host's disk has room for, repeating for later hosts. `None` never fills.
+    pub capacities: [Option<usize>; 5],
+}
+
+/// A packet in flight.
+#[derive(Clone, Debug, Hash)]
+pub struct Envelope {
+    /// The sender.
+    pub from: HostId,
+    /// The receiver.
+    pub to: HostId,
+    /// The contents.
+    pub packet: Packet,
+}
+
+/// One thing that can happen. Packets, changes and completions are named by their place in line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// A packet arrives.
+    Deliver(usize),
+    /// A packet vanishes.
+    Lose(usize),
+    /// A packet gets a twin.
+    Duplicate(usize),
+    /// A change becomes durable, and the group is not told yet.
+    Land(HostId, usize),
+    /// The group is told of one.
+    Report(HostId, usize),
+    /// A change becomes durable, and the group is told at once.
+    Sync(HostId, usize),
+    /// The group is polled.
+    Poll(HostId),
+    /// Its timer, if it has one, runs out.
+    Timeout(HostId),
+    /// Somebody needs a leader.
+    Wake(HostId),
+    /// It stands in this term, whatever a pre-vote would have said.
+    Stand(HostId, Term),
+    /// The first is told to hand over to the second.
+    Transfer(HostId, HostId),
+    /// It gives way.
+    Withdraw(HostId),
+    /// The operator trusts its disk.
+    Trust(HostId),
+    /// The operator tells the first that the voter which the second replaces is a disk that no longer runs.
+    Waive(HostId, HostId),
+    /// It asks to lead.
+    RequestLead(HostId),
+    /// It is short of space.
+    Compact(HostId),
+    /// Its file system fills, whatever room it has promised.
+    Shrink(HostId),
+    /// The first changes its mind about the way to the second.
+    Link(HostId, HostId, Link),
+    /// It takes the receivers of its copies to have no room, rightly or not.
+    PauseResyncs(HostId),
+    /// Its copies fail.
+    BreakResyncs(HostId),
+    /// It stops, and what has not landed is lost.
+    Crash(HostId),
+    /// The same, but if it was set back with its memory, it has had no time to notice.
+    CrashUnaware(HostId),
+    /// It starts, or reopens its replica after [`Step::Resume`]. See [`World::distrust_every_start`].
+    Start(HostId),
+    /// It starts as untrusted.
+    StartUntrusted(HostId),
+    /// Its peers notice that it has restarted.
+    Announce(HostId),
+    /// An image is taken of its disk.
+    Backup(HostId),
+    /// It stops, and its disk goes back to the image.
+    Restore(HostId),
+    /// The same, and the disk that it had becomes the image. So two copies of a host take turns.
+    SwapDisks(HostId),
+    /// A snapshot is taken of its disk and its memory.
+    Snapshot(HostId),
+    /// It goes back to the snapshot. Its peers notice, and hear nothing from it until it starts again.
+    Resume(HostId),
+    /// The same, but no peer notices.
+    ResumeUnnoticed(HostId),
+    /// An image is taken of the manager's metadata.
+    BackUpMetadata,
+    /// The metadata goes back to the image.
+    RestoreMetadata,
+    /// An owner asks the host for its chunk's status.
+    Check(Epoch, HostId),
+    /// An owner learns the host's incarnation.
+    Identify(Epoch, HostId),
+    /// An owner asks the manager about a chunk, and makes a vouch for the hosts that it has identified if it may.
+    AskManager(Epoch, usize),
+    /// One of the [vouches](World::vouches) reaches a host.
+    Vouch(usize, HostId),
+    /// An entry's payload rots, which shows when it is next read.
+    Rot(HostId, EntryId),
+    /// The host reads all its payloads.
+    Scrub(HostId),
+    /// The manager wants a new replica in the place of this one.
+    Replace(HostId),
+    /// The same, on a new disk of the same node.
+    ReplaceDisk(HostId),
+    /// It wants the one back that this one was to replace.
+    Reinstate(HostId),
+    /// The next owner starts to attach.
+    TakeOver,
+    /// The same with an epoch from metadata that has forgotten this many attachments.
+    TakeOverFromBackup(u64),
+    /// An owner makes a job's first request, unless it has to wait.
+    Issue(Epoch, Job),
+    /// An owner cancels a write, unless it is answered.
+    Cancel(RequestId),
+    /// A request reaches a host.
+    Submit(RequestId, HostId),
+    /// The same, but it was sent before its owner had any answer, or had vouched.
+    SubmitLate(RequestId, HostId),
+    /// The same, and the answer will be lost.
+    SubmitUnheard(RequestId, HostId),
+    /// An owner's read of a range of the host's chunk reaches it.
+    Read(Epoch, Range, HostId),
+}
+
+/// A volume of one or two chunks, and all around it.
+#[derive(Clone, Debug, Hash)]
+pub struct World {
+    pub(crate) setup: Shared<Setup>,
+    pub(crate) hosts: Vec<Shared<Host>>,
+    pub(crate) network: Vec<Shared<Envelope>>,
+    pub(crate) owners: Shared<Owners>,
+    pub(crate) targets: Shared<Vec<Target>>,
+    pub(crate) vouching: Option<Shared<Vouching>>,
+    oracle: Shared<Oracle>,
+    histories: Shared<Vec<History>>,
+    /// Whether events wait for a [`Step::Poll`], and so share one.
+    pub(crate) batching: bool,
+    pub(crate) sights: Sights,
+}
+
+fn replica(host: HostId) -> ReplicaId {
+    ReplicaId { node: NodeId(host as u32), serial: host as u32 }
+}
+
+fn initial_config(chunk: usize) -> InitialConfig {
+    InitialConfig {
+        voters: (chunk * REPLICAS..(chunk + 1) * REPLICAS).map(replica).collect(),
+        epoch: Epoch::new(1),
+    }
+}
+
+impl Setup {
+    pub(crate) fn is_short_of_space(&self) -> bool {
+        self.capacities.iter().any(Option::is_some)
+    }
+}
+
+impl World {
+    /// A new volume that is attached to the owner of epoch 1 and has no leaders yet.
+    pub fn new(setup: Setup) -> Self {
+        let Setup { chunks, settings, .. } = setup;
+        let targets = (0..chunks).map(|chunk| Target { generation: 0, voters: initial_config(chunk).voters });
+        let mut world = Self {
+            setup: Shared::new(setup),
+            hosts: Vec::new(),
+            network: Vec::new(),
+            owners: Shared::new(Owners::new(chunks, settings.chunk_bytes)),
+            targets: Shared::new(targets.collect()),
+            oracle: Shared::new(Oracle::new(chunks, settings.chunk_bytes, Epoch::new(1))),
+            histories: Shared::new((0..chunks).map(History::new).collect()),
+            vouching: None,
+            batching: false,
+            sights: Sights::default(),
+        };
+        (0..chunks * REPLICAS).for_each(|host| world.add_host(host / REPLICAS));
+        world
+    }
+
+    /// Takes a step. A panic in a group is a violation too.
+    pub fn step(&mut self, step: Step) -> Result<(), Violation> {
+        catch_unwind(AssertUnwindSafe(|| self.take(step)))
+            .unwrap_or_else(|_| Promise::Invariant.require(false, || format!("{step:?} panicked")))?;
+        if self.setup.black_box {
+            return Ok(());
+        }
+        (0..self.setup.chunks).try_for_each(|chunk| self.count_copies(chunk))
+    }
+
+    /// A step in words, before it is taken.
+    pub fn describe(&self, step: Step) -> String {
+        match step {
+            Step::Deliver(n) | Step::Lose(n) | Step::Duplicate(n) => {
+                let Envelope { from, to, packet } = &*self.network[n];
+                format!("{step:?} {from} to {to}: {packet:?}")
+            }
+            Step::Submit(id, _) | Step::SubmitLate(id, _) | Step::SubmitUnheard(id, _) => {
+                format!("{step:?} {:?}", self.owners.requests[id])
+            }
+            _ => format!("{step:?}"),
+        }
+    }
+
+    /// A host's group, if it runs.
+    pub fn group(&self, host: HostId) -> Option<&Group> {
+        self.hosts[host].group()
+    }
+
+    /// Every group that runs.
+    pub fn groups(&self) -> impl Iterator<Item = &Group> {
+        self.hosts.iter().filter_map(|host| host.group())
+    }
+
+    /// The packets in flight, oldest first.
+    pub fn network(&self) -> impl Iterator<Item = &Envelope> {
+        self.network.iter().map(|envelope| &**envelope)
+    }
+
+    /// What has been reached so far.
+    pub fn sights(&self) -> Sights {
+        self.sights
+    }
+
+    fn take(&mut self, step: Step) -> Result<(), Violation> {
+        if let Step::Crash(at) | Step::Backup(at) | Step::SwapDisks(at) | Step::Snapshot(at) = step {
+            self.notice_setback(at)?;
+        }
+        match step {
+            Step::Deliver(n) => {
+                let Envelope { from, to, packet } = (*self.network.remove(n)).clone();
+                let from = self.hosts[from].id;
+                return self.on_host(to, |host, out| host.receive(from, packet, out));
+            }
+            Step::Lose(n) => drop(self.network.remove(n)),
+            Step::Duplicate(n) => self.network.push(self.network[n].clone()),
+            Step::Land(at, n) => self.hosts[at].disk.land(n),
+            Step::Report(at, n) => return self.on_host(at, |host, out| host.report(n, out)),
+            Step::Sync(at, n) => {
+                return self.on_host(at, |host, out| {
+                    host.disk.land(n);
+                    (0..host.disk.unreported.len()).for_each(|_| host.report(0, out));
+                });
+            }
+            Step::Crash(at) | Step::CrashUnaware(at) => return self.on_host(at, Host::crash),
+            Step::Start(at) => return self.start(at, self.vouching.is_some()),
+            Step::StartUntrusted(at) => return self.start(at, true),
+            Step::Announce(at) => {
+                self.hosts[at].unannounced = false;
+                for peer in self.hosts_of(self.hosts[at].chunk).into_iter().filter(|&peer| peer != at) {
+                    self.on_process(peer, |process| process.group.handle_disconnect(replica(at).node))?;
+                }
+            }
+            Step::Backup(at) => self.hosts[at].backup = Some(self.hosts[at].disk.survivors()),
+            Step::Restore(at) => {
+                return self.on_host(at, |host, out| {
+                    host.crash(out);
+                    host.restore(out);
+                });
+            }
+            Step::SwapDisks(at) => {
+                let other = self.hosts[at].disk.survivors();
+                self.take(Step::Restore(at))?;
+                self.hosts[at].backup = Some(other);
+            }
+            Step::Snapshot(at) => {
+                self.poll(at, Outbox::default())?;
+                let host = &mut *self.hosts[at];
+                host.snapshot = host.process.clone().map(|process| Shared::new((host.disk.clone(), process)));
+            }
+            Step::Resume(at) | Step::ResumeUnnoticed(at) => {
+                let is_noticed = step == Step::Resume(at) && !planted!(self.setup, UntrustedVotes);
+                return self.on_host(at, |host, out| {
+                    host.crash(out);
+                    host.resume(out);
+                    host.is_unproved &= is_noticed;
+                });
+            }
+            Step::BackUpMetadata
+            | Step::RestoreMetadata
+            | Step::Identify(..)
+            | Step::AskManager(..)
+            | Step::Vouch(..) => {
+                return self.take_vouching_step(step);
+            }
+            Step::Rot(at, id) => self.hosts[at].rot(id),
+            Step::Shrink(at) => self.hosts[at].disk.shrink(),
+            Step::Replace(at) => return self.replace(at, false),
+            Step::ReplaceDisk(at) => return self.replace(at, true),
+            Step::Reinstate(at) => return self.reinstate(at),
+            Step::TakeOver => return self.take(Step::TakeOverFromBackup(0)),
+            Step::TakeOverFromBackup(forgotten) => {
+                let epoch = self.owners.take_over(forgotten);
+                self.name_owner(epoch, forgotten > 0);
+            }
+            Step::Issue(epoch, job) => drop(self.owners.issue(epoch, job, &mut self.oracle)),
+            Step::Cancel(id) => self.owners.cancel(id, &mut self.oracle),
+            Step::Submit(id, at) | Step::SubmitLate(id, at) | Step::SubmitUnheard(id, at) => {
+                let (request, heard) =
+                    (self.owners.requests[id].clone(), step != Step::SubmitUnheard(id, at));
+                let is_fresh = step == Step::Submit(id, at);
+                let expected =
+                    if is_fresh { self.expected(request.epoch, request.chunk) } else { Expected::default() };
+                return self.on_host(at, |host, out| host.submit(&request, &expected, heard, out));
+            }
+            Step::Read(epoch, range, at) => return self.read(epoch, range, at, None),
+            Step::Check(epoch, at) => {
+                let session = self.vouching.as_ref().map_or(0, |vouching| vouching.session);
+                return self.read(epoch, sectors(0, 1), at, Some(session));
+            }
+            _ => return self.prompt(step),
+        }
+        Ok(())
+    }
+
+    /// A host that was set back with its memory finds that its connections are broken.
+    fn notice_setback(&mut self, at: HostId) -> Result<(), Violation> {
+        if self.hosts[at].is_unproved {
+            self.on_process(at, |process| process.group.drop_unwitnessed_entries())?;
+            self.poll(at, Outbox::default())?;
+            self.flush(at)?;
+        }
+        Ok(())
+    }
+
+    fn read(
+        &mut self,
+        epoch: Epoch,
+        range: Range,
+        at: HostId,
+        session: Option<u64>,
+    ) -> Result<(), Violation> {
+        if !self.owners.is_attached(epoch) {
+            return Ok(());
+        }
+        let chunk = self.hosts[at].chunk;
+        let base = chunk as u64 * self.setup.settings.chunk_bytes;
+        let reading = self.oracle.begin_read(epoch, Range::new(base + range.offset, range.len));
+        let expected = self.expected(epoch, chunk);
+        self.on_host(at, |host, _| host.read(reading, range, &expected, session))
+    }
+
+    /// The steps that are one call on a running group.
+    fn prompt(&mut self, step: Step) -> Result<(), Violation> {
+        match step {
+            Step::Poll(at) => self.poll(at, Outbox::default()),
+            Step::Timeout(at) => self.on_process(at, |Process { group, links, .. }| {
+                if group.timer(links).is_some() {
+                    group.handle_timeout(links);
+                }
+            }),
+            Step::Wake(at) => self.on_process(at, |process| process.group.wake()),
+            Step::Stand(at, term) => self.on_process(at, |process| {
+                let message = Message { term: Term(term.0 - 1), body: Body::TimeoutNow };
+                process.group.handle_message(replica(usize::from(at == 0)), message);
+            }),
+            Step::Transfer(at, to) => self.on_process(at, |process| process.group.transfer(replica(to))),
+            Step::Withdraw(at) => self.on_process(at, |process| process.group.withdraw()),
+            Step::Trust(at) => self.on_process(at, |process| process.group.trust()),
+            Step::Waive(at, new) => {
+                let new = self.hosts[new].id;
+                self.on_process(at, |process| process.group.waive_predecessor(new))
+            }
+            Step::RequestLead(at) => self.on_process(at, |process| process.group.request_lead()),
+            Step::Compact(at) => self.on_process(at, |process| process.group.compact()),
+            Step::Link(at, to, link) => {
+                self.on_process(at, |process| process.links.set(replica(to).node, link))
+            }
+            Step::PauseResyncs(at) => self.on_process(at, |process| process.pause_resyncs(None)),
+            Step::BreakResyncs(at) => self.on_process(at, Process::break_resyncs),
+            Step::Scrub(at) => {
+                let disk = self.hosts[at].disk.live.clone();
+                let damaged = disk.records.iter().filter(|(_, record)| record.damaged);
+                self.on_process(at, |process| damaged.for_each(|(&id, _)| process.group.handle_damaged(id)))
+            }
+            _ => unreachable!("{step:?} is more than a call"),
+        }
+    }
+
+    fn on_host(&mut self, at: HostId, act: impl FnOnce(&mut Host, &mut Outbox)) -> Result<(), Violation> {
+        let mut out = Outbox::default();
+        self.tell_rooms(at);
+        act(&mut self.hosts[at], &mut out);
+        if self.batching { self.take_outbox(at, out) } else { self.poll(at, out) }
+    }
+
+    pub(crate) fn on_process(&mut self, at: HostId, act: impl FnOnce(&mut Process)) -> Result<(), Violation> {
+        self.on_host(at, |host, _| host.process.iter_mut().next().map_or((), act))
+    }
+
+    fn poll(&mut self, at: HostId, mut out: Outbox) -> Result<(), Violation> {
+        self.tell_rooms(at);
+        self.hosts[at].poll(&mut out);
+        self.take_outbox(at, out)?;
+        self.watch_follower(at)?;
+        self.watch_leader(at)
+    }
+
+    fn add_host(&mut self, chunk: usize) {
+        let (id, settings) = (replica(self.hosts.len()), self.setup.settings);
+        let capacity = self.setup.capacities[self.hosts.len() % self.setup.capacities.len()];
+        let mut host =
+            Host::new(id, chunk, HardState::initial_config(&initial_config(chunk)), settings, capacity);
+        host.start(settings, false);
+        self.hosts.push(Shared::new(host));
+    }
+
+    fn start(&mut self, at: HostId, untrusted: bool) -> Result<(), Violation> {
+        if self.hosts[at].is_unproved {
+            self.take(Step::Crash(at))?;
+        }
+        if self.hosts[at].process.is_some() || self.hosts[at].retired {
+            return Ok(());
+        }
+        self.hosts[at].start(self.setup.settings, untrusted);
+        self.tell_target(at)
+    }
+
+    pub(crate) fn hosts_of(&self, chunk: usize) -> Vec<HostId> {
+        (0..self.hosts.len()).filter(|&at| self.hosts[at].chunk == chunk && !self.hosts[at].retired).collect()
+    }
+
+    /// The hosts that believe that they serve a chunk.
+    pub(crate) fn leaders(&self, chunk: usize) -> impl Iterator<Item = HostId> {
+        (0..self.hosts.len())
+            .filter(move |&at| self.hosts[at].chunk == chunk && self.group(at).is_some_and(Group::is_serving))
+    }
+
+    /// Whether a host may lose synced data now. The promises cover one such loss at a time.
+    pub(crate) fn may_lose_data(&self, at: HostId) -> bool {
+        self.hosts_of(self.hosts[at].chunk)
+            .into_iter()
+            .all(|other| other == at || self.hosts[other].is_whole())
+    }
+}

@@ -1,0 +1,203 @@
+//! Owners that vouch for replicas, and the manager that confirms their epochs and the targets.
+//!
+//! Like a request, a vouch that was once made may reach any replica at any later time.
+
+use std::collections::BTreeMap;
+
+use parvol_consensus::{Asked, ChunkStatus, Expected, Identity, Receipts, Vouch};
+use parvol_types::control::Target;
+use parvol_types::request::{Outcome, RequestError};
+use parvol_types::{Epoch, Term};
+
+use super::{HostId, Step, World};
+use crate::shared::Shared;
+use crate::{Sight, Violation};
+
+/// What one owner knows of one chunk.
+#[derive(Clone, Debug, Default, Hash)]
+struct Knowledge {
+    receipts: Receipts,
+    /// The session with the manager in which the chunk last gave its status.
+    armed_in: Option<u64>,
+    identities: BTreeMap<HostId, Identity>,
+    /// The highest term of the replicas that it has vouched for.
+    highest_named: Term,
+    is_fenced: bool,
+}
+
+/// What the manager tells owners.
+#[derive(Clone, Debug, Hash)]
+struct Metadata {
+    owner: Epoch,
+    /// Present if they may be older than those that the groups were given.
+    targets: Option<Vec<Target>>,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Vouching {
+    knowledge: BTreeMap<(Epoch, usize), Knowledge>,
+    /// Each with its chunk.
+    pub vouches: Vec<(usize, Vouch)>,
+    /// For each chunk, the term of the last vouch that was made while a host had forgotten something.
+    after_rollback: BTreeMap<usize, Term>,
+    metadata: Metadata,
+    backup: Option<Metadata>,
+    /// Numbers the owners' sessions with the manager. A restore ends them all.
+    pub session: u64,
+}
+
+impl Vouching {
+    pub fn has_backup(&self) -> bool {
+        self.backup.is_some()
+    }
+
+    fn of(&mut self, epoch: Epoch, chunk: usize) -> &mut Knowledge {
+        self.knowledge.entry((epoch, chunk)).or_default()
+    }
+}
+
+impl World {
+    /// From now on every start makes an untrusted replica, and owners may vouch. Until then [`Step::Start`] includes the
+    /// operator's trust in a disk that is current.
+    pub fn distrust_every_start(&mut self) {
+        self.vouching = Some(Shared::new(Vouching {
+            knowledge: BTreeMap::new(),
+            vouches: Vec::new(),
+            after_rollback: BTreeMap::new(),
+            metadata: Metadata { owner: self.owners.latest(), targets: None },
+            backup: None,
+            session: 0,
+        }));
+    }
+
+    /// Every vouch so far, with its chunk.
+    pub fn vouches(&self) -> &[(usize, Vouch)] {
+        self.vouching.as_ref().map_or(&[], |vouching| &vouching.vouches)
+    }
+
+    pub(super) fn take_vouching_step(&mut self, step: Step) -> Result<(), Violation> {
+        let Some(vouching) = &mut self.vouching else { return Ok(()) };
+        match step {
+            Step::Identify(epoch, at) => {
+                let identity = self.hosts[at].group().map(|group| (at, group.identity()));
+                vouching.of(epoch, self.hosts[at].chunk).identities.extend(identity);
+            }
+            Step::AskManager(epoch, chunk) => self.ask_manager(epoch, chunk),
+            Step::Vouch(n, at) => {
+                let vouch = vouching.vouches[n].1.clone();
+                return self.on_process(at, |process| process.group.vouch(vouch).expect("it is well formed"));
+            }
+            Step::BackUpMetadata => {
+                let targets = vouching.metadata.targets.clone().or_else(|| Some(self.targets.to_vec()));
+                vouching.backup = Some(Metadata { targets, ..vouching.metadata });
+            }
+            Step::RestoreMetadata => {
+                if let Some(backup) = vouching.backup.take() {
+                    (vouching.metadata, vouching.session) = (backup, vouching.session + 1);
+                }
+            }
+            _ => unreachable!("{step:?} has nothing to do with vouching"),
+        }
+        Ok(())
+    }
+
+    fn ask_manager(&mut self, epoch: Epoch, chunk: usize) {
+        let may_vouch = self.may_vouch(epoch, chunk);
+        let Some(vouching) = &mut self.vouching else { return };
+        let target = vouching.metadata.targets.as_ref().unwrap_or(&self.targets)[chunk].clone();
+        let knowledge = vouching.of(epoch, chunk);
+        let identities: Vec<_> = std::mem::take(&mut knowledge.identities).into_values().collect();
+        if may_vouch && let Some(vouch) = knowledge.receipts.vouch(epoch, &identities, &target) {
+            knowledge.highest_named =
+                identities.iter().map(|it| it.term).fold(knowledge.highest_named, Term::max);
+            let term = vouch.term;
+            vouching.vouches.push((chunk, vouch));
+            // An applied slot may now change, as long as no owner can tell.
+            if self.hosts.iter().any(|host| host.chunk == chunk && host.forgetful) {
+                self.setup.black_box = true;
+                vouching.after_rollback.insert(chunk, term);
+            }
+        }
+    }
+
+    /// Whether the manager would confirm the owner's epoch, in a session in which the chunk has given its status.
+    pub(crate) fn may_vouch(&self, epoch: Epoch, chunk: usize) -> bool {
+        let Some(vouching) = &self.vouching else { return false };
+        let Some(knowledge) = vouching.knowledge.get(&(epoch, chunk)) else { return false };
+        !knowledge.is_fenced
+            && (vouching.metadata.owner == epoch || planted!(self.setup, VouchWithoutEpoch))
+            && (knowledge.armed_in == Some(vouching.session) || planted!(self.setup, VouchUnarmed))
+    }
+
+    /// Whether a rollback may yet cost this host its data, because it has joined no term history since the vouch.
+    pub(super) fn may_have_diverged(&self, at: HostId) -> bool {
+        let host = &self.hosts[at];
+        let vouched = self.vouching.as_ref().and_then(|vouching| vouching.after_rollback.get(&host.chunk));
+        vouched.is_some_and(|&term| host.disk.durable.state.term_history.term() < term)
+    }
+
+    /// The manager has issued an epoch, perhaps from metadata that was restored.
+    pub(super) fn name_owner(&mut self, epoch: Epoch, was_restored: bool) {
+        if let Some(vouching) = &mut self.vouching {
+            vouching.metadata.owner = epoch;
+            vouching.session += u64::from(was_restored);
+        }
+    }
+
+    /// The manager learns the latest targets from the nodes.
+    pub(super) fn recover_targets(&mut self) {
+        self.vouching.iter_mut().for_each(|vouching| vouching.metadata.targets = None);
+    }
+
+    /// What an owner would send with a request now.
+    pub(super) fn expected(&self, epoch: Epoch, chunk: usize) -> Expected {
+        let knowledge = self.vouching.as_ref().and_then(|vouching| vouching.knowledge.get(&(epoch, chunk)));
+        knowledge.map(|knowledge| knowledge.receipts.expected()).unwrap_or_default()
+    }
+
+    /// Whether an owner takes an answer of this term.
+    pub(super) fn accepts(&mut self, epoch: Epoch, chunk: usize, term: Term) -> bool {
+        let Some(vouching) = &mut self.vouching else { return true };
+        let Knowledge { receipts, highest_named, .. } = vouching.of(epoch, chunk);
+        let is_next_term = planted!(self.setup, VouchWithoutJump) && term > *highest_named;
+        let counts = receipts.accept(term) || planted!(self.setup, VouchWithoutFloor) || is_next_term;
+        self.sights.note(Sight::Vouched, counts && receipts.expected().floor > Term(0));
+        self.sights.note(Sight::BelowFloor, !counts);
+        counts
+    }
+
+    /// What an owner makes of the answer to a request.
+    pub(super) fn receive_answer(
+        &mut self,
+        (chunk, term): (usize, Term),
+        asked: Asked,
+        answer: Result<Outcome, RequestError>,
+    ) -> Result<Outcome, RequestError> {
+        let (Asked::Fence(epoch) | Asked::Command(epoch, _)) = asked;
+        let is_below_floor = term < self.expected(epoch, chunk).floor;
+        if answer.is_ok() && !self.accepts(epoch, chunk, term) {
+            return Err(RequestError::Busy);
+        }
+        let Some(vouching) = &mut self.vouching else { return answer };
+        match (asked, answer) {
+            // A takeover returns only if the manager still names its epoch.
+            (Asked::Fence(_), Ok(_)) if vouching.metadata.owner != epoch => return Err(RequestError::Busy),
+            (Asked::Command(_, seq), Ok(_)) => vouching.of(epoch, chunk).receipts.acknowledge(seq),
+            (_, Err(RequestError::Fenced { by, certain })) => {
+                vouching.of(epoch, chunk).is_fenced = true;
+                return Err(RequestError::Fenced { by, certain: certain && !is_below_floor });
+            }
+            _ => {}
+        }
+        answer
+    }
+
+    /// An owner has a chunk's status, which it asked for in this session with the manager.
+    pub(super) fn arm(&mut self, epoch: Epoch, chunk: usize, session: u64, status: &ChunkStatus) {
+        if let Some(vouching) = &mut self.vouching {
+            let knowledge = vouching.of(epoch, chunk);
+            knowledge.receipts.acknowledge_all(status);
+            knowledge.armed_in = knowledge.armed_in.max(Some(session));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Stalls beside full hosts that only room ends (C11). Each is expected to fail.
+
+use parvol_consensus::{Ordering, Settings};
+use parvol_model::{HostId, Job, Link, Setup, Step, Violation, World};
+use parvol_types::{Epoch, Term};
+
+use super::full::comes_to_serve;
+use super::old_terms::{take_over_in_a_new_term, world_without_b};
+use super::{A, B, C, carries, sectors};
+
+/// A leads, and has committed a write to each sector with the one follower that is named for it. No
+/// follower has room for another write.
+fn commit_each_write_with(followers: &[HostId]) -> Result<World, Violation> {
+    let settings = Settings::new(sectors(0, followers.len() as u64).end(), Ordering::Parallel);
+    let capacities = [None, Some(9), Some(9), None, None];
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
+    world.elect(A, 1, &[A, B, C])?;
+    world.step(Step::Backup(B))?;
+    let writes = (0..followers.len() as u64).map(|at| world.write(A, sectors(at, 1)));
+    let writes = writes.collect::<Result<Vec<_>, _>>()?;
+    world.run_if(|it| (1..).zip(followers).all(|(slot, &to)| it.to == to || !carries(it, slot)))?;
+    assert!(writes.into_iter().all(|id| world.is_answered(id)));
+    world.step(Step::Shrink(B))?;
+    world.step(Step::Shrink(C))?;
+    Ok(world)
+}
+
+/// A restarts, and must seal a new term with the help of these hosts.
+fn serves_after_a_restart(world: &mut World, hosts: &[HostId]) -> Result<bool, Violation> {
+    world.step(Step::Crash(A))?;
+    world.step(Step::Start(A))?;
+    world.step(Step::Stand(A, Term(2)))?;
+    comes_to_serve(world, hosts)
+}
+
+/// C cannot store what it lacks, and may not give up slot 1, which B lacks.
+#[test]
+#[should_panic(expected = "no leader serves without the absent voter")]
+fn known_issue_a_full_follower_with_the_only_second_copy_of_a_write_does_not_stand_in() {
+    let mut world = commit_each_write_with(&[C, B, B, B]).unwrap();
+    world.step(Step::Crash(B)).unwrap();
+    [A, C].into_iter().for_each(|at| world.step(Step::Link(at, B, Link::Down)).unwrap());
+    let serves = serves_after_a_restart(&mut world, &[A, C]).unwrap();
+    world.heal().unwrap();
+    assert!(serves, "no leader serves without the absent voter");
+}
+
+/// A seal needs a follower with the whole log, and neither has room for the other's half.
+#[test]
+#[should_panic(expected = "no leader serves with all three voters up")]
+fn known_issue_two_full_followers_that_each_hold_what_the_other_lacks_seal_no_term() {
+    let mut world = commit_each_write_with(&[B, C, B, C, B, C]).unwrap();
+    let serves = serves_after_a_restart(&mut world, &[A, B, C]).unwrap();
+    assert!(serves, "no leader serves with all three voters up");
+}
+
+/// No election is needed: a follower is sent nothing beyond the writes that it has no room for.
+#[test]
+#[should_panic(expected = "a trim waits although the leader serves")]
+fn known_issue_two_full_followers_that_each_hold_what_the_other_lacks_take_no_trim() {
+    let followers = [B, C, B, C, B, C];
+    let (mut world, trim) = (commit_each_write_with(&followers).unwrap(), followers.len());
+    world.step(Step::Issue(Epoch::new(1), Job::Zero(sectors(0, 1)))).unwrap();
+    // The followers lose the room that they had reserved, and the leader notices.
+    assert!(comes_to_serve(&mut world, &[A, B, C]).unwrap());
+    world.step(Step::Submit(trim, A)).unwrap();
+    assert!(comes_to_serve(&mut world, &[A, B, C]).unwrap());
+    let is_answered = world.is_answered(trim);
+    world.give_room_and_trust().unwrap();
+    assert!(comes_to_serve(&mut world, &[A, B, C]).unwrap() && world.is_answered(trim));
+    assert!(is_answered, "a trim waits although the leader serves");
+}
+
+/// As in the first case, but B is up. It has been rolled back, and may not be readmitted without the blocks that C lacks.
+#[test]
+#[should_panic(expected = "no leader serves beside the voter that was rolled back")]
+fn known_issue_two_full_followers_of_which_one_was_rolled_back_seal_no_term() {
+    let mut world = commit_each_write_with(&[C, B, B, B]).unwrap();
+    for step in [Step::Restore(B), Step::Shrink(B), Step::StartUntrusted(B)] {
+        world.step(step).unwrap();
+    }
+    let serves = serves_after_a_restart(&mut world, &[A, B, C]).unwrap();
+    world.give_room_and_trust().unwrap();
+    world.heal().unwrap();
+    assert!(serves, "no leader serves beside the voter that was rolled back");
+}
+
+/// B is down and C stands in for it, through more terms than a term history may recall.
+#[test]
+#[should_panic(expected = "the takeover waits for the absent voter")]
+fn known_issue_a_takeover_beside_a_log_only_replica_waits_once_the_term_history_is_overgrown() {
+    let mut world = world_without_b(4).unwrap();
+    let fences: Vec<_> = (2..=5).map(|term| take_over_in_a_new_term(&mut world, term).unwrap()).collect();
+    let is_answered = fences.into_iter().all(|fence| world.is_answered(fence));
+    world.heal().unwrap();
+    assert!(is_answered, "the takeover waits for the absent voter");
+}

@@ -1,0 +1,315 @@
+//! The control plane: the manager's own decisions, with a list for a metadata store and late
+//! deliveries for HTTP.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parvol_api::{Attach, Attachment, Create, HEARTBEAT, Heartbeat, HeartbeatReply, Owner, Rejection};
+use parvol_manager::cluster::{Change, Cluster, Policy, Survey, Topic};
+use parvol_types::control::Layout;
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::{ClusterId, MetadataVersion, NodeId, Time, TimelineId, VolumeId};
+use rand::Rng as _;
+
+use crate::gateway::Gateway;
+use crate::machine::Machine;
+use crate::recorder::{act_as, count};
+use crate::{MetadataMistake, Plan, Rng};
+
+pub(crate) const CLUSTER: ClusterId = ClusterId(7);
+
+/// The contents of the metadata store.
+#[derive(Clone)]
+pub(crate) struct Backup {
+    cluster: ClusterId,
+    /// Each decision, with its revision.
+    commits: Vec<(u64, Vec<Change>)>,
+}
+
+impl Backup {
+    pub fn without_last_commit(mut self) -> Self {
+        self.commits.pop();
+        self
+    }
+}
+
+pub(crate) struct Control {
+    policy: Policy,
+    mistake: Option<MetadataMistake>,
+    stored: Backup,
+    /// Absent while the manager is down.
+    pub cluster: Option<Cluster>,
+    /// The nodes that cannot reach the manager, though they reach everyone else.
+    pub hidden: BTreeSet<NodeId>,
+    tenure: u64,
+    balanced_at: Option<u64>,
+    /// The time of the last round.
+    now: Time,
+    attachments: u64,
+    /// The greatest size of each volume that a gateway has been told.
+    sizes: BTreeMap<VolumeId, u64>,
+}
+
+impl Control {
+    pub fn new(plan: &Plan) -> Self {
+        let cluster = Cluster::new(CLUSTER, plan.policy, Time::default());
+        // The first volumes then have the ids 1, 2 and so on, which scenarios rely on.
+        let changes = cluster.begin_timeline(TimelineId(0));
+        let mut control = Self {
+            policy: plan.policy,
+            mistake: plan.metadata_mistake,
+            stored: Backup { cluster: CLUSTER, commits: Vec::new() },
+            cluster: Some(cluster),
+            hidden: BTreeSet::new(),
+            tenure: 1,
+            balanced_at: None,
+            now: Time::default(),
+            attachments: 0,
+            sizes: BTreeMap::new(),
+        };
+        control.commit(changes);
+        control
+    }
+
+    /// Starts a manager that knows only what was stored.
+    pub fn restart(&mut self, now: Time) {
+        if self.cluster.is_none() {
+            let mut cluster = Cluster::new(self.stored.cluster, self.policy, now);
+            self.stored
+                .commits
+                .iter()
+                .for_each(|(revision, changes)| cluster.apply(*revision, changes.clone()));
+            (self.tenure, self.balanced_at, self.now) = (self.tenure + 1, None, now);
+            let changes = cluster.begin_timeline(self.timeline(0));
+            self.cluster = Some(cluster);
+            self.commit(changes);
+        }
+    }
+
+    pub fn backup(&self) -> Backup {
+        self.stored.clone()
+    }
+
+    /// Restarts the manager on a backup, or on nothing.
+    pub fn restore(&mut self, now: Time, backup: Option<Backup>) {
+        self.stored =
+            backup.unwrap_or(Backup { cluster: ClusterId(CLUSTER.0 + self.tenure), commits: Vec::new() });
+        self.cluster = None;
+        self.restart(now);
+    }
+
+    /// Restarts the manager on metadata that is rebuilt from the nodes.
+    pub fn recover(&mut self, now: Time, survey: &Survey, old: Option<Cluster>, is_complete: bool) {
+        let rebuilt = survey.rebuild(self.timeline(1), old.as_ref(), is_complete).expect("nodes reported");
+        self.restore(
+            now,
+            Some(Backup { cluster: rebuilt.cluster, commits: vec![(rebuilt.revision, rebuilt.changes)] }),
+        );
+    }
+
+    /// Unique, and in no order, as random ones are.
+    fn timeline(&self, which: u64) -> TimelineId {
+        let scrambled = (2 * self.tenure + which).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 12;
+        TimelineId(if self.mistake == Some(MetadataMistake::CountersOnly) { 0 } else { scrambled })
+    }
+
+    pub fn has_heard_all(&self, now: Time, nodes: usize) -> bool {
+        self.nodes_up(now) == nodes
+    }
+
+    /// How many nodes the manager counts as up. None, if it is down itself.
+    pub fn nodes_up(&self, now: Time) -> usize {
+        self.cluster.as_ref().map_or(0, |cluster| cluster.status(now, String::new()).nodes.up)
+    }
+
+    /// Makes a decision and stores it, unless it is rejected or the manager is down.
+    pub fn decide(
+        &mut self,
+        decide: impl FnOnce(&Cluster) -> Result<Vec<Change>, Rejection>,
+    ) -> Option<&mut Cluster> {
+        let cluster = self.cluster.as_ref()?;
+        let changes = cluster.check_metadata(self.now).and_then(|()| decide(cluster)).ok()?;
+        Some(self.commit(changes))
+    }
+
+    fn commit(&mut self, changes: Vec<Change>) -> &mut Cluster {
+        let cluster = self.cluster.as_mut().expect("the manager is up");
+        if !changes.is_empty() {
+            act_as("manager", 1);
+            tracing::trace!(?changes, "decided");
+            let revision = cluster.version().revision + 1;
+            self.stored.commits.push((revision, changes.clone()));
+            cluster.apply(revision, changes);
+        }
+        cluster
+    }
+
+    /// Notes what a gateway is about to be told.
+    fn tell(&mut self, attachment: Attachment) -> Attachment {
+        let Layout { volume, size_bytes, .. } = attachment.layout;
+        let before = self.sizes.insert(volume, size_bytes).unwrap_or(0);
+        assert!(size_bytes >= before, "volume {volume} went back from {before} bytes to {size_bytes}");
+        attachment
+    }
+
+    /// What a gateway that follows the volume is told.
+    pub fn layout(&mut self, now: Time, volume: VolumeId) -> Option<Attachment> {
+        let cluster = self.cluster.as_ref()?;
+        let attachment = match self.mistake {
+            Some(MetadataMistake::UnconfirmedGrowth) if self.has_grown(now, volume) => {
+                cluster.attachment(now, volume)
+            }
+            _ => cluster.confirmed_attachment(now, volume),
+        };
+        attachment.ok().map(|attachment| self.tell(attachment))
+    }
+
+    fn has_grown(&self, now: Time, volume: VolumeId) -> bool {
+        self.attachment(now, volume).map(|it| it.layout.size_bytes) > self.sizes.get(&volume).copied()
+    }
+
+    /// Volumes are named by their ids.
+    pub fn create(&mut self, now: Time, chunks: u64, chunk_bytes: u64) -> Option<VolumeId> {
+        let volume = self.cluster.as_ref()?.next_volume_id();
+        let request = Create {
+            name: volume.to_string(),
+            size: chunks * chunk_bytes,
+            chunk_size: chunk_bytes,
+            token: volume.0,
+        };
+        let cluster = self.decide(|cluster| cluster.create(now, &request))?;
+        assert_eq!(cluster.lookup(&request.name), Ok(volume));
+        self.sizes.remove(&volume);
+        Some(volume)
+    }
+
+    pub fn attach(&mut self, now: Time, volume: VolumeId) -> Option<Attachment> {
+        self.attachments += 1;
+        let request =
+            Attach { owner: Owner { name: "gateway".into(), token: self.attachments }, force: true };
+        let attachment =
+            self.decide(|cluster| cluster.attach(&volume.to_string(), &request))?.attachment(now, volume);
+        attachment.ok().map(|attachment| self.tell(attachment))
+    }
+
+    pub fn attachment(&self, now: Time, volume: VolumeId) -> Option<Attachment> {
+        self.cluster.as_ref()?.attachment(now, volume).ok()
+    }
+
+    /// One round of reports, planning, orders and layouts. Anyone may be left out of it.
+    pub fn tick(&mut self, now: Time, machines: &mut [Machine], gateways: &mut [Gateway], rng: &mut Rng) {
+        self.now = now;
+        for machine in machines.iter_mut().filter(|machine| !machine.is_isolated && rng.random_ratio(3, 4)) {
+            if !self.hidden.contains(&machine.id) {
+                self.visit(now, machine);
+            }
+        }
+        self.plan(now);
+        for topic in self.cluster.as_mut().map(Cluster::take_news).unwrap_or_default() {
+            if let Topic::NodeSpec(node) = topic
+                && let Some(running) = &mut machines[node.0 as usize - 1].running
+            {
+                running.wants_node_spec = true;
+            }
+        }
+        for gateway in gateways.iter_mut().filter(|gateway| !gateway.process.is_paused) {
+            let volume = gateway.id;
+            gateway.query_manager(now, |query| self.answer_owner(now, volume, query));
+        }
+        for gateway in
+            gateways.iter_mut().filter(|gateway| !gateway.process.is_paused && rng.random_ratio(1, 4))
+        {
+            if let Some(attachment) = self.layout(now, gateway.id) {
+                gateway.follow(attachment);
+            }
+        }
+    }
+
+    fn answer_owner(&mut self, now: Time, volume: VolumeId, query: &OwnerQuery) -> Option<OwnerReply> {
+        let cluster = self.cluster.as_mut()?;
+        let reply = cluster.answer_owner(now, volume, query).ok()?;
+        Some(match self.mistake {
+            Some(MetadataMistake::AnyOwnerConfirmed) if reply.epoch != query.epoch => {
+                let latest = OwnerQuery { epoch: reply.epoch, ..query.clone() };
+                OwnerReply {
+                    epoch: query.epoch,
+                    is_continued: true,
+                    ..cluster.answer_owner(now, volume, &latest).ok()?
+                }
+            }
+            Some(MetadataMistake::AnySessionContinued) => OwnerReply { is_continued: true, ..reply },
+            _ => reply,
+        })
+    }
+
+    fn visit(&mut self, now: Time, machine: &mut Machine) {
+        let Some(running) = machine.running.as_mut().filter(|running| !running.process.is_paused) else {
+            return;
+        };
+        act_as("node", machine.id.0.into());
+        let compares = self.compares_versions();
+        if let Some(mut node_spec) = running.node_spec.take() {
+            if !compares {
+                node_spec.ancestor = MetadataVersion { revision: u64::MAX, ..running.node.report().version };
+            }
+            running.has_refused_node_spec = running.node.call(|node, _| node.reconcile(node_spec)).is_err();
+            running.process.wake();
+        }
+        let version = running.node.report_version();
+        if running.ordered.0 != self.tenure && self.cluster.is_some() {
+            running.wants_node_spec = true;
+        }
+        if running.reported.is_none_or(|(reported, at)| reported != version || now - at >= HEARTBEAT) {
+            let mut report = running.node.report();
+            if let Some(cluster) = self.cluster.as_ref().filter(|_| !compares) {
+                report.version = cluster.version();
+                report.replicas.iter_mut().for_each(|replica| replica.newest = Default::default());
+            }
+            let beat = running.reporter.next(report);
+            count("reports of a full disk", beat.report.full.into());
+            let heard = match self.hear(now, beat.clone()) {
+                Some(HeartbeatReply::Resend) => self.hear(now, running.reporter.complete(beat)),
+                heard => heard,
+            };
+            running.is_superseded |= heard == Some(HeartbeatReply::Superseded);
+            let is_refused = matches!(heard, Some(HeartbeatReply::Duplicate(_) | HeartbeatReply::Wait(_)));
+            assert!(!is_refused, "node {} has one address, so it is no duplicate", machine.id);
+            running.reported = heard.map(|_| (version, now));
+        }
+        if let Some(cluster) =
+            self.cluster.as_ref().filter(|_| running.wants_node_spec && running.reported.is_some())
+        {
+            let since = if running.ordered.0 == self.tenure { running.ordered.1 } else { 0 };
+            (running.node_spec, running.wants_node_spec) = (cluster.node_spec(machine.id, since), false);
+            running.ordered =
+                (self.tenure, running.node_spec.as_ref().map_or(0, |node_spec| node_spec.version.revision));
+        }
+    }
+
+    fn compares_versions(&self) -> bool {
+        !matches!(self.mistake, Some(MetadataMistake::NoComparison | MetadataMistake::CountersOnly))
+    }
+
+    fn hear(&mut self, now: Time, beat: Heartbeat) -> Option<HeartbeatReply> {
+        let cluster = self.cluster.as_mut()?;
+        let mut changes =
+            cluster.admit(now, &beat).inspect_err(|_| cluster.note_foreign(now, beat.report.node)).ok()?;
+        if !self.compares_versions() {
+            changes.retain(|change| !matches!(change, Change::Outdated(_)));
+        }
+        count("old metadata noticed", matches!(changes[..], [Change::Outdated(_)]).into());
+        Some(self.commit(changes).hear(now, beat))
+    }
+
+    fn plan(&mut self, now: Time) {
+        let Some(cluster) = self.cluster.as_ref().filter(|cluster| !cluster.is_warming_up(now)) else {
+            return;
+        };
+        let mut changes = cluster.repair(now);
+        count("steps of repair", changes.len() as u64);
+        if changes.is_empty() && self.balanced_at.replace(cluster.stirs()) != Some(cluster.stirs()) {
+            changes = cluster.balance(now);
+            count("steps of balancing", changes.len() as u64);
+        }
+        self.decide(|_| Ok(changes));
+    }
+}

@@ -1,0 +1,169 @@
+//! A fixed set of seeds, which must pass, reach what they are meant to reach, and replay exactly.
+
+use std::num::NonZero;
+use std::thread::available_parallelism;
+
+use parvol_sim::{PartialFailure, Plan, Soak, Violation, run, soak};
+
+const SEEDS: u64 = 400;
+
+const MUST_REACH: &[&str] = &[
+    "changes acknowledged",
+    "reads checked",
+    "block status checked",
+    "requests fenced",
+    "requests timed out",
+    "elections that met holes",
+    "holes filled",
+    "holes skipped",
+    "entries sent again from the log",
+    "passes of copies",
+    "damage repaired",
+    "steps of repair",
+    "steps of balancing",
+    "clean shutdowns",
+    "verifications",
+    "reports of a full disk",
+    "stalled writes with a full majority",
+    "stalled writes that went through",
+    "writes to fill the volumes with a full minority",
+    "scattered trims with a full majority",
+    "trims that free space with a full majority",
+    "deletions with a full majority",
+    "restarts with a full majority",
+    "elections with a full majority",
+    "takeovers with a full majority",
+    "outages with a full minority",
+    "checks with a full file system",
+    "logged: cutting a resync short, since the chunk cannot wait for it",
+    "power was lost during a start",
+    "outages that were outlasted",
+    "metadata lost",
+    "metadata restored from a backup",
+    "metadata that fell back a commit",
+    "old metadata noticed",
+    "recoveries",
+    "recoveries with a silent node",
+    "logged: cleared to vote again",
+    "logged: an earlier owner's cross-chunk write stands",
+    "logged: an earlier owner's cross-chunk write is aborted",
+    "logged: cancelling a stalled write that nobody waits for",
+    "logged: cancelling a stalled write that a trim covers",
+    "logged: a resync failed, and will start again",
+    "logged: a node retired its disk",
+    "logged: a store was too damaged to open",
+    "logged: giving up the lead, since damage here is not being repaired",
+];
+
+fn threads() -> usize {
+    available_parallelism().map_or(1, NonZero::get)
+}
+
+#[test]
+fn the_fixed_seeds_keep_every_promise() {
+    let soak = soak((0..SEEDS).map(Plan::draw), threads(), |soak| soak.failed.is_empty());
+    if let Some(failed) = soak.failed.first() {
+        panic!("{failed}");
+    }
+    for &what in MUST_REACH {
+        assert!(soak.reached.get(what).is_some_and(|&times| times > 0), "never reached: {what}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_on_any_thread() {
+    let play = || (0..8).map(|seed| run(Plan::draw(seed), false)).collect::<Vec<_>>();
+    let (elsewhere, here) = (std::thread::spawn(play), play());
+    assert_eq!(elsewhere.join().unwrap(), here);
+    assert!(here.windows(2).all(|pair| pair[0].result != pair[1].result));
+}
+
+/// The other mistakes need rarer interleavings
+/// than seeds find, and are left to `parvol-model`.
+#[cfg(feature = "planted-faults")]
+#[test]
+fn mistakes_planted_in_the_protocol_are_caught() {
+    use parvol_consensus::Fault::*;
+
+    for mistake in [
+        IgnoreLookBehind,
+        AckBeforeSync,
+        SkipCheckpointed,
+        ApplyDuplicate,
+        RetryOverSuccessor,
+        UntrustedVotes,
+        AdmitWithoutRoom,
+        LogOnlyServes,
+    ] {
+        let plans = (0..1500).map(Plan::draw).map(|mut plan| {
+            plan.node.group.planted = Some(mistake);
+            plan
+        });
+        let soak = soak(plans, threads(), |soak| soak.failed.is_empty());
+        println!("{mistake:?}: {}", soak.failed.first().unwrap_or_else(|| panic!("{mistake:?} was missed")));
+    }
+}
+
+/// Each must end in a wrong answer, and not merely in a stall.
+#[test]
+fn missing_defences_against_old_metadata_are_caught() {
+    use parvol_sim::MetadataMistake::{CountersOnly, NoComparison, UnconfirmedGrowth};
+
+    let wrong_data: fn(&Violation) -> bool =
+        |it| matches!(it, Violation::Missed { .. } | Violation::Premature { .. });
+    let wrong_size: fn(&Violation) -> bool = |it| it.to_string().contains("went back from");
+    for (mistake, is_harm) in
+        [(CountersOnly, wrong_data), (NoComparison, wrong_size), (UnconfirmedGrowth, wrong_size)]
+    {
+        let metadata_mistake = Some(mistake);
+        let plan = |seed| Plan {
+            sets_metadata_back: true,
+            metadata_mistake,
+            rounds: 1,
+            faults_per_round: 2,
+            ..Plan::draw(seed)
+        };
+        let harm =
+            |soak: &Soak| soak.failed.iter().find(|failed| is_harm(&failed.1)).map(ToString::to_string);
+        let soak = soak((0..3000).map(plan), threads(), |soak| harm(soak).is_none());
+        println!("{mistake:?}: {}", harm(&soak).unwrap_or_else(|| panic!("{mistake:?} was missed")));
+    }
+}
+
+/// Plays the first seeds that begin with a partial failure, without the storms that follow it.
+fn endure(failure: PartialFailure, seeds: usize) {
+    let plans = (SEEDS..).map(Plan::draw).filter(|plan| plan.partial_failure == Some(failure)).take(seeds);
+    let soak = soak(plans.map(|plan| Plan { rounds: 0, ..plan }), threads(), |_| true);
+    let failures: Vec<String> = soak.failed.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{} of {seeds} failed\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn chunks_serve_and_are_repaired_beside_a_disk_whose_reads_hang() {
+    endure(PartialFailure::HungReads, 16);
+}
+
+#[test]
+fn chunks_serve_and_are_repaired_beside_a_hung_disk() {
+    endure(PartialFailure::HungDisk, 16);
+}
+
+#[test]
+fn chunks_serve_and_are_repaired_beside_a_link_that_drops_large_packets() {
+    endure(PartialFailure::WrongMtu, 16);
+}
+
+#[test]
+fn chunks_serve_and_are_repaired_beside_a_blocked_port() {
+    endure(PartialFailure::BlockedPort, 16);
+}
+
+#[test]
+fn chunks_serve_and_are_repaired_after_a_one_way_cut_during_a_move() {
+    endure(PartialFailure::CutDuringMove, 16);
+}
+
+#[test]
+fn chunks_serve_and_are_repaired_on_saturated_disks() {
+    endure(PartialFailure::SaturatedDisks, 8);
+}
