@@ -18,4 +18,4 @@ pub use linux::{
     AllocationError, DirectDisk, OpenError, Polling, Reactor, Sockets, Waker, Watched, block_stop_signals,
     now, shut_down_file_system, volatile_backing,
 };
-pub use net::{Conn, Net, NetEvent, Remote};
+pub use net::{Conn, Framing, Net, NetEvent, Remote, Scan};

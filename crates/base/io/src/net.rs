@@ -45,6 +45,19 @@ pub enum Remote {
     Gone,
 }
 
+/// What the front of a stream of messages holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scan {
+    /// An intact message of this length.
+    Whole(usize),
+    /// The beginning of one. Nothing more can be said until the stream is this long.
+    Needs(usize),
+}
+
+/// Delimits and checks the first message of a stream. `None` leaves it to the connection's owner, because it is
+/// damaged, too long or not understood.
+pub type Framing = fn(&[u8]) -> Option<Scan>;
+
 /// A process's connections. Encryption belongs below this seam.
 pub trait Net {
     /// Starts to connect. Bytes may be queued at once, and a failure arrives as `Closed`.
@@ -60,13 +73,22 @@ pub trait Net {
         Principal::Unchecked
     }
 
-    /// Answers a [`Principal::Stranger`] that has asked in the clear for TLS. What is queued still
+    /// Answers a [`Principal::Unauthenticated`] that has asked in the clear for TLS. What is queued still
     /// leaves in the clear, and what is in the inbox is taken for the start of the handshake.
     fn start_tls(&mut self, _conn: Conn) {}
 
     /// Says what a connection carries from now on. An urgent one is served first, in both directions.
     /// Otherwise only its short transfers are.
     fn set_class(&mut self, _conn: Conn, _class: TrafficClass) {}
+
+    /// Says that the inbox begins with a message, and that only whole ones will be taken from it. Another thread may
+    /// then move the connection's bytes. `None` withdraws that, and must come before a part of a message is taken.
+    fn set_framing(&mut self, _conn: Conn, _framing: Option<Framing>) {}
+
+    /// Whether the inbox now holds only whole messages that have passed the connection's [`Framing`].
+    fn is_scanned(&self, _conn: Conn) -> bool {
+        false
+    }
 
     /// Queues a copy of a few bytes. What is queued leaves together, on `flush`.
     fn send_copy(&mut self, conn: Conn, bytes: &[u8]);

@@ -65,8 +65,9 @@ fn any_other_connection_is_silent_until_one_end_closes_it() {
     call.echo(b"after");
     assert_eq!(*call.client, b"before ");
     let closed = NetEvent::Closed(call.dialled);
-    let is_closed =
-        move |_: &mut _, net: &mut dyn Net| std::iter::from_fn(|| net.poll()).any(|it| it == closed);
+    let is_closed = move |_: &mut _, net: &mut parvol_io::virt::RecordedNet| {
+        std::iter::from_fn(|| net.poll()).any(|it| it == closed)
+    };
     assert!(!call.client.call(is_closed));
 
     call.server.close(call.accepted);

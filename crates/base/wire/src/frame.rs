@@ -13,7 +13,8 @@
 
 use std::ops::Deref;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
+use parvol_io::Scan;
 use parvol_types::TrafficClass;
 use parvol_types::limits::{MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES};
 use serde::Serialize;
@@ -114,37 +115,64 @@ pub fn encode_head<H: Serialize>(header: &H, payload: &Payload) -> impl Deref<Ta
 
 /// Takes the first frame off `stream`, if all of it is there. The payload shares the stream's memory.
 pub fn decode<H: DeserializeOwned>(stream: &mut BytesMut) -> Result<Decoded<H>, FrameError> {
-    let Ok((prefix, rest)) = Prefix::ref_from_prefix(stream) else {
-        return Ok(Decoded::Needs(PREFIX_BYTES));
-    };
+    match verify(stream)? {
+        Scan::Whole(_) => RawFrame::take_verified(stream).parse().map(Decoded::Frame),
+        Scan::Needs(bytes) => Ok(Decoded::Needs(bytes)),
+    }
+}
+
+/// Finds the length of the first frame, and checks all of its checksums once it is whole.
+pub(crate) fn verify(stream: &[u8]) -> Result<Scan, FrameError> {
+    let Ok((prefix, rest)) = Prefix::ref_from_prefix(stream) else { return Ok(Scan::Needs(PREFIX_BYTES)) };
     let fields = prefix.check()?;
-    let (header_bytes, payload_bytes) =
-        (fields.header_bytes.get() as usize, fields.payload_bytes.get() as usize);
-    if rest.len() < header_bytes + payload_bytes {
-        return Ok(Decoded::Needs(PREFIX_BYTES + header_bytes + payload_bytes));
-    }
-
-    let header = &rest[..header_bytes];
-    if crc32c(header) != fields.header_checksum.get() {
+    let frame_bytes = fields.frame_bytes();
+    let Some(body) = rest.get(..frame_bytes - PREFIX_BYTES) else { return Ok(Scan::Needs(frame_bytes)) };
+    let (header, payload) = body.split_at(fields.header_bytes.get() as usize);
+    if crc32c(header) != fields.header_checksum.get() || crc32c(payload) != fields.payload_checksum.get() {
         return Err(FrameError::Damaged);
     }
-    let Ok((header, [])) = postcard::take_from_bytes(header) else {
-        return Err(FrameError::Malformed);
-    };
+    Ok(Scan::Whole(frame_bytes))
+}
 
-    let payload_checksum = fields.payload_checksum.get();
-    let class = if fields.flags.get() & URGENT == 0 { TrafficClass::Bulk } else { TrafficClass::Urgent };
-    stream.advance(PREFIX_BYTES + header_bytes);
-    // An empty slice of the stream would keep all of its memory alive.
-    let payload = if payload_bytes == 0 {
-        Payload::EMPTY
-    } else {
-        Payload::new(stream.split_to(payload_bytes).freeze()).with_class(class)
-    };
-    if payload.checksum() != payload_checksum {
-        return Err(FrameError::Damaged);
+/// A whole frame whose checksums match, and whose header has yet to be parsed.
+#[derive(Debug)]
+pub struct RawFrame(Bytes);
+
+impl RawFrame {
+    /// Takes the first frame off a stream. It must have passed [`verify`].
+    pub(crate) fn take_verified(stream: &mut BytesMut) -> Self {
+        Self(stream.split_to(Fields::of_verified(stream).frame_bytes()).freeze())
     }
-    Ok(Decoded::Frame(Frame { header, payload }))
+
+    /// Parses the header. The payload keeps the checksum that it came with.
+    pub fn parse<H: DeserializeOwned>(self) -> Result<Frame<H>, FrameError> {
+        let Self(mut bytes) = self;
+        let fields = Fields::of_verified(&bytes);
+        let head_bytes = PREFIX_BYTES + fields.header_bytes.get() as usize;
+        let Ok((header, [])) = postcard::take_from_bytes(&bytes[PREFIX_BYTES..head_bytes]) else {
+            return Err(FrameError::Malformed);
+        };
+        let checksum = fields.payload_checksum.get();
+        let class = if fields.flags.get() & URGENT == 0 { TrafficClass::Bulk } else { TrafficClass::Urgent };
+        bytes.advance(head_bytes);
+        // An empty slice of the stream would keep all of its memory alive.
+        let payload = if bytes.is_empty() {
+            Payload::EMPTY
+        } else {
+            Payload::verified(bytes, checksum).with_class(class)
+        };
+        Ok(Frame { header, payload })
+    }
+}
+
+impl Fields {
+    fn of_verified(frame: &[u8]) -> &Self {
+        Self::ref_from_prefix(frame).expect("a verified frame has a prefix").0
+    }
+
+    fn frame_bytes(&self) -> usize {
+        PREFIX_BYTES + self.header_bytes.get() as usize + self.payload_bytes.get() as usize
+    }
 }
 
 impl Prefix {

@@ -8,10 +8,10 @@ mod frame;
 mod message;
 mod path_check;
 mod payload;
-mod stream;
+mod transport;
 
-pub use frame::{Decoded, Frame, FrameError, PREFIX_BYTES, VERSION, decode, encode_head};
+pub use frame::{Decoded, Frame, FrameError, PREFIX_BYTES, RawFrame, VERSION, decode, encode_head};
 pub use message::{Caller, DiskIdentity, Hello, Request, RequestBody, Response, ResponseBody};
 pub use path_check::PathCheck;
 pub use payload::Payload;
-pub use stream::{receive, receive_hello, send, send_with};
+pub use transport::{Transport, receive, receive_hello, send, send_with};

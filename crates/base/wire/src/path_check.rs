@@ -7,11 +7,11 @@
 
 use std::time::Duration;
 
-use parvol_io::{Conn, Net};
+use parvol_io::Conn;
 use parvol_types::Time;
 use parvol_types::limits::ECHO_BYTES;
 
-use crate::Payload;
+use crate::{Payload, Transport};
 
 /// Long enough for TCP to repeat a lost SYN.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -90,7 +90,7 @@ impl PathCheck {
     }
 
     /// Does what is due. `dial` must open a connection, and ask on it for an echo of the payload.
-    pub fn advance<N: Net + ?Sized>(
+    pub fn advance<N: Transport + ?Sized>(
         &mut self,
         now: Time,
         net: &mut N,
@@ -106,7 +106,7 @@ impl PathCheck {
     }
 
     /// Takes a frame that has arrived on the check's connection.
-    pub fn on_echo(&mut self, now: Time, net: &mut (impl Net + ?Sized), echo: &Payload) {
+    pub fn on_echo(&mut self, now: Time, net: &mut (impl Transport + ?Sized), echo: &Payload) {
         if self.attempt.as_ref().is_some_and(|attempt| attempt.bytes == echo.len()) {
             self.cancel(net);
             (self.ended, self.has_failed, self.checked_bytes) = (Some(now), false, echo.len());
@@ -122,7 +122,7 @@ impl PathCheck {
     }
 
     /// Ends a running check without a result.
-    pub fn cancel(&mut self, net: &mut (impl Net + ?Sized)) {
+    pub fn cancel(&mut self, net: &mut (impl Transport + ?Sized)) {
         if let Some(conn) = self.attempt.take().and_then(|attempt| attempt.conn) {
             net.close(conn);
         }

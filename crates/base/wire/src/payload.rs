@@ -18,7 +18,12 @@ impl Payload {
 
     /// Checksums `bytes`. Their size decides their class.
     pub fn new(bytes: Bytes) -> Self {
-        Self { checksum: crc32c(&bytes), class: TrafficClass::by_size(bytes.len() as u64), bytes }
+        let checksum = crc32c(&bytes);
+        Self::verified(bytes, checksum)
+    }
+
+    pub(crate) fn verified(bytes: Bytes, checksum: u32) -> Self {
+        Self { checksum, class: TrafficClass::by_size(bytes.len() as u64), bytes }
     }
 
     /// The same bytes in another class. No bytes are always urgent, and very many never.

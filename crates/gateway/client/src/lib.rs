@@ -1,7 +1,7 @@
 //! The volume library: routing, overlap order, retries, cross-chunk writes and fencing.
 //!
 //! [`Volume`] is one attachment, and [`Verifier`] compares replicas. Both are state machines over a
-//! [`parvol_io::Net`] that are told the time.
+//! [`parvol_wire::Transport`] that are told the time.
 //!
 //! A write's path, from the top:
 //!

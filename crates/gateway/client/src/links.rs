@@ -9,11 +9,13 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use parvol_io::{Conn, Net, NetEvent};
+use parvol_io::{Conn, NetEvent};
 use parvol_types::control::Layout;
 use parvol_types::limits::PAGE_CHANNEL_BYTES;
 use parvol_types::{ChunkId, NodeId, Time, TrafficClass, VolumeId};
-use parvol_wire::{self as wire, Caller, Frame, Hello, PathCheck, Payload, Request, RequestBody, Response};
+use parvol_wire::{
+    self as wire, Caller, Frame, Hello, PathCheck, Payload, Request, RequestBody, Response, Transport,
+};
 use tracing::{debug, warn};
 
 /// The tag of requests whose answers say only that the node is there.
@@ -132,7 +134,7 @@ impl Links {
     }
 
     /// Starts to check the path to a node, unless that has just been done.
-    pub fn check_path(&mut self, now: Time, net: &mut impl Net, node: NodeId) {
+    pub fn check_path(&mut self, now: Time, net: &mut impl Transport, node: NodeId) {
         if let Some(link) = self.links.get_mut(&node) {
             link.path.request(now);
             link.advance_path_check(now, net, node, (&self.hello, self.volume));
@@ -140,7 +142,7 @@ impl Links {
     }
 
     /// The same with as long a message as the last check of `other` had, so that the two can be compared.
-    pub fn check_path_like(&mut self, now: Time, net: &mut impl Net, node: NodeId, other: NodeId) {
+    pub fn check_path_like(&mut self, now: Time, net: &mut impl Transport, node: NodeId, other: NodeId) {
         self.lengthen_path_check(now, node, self.checked_bytes(other));
         self.check_path(now, net, node);
     }
@@ -170,7 +172,7 @@ impl Links {
 
     /// Whether nothing has moved on a connection for this long, although its node is not busy and a new
     /// connection may work.
-    pub fn is_dead(&mut self, now: Time, net: &impl Net, conn: Conn, timeout: Duration) -> bool {
+    pub fn is_dead(&mut self, now: Time, net: &impl Transport, conn: Conn, timeout: Duration) -> bool {
         let Some(connection) = self.nodes.get_mut(&conn) else { return false };
         let (link, unsent_bytes) = (&self.links[&connection.node], net.unsent_bytes(conn));
         // A socket takes a short queue whole, whether or not anything gets through.
@@ -184,7 +186,7 @@ impl Links {
     }
 
     /// Takes the event if it is about a path check.
-    pub fn handle_path_check(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
+    pub fn handle_path_check(&mut self, now: Time, net: &mut impl Transport, event: NetEvent) {
         let checked = self.links.iter_mut().find(|(_, link)| link.path.conn() == Some(event.conn()));
         let Some((&node, link)) = checked else { return };
         let had_failed = link.path.has_failed();
@@ -211,7 +213,7 @@ impl Links {
     pub fn send(
         &mut self,
         now: Time,
-        net: &mut impl Net,
+        net: &mut impl Transport,
         (node, channel): (NodeId, Channel),
         request: &Request,
         payload: &Payload,
@@ -251,7 +253,7 @@ impl Links {
     pub fn receive(
         &mut self,
         now: Time,
-        net: &mut impl Net,
+        net: &mut impl Transport,
         conn: Conn,
     ) -> Option<(NodeId, Frame<Response>)> {
         let connection = self.nodes.get_mut(&conn)?;
@@ -275,7 +277,7 @@ impl Links {
     }
 
     /// Closes all of a node's connections. What they carried is lost.
-    pub fn hang_up(&mut self, now: Time, net: &mut impl Net, node: NodeId) {
+    pub fn hang_up(&mut self, now: Time, net: &mut impl Transport, node: NodeId) {
         let link = self.links.get_mut(&node).expect("only a known node is hung up on");
         for conn in link.channels.iter_mut().chain([&mut link.spare]).filter_map(Option::take) {
             self.nodes.remove(&conn);
@@ -291,7 +293,7 @@ impl Links {
     }
 
     /// Pings the nodes that are quiet, and hangs up on those that stay so.
-    pub fn watch(&mut self, now: Time, net: &mut impl Net) {
+    pub fn watch(&mut self, now: Time, net: &mut impl Transport) {
         for (&node, link) in &mut self.links {
             link.advance_path_check(now, net, node, (&self.hello, self.volume));
         }
@@ -314,7 +316,7 @@ impl Link {
     fn advance_path_check(
         &mut self,
         now: Time,
-        net: &mut impl Net,
+        net: &mut impl Transport,
         node: NodeId,
         (hello, volume): (&Hello, VolumeId),
     ) {

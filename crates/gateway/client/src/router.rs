@@ -10,14 +10,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use parvol_io::{Net, NetEvent};
+use parvol_io::NetEvent;
 use parvol_types::control::Layout;
 use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
 use parvol_types::ownership::OwnerReply;
 use parvol_types::request::RequestError;
 use parvol_types::vouch::Vouch;
 use parvol_types::{ChunkId, Epoch, NodeId, Range, Time, VolumeId};
-use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody};
+use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody, Transport};
 use tracing::warn;
 
 use self::call::Call;
@@ -217,7 +217,7 @@ impl Router {
         self.make_checks();
     }
 
-    pub fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
+    pub fn handle(&mut self, now: Time, net: &mut impl Transport, event: NetEvent) {
         match event {
             _ if self.links.node_of(event.conn()).is_none() => {
                 self.links.handle_path_check(now, net, event);
@@ -238,7 +238,7 @@ impl Router {
         }
     }
 
-    pub fn advance(&mut self, now: Time, net: &mut impl Net) {
+    pub fn advance(&mut self, now: Time, net: &mut impl Transport) {
         self.send_vouches(now, net);
         // Older calls go first, since the new ones may name them.
         if self.sweep_at.is_some_and(|due| due <= now) {
@@ -267,7 +267,7 @@ impl Router {
         }
     }
 
-    fn response(&mut self, now: Time, net: &mut impl Net, node: NodeId, frame: Frame<Response>) {
+    fn response(&mut self, now: Time, net: &mut impl Transport, node: NodeId, frame: Frame<Response>) {
         let Frame { header: Response { tag, term, is_untrusted, applied, answer }, payload } = frame;
         if tag & PROBE_TAG != 0 {
             let chunk = (tag & !PROBE_TAG) as usize;
@@ -332,7 +332,7 @@ impl Router {
     fn probe_answered(
         &mut self,
         now: Time,
-        net: &mut impl Net,
+        net: &mut impl Transport,
         node: NodeId,
         chunk: usize,
         answer: &Result<ResponseBody, RequestError>,
@@ -361,7 +361,7 @@ impl Router {
     }
 
     /// One that is lost is made up for by the chunk's next attempt.
-    fn send_vouches(&mut self, now: Time, net: &mut impl Net) {
+    fn send_vouches(&mut self, now: Time, net: &mut impl Transport) {
         for (chunk, node, vouch) in std::mem::take(&mut self.vouches) {
             if self.links.is_reachable(now, node) {
                 let request =
@@ -371,7 +371,7 @@ impl Router {
         }
     }
 
-    fn identify_replicas(&mut self, now: Time, net: &mut impl Net, stalled: &BTreeSet<usize>) {
+    fn identify_replicas(&mut self, now: Time, net: &mut impl Transport, stalled: &BTreeSet<usize>) {
         self.vouching.retain_stalled(|chunk| stalled.contains(&chunk));
         for &chunk in stalled {
             let request =
@@ -382,13 +382,13 @@ impl Router {
         }
     }
 
-    fn ask_to_lead(&mut self, now: Time, net: &mut impl Net, node: NodeId, chunk: usize) {
+    fn ask_to_lead(&mut self, now: Time, net: &mut impl Transport, node: NodeId, chunk: usize) {
         let lead = Request::new(IGNORED_TAG, self.chunk_id(chunk), RequestBody::Lead);
         self.links.send(now, net, (node, Channel::Control), &lead, &Payload::EMPTY);
     }
 
     /// Keeps each replaced leader from being handed its chunk back until its path has passed the check that it failed.
-    fn renew_leads(&mut self, now: Time, net: &mut impl Net) {
+    fn renew_leads(&mut self, now: Time, net: &mut impl Transport) {
         self.renew_at = now + RENEW_LEAD_EVERY;
         for (chunk, replaced) in self.replaced.clone() {
             self.links.check_path_like(now, net, replaced, replaced);
@@ -398,7 +398,7 @@ impl Router {
         }
     }
 
-    fn sweep(&mut self, now: Time, net: &mut impl Net) {
+    fn sweep(&mut self, now: Time, net: &mut impl Transport) {
         self.links.watch(now, net);
         let mut next = now + WATCH_EVERY;
         let (mut oldest, mut overdue) = (BTreeMap::new(), BTreeSet::new());

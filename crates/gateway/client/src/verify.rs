@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use parvol_io::{Net, NetEvent};
+use parvol_io::NetEvent;
 use parvol_types::control::Layout;
 use parvol_types::limits::VERIFY_CHUNKS;
 use parvol_types::{ChunkId, NodeId, Range, ReplicaId, Time};
+use parvol_wire::Transport;
 
 use self::scan::{Scan, Voter};
 use crate::links::{Links, WATCH_EVERY};
@@ -134,7 +135,7 @@ impl Verifier {
     }
 
     /// Takes all the network's news, and asks for the next digests.
-    pub fn step(&mut self, now: Time, net: &mut impl Net) {
+    pub fn step(&mut self, now: Time, net: &mut impl Transport) {
         while let Some(event) = net.poll() {
             self.handle(now, net, event);
         }
@@ -175,7 +176,7 @@ impl Verifier {
         &self.shared.findings
     }
 
-    fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
+    fn handle(&mut self, now: Time, net: &mut impl Transport, event: NetEvent) {
         match event {
             NetEvent::Received(conn) => {
                 while let Some((node, frame)) = self.shared.links.receive(now, net, conn) {

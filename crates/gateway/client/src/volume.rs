@@ -4,14 +4,14 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use parvol_io::{Net, NetEvent};
+use parvol_io::NetEvent;
 use parvol_types::control::Layout;
 use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES, MAX_REQUEST_BYTES};
 use parvol_types::meters::VolumeMeters;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::request::RequestError;
 use parvol_types::{Epoch, Time, TrafficClass};
-use parvol_wire::{RequestBody, ResponseBody};
+use parvol_wire::{RequestBody, ResponseBody, Transport};
 use smallvec::{SmallVec, smallvec};
 use tracing::debug;
 
@@ -286,7 +286,7 @@ impl Volume {
     }
 
     /// Takes all the news of a network that the volume has to itself, and acts on it.
-    pub fn step(&mut self, now: Time, net: &mut impl Net) {
+    pub fn step(&mut self, now: Time, net: &mut impl Transport) {
         while let Some(event) = net.poll() {
             self.handle(now, net, event);
         }
@@ -295,7 +295,7 @@ impl Volume {
     }
 
     /// Takes one piece of news. News of connections that are not the volume's is ignored.
-    pub fn handle(&mut self, now: Time, net: &mut impl Net, event: NetEvent) {
+    pub fn handle(&mut self, now: Time, net: &mut impl Transport, event: NetEvent) {
         self.sessions.router.handle(now, net, event);
         while let Some(answered) = self.sessions.router.poll() {
             self.answered(now, answered);
@@ -308,7 +308,7 @@ impl Volume {
     }
 
     /// Does all that is due, and queues what there is to send. The caller flushes.
-    pub fn advance(&mut self, now: Time, net: &mut impl Net) {
+    pub fn advance(&mut self, now: Time, net: &mut impl Transport) {
         self.age_jobs(now);
         self.sessions.set_short_windows(self.overdue.requests >= OVERDUE_LOADS * GATEWAY_REQUESTS);
         while let Some((chunk, id, after)) = self.sessions.next_clear() {

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use parvol_consensus::Effect;
-use parvol_io::{Disk, Net};
+use parvol_io::Disk;
 use parvol_types::{ChunkId, DiskId, NodeId, Time, TrustId};
+use parvol_wire::Transport;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -43,7 +44,7 @@ pub(crate) struct NodeContext {
 /// The node's components and the network, for the length of one step.
 pub(crate) struct Turn<'a> {
     pub context: &'a mut NodeContext,
-    pub net: &'a mut dyn Net,
+    pub net: &'a mut dyn Transport,
 }
 
 impl Turn<'_> {

@@ -14,9 +14,9 @@ mod leases;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use parvol_io::{Conn, Net};
+use parvol_io::Conn;
 use parvol_types::{NodeId, Time};
-use parvol_wire::Payload;
+use parvol_wire::{Payload, Transport};
 
 use self::leases::Leases;
 use crate::{HostId, PeerMessage};
@@ -126,7 +126,7 @@ impl Continuity {
     }
 
     /// The node has just drawn new identities, under which it has forgotten nothing.
-    pub fn rejoin(&mut self, net: &mut dyn Net) {
+    pub fn rejoin(&mut self, net: &mut dyn Transport) {
         self.state = State::Proved;
         self.prove_through(net, self.latest);
     }
@@ -143,7 +143,7 @@ impl Continuity {
         self.links.entry(to).or_default().pinged_after = self.latest;
     }
 
-    pub fn on_pong(&mut self, net: &mut dyn Net, from: NodeId, host: Option<HostId>) {
+    pub fn on_pong(&mut self, net: &mut dyn Transport, from: NodeId, host: Option<HostId>) {
         let Some(link) = self.links.get_mut(&from) else { return };
         link.host = host;
         link.serial.get_or_insert_with(|| next(&mut self.latest));
@@ -171,7 +171,7 @@ impl Continuity {
     }
 
     /// Asks the other end of a new connection to prove it.
-    pub fn on_dialled(&mut self, net: &mut dyn Net, conn: Conn) {
+    pub fn on_dialled(&mut self, net: &mut dyn Transport, conn: Conn) {
         self.dialled.insert(conn, Unopened::default());
         parvol_wire::send(net, conn, &PeerMessage::Prove);
     }
@@ -184,7 +184,7 @@ impl Continuity {
     }
 
     /// Sends a message on a connection that this node has dialled, as soon as both ends have proved it.
-    pub fn send(&mut self, net: &mut dyn Net, conn: Conn, message: &PeerMessage, payload: &Payload) {
+    pub fn send(&mut self, net: &mut dyn Transport, conn: Conn, message: &PeerMessage, payload: &Payload) {
         assert!(!self.is_isolated(), "an isolated node sends nothing but pings");
         let Some(unopened) = self.dialled.get_mut(&conn) else {
             return parvol_wire::send_with(net, conn, message, payload);
@@ -194,7 +194,7 @@ impl Continuity {
     }
 
     /// What [`Self::send`] has been given and the socket has not taken. The caller bounds this.
-    pub fn unsent_bytes(&self, net: &dyn Net, conn: Option<Conn>) -> u64 {
+    pub fn unsent_bytes(&self, net: &dyn Transport, conn: Option<Conn>) -> u64 {
         let waiting_bytes = |conn| self.dialled.get(&conn).map_or(0, |unopened| unopened.waiting_bytes);
         conn.map_or(0, |conn| net.unsent_bytes(conn) as u64 + waiting_bytes(conn))
     }
@@ -209,7 +209,7 @@ impl Continuity {
         self.accepted.insert(conn, (next(&mut self.latest), false));
     }
 
-    pub fn on_asked_to_prove(&mut self, net: &mut dyn Net, conn: Conn) {
+    pub fn on_asked_to_prove(&mut self, net: &mut dyn Transport, conn: Conn) {
         match self.accepted.get_mut(&conn) {
             Some((_, is_awaited)) => *is_awaited = true,
             None => parvol_wire::send(net, conn, &PeerMessage::Proved),
@@ -244,7 +244,7 @@ impl Continuity {
         self.leases.end(from, conn);
     }
 
-    fn prove_through(&mut self, net: &mut dyn Net, serial: Serial) {
+    fn prove_through(&mut self, net: &mut dyn Transport, serial: Serial) {
         if serial <= self.proved_through {
             return;
         }

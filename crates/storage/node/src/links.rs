@@ -1,9 +1,9 @@
 //! What a group is told about other nodes and about disk space.
 
 use parvol_consensus::{Demand, Links, Room};
-use parvol_io::Net;
 use parvol_types::limits::QUEUE_SHARE_BYTES;
 use parvol_types::{ChunkId, NodeId};
+use parvol_wire::Transport;
 
 use crate::context::NodeContext;
 use crate::health::is_disk_slow;
@@ -11,7 +11,7 @@ use crate::health::is_disk_slow;
 /// The node as one group sees it.
 pub(crate) struct GroupLinks<'a> {
     pub context: &'a mut NodeContext,
-    pub net: &'a dyn Net,
+    pub net: &'a dyn Transport,
     pub chunk: ChunkId,
 }
 

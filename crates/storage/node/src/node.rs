@@ -5,12 +5,12 @@ use std::io;
 use std::time::Duration;
 
 use parvol_consensus::Group;
-use parvol_io::{Disk, Net, NetEvent};
+use parvol_io::{Disk, NetEvent};
 use parvol_store::{Event, RecoveredChunk, Ticket};
 use parvol_types::control::Assignment;
 use parvol_types::limits::NODE_RETAIN_BYTES;
 use parvol_types::{ChunkId, ClusterId, MetadataVersion, NodeId, Time, TrustId};
-use parvol_wire::{Caller, Hello, Payload};
+use parvol_wire::{Caller, Hello, Payload, Transport};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -158,7 +158,12 @@ impl Node {
     ///
     /// `now` must go on while the machine is suspended. `fresh_seed` is called only when the node rejoins its peers,
     /// and must not repeat itself even if the machine has been set back with its memory.
-    pub fn step(&mut self, now: Time, net: &mut dyn Net, fresh_seed: impl FnOnce() -> u64) -> io::Result<()> {
+    pub fn step(
+        &mut self,
+        now: Time,
+        net: &mut dyn Transport,
+        fresh_seed: impl FnOnce() -> u64,
+    ) -> io::Result<()> {
         self.context.now = now;
         let cluster = self.cluster();
         let turn = &mut Turn { context: &mut self.context, net };
@@ -312,7 +317,7 @@ impl Node {
             || !self.deferred.is_empty()
     }
 
-    fn keep_house(&mut self, net: &mut dyn Net) {
+    fn keep_house(&mut self, net: &mut dyn Transport) {
         self.make_deferred_replicas();
         let is_full = self.context.is_full();
         let mut changed = std::mem::replace(&mut self.was_full, is_full) != is_full;

@@ -14,11 +14,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_consensus::{Body, Message};
-use parvol_io::{Conn, Net};
+use parvol_io::Conn;
 use parvol_types::control::NodeAddress;
 use parvol_types::limits::PEER_BACKLOG_BYTES;
 use parvol_types::{ChunkId, NodeId, Time, TrafficClass};
-use parvol_wire::{Caller, DiskIdentity, Hello, Payload};
+use parvol_wire::{Caller, DiskIdentity, Hello, Payload, Transport};
 
 pub(crate) use self::channels::Channel;
 use self::channels::PeerChannels;
@@ -84,7 +84,7 @@ impl Peers {
 
     /// Hangs up on every peer if this process has been held up for as long as they wait. It may have been
     /// restored meanwhile.
-    pub fn begin_step(&mut self, net: &mut dyn Net, now: Time) {
+    pub fn begin_step(&mut self, net: &mut dyn Transport, now: Time) {
         if self.continuity.begin_step(now) {
             for node in Vec::from_iter(self.peers.keys().copied()) {
                 self.hang_up(net, now, node);
@@ -97,7 +97,7 @@ impl Peers {
     }
 
     /// Ends the node's isolation, and tells its peers of its new trust id.
-    pub fn rejoin(&mut self, net: &mut dyn Net, now: Time, identity: DiskIdentity) {
+    pub fn rejoin(&mut self, net: &mut dyn Transport, now: Time, identity: DiskIdentity) {
         if let Some(Hello { from: Caller::Node { disk, .. }, .. }) = &mut self.hello {
             *disk = identity;
         }
@@ -222,7 +222,7 @@ impl Peers {
     }
 
     /// Whether all entries that were sent to a peer have left.
-    pub fn is_drained(&self, net: &dyn Net, node: NodeId) -> bool {
+    pub fn is_drained(&self, net: &dyn Transport, node: NodeId) -> bool {
         self.peers
             .get(&node)
             .is_none_or(|peer| peer.channels.is_drained(|conn| self.continuity.unsent_bytes(net, conn)))
@@ -236,7 +236,7 @@ impl Peers {
     /// Takes room for one entry in a peer's backlog, if there is any and it is this chunk's turn.
     pub fn reserve(
         &mut self,
-        net: &dyn Net,
+        net: &dyn Transport,
         now: Time,
         node: NodeId,
         chunk: ChunkId,
@@ -249,7 +249,7 @@ impl Peers {
     /// Queues a message, or drops it if this node is isolated, or the peer is silent or far behind with reading.
     pub fn send(
         &mut self,
-        net: &mut dyn Net,
+        net: &mut dyn Transport,
         now: Time,
         to: NodeId,
         channel: Channel,
@@ -283,7 +283,7 @@ impl Peers {
     }
 
     /// The channel for an entry that has room reserved: that of its class, unless that one is backed up.
-    pub fn channel_for_entry(&self, net: &dyn Net, to: NodeId, payload: &Payload) -> Channel {
+    pub fn channel_for_entry(&self, net: &dyn Transport, to: NodeId, payload: &Payload) -> Channel {
         let Some(peer) = self.peers.get(&to) else { return Channel::for_payload(payload) };
         peer.channels.channel_for_entry(payload, |conn| self.continuity.unsent_bytes(net, conn))
     }
@@ -328,7 +328,7 @@ impl Peers {
     }
 
     /// Reads the answers on a connection that this node dialled. `own_wait` is how long its own disk takes.
-    pub fn on_received(&mut self, net: &mut dyn Net, now: Time, conn: Conn, own_wait: Duration) {
+    pub fn on_received(&mut self, net: &mut dyn Transport, now: Time, conn: Conn, own_wait: Duration) {
         let Some(&from) = self.dialled.get(&conn) else {
             if let Some(peer) = self.checked_on(conn)
                 && let Ok(Some(echo)) = parvol_wire::receive::<PeerMessage>(net, conn)
@@ -372,7 +372,7 @@ impl Peers {
         }
     }
 
-    pub fn on_closed(&mut self, net: &mut dyn Net, now: Time, conn: Conn) {
+    pub fn on_closed(&mut self, net: &mut dyn Transport, now: Time, conn: Conn) {
         if self.checked.contains(&conn)
             && let Some(peer) = self.checked_on(conn)
         {
@@ -393,7 +393,7 @@ impl Peers {
     /// have reserved on each peer.
     pub fn advance(
         &mut self,
-        net: &mut dyn Net,
+        net: &mut dyn Transport,
         now: Time,
         timeout: Duration,
         reservations: impl FnOnce() -> BTreeMap<NodeId, u64>,
@@ -437,13 +437,13 @@ impl Peers {
         }
     }
 
-    fn close(&mut self, net: &mut dyn Net, conn: Conn) {
+    fn close(&mut self, net: &mut dyn Transport, conn: Conn) {
         self.dialled.remove(&conn);
         self.continuity.on_closed(conn);
         net.close(conn);
     }
 
-    fn ping(&mut self, net: &mut dyn Net, now: Time, node: NodeId, reserved_bytes: u64) {
+    fn ping(&mut self, net: &mut dyn Transport, now: Time, node: NodeId, reserved_bytes: u64) {
         if let Some(conn) = self.dial(net, node, Channel::Control)
             && let Some(peer) = self.peers.get_mut(&node)
         {
@@ -454,7 +454,7 @@ impl Peers {
         }
     }
 
-    fn dial(&mut self, net: &mut dyn Net, node: NodeId, channel: Channel) -> Option<Conn> {
+    fn dial(&mut self, net: &mut dyn Transport, node: NodeId, channel: Channel) -> Option<Conn> {
         let (peer, hello) = (self.peers.get_mut(&node)?, self.hello.as_ref()?);
         Some(peer.channels.conn_or_dial(channel, || {
             let conn = net.connect_node(node, peer.address);
@@ -468,7 +468,7 @@ impl Peers {
         }))
     }
 
-    fn hang_up(&mut self, net: &mut dyn Net, now: Time, node: NodeId) {
+    fn hang_up(&mut self, net: &mut dyn Transport, now: Time, node: NodeId) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         peer.credit = Credit::default();
         peer.pings.on_hang_up(now);
@@ -484,7 +484,7 @@ impl Peers {
     }
 
     /// Replaces the connections to a peer, in case one of them is dead. Many groups may ask for that at once.
-    pub fn reconnect(&mut self, net: &mut dyn Net, now: Time, node: NodeId) {
+    pub fn reconnect(&mut self, net: &mut dyn Transport, now: Time, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.may_reconnect_at <= now) {
             peer.may_reconnect_at = now + RECONNECT_EVERY;
             tracing::info!(peer = %node, "replacing the connections to a peer that stores nothing");
@@ -492,14 +492,14 @@ impl Peers {
         }
     }
 
-    pub fn close_all_data_channels(&mut self, net: &mut dyn Net) {
+    pub fn close_all_data_channels(&mut self, net: &mut dyn Transport) {
         for node in Vec::from_iter(self.peers.keys().copied()) {
             self.close_data_channels(net, node);
         }
     }
 
     /// Closes all connections to a peer but the one for pings. They are dialled again on demand.
-    fn close_data_channels(&mut self, net: &mut dyn Net, node: NodeId) {
+    fn close_data_channels(&mut self, net: &mut dyn Transport, node: NodeId) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         for conn in peer.channels.take_all_but_control() {
             self.close(net, conn);
@@ -507,7 +507,7 @@ impl Peers {
         self.changed.push((node, PeerChange::Disrupted));
     }
 
-    fn advance_path_checks(&mut self, net: &mut dyn Net, now: Time) {
+    fn advance_path_checks(&mut self, net: &mut dyn Transport, now: Time) {
         let Some(hello) = &self.hello else { return };
         for (&node, peer) in &mut self.peers {
             if !peer.health.is_reachable() {

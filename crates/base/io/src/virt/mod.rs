@@ -42,7 +42,7 @@ pub use network::{NetConfig, SuspendedNet};
 use parvol_types::Time;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-pub use replay::{Inputs, Recorded, Recording};
+pub use replay::{Inputs, Recorded, RecordedNet, Recording};
 
 type Clock = Rc<Cell<Time>>;
 

@@ -16,7 +16,7 @@ use bytes::{Bytes, BytesMut};
 use super::{VirtDisk, VirtNet};
 use crate::{Completion, Conn, Disk, DiskOp, Net, NetEvent, Remote};
 
-type Call<T> = Rc<dyn Fn(&mut T, &mut dyn Net)>;
+type Call<T> = Rc<dyn Fn(&mut T, &mut RecordedNet)>;
 
 /// A process's state and its network. Only [`Self::call`] can change the state.
 pub struct Recorded<T> {
@@ -39,7 +39,7 @@ impl<T> Recorded<T> {
     }
 
     /// Changes the state. `call` must depend on nothing but its arguments and what it owns.
-    pub fn call<R>(&mut self, call: impl FnOnce(&mut T, &mut dyn Net) -> R + Clone + 'static) -> R {
+    pub fn call<R>(&mut self, call: impl FnOnce(&mut T, &mut RecordedNet) -> R + Clone + 'static) -> R {
         if self.net.inputs.0.is_some() {
             let call = call.clone();
             self.calls.push(Rc::new(move |state, net| drop(call.clone()(state, net))));
@@ -164,7 +164,8 @@ impl Disk for RecordedDisk {
     }
 }
 
-struct RecordedNet {
+/// The network as a recorded process sees it.
+pub struct RecordedNet {
     net: VirtNet,
     inputs: Inputs,
     streams: BTreeMap<Conn, Stream>,

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use parvol_io::{Conn, Net};
+use parvol_io::Conn;
 use parvol_types::limits::{KIB, MAX_EXTENTS, SECTOR_BYTES};
 use parvol_types::request::{Command, Op, Outcome};
 use parvol_types::{NodeId, Range, Time, TrafficClass};
-use parvol_wire::{Payload, Request, RequestBody, ResponseBody};
+use parvol_wire::{Payload, Request, RequestBody, ResponseBody, Transport};
 
 use super::route::Route;
 use crate::RequestId;
@@ -147,7 +147,7 @@ impl Call {
     pub fn send(
         &mut self,
         now: Time,
-        net: &mut impl Net,
+        net: &mut impl Transport,
         links: &mut Links,
         node: NodeId,
         route: &Route,
@@ -173,7 +173,7 @@ impl Call {
     pub fn retry_if_due(
         &mut self,
         now: Time,
-        net: &mut impl Net,
+        net: &mut impl Transport,
         links: &mut Links,
         route: &Route,
         vouching: &Vouching,

@@ -7,9 +7,8 @@
 
 use std::time::Duration;
 
-use parvol_io::Net;
 use parvol_types::{NodeId, Time};
-use parvol_wire::{Payload, Request};
+use parvol_wire::{Payload, Request, Transport};
 
 use crate::links::{Channel, Links};
 
@@ -170,7 +169,7 @@ impl Route {
     pub fn search(
         &mut self,
         now: Time,
-        net: &mut impl Net,
+        net: &mut impl Transport,
         links: &mut Links,
         waited: Duration,
         probe: &Request,

@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use parvol_io::{Conn, Net};
+use parvol_io::Conn;
 use parvol_types::limits::{KIB, MAX_REQUEST_BYTES, SECTOR_BYTES};
 use parvol_types::{ChunkId, Index, NodeId, Range, ReplicaId, Time};
-use parvol_wire::{Payload, Request, RequestBody, Response, ResponseBody};
+use parvol_wire::{Payload, Request, RequestBody, Response, ResponseBody, Transport};
 
 use super::{Finding, Shared};
 use crate::links::Channel;
@@ -117,7 +117,7 @@ impl Scan {
     }
 
     /// Returns whether there is more to do.
-    pub fn advance(&mut self, now: Time, net: &mut impl Net, shared: &mut Shared) -> bool {
+    pub fn advance(&mut self, now: Time, net: &mut impl Transport, shared: &mut Shared) -> bool {
         let answered = |replica: &Replica| if let Replica::Answered(it) = replica { Some(*it) } else { None };
         let accounts: Option<Vec<Account>> = self.replicas.values().map(answered).collect();
         let more = accounts.is_none_or(|accounts| self.judge(now, &accounts, shared));
@@ -131,7 +131,7 @@ impl Scan {
         more
     }
 
-    fn ask(&mut self, now: Time, net: &mut impl Net, shared: &mut Shared) {
+    fn ask(&mut self, now: Time, net: &mut impl Transport, shared: &mut Shared) {
         self.replicas.retain(|&Voter { node, .. }, replica| {
             let waiting = !matches!(replica, Replica::Answered(_));
             // Twice the patience of `judge`, so that a replica that lags is not called unreachable.

@@ -1,9 +1,9 @@
 //! The connections to one peer: which carries what, and how much each has queued.
 
-use parvol_io::{Conn, Net};
+use parvol_io::Conn;
 use parvol_types::limits::{PAGE_CHANNEL_BYTES, PEER_BACKLOG_BYTES, SMALL_WRITE_BYTES, SPARE_BACKLOG_BYTES};
 use parvol_types::{ChunkId, Time, TrafficClass};
-use parvol_wire::Payload;
+use parvol_wire::{Payload, Transport};
 
 use super::spare_route::SpareRoute;
 use super::turns::Turns;
@@ -172,7 +172,7 @@ impl PeerChannels {
     }
 
     /// Whether a connection that had a queue at the last call still has one, and has sent some of it.
-    pub fn has_moving_queue(&mut self, net: &dyn Net) -> bool {
+    pub fn has_moving_queue(&mut self, net: &dyn Transport) -> bool {
         let mut has_moved = false;
         for (channel, conn) in self.conns.iter().enumerate() {
             let unsent_bytes = conn.map_or(0, |conn| net.unsent_bytes(conn) as u64);
