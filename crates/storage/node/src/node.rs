@@ -421,9 +421,12 @@ fn on_store_event(
                 ReadPurpose::Scrub(range) => scrub.on_read(turn.context, *range),
                 _ => {}
             }
+            // An isolated node refuses its clients when it stops its replicas.
+            let is_void =
+                matches!(reading.purpose, ReadPurpose::Client) && turn.context.peers.continuity.is_isolated();
             if let Some(replica) =
                 replicas.touch(reading.chunk).filter(|replica| replica.id() == reading.replica)
-                && !turn.context.peers.continuity.is_isolated()
+                && !is_void
             {
                 replica.on_read(turn, id, reading.purpose, result);
             }

@@ -155,7 +155,9 @@ impl Replica {
         loop {
             self.poll(turn);
             self.resync_sender.advance_throttle(turn.context, &self.group);
-            let admitted = self.retry_parked(turn);
+            // A request that is parked again may have made its leader stand in a later term.
+            let term = self.group.term();
+            let admitted = self.retry_parked(turn) || self.group.term() != term;
             let ended = self.resync_sender.advance(turn, &mut self.group, self.repair.is_active());
             if !admitted && !ended && !self.resync_receiver.expire(turn, &mut self.group) {
                 break;
