@@ -506,3 +506,11 @@ C3 [changed](one-writer.md), so the tests of the order of arrival were replaced.
 | Five tests of arrivals in `io/tests/linux_net.rs`, and one of positions in `tls/tests/shield.rs` | Deleted with the code. |
 | The audit's `clients-*` and `pauses-*` | The load uses `--shared`. Clients that close are tried with and without it. Those that wake, half-close late or die silently are tried without it, and only with a successor that writes. No pause may now refuse a successor. |
 | The audit's checker | It failed `clients-*` for the `EPERM` that an older connection's change now gets. It allows that only without `--shared`, and after a newer connection has sent a change. |
+
+## The manager's tests, without clean marks
+
+| Test | The change |
+|---|---|
+| `a_deposed_manager_gives_no_answer_that_stores_nothing` | Its two questions about marks are gone. A caller that knows both managers ended by taking a mark, and now ends by deleting the volume that the deposed one does not know. |
+| `a_mark_that_a_backup_brings_back_is_not_handed_out` | Now `a_backup_that_a_node_has_shown_to_be_old_stays_refused`. The decision that the backup lacks was the taking of a mark, and is now a new volume. |
+| `marks_left_and_taken_all_at_once_are_each_handed_out_once` | Deleted with the marks. |

@@ -270,7 +270,8 @@ fn a_deposed_manager_gives_no_answer_that_stores_nothing(store: Arc<dyn Metadata
     for (wrong, answer) in answers {
         assert!(matches!(answer, Some(CallError::Unreachable(_))), "{wrong}: {answer:?}");
     }
-    assert_eq!(reach(&[&first_address, &second_address]).volumes().unwrap().len(), 2);
+    reach(&[&first_address, &second_address]).delete("new", false).unwrap();
+    assert_eq!(active.volumes().unwrap().len(), 1);
 }
 
 fn nodes_leave_a_manager_that_is_cut_off_from_its_store(store: Arc<dyn MetadataStore>) {
@@ -331,6 +332,7 @@ fn a_backup_that_a_node_has_shown_to_be_old_stays_refused(store: Arc<dyn Metadat
     let (server, managers) = start_as_the_only_one(&store);
     hear_from_nodes(&managers);
     let backup = back_up(&*store);
+    create(&managers, "db", 1).unwrap();
     let mut beat = heartbeat(2);
     beat.report.version = managers.node_spec(NodeId(2), WatchCursor::default()).unwrap().unwrap().1.version;
     drop(server);

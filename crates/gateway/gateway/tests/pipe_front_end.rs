@@ -11,6 +11,7 @@ use parvol_gateway::{DataPath, FrontEnd};
 use parvol_io::virt::VirtNet;
 use parvol_io::{Net, Polling, Reactor, Watched, now};
 use parvol_types::limits::GATEWAY_WRITES;
+use parvol_types::ownership::OwnerReply;
 use parvol_types::{Epoch, Time};
 
 use crate::script::Script;
@@ -87,7 +88,12 @@ impl Rig {
     }
 
     fn step(&mut self) {
-        self.data_path.step(self.script.world.now(), &mut self.net);
+        let now = self.script.world.now();
+        self.data_path.step(now, &mut self.net);
+        while let Some(query) = self.data_path.volume.poll_manager_query(now) {
+            self.data_path.volume.handle_manager_reply(now, Some(OwnerReply::confirming(&query)));
+            self.data_path.step(now, &mut self.net);
+        }
     }
 
     fn run_until_idle(&mut self) {

@@ -165,8 +165,9 @@ pub enum Timer {
     /// As leader, for followers.
     Retransmit,
     /// A leader has only to checkpoint and to tell its followers what is committed. The next entry
-    /// would tell them for nothing, so this wait is long.
-    IdleCheckpoint,
+    /// would tell them for nothing, so this wait is long. It names the last slot, and does not start again
+    /// while that stays the same, so that reads, which interrupt it, cannot put it off for ever.
+    IdleCheckpoint(Index),
 }
 
 /// The room that an entry needs on a disk, in bytes, and the part of the disk that it may use.

@@ -255,7 +255,7 @@ impl Game {
                 .extend(terms.max().filter(|&max| max > group.term()).map(|max| Prod::Stand(at, max.next())));
         }
         if left.timeouts > 0
-            && matches!(group.timer(&process.links), Some(Timer::Retransmit | Timer::IdleCheckpoint))
+            && matches!(group.timer(&process.links), Some(Timer::Retransmit | Timer::IdleCheckpoint(_)))
         {
             prods.push(Prod::Timeout(at));
         }

@@ -214,7 +214,7 @@ impl Group {
         // Repair waits for a change of members to be applied everywhere. And what a successor does not
         // know to be committed, a follower without room would have to store.
         let is_pressing = leader.members.index > self.log.base || reachable().any(Progress::is_short_of_room);
-        is_untidy.then_some(if is_pressing { Timer::Retransmit } else { Timer::IdleCheckpoint })
+        is_untidy.then_some(if is_pressing { Timer::Retransmit } else { Timer::IdleCheckpoint(leader.last) })
     }
 
     /// Whether a follower has nothing left to learn.
@@ -230,7 +230,7 @@ impl Group {
         if self.holds_unstorable_entries(links) || self.lacks_a_successor(links) {
             return self.withdraw_for(TURNS_OF_OTHERS);
         }
-        let has_rested = self.timer(links) == Some(Timer::IdleCheckpoint);
+        let has_rested = matches!(self.timer(links), Some(Timer::IdleCheckpoint(_)));
         let Role::Leader(leader) = &mut self.role else { return };
         // While entries flow they carry the news, and checkpoints come by count.
         let idle = std::mem::replace(&mut leader.last_at_timeout, leader.last) == leader.last || has_rested;

@@ -10,17 +10,19 @@ use parvol_types::{ReplicaId, Term, Time};
 
 use crate::context::NodeContext;
 
-const LEAD: Duration = Duration::from_millis(50);
-const REST: Duration = Duration::from_millis(500);
-const POLL: Duration = Duration::from_millis(40);
-const DOUBT: Duration = Duration::from_millis(200);
-const MERGE: Duration = Duration::from_millis(300);
+const RETRANSMIT: Duration = Duration::from_millis(50);
+const IDLE_CHECKPOINT: Duration = Duration::from_millis(500);
+const PRE_VOTE: Duration = Duration::from_millis(40);
+const LEADER_SILENCE: Duration = Duration::from_millis(200);
+const ELECTION: Duration = Duration::from_millis(300);
 const LONGEST: Duration = Duration::from_secs(3);
 const MOST_DOUBLINGS: u32 = 12;
 
 #[derive(Default)]
 pub(super) struct GroupTimer {
     running: Option<(Timer, Term, Time)>,
+    /// The wait for an idle checkpoint, while another timer interrupts it.
+    interrupted: Option<(Timer, Term, Time)>,
     /// Timeouts since the group last had a working leader. Each doubles the next wait, up to `LONGEST`.
     failures: u32,
     /// Those of them in which it stood and the votes did not come. Each doubles the next wait for votes.
@@ -116,7 +118,7 @@ impl GroupTimer {
 
     /// Keeps the timer running if it is for the same thing, and returns when it runs out.
     pub fn set(&mut self, context: &mut NodeContext, wanted: Option<Timer>, term: Term) -> Option<Time> {
-        if matches!(wanted, None | Some(Timer::Retransmit | Timer::IdleCheckpoint)) {
+        if matches!(wanted, None | Some(Timer::Retransmit | Timer::IdleCheckpoint(_))) {
             (self.failures, self.unanswered_candidacies, self.save_time) = (0, 0, Duration::ZERO);
             (self.shortened_waits, self.untrusted_voter) = (0, None);
         } else if self.saving_since.is_some() {
@@ -124,14 +126,19 @@ impl GroupTimer {
             return None;
         }
         if self.running.map(|(timer, term, _)| (timer, term)) != wanted.map(|timer| (timer, term)) {
-            self.running = wanted.map(|timer| (timer, term, context.jittered(self.wait(timer))));
+            if matches!(self.running, Some((Timer::IdleCheckpoint(_), ..))) {
+                self.interrupted = self.running;
+            }
+            let resumed = self.interrupted.take_if(|it| Some(it.0) == wanted && it.1 == term);
+            self.running =
+                resumed.or_else(|| wanted.map(|timer| (timer, term, context.jittered(self.wait(timer)))));
         }
         // If the only peer that answers stands in the same term, no vote can come.
         if let Some((Timer::Election, _, due)) = &mut self.running
             && self.rival_term == Some(term)
             && self.reachable_peers == Some(1)
         {
-            *due = (*due).min(context.now + POLL);
+            *due = (*due).min(context.now + PRE_VOTE);
         }
         self.deadline()
     }
@@ -141,13 +148,14 @@ impl GroupTimer {
         // It is capped because the save may have met a hang that is over.
         let for_a_save = (2 * self.save_time).min(LONGEST);
         match timer {
-            Timer::Retransmit => LEAD,
-            Timer::IdleCheckpoint => REST,
-            Timer::PreVote => backed_off(POLL),
-            Timer::LeaderSilence => backed_off(DOUBT) + for_a_save,
+            Timer::Retransmit => RETRANSMIT,
+            Timer::IdleCheckpoint(_) => IDLE_CHECKPOINT,
+            Timer::PreVote => backed_off(PRE_VOTE),
+            Timer::LeaderSilence => backed_off(LEADER_SILENCE) + for_a_save,
             Timer::Election => {
-                let for_votes = (MERGE + for_a_save) * (1 << self.unanswered_candidacies.min(MOST_DOUBLINGS));
-                for_votes.max(backed_off(MERGE))
+                let for_votes =
+                    (ELECTION + for_a_save) * (1 << self.unanswered_candidacies.min(MOST_DOUBLINGS));
+                for_votes.max(backed_off(ELECTION))
             }
         }
     }

@@ -5,6 +5,7 @@ mod full_and_failed;
 mod full_follower;
 mod giving_way;
 mod hostile;
+mod idle_checkpoint;
 mod interrupted_copies;
 mod load;
 mod missed_moves;
