@@ -3,6 +3,10 @@
 One page for each decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 Figures here date from their decision, and many from a busy machine. [The documents](../docs/architecture.md) describe what is.
 
+## The code
+- [names-and-layout.md](names-and-layout.md): standard terms in place of private ones, and the old names that older pages use.
+- [running-tests.md](running-tests.md): one build, a process for each test, and clusters in memory.
+
 ## The protocol
 - [recovery.md](recovery.md): a new leader chooses a lineage, not a value for each hole.
 - [space-in-the-protocol.md](space-in-the-protocol.md): a write gets a slot only when a majority has room, and what a full replica can still do.
