@@ -25,6 +25,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [transient-disk-errors.md](transient-disk-errors.md): which completions are submitted again, and why a failed sync is not.
 
 ## The node
+- [naming-the-wait.md](naming-the-wait.md): one sentence and one command for all the chunks that wait for a node.
 - [node-components.md](node-components.md): health, scheduling, space and resync each own their state, and the whole is checked after each step.
 
 ## The gateway
@@ -118,7 +119,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [37](bugs/37-misleading-health.md): Health misled in four ways.
 - [38a](bugs/38a-renewed-gateway-cannot-release.md): A renewed gateway could not release its volume.
 - [38b](bugs/38b-credentials-that-expire-unannounced.md): The credentials of etcd and of a standby expired with no warning.
-- [39](bugs/39-shutdown-after-the-managers.md): A node that shuts down after the managers cannot vote after a reboot. **Open.**
+- [39](bugs/39-shutdown-after-the-managers.md): A node that shuts down after the managers cannot vote after a reboot.
 - [40](bugs/40-mixed-versions.md): Mixed versions did harm before they refused.
 - [41a](bugs/41a-documented-steps-of-the-mount.md): Documented steps of attaching and mounting failed.
 - [41c](bugs/41c-sector-trims.md): Trims of single sectors freed nothing.
@@ -127,10 +128,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [43b](bugs/43b-floods.md): Two floods from one client.
 - [43c](bugs/43c-small-faults-of-the-gateway.md): Smaller faults of the gateway and the mount.
 - [43d](bugs/43d-smaller-in-the-control-plane.md): Three smaller faults of the control plane.
-- [44](bugs/44-old-copy-with-no-witness-of-the-later-one.md): An old copy of a disk votes if nobody in reach knows of the later one. **Open.**
-- [45](bugs/45-restored-mark.md): An old image of a node votes if the metadata is restored to the same moment. **Open.**
+- [44](bugs/44-old-copy-with-no-witness-of-the-later-one.md): An old copy of a disk votes if nobody in reach knows of the later one.
+- [45](bugs/45-restored-mark.md): An old image of a node votes if the metadata is restored to the same moment.
 - [46](bugs/46-old-copy-stops-the-running-node.md): An old copy that started while no manager answered stopped the running node.
-- [47](bugs/47-machine-restored-with-its-memory.md): A virtual machine that is restored with its memory votes from an old disk. **Open.**
+- [47](bugs/47-machine-restored-with-its-memory.md): A virtual machine that is restored with its memory votes from an old disk.
 - [48](bugs/48-no-checksum-on-the-managers-api.md): Without TLS, the managers' API had only TCP's checksum.
 - [49](bugs/49-slow-writers-stall-a-gateway.md): Slow writers to one block stalled every other client of the gateway.
 - [50](bugs/50-avoided-node-is-no-last-resort.md): A node that has recovered is refused repairs for ten minutes, even when no other node can take them.
@@ -147,7 +148,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [61](bugs/61-missed-move-or-resize.md): With no manager, a majority that has missed a move or a resize can stall. **Open.**
 - [62](bugs/62-handshake-behind-a-crowd.md): Under TLS, a manager that was a second behind with new connections was never reached.
 - [63](bugs/63-disk-space-of-make-scale.md): `make scale` needed ten times the disk space that it checked for.
-- [65](bugs/65-old-disk-after-its-successor-was-trusted.md): An old disk can serve with the lost node after its successor was trusted. **Open.**
+- [65](bugs/65-old-disk-after-its-successor-was-trusted.md): An old disk can serve with the lost node after its successor was trusted.
 - [66](bugs/66-chain-of-cancelled-trims.md): A long chain of cancelled trims overflowed the gateway's stack.
 - [67](bugs/67-short-trim-kept-for-a-dead-write.md): A dead client's short trim was kept for its own dead write.
 - [68](bugs/68-stale-place-in-the-order.md): The data of a served write gave its connection an early place in the order.

@@ -514,3 +514,21 @@ C3 [changed](one-writer.md), so the tests of the order of arrival were replaced.
 | `a_deposed_manager_gives_no_answer_that_stores_nothing` | Its two questions about marks are gone. A caller that knows both managers ended by taking a mark, and now ends by deleting the volume that the deposed one does not know. |
 | `a_mark_that_a_backup_brings_back_is_not_handed_out` | Now `a_backup_that_a_node_has_shown_to_be_old_stays_refused`. The decision that the backup lacks was the taking of a mark, and is now a new volume. |
 | `marks_left_and_taken_all_at_once_are_each_handed_out_once` | Deleted with the marks. |
+## Every start is untrusted: the tests on real processes
+
+C9 and C12 changed: two voters serve alone only if neither has had a break, or if the owner vouches with a manager.
+
+| Test | It asserted | Why that is now wrong | What asserts as much now |
+|---|---|---|---|
+| `commands`: `a_takeover_names_the_chunks_that_it_waits_for` | The takeover ends when the second node restarts | No owner can vouch | It waits, logs the command, and ends after that |
+| `commands`: `dev_comes_back_without_a_node_that_cannot_start` | Degraded at once | Both others restarted, detached | `dev_starts_without_a_node_that_cannot_...`: dev logs the command; then degraded, and the data is read |
+| `copies`: `an_old_copy_that_reaches_no_manager_is_refused_by_a_peer` | The old copy exits | It starts under a new trust id, so it is untrusted instead | `..._does_not_vote`: a read gets no answer for 5 s, and later the right one. Every test of an old copy now has that read |
+| `copies`: `two_copies_do_not_run_at_once_on_one_machine` | The witness's lock refuses the copy | There is no witness | The manager refuses it, it never serves, and the original runs on |
+| `copies`: `every_copy_of_a_closed_store_waits_for_a_manager_unless_told_not_to`; `healing`: `a_node_does_not_touch_its_disk_while_a_manager_may_still_vouch_for_it` | A stopped node waits for a manager to take its mark back | There is no mark | Deleted. `without_a_manager_any_one_failure_...` starts such a node with no manager, and the test of bug 45 shows that it does not vote |
+| `copies`: the `known_issue_` test of bug 39; `healing`: `after_a_power_cut_a_machine_waits_for_the_operator_and_status_says_so` | A clean shutdown keeps the vote; an attached volume waits | The reverse of each | `after_a_power_cut_or_a_shutdown_...` and `an_attached_volume_serves_again_...`, which read all data back |
+| `copies`: the tests of bugs 44 and 45 | A read does not return the old data | Their setup needed `node trust` in 44, and not in 45. Now it is the reverse | The read gets no answer, a takeover waits, and the later write is read in the end |
+| `healing`: `without_a_manager_nodes_restart_and_fail_over` | Writes go on if a node is killed just as another restarts | That is two failures without a manager | `without_a_manager_any_one_failure_...` waits for the first to vote again, also stops and pauses each node, and reads each round back |
+| `healing`: `after_a_clean_shutdown_a_machine_votes_at_once` | Writes go on | It passed, but by the owner's vouch | The first round of `an_attached_volume_serves_again_...`. Three tests in `copies` were only renamed |
+| `metadata`: `a_clean_restart_under_old_metadata_...` and `..._during_a_recovery_keeps_the_nodes_vote` | A read is served with one node down and one restarted | No manager can confirm the owner | The read waits, and is right once the third node is back |
+| `seeing`: `every_role_is_scraped_...` | One of two dead nodes ends the stall, with no manager | The same | Both are restarted |
+| `manager/tests/health.rs` and `repair.rs`, five checks | `status` says `node trust ID` | It says `--without N` | The new words, and that `waiting` names the same ID |

@@ -2,7 +2,7 @@
 
 A replica may vote only if its disk has forgotten nothing that it acknowledged (C9). The proof is the witness, a record in the
 machine's memory of what the store has acknowledged, or after a clean shutdown the clean mark, which the managers keep.
-[format.md](../docs/format.md#witness-and-clean-mark) describes both.
+That was the design of 0.1.0. Both proofs have since been deleted, because they can be restored too (bugs [44](bugs/44-old-copy-with-no-witness-of-the-later-one.md) and [45](bugs/45-restored-mark.md)).
 
 ## The problem
 An independent review stopped a node, copied its directory, ran the copy, and later went back to the original. The original voted at
@@ -58,7 +58,7 @@ off from one voter now stays a suspect until that heals. A copy that is started 
 which stops and has to catch up.
 
 ## What remains
-[format.md](../docs/format.md#what-the-proof-of-trust-assumes) lists it. The case to know: the later run got its vote from `parvol node trust`
+The manual of 0.1.0 listed it. The case to know: the later run got its vote from `parvol node trust`
 while another voter was down, and that voter and the old copy then meet with no manager.
 
 ## Evidence

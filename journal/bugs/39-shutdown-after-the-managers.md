@@ -1,19 +1,18 @@
 # 39. A node that shuts down after the managers cannot vote after a reboot
 
-**This bug is open.**
-
 ## How it showed
 Three machines that each ran etcd, a manager and a node were powered off in turn, and the first did not boot again. Every chunk stalled until
-`parvol node trust 3`. C9 says that a machine that was shut down cleanly votes at once.
+`parvol node trust 3`. C9 then said that a machine that was shut down cleanly votes at once.
 
 ## Cause
-A node proves a clean shutdown with a token that it leaves with the managers. The last machine cannot leave one, because etcd has no majority.
+A node proved a clean shutdown with a token that it left with the managers. The last machine could not leave one, because etcd had no majority.
 
 ## Fix
-There is none in the code. [operate.md](../../docs/operate.md#shut-everything-down) now gives the order that avoids it: every node first. `make test` runs that recipe.
+The promise was wrong: that token is the cause of [bug 45](45-restored-mark.md). It is gone, and the wait is now the rule after any shutdown, in any order.
+`status` names it, and [one command](../naming-the-wait.md) ends it.
 
 ## Test
-`known_issue_a_node_that_shuts_down_after_the_managers_cannot_vote` in `parvol/tests/disks/copies.rs` is expected to fail.
+`after_a_power_cut_or_a_shutdown_a_missing_machine_is_awaited_until_one_command_is_run` in `parvol/tests/healing.rs`.
 
 ## What did not work
 These were rejected on paper. A token on the machine's own disks returns with any old image of them, so it would trade this stall for lost writes.

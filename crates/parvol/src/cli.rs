@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use clap::error::ErrorKind;
+use clap::error::{ContextKind, ErrorKind};
 use clap::{ArgGroup, Args, CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
 use parvol_api::VolumeIdentity;
 use parvol_types::limits::DEFAULT_CHUNK_BYTES;
 
-use crate::config::Ordering;
+use crate::config::{self, Ordering};
 use crate::examples;
 use crate::size::Size;
 
@@ -324,13 +324,17 @@ pub enum NodeCommand {
     Reserve(ReserveCommand),
     /// Vouch that these nodes' disks were not restored from older copies, so that they may vote
     ///
-    /// After a power cut a node cannot prove that its disk is current. If another replica is down as
-    /// well, its chunks wait for this. Vouching for a disk that is in fact old can lose acknowledged writes.
+    /// A node that has restarted, or was paused or cut off, cannot prove that its disk is current. If another
+    /// replica is down as well and no attached owner can vouch for the two, their chunks wait for this.
+    /// Vouching for a disk that is in fact old can lose acknowledged writes.
     /// For a node's new disk, this also vouches that the one which it replaces has not served since.
     Trust {
         /// The nodes
-        #[arg(required = true)]
+        #[arg(required_unless_present = "without", conflicts_with = "without")]
         ids: Vec<u32>,
+        /// Vouch for every node that shares a waiting chunk with these absent ones
+        #[arg(long, value_name = "ID", num_args = 1..)]
+        without: Vec<u32>,
     },
 }
 
@@ -438,6 +442,10 @@ pub fn parse() -> Result<Cli> {
     matches.and_then(|matches| Cli::from_arg_matches(&matches)).map_err(|error| {
         if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
             error.exit();
+        }
+        let argument = error.get(ContextKind::InvalidArg).map(ToString::to_string).unwrap_or_default();
+        if let Some(removal) = config::explain_removal(&argument) {
+            return anyhow!("{removal}; delete it from the command or the unit");
         }
         let text = error.to_string();
         let paragraph = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();

@@ -165,13 +165,22 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
     toml::from_str(&text).map_err(|error| {
         let line = error.span().map_or(0, |span| text[..span.start].matches('\n').count()) + 1;
         let mut problem = error.message().trim().replace('\n', ", ");
-        if problem.starts_with("unknown field `witness_dir`") {
-            problem =
-                "`witness_dir` was removed in 0.2.0, since a node keeps no witness now; delete that line"
-                    .into();
+        let unknown = problem.strip_prefix("unknown field `").and_then(|rest| rest.split('`').next());
+        if let Some(removal) = unknown.and_then(explain_removal) {
+            problem = format!("{removal}; delete that line");
         }
         anyhow!("correct line {line} of {}: {problem}", path.display())
     })
+}
+
+/// Why a key or an option of an earlier release is refused.
+pub fn explain_removal(name: &str) -> Option<String> {
+    let reason = match name {
+        "witness_dir" | "--witness-dir" => "a node keeps no witness now",
+        "--without-manager" => "a node that was shut down needs no manager to start now",
+        _ => return None,
+    };
+    Some(format!("`{name}` was removed in 0.2.0, since {reason}"))
 }
 
 /// Nobody sees half of the file.

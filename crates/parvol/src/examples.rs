@@ -48,7 +48,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("node resume", &["parvol node resume 7"]),
     ("node reserve release", &["parvol node reserve release", "parvol node reserve release 2 3"]),
     ("node reserve hold", &["parvol node reserve hold"]),
-    ("node trust", &["parvol node trust 2 3"]),
+    ("node trust", &["parvol node trust --without 7", "parvol node trust 2 3"]),
     ("manager run", &["parvol manager run --config manager.toml"]),
     ("manager recover", &["parvol manager recover --config manager.toml"]),
     ("manager open-file", &["parvol manager open-file manager.redb"]),

@@ -80,6 +80,10 @@ fn a_takeover_names_the_chunks_that_it_waits_for() {
             && status["problems"].to_string().contains("waiting for node 1 and node 2")
     });
     cluster.restart("node-2");
+    let advice = "start node 1, or run `parvol node trust --without 1`";
+    wait_until("it names the way out", || attachment.process.log().contains(advice));
+    assert!(!attachment.is_ready());
+    cluster.run("node trust --without 1");
     attachment.wait_ready();
 }
 
@@ -150,15 +154,22 @@ fn dev_makes_its_volume_again_after_that_was_deleted() {
 }
 
 #[test]
-fn dev_comes_back_without_a_node_that_cannot_start() {
-    let mut cluster = Cluster::start("");
-    cluster.run("volume create db --size 1G");
+fn dev_starts_without_a_node_that_cannot_and_says_what_its_chunks_wait_for() {
+    let mut cluster = Cluster::start("--attach db");
+    let uri = format!("nbd+unix:///db?socket={}", cluster.path("db.sock").display());
+    qemu_io(&uri, &["write -P 9 0 1M"]);
     cluster.stop();
     fs::remove_dir_all(cluster.path("node-2")).unwrap();
     fs::write(cluster.path("node-2"), "not a directory").unwrap();
-    cluster.start_again("");
-    assert!(fs::read_to_string(cluster.path("dev.log")).unwrap().contains("node-2 has ended: cannot use"));
-    assert_eq!(cluster.json("status")["health"], "degraded");
+    cluster.start_again("--attach db");
+    wait_until("it says why", || {
+        let log = fs::read_to_string(cluster.path("dev.log")).unwrap();
+        log.contains("node-2 has ended: cannot use") && log.contains("parvol node trust --without 2")
+    });
+    cluster.run("node trust --without 2");
+    wait_until("the volume is ready", || cluster.path("db.sock").exists());
+    cluster.wait_for_status("it serves", |status| status["health"] == "degraded");
+    qemu_io(&uri, &["read -P 9 0 1M"]);
 }
 
 #[test]
@@ -180,6 +191,18 @@ fn mistakes_get_one_sentence() {
     complains("volume create db --size plenty".into(), "like 512M");
     complains("volume create db".into(), "--size");
     complains("node trust 9".into(), "no node 9");
+    complains("node trust --without 9".into(), "no node 9");
+    complains("node trust --without 1".into(), "no node was trusted");
+    complains("node trust 2 --without 1".into(), "cannot be used with");
+    complains(
+        format!("node run --without-manager {}", same("node-1.toml")),
+        "needs no manager to start now; delete it",
+    );
+    complains("dev --witness-dir=memory".into(), "`--witness-dir` was removed in 0.2.0");
+    complains(
+        format!("node run {}", edited("node-1.toml", "capacity", "witness_dir = 'memory'\ncapacity")),
+        "keeps no witness now; delete that line",
+    );
     complains("status --config /nowhere.toml".into(), "cannot read the configuration");
     complains("attach db --listen 0.0.0.0:10809".into(), "--insecure");
     complains(format!("node run {}", edited("node-1.toml", "127.0.0.1", "0.0.0.0")), "--insecure");

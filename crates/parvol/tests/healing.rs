@@ -2,9 +2,10 @@
 
 mod harness;
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
-use harness::{Attachment, Cluster, Signal, qemu_io, wait_until};
+use harness::{Attachment, Cluster, Signal, free_port, qemu_io, wait_until};
 use serde_json::Value;
 
 const CHUNKS: u64 = 12;
@@ -121,59 +122,108 @@ fn new_nodes_take_their_share() {
 }
 
 #[test]
-fn without_a_manager_nodes_restart_and_fail_over() {
+fn without_a_manager_any_one_failure_is_survived_and_the_node_votes_again() {
     let (mut cluster, attachment) = with_data("");
     cluster.signal("manager", Signal::KILL);
-    for id in 1..=3 {
-        cluster.signal(&format!("node-{id}"), Signal::KILL);
-        sweep(&attachment, "write", 1 + id);
-        cluster.restart(&format!("node-{id}"));
+    let mut round = 1;
+    for name in ["node-1", "node-2", "node-3"] {
+        let (config, port) = (cluster.path(&format!("{name}.toml")), free_port());
+        fs::write(&config, format!("metrics = '127.0.0.1:{port}'\n{}", fs::read_to_string(&config).unwrap()))
+            .unwrap();
+        for signal in [Signal::KILL, Signal::TERM, Signal::STOP] {
+            round += 1;
+            cluster.signal(name, signal);
+            sweep(&attachment, "read", round - 1);
+            sweep(&attachment, "write", round);
+            bring_back(&mut cluster, name, signal);
+            // Until then it still counts as failed.
+            wait_until("it may vote again", || {
+                let page =
+                    ureq::get(format!("http://127.0.0.1:{port}/metrics")).config().proxy(None).build().call();
+                let page = page.and_then(|page| page.into_body().read_to_string()).unwrap_or_default();
+                page.lines().any(|line| line.starts_with("parvol_node_suspects") && line.ends_with(" 0.0"))
+            });
+        }
     }
     cluster.restart("manager");
+    assert_intact(&cluster, &attachment, round);
+}
+
+/// Undoes a signal. A pause lasts until the node's peers have hung up on it.
+fn bring_back(cluster: &mut Cluster, name: &str, signal: Signal) {
+    if signal == Signal::STOP {
+        thread::sleep(Duration::from_secs(5));
+        cluster.signal(name, Signal::CONT);
+    } else {
+        cluster.restart(name);
+    }
+}
+
+#[test]
+fn an_attached_volume_serves_again_when_one_node_is_dead_and_another_returns() {
+    let (mut cluster, attachment) = with_data("");
+    cluster.signal("node-2", Signal::KILL);
+    let faults = [("node-1", Signal::TERM), ("node-3", Signal::KILL), ("node-1", Signal::STOP)];
+    for (round, (name, signal)) in (2..).zip(faults) {
+        cluster.signal(name, signal);
+        bring_back(&mut cluster, name, signal);
+        sweep(&attachment, "read", round - 1);
+        sweep(&attachment, "write", round);
+    }
+    cluster.restart("node-2");
     assert_intact(&cluster, &attachment, 4);
 }
 
 #[test]
-fn after_a_clean_shutdown_a_machine_votes_at_once() {
-    let (mut cluster, attachment) = with_data("");
+fn an_idle_owner_vouches_too_so_that_the_next_one_need_not_wait() {
+    let (mut cluster, mut attachment) = with_data("");
     cluster.signal("node-1", Signal::TERM);
     cluster.signal("node-2", Signal::KILL);
+    cluster.wait_for_status("both are missed", |status| status["nodes"]["down"] == 2);
     cluster.restart("node-1");
-    sweep(&attachment, "write", 2);
-}
-
-#[test]
-fn a_node_does_not_touch_its_disk_while_a_manager_may_still_vouch_for_it() {
-    let (mut cluster, attachment) = with_data("");
-    cluster.signal("node-1", Signal::TERM);
-    cluster.signal("manager", Signal::KILL);
-    let store = || fs::read(cluster.path("node-1/store")).unwrap();
-    let before = store();
-    let run = format!("node run --config {}", cluster.path("node-1.toml").display());
-    let node = harness::Process::spawn(&mut cluster.command(&run), cluster.path("waiting.log"));
-    wait_until("it says why it waits", || node.log().contains("waiting for a manager"));
-    sweep(&attachment, "write", 2);
-    assert!(store() == before);
-
-    cluster.restart("manager");
-    cluster.wait_healthy();
-    cluster.signal("node-2", Signal::KILL);
-    sweep(&attachment, "read", 2);
-}
-
-#[test]
-fn after_a_power_cut_a_machine_waits_for_the_operator_and_status_says_so() {
-    let (mut cluster, attachment) = with_data("");
-    cluster.signal("node-1", Signal::KILL);
-    cluster.signal("node-2", Signal::KILL);
-    cluster.restart("node-1");
-    cluster.wait_for_status("it says what to do", |status| {
-        let advice = "start node 2, or run `parvol node trust 1`";
-        status["chunks"]["leaderless"] == CHUNKS && status["problems"].to_string().contains(advice)
-    });
-    cluster.run("node trust 1");
+    cluster.wait_for_status("every chunk serves", |status| status["chunks"]["degraded"] == CHUNKS);
+    wait_until("both may vote", || [1, 3].iter().all(|&id| node(&cluster, id)["suspects"] == 0));
+    attachment.process.stop();
+    let attachment = cluster.attach("db", "");
     sweep(&attachment, "read", 1);
     sweep(&attachment, "write", 2);
+}
+
+#[test]
+fn a_takeover_needs_no_operator_when_a_machine_dies_with_a_node_and_the_gateway() {
+    // A machine that loses power closes no connection, like one that is paused.
+    for signal in [Signal::KILL, Signal::STOP] {
+        let (cluster, mut attachment) = with_data("");
+        attachment.process.signal(signal);
+        cluster.signal("node-1", signal);
+        let successor = cluster.attach("db", "--force");
+        sweep(&successor, "read", 1);
+        sweep(&successor, "write", 2);
+    }
+}
+
+#[test]
+fn after_a_power_cut_or_a_shutdown_a_missing_machine_is_awaited_until_one_command_is_run() {
+    for signal in [Signal::KILL, Signal::TERM] {
+        let (mut cluster, mut attachment) = with_data("--nodes 5");
+        let shared = node(&cluster, 2)["replicas"].as_u64().unwrap();
+        attachment.process.signal(signal);
+        attachment.process.wait();
+        let others = ["node-1", "node-3", "manager", "node-4", "node-5"];
+        ["node-2"].iter().chain(&others).for_each(|name| cluster.signal(name, signal));
+        others.iter().for_each(|name| cluster.restart(name));
+        let mut successor = cluster.begin_attach("db", "--force");
+        wait_until("it waits", || successor.process.log().contains("parvol node trust --without 2"));
+        cluster.wait_until_awaited(2, shared);
+        cluster.wait_for_status("the other chunks serve", |status| status["chunks"]["leaderless"] == shared);
+        assert!(!successor.is_ready());
+        cluster.run("node trust --without 2");
+        successor.wait_ready();
+        sweep(&successor, "read", 1);
+        sweep(&successor, "write", 2);
+        cluster.restart("node-2");
+        assert_intact(&cluster, &successor, 2);
+    }
 }
 
 #[test]

@@ -550,7 +550,7 @@ fn an_idle_manager_says_that_it_has_lost_etcd() {
 }
 
 #[test]
-fn a_clean_restart_under_old_metadata_keeps_the_nodes_vote() {
+fn a_node_restarts_under_old_metadata_and_its_chunks_wait_for_the_third_voter() {
     let mut cluster = Cluster::start("");
     let backup = cluster.back_up_metadata();
     cluster.run(&format!("volume create db {SMALL}"));
@@ -562,11 +562,13 @@ fn a_clean_restart_under_old_metadata_keeps_the_nodes_vote() {
     cluster.signal("node-3", Signal::KILL);
     cluster.signal("node-2", Signal::TERM);
     cluster.restart("node-2");
-    qemu_io(&owner.uri, &["read -P 0x11 0 8k"]);
+    let mut read = cluster.stalled_io(&owner, "read -P 0x11 0 8k");
+    cluster.restart("node-3");
+    read.assert_succeeds();
 }
 
 #[test]
-fn a_clean_restart_during_a_recovery_keeps_the_nodes_vote() {
+fn a_node_restarts_during_a_recovery_and_its_chunks_wait_for_the_third_voter() {
     let mut cluster = Cluster::start("");
     cluster.run(&format!("volume create db {SMALL}"));
     let owner = cluster.attach("db", "");
@@ -582,7 +584,9 @@ fn a_clean_restart_during_a_recovery_keeps_the_nodes_vote() {
     });
     cluster.signal("node-2", Signal::TERM);
     cluster.restart("node-2");
-    qemu_io(&owner.uri, &["read -P 0x11 0 8k"]);
+    let mut read = cluster.stalled_io(&owner, "read -P 0x11 0 8k");
+    cluster.restart("node-3");
+    read.assert_succeeds();
 }
 
 #[test]

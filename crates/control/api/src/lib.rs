@@ -274,6 +274,19 @@ pub struct Status {
     pub problems: Vec<String>,
     /// What needs attention soon and does not affect `health` yet, a sentence each.
     pub warnings: Vec<String>,
+    /// The nodes that chunks wait for, because their other replicas cannot prove that they are current.
+    pub waiting: Vec<AwaitedNode>,
+}
+
+/// A node without which some chunks serve only after `parvol node trust` (C9).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AwaitedNode {
+    /// The node. It is down, reaches no peer, is full, or runs on another disk now.
+    pub node: NodeId,
+    /// How many chunks wait for it.
+    pub chunks: usize,
+    /// The nodes that must be trusted for those chunks to serve without it, in ascending order.
+    pub untrusted: Vec<NodeId>,
 }
 
 /// How many chunks are in each condition.

@@ -237,7 +237,8 @@ fn a_chunk_that_waits_for_trust_says_so_also_after_a_second_new_disk() {
     }
     world.node(3).untrusted = true;
     world.pass(SECOND);
-    assert_health(&world, Health::Unavailable, "parvol node trust 3");
+    assert_health(&world, Health::Unavailable, "parvol node trust --without 1");
+    assert_eq!(json!(world.status().waiting), json!([{ "node": 1, "chunks": 1, "untrusted": [3] }]));
 }
 
 #[test]
@@ -253,7 +254,45 @@ fn a_chunk_that_waits_for_trust_says_so_also_while_a_new_disk_is_being_promoted(
     for beat in [world.heartbeat(NodeId(1)), world.heartbeat(NodeId(3)), beat] {
         world.cluster.hear(world.now, beat);
     }
-    assert_health(&world, Health::Unavailable, "parvol node trust 3");
+    assert_health(&world, Health::Unavailable, "parvol node trust --without 1");
+    assert_eq!(json!(world.status().waiting), json!([{ "node": 1, "chunks": 1, "untrusted": [3] }]));
+}
+
+#[test]
+fn all_the_chunks_that_wait_for_trust_get_one_command() {
+    let mut world = with_volume(12, 200);
+    (1..=12).for_each(|id| (world.node(id).up, world.node(id).untrusted) = (![4, 9].contains(&id), true));
+    world.pass(5 * SECOND);
+    let status = world.status();
+    assert!(status.problems[0].contains("start node 4 and node 9, or run `parvol node trust --without 4 9`"));
+    assert_eq!(status.problems.concat().matches("node trust").count(), 1);
+    for (awaited, [node, other]) in status.waiting.iter().zip([[4, 9], [9, 4]].map(|ids| ids.map(NodeId))) {
+        let mut groups: Vec<_> = world.chunks("db").into_iter().map(|chunk| chunk.replicas).collect();
+        groups.retain(|group| group.contains(&node) && !group.contains(&other));
+        let peers = (1..=12).map(NodeId).filter(|&peer| peer != node && groups.concat().contains(&peer));
+        assert_eq!((awaited.node, awaited.chunks), (node, groups.len()));
+        assert_eq!(awaited.untrusted, Vec::from_iter(peers));
+    }
+}
+
+#[test]
+fn a_wait_for_a_node_that_reports_is_named_too() {
+    for (isolated, full, words) in [
+        (&[1][..], None, "repair the network of node 1, or run `parvol node trust --without 1`"),
+        (&[], Some(1), "make room on node 1, or run `parvol node trust --without 1`"),
+        (&[1, 2], None, "no peer answers node 1 and node 2"),
+    ] {
+        let mut world = with_volume(3, 1);
+        world.now = world.now + 5 * SECOND;
+        for id in 1..=3 {
+            let mut beat = world.heartbeat(NodeId(id));
+            (beat.report.is_isolated, beat.report.full) = (isolated.contains(&id), full == Some(id));
+            let replica = &mut beat.report.replicas[0];
+            (replica.leading, replica.untrusted) = (None, id == 2 || isolated.contains(&id));
+            world.cluster.hear(world.now, beat);
+        }
+        assert_health(&world, Health::Unavailable, words);
+    }
 }
 
 /// A chunk on nodes 1 to 3 whose replica on node 1 is being copied, to a new disk there or to node 4.
@@ -304,8 +343,8 @@ fn a_chunk_that_needs_a_promoted_member_on_another_node_says_what_it_waits_for()
     for is_replacing in [true, false] {
         for (down, untrusted, words) in [
             (&[2, 4][..], None, "without a majority, waiting for node 2 and node 4"),
-            (&[2], Some(4), "start node 2, or run `parvol node trust 4`"),
-            (&[4], Some(2), "start node 4, or run `parvol node trust 2`"),
+            (&[2], Some(4), "start node 2, or run `parvol node trust --without 2`"),
+            (&[4], Some(2), "start node 4, or run `parvol node trust --without 4`"),
             (&[4], None, "waiting for a leader to be elected"),
         ] {
             let mut world = replacing_node_1(false);
@@ -313,6 +352,8 @@ fn a_chunk_that_needs_a_promoted_member_on_another_node_says_what_it_waits_for()
             untrusted.into_iter().for_each(|id| world.node(id).untrusted = true);
             report_promotion(&mut world, is_replacing);
             assert_health(&world, Health::Unavailable, words);
+            let to_trust = world.status().waiting.into_iter().flat_map(|it| it.untrusted);
+            assert!(to_trust.eq(untrusted.map(NodeId)));
         }
     }
 }

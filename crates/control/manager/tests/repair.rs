@@ -250,7 +250,8 @@ fn a_chunk_without_a_majority_is_left_alone_and_explained() {
     let node = world.node(b.0);
     (node.up, node.untrusted, node.trust) = (true, true, TrustId(99));
     world.settle();
-    assert_says(&world, &format!("start node {a}, or run `parvol node trust {b}`"));
+    assert_says(&world, &format!("start node {a}, or run `parvol node trust --without {a}`"));
+    assert_eq!(world.status().waiting[0].untrusted, [b]);
     assert_eq!(world.cluster.trust(world.now, a), Err(Rejection::NodeDown(a)));
     world.decide(|cluster, now| cluster.trust(now, b)).unwrap();
     assert_eq!(world.cluster.node_spec(b, 0).unwrap().trusted, Some(TrustId(99)));

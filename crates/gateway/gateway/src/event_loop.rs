@@ -29,6 +29,7 @@ pub(crate) enum Message {
     /// To the last query, or `None` if the call failed.
     ManagerReply(Option<OwnerReply>),
     Measure(SyncSender<GatewayReport>),
+    IsAttaching(SyncSender<bool>),
     /// Check the health of this chunk, which the manager cannot see.
     CheckHealth(u32),
     Stop,
@@ -146,6 +147,7 @@ impl<F: FrontEnd> EventLoop<F> {
                     .send(GatewayReport { epoch: self.epoch, uptime, broken, meters: volume.meters(now) })
                     .ok();
             }
+            Message::IsAttaching(reply) => _ = reply.send(self.state == State::Attaching),
             Message::CheckHealth(chunk) => volume.check_health(chunk),
             Message::Stop => {
                 self.reactor.net().stop_listening();

@@ -16,7 +16,7 @@ use tracing::warn;
 use crate::event_loop::{EventLoop, Message};
 use crate::layout_watcher::LayoutWatcher;
 use crate::ownership::{self, TAKEOVER_TIMEOUT};
-use crate::{DataPath, Error, FrontEnd, Loss, manager_session, reporter};
+use crate::{DataPath, Error, FrontEnd, Loss, manager_session, reporter, wait_log};
 
 /// Which volume to attach, and how.
 #[derive(Clone, Debug, Default)]
@@ -107,7 +107,7 @@ impl Gateway {
         let tls_transport = TlsTransport::new(managers.credential().cloned(), grant, callers);
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
         let mut may_release = !config.force;
-        let served = start_threads(&managers, key, owner, mailbox).and_then(|queries| {
+        let served = start_threads(&managers, config.name.clone(), key, owner, mailbox).and_then(|queries| {
             let volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
             let data_path = DataPath { volume, front_end };
             let mut event_loop =
@@ -131,6 +131,7 @@ impl Gateway {
 /// Returns where to send the volume's queries.
 fn start_threads(
     managers: &Managers,
+    name: String,
     volume: VolumeKey,
     owner: Owner,
     mailbox: Mailbox<Message>,
@@ -142,6 +143,8 @@ fn start_threads(
     let (callee, replies) = (managers.clone(), mailbox.clone());
     mailbox::spawn("session", move || manager_session::run(callee, volume.volume, to_carry, &replies))
         .map_err(Error::Start)?;
+    let (callee, asked) = (managers.clone(), mailbox.clone());
+    mailbox::spawn("wait log", move || wait_log::run(&callee, &name, &asked)).map_err(Error::Start)?;
     mailbox::spawn("report", move || reporter::run(managers, volume.volume, &mailbox))
         .map_err(Error::Start)?;
     Ok(queries)

@@ -10,6 +10,7 @@
 //! | `manager_session` | the thread that has the managers confirm the epoch, for the takeover and for vouching |
 //! | `reporter` | the thread that reports to the managers |
 //! | `stall_log` | names the chunks that keep the gateway waiting |
+//! | `wait_log` | the thread that asks a manager why the attachment waits |
 
 mod data_path;
 mod error;
@@ -21,6 +22,7 @@ mod manager_session;
 mod ownership;
 mod reporter;
 mod stall_log;
+mod wait_log;
 
 pub use data_path::DataPath;
 pub use error::{Error, Loss};

@@ -1,5 +1,6 @@
 //! `parvol node`, apart from running one.
 
+use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -92,6 +93,19 @@ impl Admin {
         report(self.json, &json!({ "trusted": ids }), |_| {
             format!("Vouched for the disk of node {}.", list(ids))
         })
+    }
+
+    /// Trusts no more nodes than the waiting chunks need, since each may be a mistake.
+    pub fn trust_without(&self, absent: &[u32]) -> Result<()> {
+        absent.iter().try_for_each(|&id| self.managers.node(NodeId(id)).map(drop))?;
+        let waiting = self.managers.status()?.waiting.into_iter().filter(|it| absent.contains(&it.node.0));
+        let untrusted: BTreeSet<_> = waiting.flat_map(|it| it.untrusted).map(|node| node.0).collect();
+        ensure!(
+            !untrusted.is_empty(),
+            "no chunk waits for node {} that trust would help, so no node was trusted; see `parvol status`",
+            list(absent)
+        );
+        self.trust(&Vec::from_iter(untrusted))
     }
 
     fn evacuate(&self, evacuation: &Evacuation, admin_state: AdminState, done: &str) -> Result<()> {

@@ -64,7 +64,7 @@ pub fn run(options: &Dev) -> Result<()> {
 
 impl Launcher {
     fn start(&mut self, volume: Option<&str>) -> Result<()> {
-        // The manager comes first and goes last, since nodes leave their marks with it.
+        // The manager comes first and goes last, so that it hears each node start and stop.
         self.until(MANAGER_START, |launcher| {
             for name in &launcher.layout.managers {
                 launcher.processes.ensure(name, &["manager", "run"])?;
@@ -74,12 +74,15 @@ impl Launcher {
         })?;
         self.until(NODE_START, Self::start_nodes)?;
         self.await_leaders()?;
-        let uri = volume.map(|name| self.attach(name)).transpose()?;
+        let status = self.managers.with_retry_for(TIMEOUT).status();
+        // The command that ends this wait needs `client.toml`, so the start must not wait for the volume.
+        let waiting = status.as_ref().ok().filter(|status| !status.waiting.is_empty());
+        waiting.iter().flat_map(|status| &status.problems).for_each(|problem| warn!("{problem}"));
+        let uri = volume.map(|name| self.attach(name, waiting.is_none())).transpose()?;
         let client = self.dir.join("client.toml");
         config::write(&client, &self.client_config())?;
 
-        let dashboard =
-            self.managers.with_retry_for(TIMEOUT).status().map(|status| admin::dashboard(&status).to_owned());
+        let dashboard = status.map(|status| admin::dashboard(&status).to_owned());
         println!(
             "A cluster of {} nodes is running in {}. Ctrl-C stops it.\n",
             self.layout.nodes.len(),
@@ -148,7 +151,7 @@ impl Launcher {
     }
 
     /// Gives the volume's URI.
-    fn attach(&mut self, name: &str) -> Result<String> {
+    fn attach(&mut self, name: &str, awaits_socket: bool) -> Result<String> {
         if let Err(CallError::NotFound(_)) = self.managers.volume(name) {
             let request = Create {
                 name: name.into(),
@@ -165,7 +168,8 @@ impl Launcher {
         self.processes.ensure(GATEWAY, &["attach", name, "--force", "--socket", socket, &pid_file])?;
         self.until(NODE_START, |launcher| {
             launcher.processes.check(GATEWAY)?;
-            Ok(UnixStream::connect(socket).err().map(|_| format!("{name} is not ready; see {GATEWAY}.log")))
+            let is_awaited = awaits_socket && UnixStream::connect(socket).is_err();
+            Ok(is_awaited.then(|| format!("{name} is not ready; see {GATEWAY}.log")))
         })?;
         Ok(format!("nbd+unix:///{name}?socket={socket}"))
     }

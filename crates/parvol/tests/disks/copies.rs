@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use crate::harness::{Attachment, Cluster, Process, Signal, qemu_io, succeed, try_qemu_io, wait_until};
+use crate::harness::{Attachment, Cluster, Process, Signal, qemu_io, succeed, wait_until};
 
 fn with_data() -> (Cluster, Attachment) {
     let cluster = Cluster::start_on_disk("");
@@ -46,11 +46,10 @@ fn write_to_the_copy(cluster: &Cluster, attachment: &Attachment) {
 fn assert_the_original_does_not_vote(cluster: &mut Cluster, attachment: &Attachment) {
     cluster.restart("node-2");
     cluster.restart("node-3");
-    cluster.wait_for_status("the chunk waits for node 1", |status| {
-        status["chunks"]["leaderless"] == 1 && status["problems"].to_string().contains("parvol node trust 2")
-    });
+    let mut read = cluster.stalled_io(attachment, "read -P 2 0 64k");
+    cluster.wait_until_awaited(1, 1);
     cluster.restart("node-1");
-    qemu_io(&attachment.uri, &["read -P 2 0 64k"]);
+    read.assert_succeeds();
     cluster.wait_healthy();
     cluster.run("volume verify db");
 }
@@ -73,12 +72,12 @@ fn an_old_copy_at_another_path_does_not_vote() {
 #[test]
 fn an_old_copy_does_not_vote_on_the_machine_that_the_disk_left() {
     for stop in [Signal::TERM, Signal::KILL] {
-        run_a_copy_and_return_to_the_original(stop, &[]);
+        run_a_copy_and_return_to_the_original(stop, &[("host", "elsewhere".into())]);
     }
 }
 
 #[test]
-fn an_old_copy_that_reaches_no_manager_is_refused_by_a_peer() {
+fn an_old_copy_that_reaches_no_manager_does_not_vote() {
     let (mut cluster, attachment) = with_data();
     cluster.signal("node-2", Signal::KILL);
     copy_node_2(&cluster, &[]);
@@ -87,15 +86,14 @@ fn an_old_copy_that_reaches_no_manager_is_refused_by_a_peer() {
     cluster.signal("manager", Signal::KILL);
     cluster.restart("node-2");
     cluster.restart("node-3");
-    wait_until("it stops", || cluster.pid("node-2").is_none());
-    wait_until("it says why", || cluster.log("node-2").contains("another copy of this disk has taken over"));
-    cluster.signal("node-3", Signal::KILL);
+    cluster.stalled_io(&attachment, "read -P 2 0 64k");
+    ["node-2", "node-3"].into_iter().for_each(|name| cluster.signal(name, Signal::KILL));
     cluster.restart("manager");
     assert_the_original_does_not_vote(&mut cluster, &attachment);
 }
 
 #[test]
-fn a_store_that_is_moved_and_given_a_new_address_votes_at_once() {
+fn a_store_that_is_moved_and_given_a_new_address_is_vouched_for_by_the_owner() {
     let (mut cluster, attachment) = with_data();
     cluster.signal("node-2", Signal::KILL);
     cluster.signal("node-3", Signal::KILL);
@@ -106,7 +104,7 @@ fn a_store_that_is_moved_and_given_a_new_address_votes_at_once() {
 }
 
 #[test]
-fn a_store_that_was_shut_down_cleanly_votes_at_once_on_another_machine() {
+fn a_store_that_was_shut_down_cleanly_is_vouched_for_on_another_machine() {
     let (mut cluster, attachment) = with_data();
     cluster.signal("node-2", Signal::TERM);
     cluster.signal("node-3", Signal::KILL);
@@ -122,7 +120,9 @@ fn two_copies_do_not_run_at_once_on_one_machine() {
     copy_node_2(&cluster, &[another_address(&cluster)]);
     cluster.restart("node-2");
     wait_until("it serves", || cluster.log("node-2").matches("listens on").count() == 2);
-    assert!(cluster.refuses("run", "node-2-copy").contains("with a copy of it"));
+    let mut copy = start_the_copy(&cluster, "");
+    assert!(!copy.wait().success() && copy.log().contains("this node is already running at"));
+    assert!(!copy.log().contains("listens on") && cluster.pid("node-2").is_some());
 }
 
 /// Starts `node-2-copy` beside the running node 2, and again while nothing could refuse it.
@@ -173,7 +173,7 @@ fn a_refused_copy_replaces_the_original_only_if_told_to_and_the_original_then_st
 }
 
 #[test]
-fn another_id_is_refused_before_the_store_or_any_mark_is_touched() {
+fn another_id_is_refused_before_the_store_is_touched() {
     let (mut cluster, attachment) = with_data();
     ["node-2", "node-3"].into_iter().for_each(|name| cluster.signal(name, Signal::TERM));
     let before = fs::read(cluster.path("node-2/store")).unwrap();
@@ -185,56 +185,36 @@ fn another_id_is_refused_before_the_store_or_any_mark_is_touched() {
     qemu_io(&attachment.uri, &["read -P 1 0 64k"]);
 }
 
-#[test]
-fn every_copy_of_a_closed_store_waits_for_a_manager_unless_told_not_to() {
-    let (cluster, attachment) = with_data();
-    cluster.signal("node-2", Signal::TERM);
-    cluster.signal("manager", Signal::KILL);
-    copy_node_2(&cluster, &[]);
-    let waiting = start_the_copy(&cluster, "");
-    wait_until("it says why it waits", || waiting.log().contains("waiting for a manager"));
-    drop(waiting);
-    let node = start_the_copy(&cluster, "");
-    wait_until("it serves", || node.log().contains("listens on"));
-    assert!(node.log().contains("cannot show that it has forgotten nothing"));
-    qemu_io(&attachment.uri, &["read -P 1 0 64k"]);
+/// A new owner remembers no write, so only the nodes' own rule keeps old data from it.
+fn stalled_takeover(cluster: &Cluster) -> Attachment {
+    let successor = cluster.begin_attach("db", "--force");
+    wait_until("it says what it waits for", || {
+        assert!(!successor.is_ready(), "an old disk voted");
+        successor.process.log().contains("parvol node trust --without 1")
+    });
+    successor
 }
 
-/// Bug 39: the last machine to shut down finds no manager, since etcd has lost its majority.
-#[test]
-#[should_panic(expected = "a node that was shut down cleanly may not vote")]
-fn known_issue_a_node_that_shuts_down_after_the_managers_cannot_vote() {
-    let (mut cluster, _attachment) = with_data();
-    for name in ["node-1", "node-2", "manager", "node-3"] {
-        cluster.signal(name, Signal::TERM);
-    }
-    ["manager", "node-2", "node-3"].into_iter().for_each(|name| cluster.restart(name));
-    let is_settled = |status: &serde_json::Value| status["nodes"]["up"] == 2;
-    cluster.wait_for_status("both nodes report", is_settled);
-    assert!(cluster.json("node list")[2]["suspects"] == 0, "a node that was shut down cleanly may not vote");
-}
-
-/// Nodes 2 and 3 are a majority, and neither holds the second write. Node 1 does, and stays down.
-fn assert_no_old_data_is_read(attachment: &Attachment) {
-    assert!(!try_qemu_io(&attachment.uri, &["read -P 1 0 64k"]), "an old disk voted, and old data was read");
-}
-
+/// Bug 44.
 #[test]
 fn an_old_copy_does_not_vote_although_no_manager_and_no_running_peer_knows_of_the_later_one() {
     let (mut cluster, attachment) = with_data();
     ["node-2", "node-3"].into_iter().for_each(|name| cluster.signal(name, Signal::KILL));
     copy_node_2(&cluster, &[]);
     cluster.restart("node-2-copy");
-    cluster.wait_for_status("it asks for trust", |status| {
-        status["problems"].to_string().contains("node trust 2")
-    });
-    cluster.run("node trust 2");
     qemu_io(&attachment.uri, &["write -P 2 0 64k"]);
     ["node-1", "node-2-copy", "manager"].into_iter().for_each(|name| cluster.signal(name, Signal::KILL));
     ["node-2", "node-3"].into_iter().for_each(|name| cluster.restart(name));
-    assert_no_old_data_is_read(&attachment);
+    cluster.stalled_io(&attachment, "read -P 2 0 64k");
+    drop(attachment);
+    cluster.restart("manager");
+    let mut successor = stalled_takeover(&cluster);
+    cluster.restart("node-1");
+    successor.wait_ready();
+    qemu_io(&successor.uri, &["read -P 2 0 64k"]);
 }
 
+/// Bug 45.
 #[test]
 fn an_old_image_does_not_vote_although_the_metadata_is_restored_to_the_same_moment() {
     let (mut cluster, attachment) = with_data();
@@ -243,11 +223,23 @@ fn an_old_image_does_not_vote_although_the_metadata_is_restored_to_the_same_mome
     let backup = fs::read(cluster.path("manager.redb")).unwrap();
     copy_node_2(&cluster, &[]);
     ["manager", "node-2"].into_iter().for_each(|name| cluster.restart(name));
+    cluster.wait_until_awaited(3, 1);
+    cluster.run("node trust --without 3");
     qemu_io(&attachment.uri, &["write -P 2 0 64k"]);
     ["node-1", "node-2", "manager"].into_iter().for_each(|name| cluster.signal(name, Signal::KILL));
     fs::write(cluster.path("manager.redb"), backup).unwrap();
     ["manager", "node-2-copy", "node-3"].into_iter().for_each(|name| cluster.restart(name));
-    assert_no_old_data_is_read(&attachment);
+    cluster.stalled_io(&attachment, "read -P 2 0 64k");
+    drop(attachment);
+    drop(stalled_takeover(&cluster));
+    cluster.restart("node-1");
+    cluster.wait_for_status("node 1 shows that the metadata is old", |status| {
+        status["problems"].to_string().contains("parvol manager recover")
+    });
+    cluster.signal("manager", Signal::TERM);
+    succeed(cluster.command("manager recover --config").arg(cluster.path("manager.toml")));
+    cluster.restart("manager");
+    qemu_io(&cluster.attach("db", "--force").uri, &["read -P 2 0 64k"]);
 }
 
 #[test]

@@ -11,6 +11,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Output};
 use std::thread;
+use std::time::Duration;
 
 pub use parvol_testbed::ports::{self, free_port};
 use parvol_testbed::{DevDir, memory_dir, wait_within};
@@ -21,6 +22,9 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 pub const PARVOL: &str = env!("CARGO_BIN_EXE_parvol");
+
+/// How long a test watches something that must not be served. An election and an owner's vouch take under half of it.
+const STALL: Duration = Duration::from_secs(5);
 
 /// Waits for a condition.
 #[track_caller]
@@ -85,6 +89,11 @@ impl Process {
     #[track_caller]
     pub fn stop(&mut self) {
         self.0.stop(Signal::TERM).unwrap();
+    }
+
+    #[track_caller]
+    pub fn assert_succeeds(&mut self) {
+        assert!(self.wait().success(), "{}", self.log());
     }
 }
 
@@ -282,6 +291,28 @@ impl Cluster {
         let process =
             Process::spawn(command.arg("--socket").arg(&socket), self.path(&format!("attach-{name}.log")));
         Attachment { process, uri: format!("nbd+unix:///{volume}?socket={}", socket.display()), socket }
+    }
+
+    /// Starts a command of qemu-io, and checks that it gets no answer, whether right, wrong or an error.
+    #[track_caller]
+    pub fn stalled_io(&self, attachment: &Attachment, command: &str) -> Process {
+        let mut qemu_io = Command::new("qemu-io");
+        qemu_io.args(["-f", "raw", &attachment.uri, "-c", command]);
+        let mut io = Process::spawn(&mut qemu_io, self.path("stalled-io.log"));
+        thread::sleep(STALL);
+        assert!(io.is_running(), "`{command}` was answered:\n{}", io.log());
+        io
+    }
+
+    /// Waits until `status` says that so many chunks wait for the node, and what to do about it.
+    #[track_caller]
+    pub fn wait_until_awaited(&self, node: u32, chunks: u64) {
+        self.wait_for_status(&format!("the chunks wait for node {node}"), |status| {
+            let advice = format!("start node {node}, or run `parvol node trust --without {node}`");
+            status["health"] == "unavailable"
+                && status["waiting"][0]["chunks"] == chunks
+                && status["problems"].to_string().contains(&advice)
+        });
     }
 
     /// Signals `node-ID` or `manager`. After a signal that ends it, waits until it has gone.

@@ -144,7 +144,7 @@ fn every_role_is_scraped_and_a_stall_raises_an_alert_with_no_manager() {
     let mut write = Process::spawn(write.args([&disk.uri, "-c", "write 0 4k"]), cluster.path("write.log"));
     prometheus.wait_for("ALERTS{alertname='ParvolVolumeStalled', volume='db', alertstate='firing'}");
     prometheus.wait_for("ALERTS{alertname='ParvolNoActiveManager'} and on() up{job='node'} == 1");
-    cluster.restart("node-3");
+    ["node-2", "node-3"].into_iter().for_each(|name| cluster.restart(name));
     assert!(write.wait().success());
     prometheus.wait_for("absent(ALERTS{alertname='ParvolVolumeStalled'})");
 }

@@ -19,7 +19,7 @@ fn every_recipe_works_as_written() {
         page.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap()).collect();
     assert_eq!(page.matches("```").count(), 2 * recipes.len(), "a block is not marked as a shell's");
     let steps = recipes.iter().enumerate().map(|(number, recipe)| format!("{recipe}echo > done-{number}\n"));
-    let script = format!("trap 'rm -rf \"$memory\"' EXIT\n{}", steps.collect::<String>());
+    let script = steps.collect::<String>();
 
     let dir = tempfile::Builder::new().prefix("recipes-").tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let path =

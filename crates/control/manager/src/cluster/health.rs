@@ -17,6 +17,7 @@ use super::records::Member;
 use super::space::Space;
 use super::succession::Voters;
 use super::views::nodes_of;
+use super::waiting::{Absence, Wait};
 use super::{ChunkRecord, Cluster};
 
 const MAJORITY: usize = REPLICAS / 2 + 1;
@@ -38,11 +39,10 @@ pub(super) enum Fault {
         down: Vec<NodeId>,
     },
     /// A majority is up, but not a majority that may vote (C9).
-    Untrusted {
-        untrusted_replicas: Vec<NodeId>,
-        down: Vec<NodeId>,
-    },
+    Untrusted(Wait),
     Down(Vec<NodeId>),
+    /// A majority is up, but not without these nodes, which reach none of their peers.
+    Isolated(Vec<NodeId>),
     /// It has a leader, and too few followers with room to keep up.
     NoRoom(Vec<NodeId>),
     Electing,
@@ -224,8 +224,8 @@ impl<'a> Assessment<'a> {
                 (mild @ (Fault::NoRoom(_) | Fault::Electing), old) => mild.min(old),
                 // No trust makes up for old voters that are absent.
                 (
-                    Fault::Untrusted { .. },
-                    old @ (Fault::Lost(_) | Fault::LostAndDown { .. } | Fault::Down(_)),
+                    Fault::Untrusted(_),
+                    old @ (Fault::Lost(_) | Fault::LostAndDown { .. } | Fault::Down(_) | Fault::Isolated(_)),
                 ) => old,
                 (fault, _) => fault,
             },
@@ -241,21 +241,30 @@ impl<'a> Assessment<'a> {
         let lost = voters().filter(|member| cluster.is_lost(member));
         let lost = Vec::from_iter(BTreeSet::from_iter(lost.map(|member| (member.replica.node, member.disk))));
         let down = nodes_of(voters().filter(|m| !cluster.is_lost(m) && node(m).live(now).is_none()));
-        let untrusted_replicas =
-            nodes_of(voters().filter(|member| word(member).is_some_and(|word| word.untrusted)));
+        let is_isolated = |member: &Member| node(member).live(now).is_some_and(|it| it.report.is_isolated);
+        let isolated = nodes_of(voters().filter(|m| !cluster.is_lost(m) && is_isolated(m)));
+        let untrusted = nodes_of(voters().filter(|member| word(member).is_some_and(|word| word.untrusted)));
         let full = nodes_of(voters().filter(|member| node(member).is_full(now)));
         let is_led = voters().filter_map(word).any(|word| word.leading.is_some());
         let (absent, spare) = (lost.len() + down.len(), voters().count().saturating_sub(MAJORITY));
+        let wait_for = |node: Option<&NodeId>, absence| Wait::new(*node?, absence, &untrusted);
+        let wait = wait_for(lost.first().map(|(node, _)| node), Absence::OtherDisk)
+            .or_else(|| wait_for(down.first(), Absence::Down))
+            .or_else(|| wait_for(isolated.first(), Absence::Isolated));
         if lost.len() > spare {
             Fault::Lost(lost)
         } else if absent > spare && down.len() <= spare {
             Fault::LostAndDown { lost, down }
         } else if absent > spare {
             Fault::Down(down)
-        } else if absent > 0 && absent + untrusted_replicas.len() > spare {
-            Fault::Untrusted { untrusted_replicas, down }
+        } else if absent + isolated.len() > spare {
+            Fault::Isolated(isolated)
+        } else if let Some(wait) = wait {
+            Fault::Untrusted(wait)
         } else if is_led && absent + full.len() > spare {
             Fault::NoRoom(full)
+        } else if let Some(wait) = full.iter().find_map(|node| wait_for(Some(node), Absence::Full)) {
+            Fault::Untrusted(wait)
         } else {
             Fault::Electing
         }

@@ -30,6 +30,7 @@ mod succession;
 mod timelines;
 mod views;
 mod volumes;
+mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;

@@ -1,16 +1,16 @@
 //! What is wrong with the cluster and what is being done about it, in plain words.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parvol_api::{AdminState, GatewayState, Health, NodeCounts, Reserve, Status};
 use parvol_types::limits::REPLICAS;
 use parvol_types::{DiskId, NodeId, Time, VolumeId};
 
-use super::Cluster;
 use super::health::{Affected, Assessment, Fault, Findings};
 use super::nodes::Node;
+use super::{Cluster, waiting};
 
 /// How many sentences of one kind fit on a screen beside the others.
 const SENTENCES: usize = 4;
@@ -55,6 +55,7 @@ impl Cluster {
             repair: None,
             problems,
             warnings: self.durability_warning().into_iter().chain(self.space_warnings(now)).collect(),
+            waiting: waiting::awaited_nodes(&findings),
         };
         self.add_metadata_problem(now, &mut status);
         status
@@ -62,25 +63,35 @@ impl Cluster {
 
     /// A sentence for each of the worst findings, the worst first.
     pub(super) fn explain(&self, findings: &Findings) -> Vec<String> {
-        let mut sentences = Vec::new();
+        let waiting = waiting::explain(findings);
+        let mut sentences = Vec::from_iter(
+            waiting.map(|(chunks, clause)| format!("{} stalled: {clause}.", self.subject(chunks))),
+        );
         let mut gateways = findings.gateways.clone();
         gateways.sort_by_key(|&(_, _, time)| Reverse(time));
         for health in [Health::Unavailable, Health::Unknown, Health::Degraded] {
             let faults = findings.faults.iter().filter(|(fault, _)| fault.health() == health);
-            sentences.extend(abridge(faults, |(fault, &chunks)| self.explain_fault(fault, chunks)));
+            let faults = faults.filter_map(|(fault, &chunks)| self.explain_fault(fault, chunks));
+            sentences.extend(abridge(faults, |sentence| sentence));
             let gateways = gateways.iter().filter(|(_, state, _)| state.health() == health);
             sentences.extend(abridge(gateways, |&(id, state, time)| self.explain_gateway(id, state, time)));
         }
         sentences
     }
 
-    fn explain_fault(&self, fault: &Fault, Affected { first, count }: Affected) -> String {
+    /// The start of a sentence about these chunks, with its verb.
+    fn subject(&self, Affected { first, count }: Affected) -> String {
         let first = format!("{}/{}", self.volumes[&first.volume].record.name, first.index);
-        let which = match count {
+        match count {
             1 => format!("Chunk {first} is"),
             count => format!("Chunk {first} and {} more are", count - 1),
-        };
-        match fault {
+        }
+    }
+
+    /// `None` for the faults that [`waiting::explain`] covers together.
+    fn explain_fault(&self, fault: &Fault, chunks: Affected) -> Option<String> {
+        let (which, count) = (self.subject(chunks), chunks.count);
+        Some(match fault {
             Fault::NotFound => format!("{which} on no node that reported to the last recovery."),
             Fault::Lost(lost) => format!(
                 "{which} stalled: two nodes run on other disks now, and one of the old disks must come back: {}.",
@@ -96,17 +107,12 @@ impl Cluster {
                 name_nodes(down),
                 name_disks(lost)
             ),
-            Fault::Untrusted { untrusted_replicas, down } => {
-                let ids: Vec<_> = untrusted_replicas.iter().map(NodeId::to_string).collect();
-                let start =
-                    if down.is_empty() { String::new() } else { format!("start {}, or ", name_nodes(down)) };
-                format!(
-                    "{which} stalled: {} cannot prove that nothing was forgotten while down; {start}run \
-                     `parvol node trust {}` if no disk was restored from an older copy.",
-                    name_nodes(untrusted_replicas),
-                    ids.join(" ")
-                )
-            }
+            Fault::Untrusted(_) => return None,
+            Fault::Isolated(nodes) => format!(
+                "{which} stalled without a majority, since no peer answers {}; if that lasts, check the network \
+                 between the nodes.",
+                name_nodes(nodes)
+            ),
             Fault::Down(nodes) => {
                 format!("{which} stalled without a majority, waiting for {}.", name_nodes(nodes))
             }
@@ -132,7 +138,7 @@ impl Cluster {
                 "{which} kept twice on host {host}, and would not survive its loss. Replicas are spread once \
                  nodes with room run on three hosts."
             ),
-        }
+        })
     }
 
     fn explain_gateway(&self, volume: VolumeId, state: GatewayState, time: Duration) -> String {
@@ -245,12 +251,8 @@ impl Cluster {
 
     fn durability_warning(&self) -> Option<String> {
         let volatile = self.nodes.iter().filter(|(_, node)| !node.is_removed() && node.is_volatile());
-        let volatile: Vec<_> = volatile.map(|(&id, _)| id).collect();
-        let nodes = match volatile.len() {
-            0 => return None,
-            1..=REPLICAS => name_nodes(&volatile),
-            count => format!("node {} and {} more", volatile[0], count - 1),
-        };
+        let volatile: BTreeSet<_> = volatile.map(|(&id, _)| id).collect();
+        let nodes = (!volatile.is_empty()).then(|| name_some_nodes(&volatile))?;
         Some(format!(
             "Writes are not durable on {nodes}: a store in memory is lost when its machine stops. For data that \
              matters, set `data` to a disk."
@@ -295,6 +297,15 @@ fn name_disks(disks: &[(NodeId, DiskId)]) -> String {
 
 fn name_nodes(nodes: &[NodeId]) -> String {
     nodes.iter().map(|node| format!("node {node}")).collect::<Vec<_>>().join(" and ")
+}
+
+/// Names a few nodes, and counts many.
+pub(super) fn name_some_nodes(nodes: &BTreeSet<NodeId>) -> String {
+    let nodes = Vec::from_iter(nodes.iter().copied());
+    match nodes.len() {
+        ..=REPLICAS => name_nodes(&nodes),
+        count => format!("node {} and {} more", nodes[0], count - 1),
+    }
 }
 
 pub(crate) fn roughly(duration: Duration) -> humantime::FormattedDuration {

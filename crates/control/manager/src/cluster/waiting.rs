@@ -1,0 +1,93 @@
+//! The chunks that wait for their third voter, because the other two cannot both prove that they are current (C9).
+//!
+//! One lost machine can leave thousands of chunks so, on hundreds of nodes. They get one sentence, with one command.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parvol_api::AwaitedNode;
+use parvol_types::NodeId;
+
+use super::health::{Affected, Fault, Findings};
+use super::status::name_some_nodes;
+
+/// Why a voter cannot readmit the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Absence {
+    Down,
+    Isolated,
+    Full,
+    OtherDisk,
+}
+
+impl Absence {
+    /// What brings such nodes back. Their names follow.
+    fn remedy(self) -> &'static str {
+        match self {
+            Self::Down => "start",
+            Self::Isolated => "repair the network of",
+            Self::Full => "make room on",
+            Self::OtherDisk => "bring back the old disk of",
+        }
+    }
+}
+
+/// What one chunk waits for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Wait {
+    node: NodeId,
+    absence: Absence,
+    untrusted: Vec<NodeId>,
+}
+
+impl Wait {
+    /// `None` if no voter on another node is untrusted, so that the chunk does not need this one.
+    pub fn new(node: NodeId, absence: Absence, untrusted: &[NodeId]) -> Option<Self> {
+        let untrusted: Vec<_> = untrusted.iter().copied().filter(|&other| other != node).collect();
+        (!untrusted.is_empty()).then_some(Self { node, absence, untrusted })
+    }
+}
+
+fn waits(findings: &Findings) -> impl Iterator<Item = (&Wait, Affected)> {
+    findings.faults.iter().filter_map(|(fault, &affected)| match fault {
+        Fault::Untrusted(wait) => Some((wait, affected)),
+        _ => None,
+    })
+}
+
+pub(super) fn awaited_nodes(findings: &Findings) -> Vec<AwaitedNode> {
+    let mut nodes = BTreeMap::<NodeId, (usize, BTreeSet<NodeId>)>::new();
+    for (wait, affected) in waits(findings) {
+        let (chunks, untrusted) = nodes.entry(wait.node).or_default();
+        *chunks += affected.count;
+        untrusted.extend(&wait.untrusted);
+    }
+    let awaited =
+        |(node, (chunks, untrusted))| AwaitedNode { node, chunks, untrusted: Vec::from_iter(untrusted) };
+    nodes.into_iter().map(awaited).collect()
+}
+
+/// All the chunks that wait, and a clause that gives the cause and the remedies.
+pub(super) fn explain(findings: &Findings) -> Option<(Affected, String)> {
+    let all = waits(findings)
+        .map(|(_, affected)| affected)
+        .reduce(|a, b| Affected { first: a.first.min(b.first), count: a.count + b.count })?;
+    let (mut absent, mut untrusted) = (BTreeMap::<Absence, BTreeSet<NodeId>>::new(), BTreeSet::new());
+    for (wait, _) in waits(findings) {
+        absent.entry(wait.absence).or_default().insert(wait.node);
+        untrusted.extend(&wait.untrusted);
+    }
+    let remedies: Vec<_> = absent
+        .iter()
+        .map(|(absence, nodes)| format!("{} {}", absence.remedy(), name_some_nodes(nodes)))
+        .collect();
+    let ids: Vec<_> =
+        BTreeSet::from_iter(absent.values().flatten()).into_iter().map(NodeId::to_string).collect();
+    let clause = format!(
+        "{} cannot prove that nothing was forgotten while down or cut off; {}, or run `parvol node trust --without {}` \
+         if no disk was restored from an older copy",
+        name_some_nodes(&untrusted),
+        remedies.join(" and "),
+        ids.join(" ")
+    );
+    Some((all, clause))
+}
