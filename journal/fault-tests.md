@@ -16,7 +16,10 @@ very busy with other work, with a load average of 40 to 400.
 | After a takeover the old owner is refused and says so; `EPERM` changed nothing; a takeover names what it waits for (C6) | the checker; five kinds of takeover; `takeover-waits` |
 | Requests wait and do not fail; other chunks go on; I/O resumes (C7) | no error without `--io-timeout`; every chunk must serve during a fault of one node and after any; `no-majority`, `interrupted-catch-up`, `dead-connections` |
 | A node that returns unseats nobody | `returning-node` |
-| Old and empty disks wait; a crash or clean shutdown does not; power loss waits for `node trust` (C9) | `old-disk` (four ways), `crash-and-shutdown`, `power-loss` |
+| Old and empty disks wait, also if the metadata was restored with them (C9) | `old-disk` (four ways), `old-disk-and-metadata`, `forgotten-takeover` |
+| Beside a dead node, one that returns serves by itself if an owner and a manager are there (C9) | `crash-and-shutdown`, `power-loss`, `second-fault` |
+| Otherwise it waits for the third node or for the command that `status` gives (C9) | `nobody-vouches`, `takeover-waits` |
+| The loss of a machine with a node and the gateway needs no operator (C9) | `node-and-gateway` |
 | Damage is never returned, is mended, and is not absence; EIO retires the disk (C10) | flipped bits, garbled packets; `repair-on-read`, `scrub`, `every-copy-damaged`, `failed-disk` |
 | A full disk still reads, trims, deletes and elects (C11) | `full-store`, `full-file-system`; random full disks |
 | No manager is needed (C12) | `no-manager`; a dead manager beside other faults |

@@ -12,6 +12,9 @@ use crate::lab::process::start_on;
 use crate::lab::{admin, pass, wait_for};
 use crate::rig::{Rig, VOLUME};
 
+/// A node that is away for this long has lost every connection, and with them its proof that it was not restored.
+pub const UNTIL_UNTRUSTED: Duration = Duration::from_secs(5);
+
 /// Each strikes one node, unless it names another victim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
-use crate::fault::Fault;
+use crate::fault::{Fault, UNTIL_UNTRUSTED};
 use crate::history::{Exchange, Moment, Request, Verb};
 use crate::holes::{APPEND, Holes};
 use crate::lab::cluster::Plan;
@@ -29,6 +29,8 @@ pub enum Figure {
     Failover,
     /// Its disk hangs; the disks are loop devices for this
     HungDisk,
+    /// One node is dead, and another returns from a crash, a power cut, a pause or a cut
+    SecondFault,
     /// Elections while pages are written flat out and nothing fails
     Calm,
     /// The takeover of 200 chunks from a paused owner
@@ -66,6 +68,13 @@ impl Figure {
             }),
             Self::HungDisk => Rig::run(&Plan { breakable_disks: true, ..plan }, many, |rig| {
                 failover(rig, Fault::HungDisk, effort)
+            }),
+            Self::SecondFault => Rig::run(&Plan { breakable_disks: true, ..plan }, many, |rig| {
+                rig.cluster.kill(&[3])?;
+                [Fault::Kill, Fault::PowerLoss, Fault::Pause, Fault::CutOff]
+                    .into_iter()
+                    .try_for_each(|it| second_fault(rig, it, effort))?;
+                rig.cluster.start_node(3)
             }),
             Self::Calm => Rig::run(&plan, many, |rig| calm(rig, effort)),
             Self::Takeover => Rig::run(&plan, pages(200, 10 * 1024 * MIB), |rig| takeover(rig, effort)),
@@ -128,6 +137,24 @@ fn longest_wait(rig: &Rig, struck: Moment, chunks: &[u64]) -> Result<Duration> {
         from = rig.load.now();
     }
     Ok(longest)
+}
+
+/// From the end of the fault until each of the 390 chunks has acknowledged a write. The goal is 5 s.
+fn second_fault(rig: &mut Rig, fault: Fault, effort: Effort) -> Result<()> {
+    let mut waits = Vec::new();
+    rig.load.set_rate(STEADY);
+    for node in [1, 2].into_iter().cycle().take(effort.repeats as usize) {
+        pass(REPORTED)?;
+        let cure = fault.inflict(rig, node, node, &mut rand::rng())?;
+        pass(UNTIL_UNTRUSTED)?;
+        rig.note(format_args!("curing {fault:?} (node {node})"));
+        let cured = rig.load.now();
+        cure(rig)?;
+        waits.push(until_last(cured, &rig.probe(Verb::Write, 0..rig.shape.chunks)?.served()?));
+    }
+    rig.quiesce()?;
+    rig.load.sweep()?;
+    report(&format!("{fault:?} beside a dead node: {}", spread(waits)))
 }
 
 /// Once leadership has evened out: the node that leads most, and its chunks.

@@ -169,6 +169,15 @@ impl Cluster {
         self.control.places().try_for_each(|place| self.control.kill(place))
     }
 
+    /// Stops the one manager, rebuilds its metadata from the nodes, and starts it again.
+    pub fn recover_metadata(&mut self) -> Result<()> {
+        self.kill_manager()?;
+        let host = Host::Manager(0);
+        let status = start_on(host, &format!("manager recover --config {host}.toml --insecure"))?.wait()?;
+        ensure!(status.success(), "C16: the metadata was not recovered ({status})");
+        self.start_manager()
+    }
+
     pub fn processes(&mut self) -> impl Iterator<Item = &mut Process> {
         self.nodes.values_mut().chain(self.control.processes())
     }

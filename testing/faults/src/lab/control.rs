@@ -10,7 +10,7 @@ use rustix::process::Signal;
 
 use super::cluster::Plan;
 use super::network::Host;
-use super::process::{Process, spawn, start_on};
+use super::process::{Process, shell, spawn, start_on};
 
 pub struct Control {
     etcd: Option<EtcdConfig>,
@@ -61,6 +61,18 @@ impl Control {
     pub fn signal(&mut self, place: usize, signal: Signal) -> Result<()> {
         let processes = self.running.get_mut(&place).context("the manager is not running")?;
         processes.iter_mut().try_for_each(|process| process.signal(signal))
+    }
+
+    /// Copies the file of the one manager as it is at one instant.
+    pub fn take_image(&mut self) -> Result<()> {
+        self.signal(0, Signal::STOP)?;
+        shell("cp manager.redb manager.old")?;
+        self.signal(0, Signal::CONT)
+    }
+
+    /// The manager must be dead.
+    pub fn restore_image(&self) -> Result<()> {
+        shell("cp manager.old manager.redb")
     }
 
     pub fn processes(&mut self) -> impl Iterator<Item = &mut Process> {

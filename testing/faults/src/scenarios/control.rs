@@ -14,6 +14,9 @@ use crate::lab::{admin, pass, wait_for};
 use crate::rig::{CRUISE, Rig, Shape, VOLUME};
 use crate::{MIB, Tally, nemesis};
 
+/// A node that returns counts as failed until it is readmitted. Only a manager could say when that has happened.
+const READMISSION: Duration = Duration::from_secs(5);
+
 /// Every node fails in turn and comes back, and then all do, with no manager.
 pub fn no_manager() -> Result<Tally> {
     no_control_plane(&Plan::default())
@@ -74,6 +77,7 @@ fn no_control_plane(plan: &Plan) -> Result<Tally> {
             let cure = rig.amid_surge(|rig| fault.inflict(rig, node, node, &mut rand::rng()))?;
             rig.expect_service().with_context(|| format!("C12: after a node's {fault:?}"))?;
             cure(rig)?;
+            pass(READMISSION)?;
         }
         rig.amid_surge(|rig| rig.cluster.kill(&[1, 2, 3]))?;
         (1..=3).try_for_each(|id| rig.cluster.start_node(id))?;

@@ -5,8 +5,9 @@ mod control;
 mod damage;
 mod health;
 mod majority;
-mod memory;
 mod owners;
+mod restarts;
+mod restores;
 mod strangers;
 
 use std::time::Duration;
@@ -16,10 +17,12 @@ use anyhow::{Context, Result, ensure};
 use crate::Tally;
 use crate::lab::{admin, pass, wait_for};
 use crate::load::Tickets;
-use crate::rig::VOLUME;
+use crate::rig::{Rig, VOLUME};
 
 /// How long a request must go unanswered to count as stalled. Many times what a failover takes.
 const STALL: Duration = Duration::from_secs(3);
+/// The same for a stall that no vouch may end. Longer than the 5 s in which one should.
+const NO_VOUCH: Duration = Duration::from_secs(6);
 /// Longer than a leader stays before it hands over to the one that the manager prefers.
 const HAND_OVER: Duration = Duration::from_secs(4);
 
@@ -48,9 +51,14 @@ pub const ALL: &[Scenario] = &[
     scenario("io-timeout", false, majority::io_timeout),
     scenario("returning-node", false, majority::returning_node),
     scenario("interrupted-catch-up", false, majority::interrupted_catch_up),
-    scenario("old-disk", true, memory::old_disk),
-    scenario("crash-and-shutdown", true, memory::crash_and_shutdown),
-    scenario("power-loss", true, memory::power_loss),
+    scenario("old-disk", true, restores::old_disk),
+    scenario("old-disk-and-metadata", false, restores::old_disk_and_metadata),
+    scenario("forgotten-takeover", true, restores::forgotten_takeover),
+    scenario("crash-and-shutdown", true, restarts::crash_and_shutdown),
+    scenario("power-loss", true, restarts::power_loss),
+    scenario("second-fault", false, restarts::second_fault),
+    scenario("node-and-gateway", true, restarts::node_and_gateway),
+    scenario("nobody-vouches", true, restarts::nobody_vouches),
     scenario("repair-on-read", true, damage::repair_on_read),
     scenario("scrub", true, damage::scrub),
     scenario("every-copy-damaged", false, damage::every_copy_damaged),
@@ -69,9 +77,25 @@ pub const ALL: &[Scenario] = &[
 ];
 
 fn expect_stall(tickets: &mut Tickets) -> Result<()> {
-    let ended = tickets.ended_within(STALL);
+    expect_silence(tickets, STALL)
+}
+
+fn expect_no_vouch(tickets: &mut Tickets) -> Result<()> {
+    expect_silence(tickets, NO_VOUCH)
+}
+
+fn expect_silence(tickets: &mut Tickets, time: Duration) -> Result<()> {
+    let ended = tickets.ended_within(time);
     ensure!(ended.is_empty(), "a request should have stalled: {}", ended[0]);
     Ok(())
+}
+
+/// The takeover that has begun must name all the chunks, and go on waiting.
+fn expect_takeover_to_wait(rig: &mut Rig) -> Result<()> {
+    let chunks = (0..rig.shape.chunks).map(|chunk| chunk.to_string()).collect::<Vec<_>>().join(",");
+    pass(NO_VOUCH)?;
+    ensure!(!rig.is_attached()?, "C6: a takeover returned although no chunk had a majority that may vote");
+    wait_for("the takeover names its chunks", || Ok(rig.gateway()?.output().contains(&chunks)))
 }
 
 /// Each chunk's leader, for a story that depends on it. Any replica may win the first election, so for

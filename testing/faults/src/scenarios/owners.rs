@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
-use super::{STALL, replicas};
+use super::{STALL, expect_takeover_to_wait, replicas};
 use crate::fault::lose;
 use crate::history::{Request, Verb};
 use crate::lab::cluster::Plan;
@@ -75,13 +75,12 @@ pub fn takeover_waits() -> Result<Tally> {
 
         rig.amid_surge(|rig| rig.cluster.kill(&[1, 2]))?;
         let mut old = rig.attach()?.context("there was no owner")?;
-        wait_for("the takeover names its chunks", || {
-            Ok(rig.gateway()?.output().contains("0,1,2,3,4,5,6,7"))
-        })?;
-        ensure!(!rig.is_attached()?, "C6: a takeover returned although no chunk had a majority");
+        expect_takeover_to_wait(rig).context("with two nodes down")?;
+        // The old owner may no longer vouch, and the new one cannot yet.
         rig.cluster.start_node(1)?;
+        expect_takeover_to_wait(rig).context("C9: with one node down and one restarted")?;
+        rig.cluster.start_node(2)?;
         rig.expect_service()?;
-        old.wait()?;
-        rig.cluster.start_node(2)
+        old.wait().map(drop)
     })
 }
