@@ -532,3 +532,19 @@ C9 and C12 changed: two voters serve alone only if neither has had a break, or i
 | `metadata`: `a_clean_restart_under_old_metadata_...` and `..._during_a_recovery_keeps_the_nodes_vote` | A read is served with one node down and one restarted | No manager can confirm the owner | The read waits, and is right once the third node is back |
 | `seeing`: `every_role_is_scraped_...` | One of two dead nodes ends the stall, with no manager | The same | Both are restarted |
 | `manager/tests/health.rs` and `repair.rs`, five checks | `status` says `node trust ID` | It says `--without N` | The new words, and that `waiting` names the same ID |
+
+## The fault tests and the audit, now that every start is untrusted
+
+C9 and C12 changed: a node that has restarted no longer makes a majority with one other, unless the owner vouches for both.
+No checker of answers changed, and every history below is still judged whole.
+
+| Test | It asserted | Why that is now wrong | It now asserts |
+|---|---|---|---|
+| `faults`: `takeover-waits` | With two nodes dead, one's return ends a takeover | The old owner may no longer vouch, and the new one cannot yet | The takeover still waits 6 s after that return, and ends when the third returns |
+| `faults`: `power-loss` | A power cut beside a dead node stalls until `node trust` | The owner now vouches | It serves by itself, also when both lose power, and all data is read back. The stall, the advice and `node trust` moved to `nobody-vouches`, where the owner dies too |
+| `faults`: `no-manager`, `no-etcd` | Service when a node fails at the instant that the last one returns | Until that one is readmitted, these are two failures. Both passed, but only by winning a race | The same, with 5 s under load between a return and the next failure |
+| `faults`: `old-disk` | No answer for 3 s | A wrong vouch might take longer | No answer for 6 s |
+| The audit's `power`, and "power is back for two" in `script` | Two nodes stall after a power cut, until `node trust` | The owner now vouches | They serve by themselves. Then the owner loses power too, and the old expectations follow |
+| The audit's `script`: "it votes again at once" | A takeover ends when one of two crashed nodes returns | As for `takeover-waits` | It stalls until the third returns. Then the crash and the clean shutdown are repeated under an owner, and must serve |
+| The audit's `script`: "the machine must be vouched for" | An empty disk and a restarted machine stall until `node trust` | The owner now vouches | They serve, and the cluster mends, with no operator |
+| The audit's step `forget` | It deleted a machine's witness | There is none | Removed. Of the two images of a clean shutdown that it told apart, one is now taken after a crash |

@@ -157,10 +157,6 @@ class Cluster:
         limited = "sh", "-c", f'echo $$ > {disk.cgroup}/cgroup.procs; exec "$@"', "sh"
         self.nodes[node] = self.spawn(name, node, *limited, self.binary, "node", "run", "--config", config, *self.insecure)
 
-    def forget(self, node):
-        """What a restart of the machine does to its memory."""
-        shell(f"rm -rf /run/memory-{node}")
-
     def start_gateway(self, owner, *flags):
         host = GATEWAYS[owner % 2]
         address = (ip(host), GATEWAY_PORT + owner) if self.plan.tcp else f"gateway-{owner}.sock"

@@ -33,7 +33,6 @@ class SmallCluster(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self):
         asyncio.get_running_loop().set_debug(False)
         self.dir = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.memory = self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))
         self.how = dict(cwd=self.dir, env=os.environ | {"PARVOL_CONFIG": "c/client.toml"}, text=True)
 
     def start(self, words):

@@ -65,7 +65,7 @@ class Room:
         self.drives = {m: Drive(self.dir, m) for m in NODES}
 
     def places(self, m):
-        return dict(machine=m, data=self.dir / f"data-{m}", logs=self.dir / f"logs-{m}", memory=f"/run/memory-{m}")
+        return dict(machine=m, data=self.dir / f"data-{m}", logs=self.dir / f"logs-{m}")
 
     def run(self):
         for number, step in enumerate(Script().steps):

@@ -18,7 +18,7 @@ class Machine:
     def __init__(self, options):
         self.options, self.index, self.hosts = options, options.machine, options.hosts
         self.host = self.hosts[self.index]
-        self.data, self.logs, self.memory = Path(options.data), Path(options.logs), Path(options.memory)
+        self.data, self.logs = Path(options.data), Path(options.logs)
         self.random = random.Random(f"{options.seed} {self.index} {options.step}")
         self.managers = [f"{self.hosts[RIGHT]}:{port}" for port in MANAGER_PORTS]
         self.store = self.data / "node" / "store"
@@ -110,10 +110,6 @@ class Machine:
             self.kill() if killing else self.send(signal.SIGSTOP)
             time.sleep(self.random.uniform(0, 1))
             self.start() if killing else self.send(signal.SIGCONT)
-
-    def forget(self):
-        """What a restart of the machine does to its memory."""
-        shutil.rmtree(self.memory, ignore_errors=True)
 
     def take_image(self):
         shutil.copytree(self.store.parent, self.data / "image")

@@ -26,11 +26,11 @@ PROMISES = {
     18: "I/O resumes by itself when a majority returns",
     19: "Kills, pauses, cuts, lost packets and wrong clocks never cost a right answer",
     20: "About 130 elections at once end within seconds, and lose nothing",
-    21: "Attached volumes serve and fail over with every manager down",
+    21: "Attached volumes serve, and survive the failure of any one replica, with every manager down",
     22: "A rolling restart fails no request, and a node that returns catches up",
     23: "An empty or old disk catches up before it votes or answers",
-    24: "A node that crashed or was shut down cleanly votes again at once",
-    25: "After a power cut three replicas settle; two wait for `node trust`, and `status` says so",
+    24: "Beside a dead node, one that returns from a restart, a power cut, a pause or a cut serves by itself, given an owner and a manager",
+    25: "After a power cut three replicas settle; two without an owner wait for `node trust`, and `status` says so",
     26: "An old copy of a disk is recognised at another path",
     27: "A damaged block is never returned, and is repaired",
     28: "Damage on the wire is caught",
@@ -66,6 +66,8 @@ PROMISES = {
     58: "A paused gateway refuses nothing to a client that awaits its replies, and keeps a silent client before its successor",
     59: "A clone of a running node is refused, stays refused, and disturbs nothing",
     60: "Health is never unavailable while replicas move and I/O is served",
+    61: "A disk that was restored together with the metadata gives no answer before it has caught up",
+    62: "The loss of a machine with a node and the gateway on it needs no operator",
 }
 LEFT_TO_OTHERS = {49: "see `make bench`"}
 

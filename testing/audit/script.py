@@ -32,7 +32,7 @@ class Loss(NamedTuple):
 
 
 HEAL = Partition((), (), False)
-KILL, START, FORGET, WIPE, RESTORE = ("kill",), ("start",), ("forget",), ("wipe",), ("restore_image",)
+KILL, START, WIPE, RESTORE = ("kill",), ("start",), ("wipe",), ("restore_image",)
 AGREES, SHUT_DOWN = ("agrees",), ("kill", "node", signal.SIGTERM)
 
 
@@ -83,25 +83,31 @@ class Script:
         unavailable = "says", "C7", '"health": "unavailable"', "status", "--json"
         parts = {N2: [KILL], LEFT: [pause(1), self.attach(patience=4)]}
         self.step("a second crashes, and a takeover must wait", parts, ("stalls", "C1 C6 C7", 4), unavailable)
-        self.step("it votes again at once", {N2: [START], LEFT: [("names_chunks", self.owner)]}, self.serves("C7 C9"))
-        self.step("its machine is shut down cleanly", {N2: [SHUT_DOWN, FORGET]})
-        self.step("it votes again at once", {N2: [START]}, self.serves("C9"))
+        parts = {N2: [START], LEFT: [("names_chunks", self.owner)]}
+        self.step("it returns, with no owner to vouch for it", parts, ("stalls", "C9"))
+        self.step("the first returns", {N1: [START]}, self.mends("C7 C9"))
+        self.step("both crash, and the owner vouches for one", {N1: [KILL], N2: [KILL, pause(0.5), START]}, self.serves("C9"))
+        self.step("its machine is shut down cleanly", {N2: [SHUT_DOWN]})
+        self.step("the owner vouches for it again", {N2: [START]}, self.serves("C9"))
         self.step("all three crash and pause at random", {**each(NODES, ("storm", 14)), N1: [START, ("storm", 14)]})
         self.step("calm", {}, self.mends("C8"), AGREES)
 
     def power_loss(self):
         self.steps.append(PowerCut(NODES))
-        self.step("power is back, with memory kept", each(NODES, START), self.mends("C1"))
+        self.step("power is back", each(NODES, START), self.mends("C1"))
         self.steps.append(PowerCut(NODES))
-        self.step("power is back, with memory lost", each(NODES, FORGET, START), self.mends("C1"))
+        self.step("power is back again", each(NODES, START), self.mends("C1"))
         self.steps.append(PowerCut((LEFT, RIGHT, *NODES)))
-        parts = {RIGHT: [("start_control",)], **each(NODES, FORGET, START), LEFT: [pause(3), self.attach()]}
+        parts = {RIGHT: [("start_control",)], **each(NODES, START), LEFT: [pause(3), self.attach()]}
         self.step("power is back for gateway and managers too", parts, self.serves("C1 C4 C5"))
         self.step("calm", {}, self.mends("C1"), AGREES)
         self.steps.append(PowerCut(NODES))
+        self.step("power is back for two, and the owner vouches for them", each((N1, N2), START), self.serves("C1 C9"))
+        self.steps.append(PowerCut((LEFT, *NODES)))
         asks = "says", "C9", "parvol node trust", "status"
-        self.step("power is back for two", {**each((N1, N2), FORGET, START), N3: [FORGET]}, ("stalls", "C9"), asks)
-        self.step("they are vouched for", {}, ("does", "C9", "node", "trust", "1", "2"), self.serves("C9"))
+        parts = {**each((N1, N2), START), LEFT: [self.attach(patience=4)]}
+        self.step("power is back for two, and for a new owner", parts, ("stalls", "C9"), asks)
+        self.step("the operator trusts them", {}, ("does", "C9", "node", "trust", "1", "2"), self.serves("C9"))
         self.step("the third returns", {N3: [START]}, self.mends("C9"))
 
     def old_disks(self):
@@ -109,32 +115,24 @@ class Script:
         while_paused = [("send", signal.SIGSTOP), image, ("send", signal.SIGCONT)]
         self.step("an image is taken", {N1: while_paused}, self.serves("C8"), pause(2))
         self.step("it is restored", {N1: [KILL, RESTORE, START]}, self.mends("C9"), AGREES)
-        for taking, losing in (
-            (while_paused, [RESTORE]),
-            ([SHUT_DOWN, image, FORGET, START], [RESTORE, FORGET]),
-            ([SHUT_DOWN, image, START], [RESTORE, FORGET]),
-        ):
+        for taking in while_paused, [KILL, image, START], [SHUT_DOWN, image, START]:
             self.step("an image is taken, with a node down", {N3: [KILL], N2: [pause(0.5), *taking]})
-            self.only_other_holder_down(losing)
+            self.only_other_holder_down([RESTORE])
 
     def empty_disks(self):
         self.step("a disk is replaced", {N3: [KILL, WIPE, START]}, self.mends("C9"), AGREES)
         self.step("a node goes down", {N3: [KILL]})
         self.only_other_holder_down([WIPE])
-        self.step("a disk is lost, and a machine restarts", {N1: [KILL, FORGET], N2: [KILL, WIPE]})
-        asks = "says", "C9", "parvol node trust 1", "status"
-        self.step("the machine must be vouched for", each((N1, N2), START), ("stalls", "C9", 3), asks)
-        self.step("it is", {}, ("does", "C9", "node", "trust", "1"), self.mends("C9"))
+        self.step("a disk is lost, and a machine restarts", {N1: [KILL], N2: [KILL, WIPE]})
+        self.step("the owner vouches for the machine", each((N1, N2), START), self.mends("C9"))
 
     def only_other_holder_down(self, losing):
         self.step("two nodes take writes", {}, self.serves("C7"))
         self.step("one goes down, and the other loses them", {N1: [KILL], N2: [KILL, *losing]})
-        laundering = [START, pause(2.5), ("restart",), pause(2), SHUT_DOWN, FORGET, START]
+        laundering = [START, pause(2.5), ("restart",), pause(2), SHUT_DOWN, START]
         parts = {N2: laundering, N3: [START]}
         self.step("it meets the node that never had them, and restarts", parts, ("stalls", "C9", 6))
-        # An old disk is still a member, so even a holder that lost power needs nobody's word. An empty one is not.
-        rebooting = [] if WIPE in losing else [FORGET]
-        flapping = [START, pause(0.3), KILL, pause(0.7), *rebooting, START]
+        flapping = [START, pause(0.3), KILL, pause(0.7), START]
         self.step("the holder returns, fails and returns", {N1: flapping}, pause(1), self.mends("C9"))
 
     def partitions(self):
@@ -153,7 +151,7 @@ class Script:
         self.steps.append(Loss(3))
         self.step("lost packets leave holes, while nodes crash and pause", each(NODES, ("storm", 14)))
         self.steps += [PowerCut(NODES), Loss(0)]
-        self.step("power is back", each(NODES, FORGET, START), self.mends("C1 C3"), AGREES)
+        self.step("power is back", each(NODES, START), self.mends("C1 C3"), AGREES)
 
     def takeovers(self):
         self.step("takeovers from paused, killed, half-attached and live owners", {RIGHT: self.seizures(4)})
@@ -189,13 +187,13 @@ class Script:
         self.step("it restarts, and another crashes", {N1: [START, pause(3)], N2: [pause(3), KILL]})
         self.step("the two serve", {}, self.serves("C12"))
         self.steps.append(PowerCut(NODES))
-        self.step("power is back, still with no managers", each(NODES, FORGET, START), self.serves("C1 C12"))
+        self.step("power is back, still with no managers", each(NODES, START), self.serves("C1 C12"))
         self.step("the managers return", {RIGHT: [("start_control",)]}, self.mends("C12"))
         parts = {N3: [KILL], N2: [pause(0.5), SHUT_DOWN, ("take_image",)]}
         self.step("an image is taken at a clean shutdown, with a node down", parts)
         parts = {RIGHT: [("kill_control",)], N2: [pause(1), START, pause(4)]}
-        self.step("it starts with no manager to take back its mark", parts)
-        parts = {N1: [KILL], N2: [KILL, RESTORE, FORGET], RIGHT: [pause(1), ("start_control", "8s"), pause(6)]}
+        self.step("it starts with no manager", parts)
+        parts = {N1: [KILL], N2: [KILL, RESTORE], RIGHT: [pause(1), ("start_control", "8s"), pause(6)]}
         self.step("the image is restored, and the other holder goes down", parts)
         self.step("it meets the third, and may serve only if it lost nothing", each((N2, N3), START, pause(4)))
         self.step("the holder returns", {N1: [START]}, self.mends("C9"), AGREES)

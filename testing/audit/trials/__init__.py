@@ -2,7 +2,7 @@
 
 from cluster import Plan
 
-from . import clients, clones, crashes, full, metadata, moves, partial, pauses, security
+from . import clients, clones, crashes, full, metadata, moves, partial, pauses, security, vouching
 
 # The longest come first.
 TRIALS = {
@@ -26,6 +26,9 @@ TRIALS = {
     "pauses-unix": (Plan(tcp=False), pauses.paused_gateway),
     "clones": (Plan(), clones.clones),
     "old-disks": (Plan(), crashes.old_disks),
+    "old-metadata": (Plan(), vouching.restored_metadata),
+    "second-faults": (Plan(loses_cache=True), vouching.second_faults),
+    "lost-machines": (Plan(nodes=4), vouching.lost_machines),
     "power": (Plan(loses_cache=True), crashes.power_cuts),
     "full-cluster": (Plan(capacity_mib=160), full.whole_cluster),
     "full-node": (Plan(nodes=4, capacity_mib=512), full.one_node),

@@ -54,5 +54,5 @@ async def clones(t):
         t.judge("P59", f"node {node} outlives its clone", c.nodes[node].running(), c.nodes[node].log.read_text()[-400:])
         if "another" in case:
             c.start_node(other)
-        await asyncio.to_thread(shell, "rm -rf clone /run/memory-clone")
+        await asyncio.to_thread(shell, "rm -rf clone")
         await t.settle("P59")

@@ -194,7 +194,6 @@ async def cut_power(t, nodes):
         await t.cluster.nodes[node].stop()
         await asyncio.to_thread(drive.remove)
         await asyncio.to_thread(drive.power_on)
-        t.cluster.forget(node)
 
 
 async def power_cuts(t):
@@ -214,10 +213,18 @@ async def power_cuts(t):
     await cut_power(t, c.ids)
     c.start_node(1)
     c.start_node(2)
-    await t.stalled("P17 P25")
+    await t.serving("P24", "once power is back for two nodes")
+    await t.sweep("P2 P24")
+    await t.gateway.stop()
+    await cut_power(t, [1, 2])
+    c.start_node(1)
+    c.start_node(2)
+    waiting = t.begin_attach()
+    await t.stalled("P17 P25", 6)
     await t.says("P25", "parvol node trust")
     await t.does("P25", "node", "trust", 1, 2)
-    await t.serving("P25", "once two nodes are vouched for")
+    await t.attach(gateway=waiting, promises="P25")
+    await t.serving("P25", "once the operator trusts two nodes")
     await t.sweep("P25")
     c.start_node(3)
 
