@@ -26,6 +26,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 
 ## The node
 - [naming-the-wait.md](naming-the-wait.md): one sentence and one command for all the chunks that wait for a node.
+- [many-disks.md](many-disks.md): a server runs each disk as a node, with its own thread and connections.
 - [node-components.md](node-components.md): health, scheduling, space and resync each own their state, and the whole is checked after each step.
 
 ## The gateway

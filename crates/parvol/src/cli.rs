@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow};
 use clap::error::{ContextKind, ErrorKind};
 use clap::{ArgGroup, Args, CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
 use parvol_api::VolumeIdentity;
-use parvol_types::limits::DEFAULT_CHUNK_BYTES;
+use parvol_types::limits::{DEFAULT_CHUNK_BYTES, SERVER_DISKS};
 
 use crate::config::{self, Ordering};
 use crate::examples;
@@ -95,9 +95,12 @@ pub struct Dev {
     /// Where everything is kept; run again on it to bring the data back
     #[arg(long)]
     pub dir: PathBuf,
-    /// How many nodes; give a larger number later to add some [default: 3]
+    /// How many servers; give a larger number later to add some [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u32).range(3..=4000))]
     pub nodes: Option<u32>,
+    /// How many disks each server has, each a node of its own; give a larger number later to add some [default: 1]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=SERVER_DISKS as i64))]
+    pub disks: Option<u32>,
     /// The most that each node's file may grow to [default: 32G]
     #[arg(long, value_name = "SIZE")]
     pub node_capacity: Option<Size>,
@@ -291,7 +294,9 @@ pub enum VolumeCommand {
 
 #[derive(Debug, Subcommand)]
 pub enum NodeCommand {
-    /// Run the node that --config describes, in the foreground
+    /// Run a node for each disk that --config describes, in the foreground
+    ///
+    /// SIGHUP makes it read the file again, start the disks that are not running, and stop those that are left out.
     Run {
         /// A directory on another disk, in which a failure of the node's disk is noted; the node then refuses that disk
         #[arg(long, value_name = "DIR")]
@@ -300,10 +305,12 @@ pub enum NodeCommand {
         #[arg(long)]
         replace: bool,
     },
-    /// Make an empty store for the node that --config describes; a block device needs this, a directory does not
+    /// Make an empty store on each disk that --config describes; a block device needs this, a directory does not
     ///
     /// It refuses a disk on which it finds a file system, a partition table, a store or any other data.
     Format {
+        /// The nodes, on a server with several disks [default: all, except with --force]
+        ids: Vec<u32>,
         /// Destroy what the disk holds; one that is mounted or in use is still refused
         #[arg(long)]
         force: bool,
@@ -417,10 +424,11 @@ pub struct Issue {
 
 #[derive(Debug, Subcommand)]
 pub enum Holder {
-    /// For one storage node
+    /// For a storage server, which may act as these nodes and no others
     Node {
-        /// The node
-        id: u32,
+        /// The node of each of its disks
+        #[arg(required = true)]
+        ids: Vec<u32>,
     },
     /// For a manager
     Manager,

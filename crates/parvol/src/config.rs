@@ -6,12 +6,12 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parvol_api::remote::Managers;
 use parvol_manager::cluster::Policy;
 use parvol_tls::Credential;
 use parvol_types::NodeId;
-use parvol_types::limits::MIB;
+use parvol_types::limits::{MIB, SERVER_DISKS};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -27,22 +27,22 @@ pub struct ClientConfig {
     pub credential: Option<PathBuf>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+/// A server, which runs a node for each of its disks. The first may be described here, without a `[[disk]]`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct NodeConfig {
-    pub id: NodeId,
-    pub listen: SocketAddr,
-    /// Where others reach it, if not at `listen`.
+pub struct ServerConfig {
+    pub id: Option<NodeId>,
+    pub listen: Option<SocketAddr>,
     pub advertise: Option<SocketAddr>,
     pub managers: Vec<String>,
-    /// A directory from `parvol tls issue node ID`. With it, every connection needs mutual TLS.
+    /// A directory from `parvol tls issue node ID...`. With it, every connection needs mutual TLS.
     pub credential: Option<PathBuf>,
-    /// A directory for all of its data, or a block device.
-    pub data: PathBuf,
+    pub data: Option<PathBuf>,
     /// Whether `data` may be in memory, where nothing is durable.
     #[serde(default)]
     pub allow_volatile_store: bool,
-    pub capacity: Size,
+    /// Also of each `[[disk]]` that gives none.
+    pub capacity: Option<Size>,
     /// The size of a new store. As it grows, it keeps at least a quarter of this free.
     pub initial_size: Option<Size>,
     /// About the most memory that the index of its blocks may take.
@@ -68,6 +68,76 @@ pub struct NodeConfig {
     /// A port of its own for Prometheus. The active manager relays its metrics in any case.
     pub metrics: Option<SocketAddr>,
     pub pid_file: Option<PathBuf>,
+    #[serde(default, rename = "disk", skip_serializing_if = "Vec::is_empty")]
+    pub more_disks: Vec<DiskConfig<Option<Size>>>,
+}
+
+/// One disk of a server. The file may leave its capacity to the server's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DiskConfig<Capacity = Size> {
+    pub id: NodeId,
+    pub listen: SocketAddr,
+    /// Where others reach it, if not at `listen`.
+    pub advertise: Option<SocketAddr>,
+    /// A directory for all of its data, or a block device.
+    pub data: PathBuf,
+    pub capacity: Capacity,
+}
+
+impl DiskConfig {
+    /// A key that keeps the two from running at once.
+    pub fn conflict(&self, other: &Self) -> Option<&'static str> {
+        let keys = [
+            ("id", self.id == other.id),
+            ("listen", self.listen == other.listen),
+            ("advertise", self.advertise.unwrap_or(self.listen) == other.advertise.unwrap_or(other.listen)),
+            ("data", self.data == other.data),
+        ];
+        keys.into_iter().find_map(|(key, is_same)| is_same.then_some(key))
+    }
+}
+
+impl ServerConfig {
+    /// Every disk, with its `data` joined to `base`. There is at least one, and no two have anything in common.
+    pub fn disks(&self, base: &Path) -> Result<Vec<DiskConfig>> {
+        let mut disks = Vec::<DiskConfig>::new();
+        for DiskConfig { id, listen, advertise, data, capacity } in
+            self.first_disk()?.into_iter().chain(self.more_disks.iter().cloned())
+        {
+            ensure!(disks.len() < SERVER_DISKS, "a server has at most {SERVER_DISKS} disks; configure fewer");
+            let capacity = capacity
+                .or(self.capacity)
+                .with_context(|| format!("node {id} has no `capacity`; add that to the configuration"))?;
+            let disk = DiskConfig { id, listen, advertise, data: base.join(data), capacity };
+            if let Some((other, key)) =
+                disks.iter().find_map(|other| Some((other.id, other.conflict(&disk)?)))
+            {
+                bail!("node {other} and node {id} have the same `{key}`; give each disk its own");
+            }
+            disks.push(disk);
+        }
+        Ok(disks)
+    }
+
+    fn first_disk(&self) -> Result<Option<DiskConfig<Option<Size>>>> {
+        match (self.id, self.listen, self.data.clone(), self.advertise) {
+            (Some(id), Some(listen), Some(data), advertise) => {
+                Ok(Some(DiskConfig { id, listen, advertise, data, capacity: None }))
+            }
+            (None, None, None, None) if !self.more_disks.is_empty() => Ok(None),
+            _ => bail!(
+                "a disk needs `id`, `listen` and `data`; give all three at the top of the configuration, or in each \
+                 `[[disk]]` together with its `advertise`"
+            ),
+        }
+    }
+
+    /// The keys that a reload cannot change.
+    pub fn fixed_keys(&self) -> Self {
+        let (id, listen, advertise, data, capacity, credential, more_disks) = Default::default();
+        Self { id, listen, advertise, data, capacity, credential, more_disks, ..self.clone() }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

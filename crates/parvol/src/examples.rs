@@ -15,7 +15,10 @@ const EXAMPLES: &[(&str, &[&str])] = &[
             "parvol status",
         ],
     ),
-    ("dev", &["parvol dev --dir demo --attach db", "parvol dev --dir large --nodes 12 --racks 3 --tls"]),
+    (
+        "dev",
+        &["parvol dev --dir demo --attach db", "parvol dev --dir large --nodes 12 --disks 2 --racks 3 --tls"],
+    ),
     ("status", &["parvol status", "parvol status --wait 10m", "parvol status --json"]),
     ("top", &["parvol top", "parvol top --once"]),
     (
@@ -40,7 +43,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("node run", &["parvol node run --config node-7.toml"]),
     (
         "node format",
-        &["parvol node format --config node-7.toml", "parvol node format --config node-7.toml --force"],
+        &["parvol node format --config node-7.toml", "parvol node format 7 --config node-7.toml --force"],
     ),
     ("node list", &["parvol node list"]),
     ("node drain", &["parvol node drain 7", "parvol node drain 7 --no-wait"]),
@@ -58,6 +61,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         "tls issue",
         &[
             "parvol tls issue node 7 --authority ca --out node-7",
+            "parvol tls issue node 11 12 13 14 --authority ca --out server-1",
             "parvol tls issue client db --authority ca --out db-tls",
         ],
     ),

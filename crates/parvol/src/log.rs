@@ -68,6 +68,9 @@ pub fn start(level: Level) -> io::Result<()> {
         let report = format!("thread '{name}' {panic}\n{}\n", Backtrace::capture());
         Stream::Stderr.write_all(report.as_bytes()).ok();
         finish();
+        if !crate::process::is_panic_contained() {
+            std::process::abort();
+        }
     }));
     Ok(())
 }

@@ -59,7 +59,7 @@ fn run(cli: &Cli) -> Result<()> {
             NodeCommand::Run { replace, retired_dir } => {
                 roles::node::run(global, *replace, retired_dir.as_deref())
             }
-            NodeCommand::Format { force } => roles::node::format(global, *force),
+            NodeCommand::Format { ids, force } => roles::node::format(global, ids, *force),
             NodeCommand::List => admin()?.list_nodes(),
             NodeCommand::Drain(evacuation) => admin()?.drain(evacuation),
             NodeCommand::Remove(evacuation) => admin()?.remove(evacuation),

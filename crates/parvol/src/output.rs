@@ -48,3 +48,8 @@ pub fn with_sentences(text: String, sentences: impl IntoIterator<Item = String>)
     let sentences: Vec<_> = sentences.into_iter().collect();
     if sentences.is_empty() { text } else { format!("{text}\n\n{}", sentences.join("\n")) }
 }
+
+/// The JSON of a command that usually has one subject: a list only if it has several.
+pub fn one_or_list(reports: Vec<serde_json::Value>) -> serde_json::Value {
+    <[_; 1]>::try_from(reports).map_or_else(Into::into, |[only]| only)
+}

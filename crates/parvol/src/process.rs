@@ -1,14 +1,15 @@
 //! Being a well-behaved process: logs, signals, limits and pid files.
 
+use std::cell::Cell;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::Write;
+use std::panic::{self, AssertUnwindSafe};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use parvol_io::mailbox::{self, Mailbox};
 use rustix::fs::Mode;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -39,13 +40,28 @@ pub fn stop_signals(supervised: bool) -> Result<Signals> {
     Ok(Signals::new([SIGTERM].into_iter().chain(interrupt))?)
 }
 
-/// Sends an event loop a message for each of these signals.
-pub fn forward<T: Send + 'static>(
-    mut signals: Signals,
-    to: Mailbox<T>,
-    message: fn() -> T,
-) -> io::Result<()> {
-    mailbox::spawn("signals", move || signals.forever().for_each(|_| _ = to.send(message())))
+thread_local! {
+    static CONTAINS_PANIC: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Gives `None` if the work panics. It must share no state that it changes. A panic anywhere else aborts the process.
+pub fn contain_panic<T>(work: impl FnOnce() -> T) -> Option<T> {
+    let before = CONTAINS_PANIC.replace(true);
+    let result = panic::catch_unwind(AssertUnwindSafe(work)).ok();
+    CONTAINS_PANIC.set(before);
+    result
+}
+
+pub fn is_panic_contained() -> bool {
+    CONTAINS_PANIC.get()
+}
+
+/// Whether this process ignores a signal, as it does SIGHUP under `nohup`.
+pub fn is_ignored(signal: i32) -> bool {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    mask.is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
 }
 
 pub fn host_name() -> String {

@@ -6,7 +6,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use humantime::format_rfc3339_seconds;
 use parvol_tls::{Authority, Credential, RENEW_WITHIN, Role, Terms};
+use parvol_types::NodeId;
 use parvol_types::access::VolumeKey;
+use parvol_types::limits::SERVER_DISKS;
 use serde_json::json;
 
 use crate::admin::Admin;
@@ -28,7 +30,10 @@ pub fn issue(global: &Global, options: &Issue) -> Result<()> {
     };
     let authority = Authority::open(authority)?;
     let role = match &options.holder {
-        Holder::Node { id } => Role::Node((*id).into()),
+        Holder::Node { ids } => {
+            ensure!(ids.len() <= SERVER_DISKS, "a server has at most {SERVER_DISKS} disks; name fewer nodes");
+            Role::Node(ids.iter().copied().map(NodeId).collect())
+        }
         Holder::Manager => Role::Manager,
         Holder::Admin => Role::Admin,
         Holder::Viewer => Role::Viewer,

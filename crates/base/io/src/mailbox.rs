@@ -24,8 +24,19 @@ impl<T> Clone for Mailbox<T> {
 impl<T: Send + 'static> Mailbox<T> {
     /// The loop reads the receiver after each wait.
     pub fn of(reactor: &Reactor) -> (Self, Receiver<T>) {
+        Self::with_waker(reactor.waker())
+    }
+
+    /// The same for a loop that has yet to start.
+    pub fn with_waker(waker: Waker) -> (Self, Receiver<T>) {
         let (sender, receiver) = mpsc::sync_channel(MESSAGES);
-        (Self { sender, waker: reactor.waker() }, receiver)
+        (Self { sender, waker }, receiver)
+    }
+
+    /// For a loop that may be stuck: the message is dropped if the queue is full.
+    pub fn try_send(&self, message: T) {
+        self.sender.try_send(message).ok();
+        self.waker.wake();
     }
 
     /// Gives whether the loop is still there.

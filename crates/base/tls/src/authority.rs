@@ -72,7 +72,7 @@ impl Authority {
         let ascii = |text: &str| text.try_into().expect("roles are written in ASCII");
         let names = &mut params.subject_alt_names;
         names.extend(terms.role.uris().iter().map(|uri| SanType::URI(ascii(uri))));
-        names.extend(terms.role.server_name().map(|name| SanType::DnsName(ascii(&name.to_str()))));
+        names.extend(terms.role.server_names().iter().map(|name| SanType::DnsName(ascii(&name.to_str()))));
         for host in &terms.hosts {
             names.push(host_name(host).ok_or_else(|| FileError::Host(host.clone()))?);
         }
@@ -90,7 +90,8 @@ impl Authority {
 
 fn params(name: &str, expires: SystemTime) -> CertificateParams {
     let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, format!("parvol {name}"));
+    // X.509 allows 64 characters. Nothing reads a role from them.
+    params.distinguished_name.push(DnType::CommonName, format!("parvol {name:.57}"));
     // A day early, for machines whose clocks are behind.
     params.not_before = (SystemTime::now().min(expires) - DAY).into();
     params.not_after = expires.min(SystemTime::now() + AUTHORITY_LIFE).into();

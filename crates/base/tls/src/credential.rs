@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use parvol_types::NodeId;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
@@ -29,6 +30,8 @@ const NBD_VERSIONS: &[&SupportedProtocolVersion] = &[&TLS13, &TLS12];
 #[derive(Clone)]
 pub struct Credential {
     dir: PathBuf,
+    /// Which of its nodes it calls as.
+    pub(crate) node: Option<NodeId>,
     authorities: Arc<[CertificateDer<'static>]>,
     pub(crate) identity: Arc<CertifiedKey>,
     pub(crate) verifier: Arc<dyn ClientCertVerifier>,
@@ -80,12 +83,17 @@ impl Credential {
         let (server, nbd_server) = (server_for(CLUSTER_VERSIONS)?, server_for(NBD_VERSIONS)?);
 
         let (dir, authorities, client) = (dir.to_owned(), authorities.into(), Arc::new(client));
-        Ok(Self { dir, authorities, identity, verifier, client, server, nbd_server })
+        Ok(Self { dir, node: None, authorities, identity, verifier, client, server, nbd_server })
+    }
+
+    /// The credential with which one of a server's nodes calls its peers, if it names that node.
+    pub fn acting_as(&self, node: NodeId) -> Option<Self> {
+        self.role()?.may_be(node).then(|| Self { node: Some(node), ..self.clone() })
     }
 
     /// What its directory holds now, if that is whole and not the same.
     pub fn renewed(&self) -> Option<Self> {
-        let now = Self::load(&self.dir).ok()?;
+        let now = Self { node: self.node, ..Self::load(&self.dir).ok()? };
         (now.certificate() != self.certificate() || now.authorities != self.authorities).then_some(now)
     }
 

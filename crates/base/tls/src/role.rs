@@ -3,6 +3,7 @@
 //! A role is written as URIs among the certificate's alternative names. Nodes and managers also get a
 //! DNS name that resolves nowhere, so that a caller can demand one of them wherever it listens.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use parvol_types::access::VolumeKey;
@@ -16,8 +17,8 @@ pub(crate) const DOMAIN: &str = "parvol.invalid";
 /// What the holder of a credential is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// This storage node.
-    Node(NodeId),
+    /// A storage server, which may act as exactly these nodes.
+    Node(BTreeSet<NodeId>),
     /// A manager.
     Manager,
     /// An operator, who may do anything but pose as a node or a manager.
@@ -29,6 +30,16 @@ pub enum Role {
 }
 
 impl Role {
+    /// A server of one disk.
+    pub fn node(id: NodeId) -> Self {
+        Self::Node([id].into())
+    }
+
+    /// Whether it may act as this node.
+    pub fn may_be(&self, node: NodeId) -> bool {
+        matches!(self, Self::Node(ids) if ids.contains(&node))
+    }
+
     /// Whether it may attach this volume, or use an attachment of it.
     pub fn may_use(&self, volume: VolumeKey) -> bool {
         match self {
@@ -51,8 +62,9 @@ impl Role {
             ["manager"] => Some(Self::Manager),
             ["admin"] => Some(Self::Admin),
             ["viewer"] => Some(Self::Viewer),
-            [only] if only.starts_with("node/") => {
-                Some(Self::Node(NodeId(only.strip_prefix("node/")?.parse().ok()?)))
+            ref nodes @ [first, ..] if first.starts_with("node/") => {
+                let ids = nodes.iter().map(|claim| claim.strip_prefix("node/")?.parse().ok().map(NodeId));
+                ids.collect::<Option<_>>().map(Self::Node)
             }
             ref volumes => {
                 let keys = volumes.iter().map(|claim| Self::volume_key(claim.strip_prefix("volume/")?));
@@ -69,7 +81,7 @@ impl Role {
 
     pub(crate) fn uris(&self) -> Vec<String> {
         match self {
-            Self::Node(id) => vec![format!("{SCHEME}node/{id}")],
+            Self::Node(ids) => ids.iter().map(|id| format!("{SCHEME}node/{id}")).collect(),
             Self::Manager | Self::Admin | Self::Viewer => vec![format!("{SCHEME}{self}")],
             Self::Client(keys) => {
                 keys.iter().map(|key| format!("{SCHEME}volume/{}/{}", key.cluster, key.volume)).collect()
@@ -77,11 +89,11 @@ impl Role {
         }
     }
 
-    pub(crate) fn server_name(&self) -> Option<ServerName<'static>> {
+    pub(crate) fn server_names(&self) -> Vec<ServerName<'static>> {
         match self {
-            Self::Node(id) => Some(node_name(*id)),
-            Self::Manager => Some(manager_name()),
-            Self::Admin | Self::Viewer | Self::Client(_) => None,
+            Self::Node(ids) => ids.iter().copied().map(node_name).collect(),
+            Self::Manager => vec![manager_name()],
+            Self::Admin | Self::Viewer | Self::Client(_) => Vec::new(),
         }
     }
 }
@@ -89,7 +101,10 @@ impl Role {
 impl fmt::Display for Role {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Node(id) => write!(f, "node {id}"),
+            Self::Node(ids) => {
+                f.write_str("node")?;
+                ids.iter().try_for_each(|id| write!(f, " {id}"))
+            }
             Self::Manager => f.write_str("manager"),
             Self::Admin => f.write_str("admin"),
             Self::Viewer => f.write_str("viewer"),

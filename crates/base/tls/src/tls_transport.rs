@@ -191,7 +191,7 @@ impl<N: Net> Net for TlsNet<'_, N> {
         if let Some(credential) = &self.tls_transport.credential {
             let session = Session::calling(credential, node_name(node), Principal::Node(node));
             self.tls_transport.sessions.insert(conn, Box::new(session));
-            let preamble = admission::preamble(self.tls_transport.grant.as_ref());
+            let preamble = admission::preamble(credential, self.tls_transport.grant.as_ref());
             self.queue(conn, |session| session.push_copy(&preamble));
         }
         conn

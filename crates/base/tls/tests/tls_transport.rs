@@ -22,7 +22,7 @@ struct End {
 impl End {
     fn new(authority: &Authority, id: u32) -> Self {
         let dir = TempDir::new().unwrap();
-        authority.issue(&terms(Role::Node(NodeId(id)), &[]), dir.path()).unwrap();
+        authority.issue(&terms(Role::node(NodeId(id)), &[]), dir.path()).unwrap();
         let tls_transport =
             TlsTransport::new(Some(Credential::load(dir.path()).unwrap()), None, Callers::Cluster);
         Self { reactor: Reactor::new().unwrap(), tls_transport, events: Vec::new() }

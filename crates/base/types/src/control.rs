@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::meters::NodeMeters;
 use crate::{
-    ChunkId, ClusterId, DiskId, Epoch, Index, MetadataVersion, NodeId, ReplicaId, Term, TrustId, VolumeId,
+    ChunkId, ClusterId, DiskId, Epoch, Index, MetadataVersion, NodeId, ReplicaId, ServerId, Term, TrustId,
+    VolumeId,
 };
 
 /// Where a node listens.
@@ -121,6 +122,8 @@ pub struct Target {
 pub struct NodeReport {
     /// The node.
     pub node: NodeId,
+    /// The process that runs it, if other nodes may share that.
+    pub server: Option<ServerId>,
     /// The cluster that its disk belongs to, once it has obeyed orders.
     pub cluster: Option<ClusterId>,
     /// Its disk. If this changes, every replica that the node had is lost.

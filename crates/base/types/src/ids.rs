@@ -58,8 +58,10 @@ newtypes! {
     Seq(u64);
     /// A hash of a command and its payload, or the sum of several. Only the command's owner computes it.
     Fingerprint(u64);
-    /// A storage node: one process and one disk.
+    /// A storage node: one disk, and the thread that runs it.
     NodeId(u32);
+    /// Drawn at random by a server's process, and shared by the nodes that it runs.
+    ServerId(u64);
     /// A volume. It is counted from a random [`TimelineId`], so it is not used twice even if the
     /// metadata is restored from a backup.
     VolumeId(u64);

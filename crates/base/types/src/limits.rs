@@ -98,6 +98,8 @@ pub const MAX_PREDECESSORS: usize = 16;
 
 // Nodes
 
+/// The most disks of one server. Its certificate names them all, and must fit a TLS handshake.
+pub const SERVER_DISKS: usize = 128;
 /// The most connections that a node accepts.
 pub const NODE_CONNECTIONS: usize = 16 * 1024;
 /// The most data that a node holds for requests that wait and reads in flight, but for the last one.

@@ -27,6 +27,8 @@ pub struct Page {
     pub cluster: Option<ClusterFigures>,
     /// Nodes'.
     pub nodes: Vec<NodeFigures>,
+    /// A server's: whether each node that it should run has answered.
+    pub running: Vec<(String, bool)>,
     /// Gateways', by the name of the volume.
     pub gateways: Vec<(String, VolumeMeters)>,
 }
@@ -120,6 +122,11 @@ const NODE: &[Metric<NodeFigures>] = &[
 ];
 
 #[rustfmt::skip]
+const SERVER: &[Metric<bool>] = &[
+    ("node_running", "Whether the server runs this node of its configuration", Gauge(|&it| it.into())),
+];
+
+#[rustfmt::skip]
 const GATEWAY: &[Metric<VolumeMeters>] = &[
     ("gateway_write_seconds", "Writes, trims and zeroings that succeeded", Seconds(|g| &g.writes)),
     ("gateway_read_seconds", "Reads that succeeded", Seconds(|g| &g.reads)),
@@ -201,6 +208,7 @@ impl Collector for Page {
         }
         let nodes = self.nodes.iter().map(|node| (Some(("node", node.report.node.to_string())), node));
         encode(&mut encoder, NODE, &nodes.collect::<Vec<_>>())?;
+        encode(&mut encoder, SERVER, &labelled("node", &self.running))?;
         encode(&mut encoder, GATEWAY, &labelled("volume", &self.gateways))
     }
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::Result;
-use parvol_tls::{Authority, Role, Terms};
+use parvol_tls::{Authority, Credential, Role, Terms};
 
 use crate::security::YEAR;
 
@@ -25,11 +25,12 @@ impl Credentials {
         Ok(Self { dir: dir.to_owned(), authority })
     }
 
-    /// Issues a credential if there is none of that name, and gives its path for a configuration.
+    /// Issues a credential unless there is one of that name and role, and gives its path for a configuration.
     pub fn ensure(&self, name: &str, role: Role) -> Result<Option<PathBuf>> {
         let Some(authority) = &self.authority else { return Ok(None) };
         let path = Path::new("tls").join(name);
-        if !self.dir.join(&path).exists() {
+        let is_outgrown = |old: Credential| old.role().as_ref() != Some(&role);
+        if !self.dir.join(&path).exists() || Credential::load(&self.dir.join(&path)).is_ok_and(is_outgrown) {
             let hosts = vec!["localhost".into(), "127.0.0.1".into()];
             authority.issue(
                 &Terms { role, hosts, expires: SystemTime::now() + 10 * YEAR },

@@ -15,27 +15,34 @@ use serde::de::DeserializeOwned;
 
 use super::credentials::Credentials;
 use crate::cli::Dev;
-use crate::config::{self, ManagerConfig, NodeConfig, Ordering};
+use crate::config::{self, DiskConfig, ManagerConfig, Ordering, ServerConfig};
 use crate::size::Size;
 
 /// Below the ports that the kernel hands out, so that no connection takes that of a node that is down.
 const PORTS: Range<u16> = 10_000..32_000;
 const NODE_CAPACITY: Size = Size(32 * GIB);
+/// Between the ids of one server's disks. It is more than there can be servers, so both numbers can grow later.
+const DISK_ID_STEP: u32 = 10_000;
 
 /// The processes of the cluster, by the stem of their files.
 pub struct Layout {
     pub managers: Vec<String>,
     pub manager_addresses: Vec<String>,
     pub nodes: Vec<String>,
+    /// The ids of the disks of each of those.
+    pub node_ids: Vec<BTreeSet<NodeId>>,
     pub admin_credential: Option<PathBuf>,
     _reserved_ports: Vec<OwnedFd>,
 }
 
 pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
     let mut managers: Vec<ManagerConfig> = existing(dir, manager_name)?;
-    let mut nodes: Vec<NodeConfig> = existing(dir, node_name)?;
+    let mut nodes: Vec<ServerConfig> = existing(dir, node_name)?;
     let mut reserved = Vec::new();
-    let mut taken = managers.iter().map(|m| m.listen).chain(nodes.iter().map(|node| node.listen)).collect();
+    let mut taken: BTreeSet<_> = managers.iter().map(|manager| manager.listen).collect();
+    for server in &nodes {
+        taken.extend(server.disks(dir)?.iter().map(|disk| disk.listen));
+    }
 
     let (etcd, etcd_prefix) = match managers.first() {
         Some(first) => (first.etcd.clone(), first.etcd_prefix.clone()),
@@ -64,29 +71,23 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
             pid_file: Some(format!("{}.pid", manager_name(number)).into()),
         });
     }
+    let fewest_disks =
+        nodes.iter().map(|server| server.more_disks.len() as u32 + u32::from(server.id.is_some())).min();
+    let disks = options.disks.or(fewest_disks).unwrap_or(1);
     for id in nodes.len() as u32 + 1..=options.nodes.unwrap_or(3) {
-        nodes.push(NodeConfig {
-            id: NodeId(id),
-            listen: free_address(&mut taken, &mut reserved)?,
-            advertise: None,
-            managers: Vec::new(),
-            credential: None,
-            data: node_name(id).into(),
-            allow_volatile_store: true,
-            capacity: nodes.first().map_or(NODE_CAPACITY, |first| first.capacity),
+        nodes.push(ServerConfig {
+            id: Some(NodeId(id)),
+            listen: Some(free_address(&mut taken, &mut reserved)?),
+            data: Some(node_name(id).into()),
+            capacity: nodes.first().and_then(|first| first.capacity).or(Some(NODE_CAPACITY)),
             host: Some(node_name(id)),
-            rack: None,
             ordering: nodes.first().map_or(Ordering::Parallel, |first| first.ordering),
-            peer_timeout: None,
-            disk_timeout: None,
-            copy_rate: None,
-            scrub_rate: None,
-            scrub_pause: None,
-            initial_size: None,
-            index_memory: None,
-            metrics: None,
             pid_file: Some(format!("{}.pid", node_name(id)).into()),
+            ..ServerConfig::default()
         });
+    }
+    for (number, server) in (1..).zip(&mut nodes) {
+        add_disks(server, number, disks, || free_address(&mut taken, &mut reserved))?;
     }
 
     let credentials = Credentials::open(dir, options.tls)?;
@@ -97,6 +98,7 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
         managers: (1..=managers.len() as u32).map(manager_name).collect(),
         manager_addresses: managers.iter().map(|manager| manager.listen.to_string()).collect(),
         nodes: (1..=nodes.len() as u32).map(node_name).collect(),
+        node_ids: nodes.iter().map(node_ids).collect::<Result<_>>()?,
     };
     for (name, mut manager) in layout.managers.iter().zip(managers) {
         if !options.etcd.is_empty() {
@@ -111,8 +113,8 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
     for ((position, name), mut node) in (0..).zip(&layout.nodes).zip(nodes) {
         node.allow_volatile_store = true;
         node.managers.clone_from(&layout.manager_addresses);
-        node.credential = credentials.ensure(name, Role::Node(node.id))?;
-        node.capacity = options.node_capacity.unwrap_or(node.capacity);
+        node.credential = credentials.ensure(name, Role::Node(node_ids(&node)?))?;
+        node.capacity = options.node_capacity.or(node.capacity);
         node.peer_timeout = options.peer_timeout.or(node.peer_timeout);
         node.scrub_pause = options.scrub_pause.or(node.scrub_pause);
         node.ordering = options.ordering.unwrap_or(node.ordering);
@@ -120,6 +122,26 @@ pub fn write(dir: &Path, options: &Dev) -> Result<Layout> {
         config::write(&dir.join(format!("{name}.toml")), &node)?;
     }
     Ok(layout)
+}
+
+/// Gives the server with this number at least so many disks.
+fn add_disks(
+    server: &mut ServerConfig,
+    number: u32,
+    disks: u32,
+    mut free_address: impl FnMut() -> Result<SocketAddr>,
+) -> Result<()> {
+    let present = node_ids(server)?;
+    let unused = (1..).map(|at| NodeId(at * DISK_ID_STEP + number)).filter(|id| !present.contains(id));
+    for id in unused.take((disks as usize).saturating_sub(present.len())) {
+        let (listen, data) = (free_address()?, node_name(id.0).into());
+        server.more_disks.push(DiskConfig { id, listen, advertise: None, data, capacity: None });
+    }
+    Ok(())
+}
+
+fn node_ids(server: &ServerConfig) -> Result<BTreeSet<NodeId>> {
+    Ok(server.disks(Path::new(""))?.iter().map(|disk| disk.id).collect())
 }
 
 fn manager_name(number: u32) -> String {

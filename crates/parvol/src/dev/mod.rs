@@ -1,4 +1,4 @@
-//! `parvol dev`: a whole cluster on one machine, each node and manager a process of its own.
+//! `parvol dev`: a whole cluster on one machine, each server and manager a process of its own.
 
 mod credentials;
 mod layout;
@@ -10,12 +10,12 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use parvol_api::remote::{CallError, Managers};
 use parvol_api::{Create, NodeState};
 use parvol_types::NodeId;
 use parvol_types::limits::{DEFAULT_CHUNK_BYTES, GIB};
-use signal_hook::consts::SIGCHLD;
+use signal_hook::consts::{SIGCHLD, SIGHUP};
 use signal_hook::iterator::Signals;
 use tracing::warn;
 
@@ -25,7 +25,7 @@ use crate::admin::{self, TIMEOUT};
 use crate::cli::Dev;
 use crate::config::{self, ClientConfig};
 use crate::process::{self, PidFile};
-use crate::security;
+use crate::{roles, security};
 
 const MANAGER_START: Duration = Duration::from_secs(20);
 const NODE_START: Duration = Duration::from_secs(300);
@@ -49,6 +49,10 @@ pub fn run(options: &Dev) -> Result<()> {
     let _pid_file = PidFile::claim(&dir.join("dev.lock"))?;
     let signals = process::stop_signals(false)?;
     signals.add_signal(SIGCHLD)?;
+    // Servers outlive their terminal, so they would be left behind.
+    if !process::is_ignored(SIGHUP) {
+        signals.add_signal(SIGHUP)?;
+    }
     let layout = layout::write(&dir, options)?;
     let credential = security::load(&dir, layout.admin_credential.as_deref())?;
     let managers = config::managers(layout.manager_addresses.clone(), credential)?;
@@ -85,7 +89,7 @@ impl Launcher {
         let dashboard = status.map(|status| admin::dashboard(&status).to_owned());
         println!(
             "A cluster of {} nodes is running in {}. Ctrl-C stops it.\n",
-            self.layout.nodes.len(),
+            self.layout.node_ids.iter().flatten().count(),
             self.dir.display()
         );
         println!("  Dashboard  {}", dashboard.unwrap_or_else(|error| error.to_string()));
@@ -111,24 +115,33 @@ impl Launcher {
             Ok(listed) => listed,
             Err(error) => return Ok(Some(error.to_string())),
         };
-        let mut failures = Vec::new();
-        for (id, name) in (1..).map(NodeId).zip(&self.layout.nodes) {
+        let (mut failures, mut failed_disks) = (Vec::new(), Vec::new());
+        for (ids, name) in self.layout.node_ids.iter().zip(&self.layout.nodes) {
             // A node that was removed is not listed, but it is known.
-            let known =
-                listed.iter().find(|node| node.id == id).cloned().or_else(|| self.managers.node(id).ok());
-            match (self.processes.check(name), known.map(|node| node.state)) {
-                (Err(failure), None) => return Err(failure),
-                (Err(failure), Some(_)) => failures.push(failure),
-                (Ok(()), None | Some(NodeState::Down | NodeState::Unknown)) => {
-                    return Ok(Some(format!("{name} does not report; see {name}.log")));
+            let state = |id: NodeId| {
+                let listed = listed.iter().find(|node| node.id == id).map(|node| node.state);
+                listed.or_else(|| self.managers.node(id).ok().map(|node| node.state))
+            };
+            if let Err(failure) = self.processes.check(name) {
+                ensure!(ids.iter().any(|&id| state(id).is_some()), failure);
+                failures.push(failure);
+                continue;
+            }
+            for (id, state) in ids.iter().map(|&id| (id, state(id))) {
+                if matches!(state, None | Some(NodeState::Down | NodeState::Unknown)) {
+                    let Some(reason) = self.processes.logged_after(name, &roles::node::has_ended(id)) else {
+                        return Ok(Some(format!("node {id} does not report; see {name}.log")));
+                    };
+                    let failure = anyhow!("{}{reason}", roles::node::has_ended(id));
+                    ensure!(state.is_some(), failure);
+                    failed_disks.push(failure);
                 }
-                (Ok(()), Some(_)) => {}
             }
         }
         if failures.len() == self.layout.nodes.len() {
             return Err(failures.swap_remove(0));
         }
-        failures.iter().for_each(|failure| warn!("{failure}"));
+        failures.iter().chain(&failed_disks).for_each(|failure| warn!("{failure}"));
         Ok(None)
     }
 

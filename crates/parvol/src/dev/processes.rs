@@ -25,11 +25,14 @@ pub struct Processes {
     children: BTreeMap<String, Child>,
     /// Those that have, and how.
     ended: BTreeMap<String, ExitStatus>,
+    /// How much of each child's log earlier processes wrote.
+    inherited_bytes: BTreeMap<String, usize>,
 }
 
 impl Processes {
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.to_owned(), children: BTreeMap::new(), ended: BTreeMap::new() }
+        let (children, ended, inherited_bytes) = Default::default();
+        Self { dir: dir.to_owned(), children, ended, inherited_bytes }
     }
 
     /// Starts `parvol ARGUMENTS --config DIR/NAME.toml`, unless it runs or has run.
@@ -38,6 +41,7 @@ impl Processes {
             return Ok(());
         }
         let log = File::options().create(true).append(true).open(self.file(name, "log"))?;
+        self.inherited_bytes.insert(name.to_owned(), log.metadata()?.len() as usize);
         let child = Command::new(env::current_exe()?)
             .args(arguments)
             .arg("--config")
@@ -72,6 +76,13 @@ impl Processes {
             Some(words) => bail!("{name} has ended: {words}"),
             None => bail!("{name} has ended ({status})"),
         }
+    }
+
+    /// The rest of the last line in which the process has logged these words.
+    pub fn logged_after(&self, name: &str, words: &str) -> Option<String> {
+        let log = fs::read(self.file(name, "log")).ok()?;
+        let own = String::from_utf8_lossy(log.get(self.inherited_bytes.get(name).copied().unwrap_or(0)..)?);
+        Some(own.rsplit_once(words)?.1.lines().next()?.to_owned())
     }
 
     /// Stops these together, and waits until they have gone.

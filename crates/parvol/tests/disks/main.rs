@@ -1,11 +1,14 @@
 //! Operators' mistakes with disks, on real processes and loop devices: old copies (C9), devices that
 //! hold something else (C17), and disks that are full (C11) or fail (C10). It needs root, or sudo without a password.
 
+#[path = "../clients/mod.rs"]
+mod clients;
 mod copies;
 mod devices;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod memory;
+mod servers;
 mod space_and_failure;
 
 use std::fs;

@@ -13,7 +13,7 @@ use crate::devices::{Device, format, without_node_3};
 use crate::harness::{Attachment, Cluster, Process, Signal, as_root, qemu_io, succeed, wait_until};
 
 /// A small file system that this user may write. Dropping it unmounts it.
-struct FileSystem {
+pub struct FileSystem {
     point: PathBuf,
 }
 
@@ -22,7 +22,7 @@ impl FileSystem {
         Self::make(cluster, "120M", "ext4 -m0 -b4096")
     }
 
-    fn make(cluster: &Cluster, size: &str, kind: &str) -> Self {
+    pub fn make(cluster: &Cluster, size: &str, kind: &str) -> Self {
         let made = Self { point: cluster.path("small") };
         made.run(&format!(
             "mkdir $0; truncate --size {size} $0.img; mkfs.{kind} -q $0.img; mount -o loop $0.img $0; chown {} $0",
@@ -33,7 +33,7 @@ impl FileSystem {
 
     /// Runs a script as root, with the mount point as `$0`.
     #[track_caller]
-    fn run(&self, script: &str) {
+    pub fn run(&self, script: &str) {
         succeed(as_root("sh").args(["-ec", script]).arg(&self.point));
     }
 

@@ -225,11 +225,13 @@ impl Cluster {
 
     /// Where the nodes and managers listen.
     pub fn addresses(&self) -> Vec<SocketAddr> {
-        let address = |path: &PathBuf| {
-            let config: toml::Table = fs::read_to_string(path).ok()?.parse().ok()?;
-            config.get("listen")?.as_str()?.parse().ok()
+        let read = |path: PathBuf| fs::read_to_string(path).ok()?.parse::<toml::Table>().ok();
+        let with_disks = |config: toml::Table| {
+            let disks = config.get("disk").and_then(|disks| disks.as_array().cloned());
+            [config.into()].into_iter().chain(disks.unwrap_or_default())
         };
-        self.files("toml").iter().filter_map(address).collect()
+        let listeners = self.files("toml").into_iter().filter_map(read).flat_map(with_disks);
+        listeners.filter_map(|it: toml::Value| it.get("listen")?.as_str()?.parse().ok()).collect()
     }
 
     /// Runs a command that must succeed, and gives what it printed.

@@ -120,7 +120,7 @@ fn a_credential_that_will_not_do_is_explained() {
         fs::write(cluster.path("edited.toml"), config).unwrap();
         cluster.fail(&format!("node run --config {}", cluster.path("edited.toml").display()))
     };
-    cluster.expired("expired", Role::Node(NodeId(1)));
+    cluster.expired("expired", Role::node(NodeId(1)));
     assert!(complaint("tls/expired").contains("expired at"));
     assert!(complaint("tls/node-2").contains("parvol tls issue node 1"));
     assert!(complaint("tls/nowhere").contains("cannot use"));

@@ -150,8 +150,8 @@ fn only_a_node_speaks_as_that_node() {
     assert!(!passes_for(&client, grant.as_ref(), 2));
     assert!(!passes_for(&client, None, 2));
     assert!(!passes_for(&cluster.path("tls/admin"), None, 2));
-    assert!(!passes_for(&cluster.foreign("foreign", Role::Node(NodeId(2))), None, 2));
-    assert!(!passes_for(&cluster.expired("expired", Role::Node(NodeId(2))), None, 2));
+    assert!(!passes_for(&cluster.foreign("foreign", Role::node(NodeId(2))), None, 2));
+    assert!(!passes_for(&cluster.expired("expired", Role::node(NodeId(2))), None, 2));
     assert!(!Intruder::call(&cluster, load(&second).client_config(), None, as_user_of(mine)).gets_in());
 
     let report = NodeReport {
@@ -168,6 +168,7 @@ fn only_a_node_speaks_as_that_node() {
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
         is_isolated: false,
+        server: None,
         is_saving_node_spec: false,
         is_volatile: false,
         counters: Default::default(),

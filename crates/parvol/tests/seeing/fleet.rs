@@ -135,6 +135,7 @@ fn first_beat(id: u32) -> Heartbeat {
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
         is_isolated: false,
+        server: None,
         is_saving_node_spec: false,
         is_volatile: false,
         counters: Default::default(),

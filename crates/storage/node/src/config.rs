@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_consensus::{Ordering, Settings};
-use parvol_types::NodeId;
 use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MIB, REPLICA_METADATA_BYTES};
+use parvol_types::{NodeId, ServerId};
 use serde::{Deserialize, Serialize};
 
 /// Stands for the name of a machine.
@@ -30,6 +30,8 @@ pub struct Config {
     pub is_volatile: bool,
     /// Its machine, if another node may share that.
     pub host: Option<HostId>,
+    /// Its process, if another node may share that.
+    pub server: Option<ServerId>,
     /// The settings of every group, but for the chunk's size.
     pub group: Settings,
     /// A peer that leaves a ping unanswered this long is taken to be down.
@@ -53,6 +55,7 @@ impl Config {
             id,
             address: None,
             host: None,
+            server: None,
             is_volatile: false,
             group: Settings::new(DEFAULT_CHUNK_BYTES, ordering),
             peer_timeout: Duration::from_millis(350),

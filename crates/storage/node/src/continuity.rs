@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parvol_io::Conn;
-use parvol_types::{NodeId, Time};
+use parvol_types::{NodeId, ServerId, Time};
 use parvol_wire::{Payload, Transport};
 
 use self::leases::Leases;
@@ -45,6 +45,7 @@ struct PingLink {
     /// The latest serial when the last ping left.
     pinged_after: Serial,
     host: Option<HostId>,
+    server: Option<ServerId>,
     /// Whether an earlier connection to this peer was proved.
     was_proved: bool,
 }
@@ -61,6 +62,7 @@ struct Unopened {
 pub(crate) struct Continuity {
     state: State,
     host: Option<HostId>,
+    server: Option<ServerId>,
     hang_up_after: Duration,
     latest: Serial,
     proved_through: Serial,
@@ -75,10 +77,16 @@ pub(crate) struct Continuity {
 
 impl Continuity {
     /// Peers ping at least every `ping_every`, and give up on an answer after `hang_up_after`.
-    pub fn new(host: Option<HostId>, ping_every: Duration, hang_up_after: Duration) -> Self {
+    pub fn new(
+        host: Option<HostId>,
+        server: Option<ServerId>,
+        ping_every: Duration,
+        hang_up_after: Duration,
+    ) -> Self {
         Self {
             state: State::Isolated,
             host,
+            server,
             hang_up_after,
             latest: 0,
             proved_through: 0,
@@ -143,9 +151,15 @@ impl Continuity {
         self.links.entry(to).or_default().pinged_after = self.latest;
     }
 
-    pub fn on_pong(&mut self, net: &mut dyn Transport, from: NodeId, host: Option<HostId>) {
+    pub fn on_pong(
+        &mut self,
+        net: &mut dyn Transport,
+        from: NodeId,
+        host: Option<HostId>,
+        server: Option<ServerId>,
+    ) {
         let Some(link) = self.links.get_mut(&from) else { return };
-        link.host = host;
+        (link.host, link.server) = (host, server);
         link.serial.get_or_insert_with(|| next(&mut self.latest));
         let link = &self.links[&from];
         match self.state {
@@ -273,8 +287,12 @@ impl Continuity {
     }
 
     /// A peer on this host would be restored together with this node. It counts only until the node has had
-    /// peers on two other hosts, because until then it may be all that one failure leaves.
+    /// peers on two other hosts, because until then it may be all that one failure leaves. A peer in this very
+    /// process never counts.
     fn counts(&self, link: &PingLink) -> bool {
+        if link.server.is_some() && link.server == self.server {
+            return false;
+        }
         let is_local = |link: &PingLink| link.host.is_some() && link.host == self.host;
         let others =
             self.links.iter().filter(|(_, it)| !is_local(it) && (it.was_proved || self.is_proved(it)));

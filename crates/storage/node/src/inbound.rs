@@ -343,6 +343,7 @@ fn from_peer(
             let pong = PeerMessage::Pong {
                 node: context.config.id,
                 host: context.config.host,
+                server: context.config.server,
                 condition: context.condition(node),
                 grant,
                 recognition,

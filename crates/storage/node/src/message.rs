@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parvol_consensus::{Body, Checkpoint, Message, Provenance};
-use parvol_types::{ChunkId, Index, NodeId, Range, ReplicaId, Term};
+use parvol_types::{ChunkId, Index, NodeId, Range, ReplicaId, ServerId, Term};
 use parvol_wire::DiskIdentity;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub enum PeerMessage {
         node: NodeId,
         /// Its machine.
         host: Option<HostId>,
+        /// Its process.
+        server: Option<ServerId>,
         /// How well it works.
         condition: Condition,
         /// The answer to the ping's claim.

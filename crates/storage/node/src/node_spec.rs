@@ -191,6 +191,7 @@ impl Node {
             reserve_bytes: self.context.space.reserve_bytes(&self.context.store),
             full: self.context.is_full(),
             replicas: self.replicas.iter().map(|replica| replica.report(&self.context)).collect(),
+            server: self.context.config.server,
             is_isolated: self.context.peers.continuity.is_isolated() && !self.replicas.is_empty(),
             reachable_peers: self.context.peers.reachable().collect(),
             counters: self.context.meters.counters,

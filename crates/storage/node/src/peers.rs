@@ -69,7 +69,12 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(config: &Config) -> Self {
         Self {
-            continuity: Continuity::new(config.host, IDLE_PING, hang_up_after(config.peer_timeout)),
+            continuity: Continuity::new(
+                config.host,
+                config.server,
+                IDLE_PING,
+                hang_up_after(config.peer_timeout),
+            ),
             hello: None,
             peers: BTreeMap::new(),
             unknown: PeerHealth::unknown(),
@@ -343,7 +348,7 @@ impl Peers {
                 self.continuity.on_proved_by_peer(conn);
                 continue;
             }
-            let (Ok(PeerMessage::Pong { node, host, condition, grant, recognition }), Some(peer)) =
+            let (Ok(PeerMessage::Pong { node, host, server, condition, grant, recognition }), Some(peer)) =
                 (message, self.peers.get_mut(&from))
             else {
                 return self.hang_up(net, now, from);
@@ -357,7 +362,7 @@ impl Peers {
                 self.is_superseded |= recognition == Recognition::Superseded;
             }
             if !self.is_superseded {
-                self.continuity.on_pong(net, from, host);
+                self.continuity.on_pong(net, from, host, server);
             }
             let is_stalled = condition.stalled_for.is_some() || peer.health.is_stalled();
             peer.pings.on_pong(is_stalled || peer.credit.is_unsettled() || !peer.has_stored_trust_id, now);

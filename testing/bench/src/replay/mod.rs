@@ -62,7 +62,7 @@ impl Replay {
 
         let mut streams = Vec::new();
         for (schedule, player) in self.schedules.iter().zip(players) {
-            let outcome = player.join().expect("a panic ends the process")?;
+            let outcome = player.join().expect("a player does not panic")?;
             let mut figures = figures(schedule, &outcome, length)?;
             if let Some(window) =
                 window_seconds.filter(|it| schedule.stream == Stream::Log && seconds / it >= 2)

@@ -1,9 +1,12 @@
 //! From a verified certificate, and perhaps a grant, to a standing.
 //!
 //! A call to a node opens with a preamble inside TLS: a little-endian 16-bit length, and then the
-//! caller's grant if it has one.
+//! caller's grant if it has one, or the 32-bit id of the node that it calls as.
+
+use std::collections::BTreeSet;
 
 use bytes::Buf;
+use parvol_types::NodeId;
 use parvol_types::access::{Principal, VolumeKey};
 
 use super::session::Session;
@@ -36,10 +39,22 @@ pub enum Refused {
     Grant,
 }
 
-pub fn preamble(grant: Option<&Grant>) -> Vec<u8> {
-    let grant = grant.map_or_else(Vec::new, |grant| postcard::to_stdvec(grant).expect("it is plain data"));
+pub fn preamble(credential: &Credential, grant: Option<&Grant>) -> Vec<u8> {
+    let claim = match (credential.node, grant) {
+        (Some(node), _) => node.0.to_le_bytes().to_vec(),
+        (None, Some(grant)) => postcard::to_stdvec(grant).expect("it is plain data"),
+        (None, None) => Vec::new(),
+    };
     // One that is too long for its length is left out, and its holder is refused.
-    u16::try_from(grant.len()).map_or_else(|_| vec![0; 2], |len| [&len.to_le_bytes()[..], &grant].concat())
+    u16::try_from(claim.len()).map_or_else(|_| vec![0; 2], |len| [&len.to_le_bytes()[..], &claim].concat())
+}
+
+/// The node that a server calls as, if that is one of its `ids`. With only one, it need not say which.
+fn calling_node(ids: &BTreeSet<NodeId>, claim: &[u8]) -> Option<NodeId> {
+    if claim.is_empty() && ids.len() == 1 {
+        return ids.first().copied();
+    }
+    ids.get(&NodeId(u32::from_le_bytes(claim.try_into().ok()?))).copied()
 }
 
 impl Callers {
@@ -56,7 +71,7 @@ impl Callers {
             return Ok(Principal::Unauthenticated);
         };
         let principal = match (role, grant) {
-            (Role::Node(id), []) => Principal::Node(id),
+            (Role::Node(ids), claim) => Principal::Node(calling_node(&ids, claim).ok_or(Refused::Role)?),
             (Role::Admin, []) => Principal::Admin,
             (_, []) => return Err(Refused::Role),
             (role, grant) => {
@@ -68,5 +83,19 @@ impl Callers {
         let preamble_bytes = size_of::<u16>() + grant.len();
         session.inbox.advance(preamble_bytes);
         Ok(principal)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_calls_only_as_a_node_that_its_credential_names() {
+        let ids = [NodeId(1), NodeId(7)].into();
+        assert_eq!(calling_node(&ids, &[7, 0, 0, 0]), Some(NodeId(7)));
+        for claim in [&[2, 0, 0, 0][..], &[], &[7], &[7, 0, 0, 0, 0]] {
+            assert_eq!(calling_node(&ids, claim), None, "{claim:?}");
+        }
     }
 }

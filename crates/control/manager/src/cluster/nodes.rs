@@ -7,7 +7,7 @@ use std::time::Duration;
 use parvol_api::{AdminState, HEARTBEAT, Heartbeat, HeartbeatReply, Rejection};
 use parvol_types::control::{LeaderReport, NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS};
-use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, Time};
+use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, ServerId, Time};
 
 use super::claims::Claims;
 use super::reserve::needs_reserve;
@@ -76,6 +76,11 @@ impl Node {
     /// Whether it last reported that its store is in memory.
     pub fn is_volatile(&self) -> bool {
         self.heard.as_ref().is_some_and(|heard| heard.report.is_volatile)
+    }
+
+    /// The process that last reported as it.
+    pub fn server(&self) -> Option<ServerId> {
+        self.heard.as_ref()?.report.server
     }
 
     pub fn new(record: NodeRecord, changed: u64) -> Self {
@@ -290,7 +295,7 @@ impl Cluster {
         if self.has_three_hosts() {
             spans_three_hosts(others.map(|(_, node)| node))
         } else {
-            others.count() >= REPLICAS
+            others.map(|(&id, node)| node.server().ok_or(id)).collect::<BTreeSet<_>>().len() >= REPLICAS
         }
     }
 

@@ -6,7 +6,7 @@ use std::ops::Index;
 use parvol_api::{AdminState, Reserve};
 use parvol_types::control::InitialConfig;
 use parvol_types::limits::{REPLICAS, max_replicas};
-use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Time, TrustId};
+use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, ServerId, Time, TrustId};
 
 use super::nodes::Node;
 use super::records::Member;
@@ -20,6 +20,7 @@ pub(super) struct Site {
     disk: DiskId,
     trust: TrustId,
     host: usize,
+    server: Option<ServerId>,
     pub rack: usize,
     pub cell: u32,
     pub capacity_bytes: u64,
@@ -133,6 +134,7 @@ impl Placer {
                 disk: record.disk,
                 trust: record.trust,
                 host: number(record.location.host.as_str()),
+                server: node.server(),
                 rack: number(record.rack()),
                 cell: record.cell,
                 capacity_bytes: record.capacity_bytes,
@@ -282,9 +284,13 @@ impl Placer {
         site.serves && self.is_apart(site, company)
     }
 
-    /// Whether the site is none of these others, and shares no host with them that it need not.
+    /// Whether the site is none of these others, and shares with them no process, nor a host that it need not.
     pub fn is_apart(&self, site: &Site, company: &[&Site]) -> bool {
-        company.iter().all(|other| other.id != site.id && !(self.distinct_hosts && other.host == site.host))
+        !company.iter().any(|other| {
+            other.id == site.id
+                || site.server.is_some() && other.server == site.server
+                || self.distinct_hosts && other.host == site.host
+        })
     }
 
     /// The allowed sites that have the fewest flaws beside these others.

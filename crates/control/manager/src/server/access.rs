@@ -49,7 +49,7 @@ impl Caller {
     }
 
     pub fn check_node(&self, node: NodeId) -> Result<(), Rejection> {
-        self.role().is_none_or(|role| *role == Role::Node(node)).then_some(()).ok_or(Rejection::Forbidden)
+        self.role().is_none_or(|role| role.may_be(node)).then_some(()).ok_or(Rejection::Forbidden)
     }
 
     /// Keeps a client to the volumes that its credential names.
@@ -90,7 +90,7 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
     match (route, role) {
         ("/v1/ping" | "/v1/cluster", _) => true,
         ("/v1/heartbeats" | "/v1/inventories", role) => matches!(role, Role::Node(_)),
-        ("/v1/nodes/{id}/orders", role) => node.map(Role::Node).as_ref() == Some(role),
+        ("/v1/nodes/{id}/orders", role) => node.is_some_and(|node| role.may_be(node)),
         (_, Role::Admin) => true,
         ("/v1/volumes/{name}/attach" | "/v1/volumes/{name}/identity", Role::Client(_)) => true,
         ("/v1/volumes/{name}/identity", _) => false,

@@ -119,6 +119,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
         is_isolated: false,
+        server: None,
         is_saving_node_spec: false,
         is_volatile: false,
         counters: NodeCounters::default(),

@@ -1,9 +1,10 @@
-//! A node's two threads that speak to the managers: one reports, and one waits for orders.
+//! A node's two threads that speak to the managers: one reports, and one waits for node specs.
 //!
 //! Each report is asked of the event loop, so a loop that is stuck falls silent and is seen to be down.
 
+use std::io;
 use std::net::SocketAddr;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender, TryRecvError};
 use std::thread;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use parvol_api::{HEARTBEAT, Heartbeat, HeartbeatReply, WatchCursor};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_types::NodeId;
 use parvol_types::control::{Inventory, NodeReport, NodeSpec};
-use tracing::{info, warn};
+use tracing::{Span, info, warn};
 
 /// The least pause between two reports, in which changes gather.
 const PAUSE: Duration = Duration::from_millis(5);
@@ -24,7 +25,7 @@ const LAST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the event loop is asked.
 pub enum Request {
-    /// Drop the sender once the node has taken the orders.
+    /// Drop the sender once the node has taken the node spec.
     Reconcile(Box<NodeSpec>, SyncSender<()>),
     /// Answer with [`Control::deliver`].
     Report,
@@ -32,7 +33,6 @@ pub enum Request {
     Measure(SyncSender<NodeReport>),
     /// For a recovery of the metadata.
     Inventory(SyncSender<Inventory>),
-    Stop,
     /// The manager knows another copy of this disk as the node. Stop at once.
     Replaced,
     /// The node is running at that address, so this process is a duplicate. Stop at once.
@@ -48,7 +48,7 @@ pub struct Control {
 impl Control {
     pub fn start(managers: Managers, reporter: Reporter, mailbox: Mailbox<Request>) -> Result<Self> {
         let ((changed, changes), (reports, delivered)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
-        mailbox::spawn("report", move || report(&managers, reporter, &mailbox, &changes, &delivered))?;
+        spawn("report", move || report(&managers, reporter, &mailbox, &changes, &delivered))?;
         Ok(Self { changed, reports })
     }
 
@@ -60,6 +60,12 @@ impl Control {
     pub fn deliver(&self, report: NodeReport) {
         self.reports.try_send(report).ok();
     }
+}
+
+/// Its lines in the log name the same node as this thread's.
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let span = Span::current();
+    mailbox::spawn(name, move || span.in_scope(work))
 }
 
 /// Sends a report as a heartbeat, in full if the manager asks for that.
@@ -130,7 +136,7 @@ fn report(
         } else {
             let (managers, mailbox, (heard, hearings)) =
                 (managers.clone(), mailbox.clone(), mpsc::sync_channel(1));
-            let spawned = mailbox::spawn("orders", move || follow(&managers, id, &mailbox, &hearings));
+            let spawned = spawn("node spec", move || follow(&managers, id, &mailbox, &hearings));
             following = spawned.is_ok().then_some(heard);
         }
         thread::sleep(PAUSE);
@@ -141,11 +147,12 @@ fn report(
 }
 
 /// `hearings` tells of each report that a manager has taken. A new manager is then asked at once, since
-/// only its orders let this node notice if the metadata is later set back (C16).
+/// only its node spec lets this node notice if the metadata is later set back (C16).
 fn follow(managers: &Managers, id: NodeId, mailbox: &Mailbox<Request>, hearings: &Receiver<()>) {
     let mut seen = WatchCursor::default();
     loop {
         match managers.node_spec(id, seen) {
+            Ok(None) if hearings.try_recv() == Err(TryRecvError::Disconnected) => return,
             Ok(None) => {}
             Ok(Some((tag, node_spec))) => {
                 seen = tag;
@@ -153,7 +160,7 @@ fn follow(managers: &Managers, id: NodeId, mailbox: &Mailbox<Request>, hearings:
                 if !mailbox.send(Request::Reconcile(Box::new(node_spec), pending)) {
                     return;
                 }
-                // Changes gather at the manager meanwhile, so orders come no faster than the disk saves them.
+                // Changes gather at the manager meanwhile, so node specs come no faster than the disk saves them.
                 taken.recv().ok();
             }
             Err(_) if hearings.recv_timeout(RETRY) == Err(RecvTimeoutError::Disconnected) => return,

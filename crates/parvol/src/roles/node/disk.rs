@@ -1,7 +1,7 @@
 //! A node's disk: where its store is, and whether it may be opened.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -10,7 +10,9 @@ use parvol_mount::signatures;
 use parvol_store::{Label, Options, Store, advice};
 use tracing::warn;
 
-use crate::config::NodeConfig;
+use crate::config::{DiskConfig, ServerConfig};
+
+const STORE_FILE: &str = "store";
 
 /// The block device, or the file in the data directory, held by this process alone.
 pub struct NodeDisk {
@@ -23,20 +25,20 @@ pub struct NodeDisk {
 
 impl NodeDisk {
     /// Writes nothing to a device or a file that exists. A missing directory is made, with an empty file.
-    pub fn claim(config: &NodeConfig, base: &Path, reactor: &mut Reactor) -> Result<Self> {
-        let data = base.join(&config.data);
+    pub fn claim(server: &ServerConfig, config: &DiskConfig, reactor: &mut Reactor) -> Result<Self> {
+        let data = &config.data;
         let cannot = || format!("cannot use {}", data.display());
-        let is_device = is_device(&data).with_context(cannot)?;
-        let is_volatile = check_volatility(&data, config.allow_volatile_store).with_context(cannot)?;
-        let path = if is_device { data.clone() } else { store_file(&data).with_context(cannot)? };
+        let is_device = is_device(data).with_context(cannot)?;
+        let is_volatile = check_volatility(data, server.allow_volatile_store).with_context(cannot)?;
+        let path = if is_device { data.clone() } else { store_file(data).with_context(cannot)? };
         let disk = reactor.open_disk(&path)?;
         let mut options = Options {
             node: config.id,
             secret: rand::random(),
             ..Options::new(config.capacity.0, rand::random())
         };
-        options.initial_bytes = config.initial_size.map_or(options.initial_bytes, |size| size.0);
-        options.index_memory_bytes = config.index_memory.map_or(options.index_memory_bytes, |size| size.0);
+        options.initial_bytes = server.initial_size.map_or(options.initial_bytes, |size| size.0);
+        options.index_memory_bytes = server.index_memory.map_or(options.index_memory_bytes, |size| size.0);
         if disk.is_device() {
             options.capacity_bytes = options.capacity_bytes.min(disk.size_bytes());
         }
@@ -50,7 +52,8 @@ impl NodeDisk {
             Some(label) => label,
             None if self.disk.is_device() => bail!(
                 "it has no superblock of a store, and a block device is never formatted unasked; check that it is \
-                 the right one, and run `parvol node format` with this configuration"
+                 the right one, and run `parvol node format {}` with this configuration",
+                self.options.node
             ),
             None => self.format(false)?,
         };
@@ -101,6 +104,25 @@ impl NodeDisk {
     }
 }
 
+/// What a `data` leads to. While that is open, no replacement has the same numbers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Backing {
+    Device(u64),
+    File { device: u64, inode: u64 },
+}
+
+impl Backing {
+    /// On a hung disk this may never return.
+    pub fn of(data: &Path) -> Option<Self> {
+        let found = fs::metadata(data).ok()?;
+        if found.file_type().is_block_device() {
+            return Some(Self::Device(found.rdev()));
+        }
+        let file = fs::metadata(data.join(STORE_FILE)).ok()?;
+        Some(Self::File { device: file.dev(), inode: file.ino() })
+    }
+}
+
 /// Whether `data` is a block device. Fails unless it is one, or is a directory or could become one.
 fn is_device(data: &Path) -> Result<bool> {
     match fs::metadata(data) {
@@ -134,5 +156,5 @@ fn store_file(data: &Path) -> Result<PathBuf> {
     for parent in data.ancestors().skip(1).take(missing) {
         File::open(parent)?.sync_all()?;
     }
-    Ok(data.join("store"))
+    Ok(data.join(STORE_FILE))
 }

@@ -5,17 +5,17 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use parvol_io::{Buffer, Disk, DiskOp, Reactor};
 use parvol_mount::signatures;
 use parvol_store::{Label, OpenError};
 use parvol_types::limits::MIB;
 use serde_json::json;
 
-use super::device_lock;
+use super::device_lock::{self, DeviceLock};
 use super::disk::NodeDisk;
 use crate::cli::Global;
-use crate::config::NodeConfig;
+use crate::config::{DiskConfig, ServerConfig};
 use crate::output;
 
 /// The search for data reads a disk of up to this many MiB whole. Of a larger one it reads this many
@@ -23,30 +23,56 @@ use crate::output;
 const SAMPLED_MIBS: u64 = 4096;
 const END_MIBS: u64 = 256;
 
-pub fn format(global: &Global, force: bool) -> Result<()> {
-    let (config, base) = global.load::<NodeConfig>()?;
+/// Formats the disks of these nodes, or of all. None is changed unless every one may be.
+pub fn format(global: &Global, ids: &[u32], force: bool) -> Result<()> {
+    let (server, base) = global.load::<ServerConfig>()?;
     let mut reactor = Reactor::new().context("cannot start the event loop")?;
-    let disk = NodeDisk::claim(&config, base, &mut reactor)?;
-    let path = disk.path.clone();
-    let label = check_and_format(disk, force).with_context(|| format!("cannot format {}", path.display()))?;
-    let report = json!({"path": path.to_string_lossy(), "node": label.node, "disk": label.disk});
-    output::report(global.json, &report, |_| format!("Formatted {} for node {}.", path.display(), label.node))
+    let cannot = |path: &Path| format!("cannot format {}", path.display());
+    let mut checked = Vec::new();
+    for config in choose(server.disks(base)?, ids, force)? {
+        let mut disk = NodeDisk::claim(&server, &config, &mut reactor)?;
+        checked.push((check(&mut disk, force).with_context(|| cannot(&disk.path))?, disk));
+    }
+    let (mut reports, mut sentences) = (Vec::new(), Vec::new());
+    for (_lock, disk) in checked {
+        let path = disk.path.clone();
+        let label = overwrite(disk, force).with_context(|| cannot(&path))?;
+        reports.push(json!({"path": path.to_string_lossy(), "node": label.node, "disk": label.disk}));
+        sentences.push(format!("Formatted {} for node {}.", path.display(), label.node));
+    }
+    output::report(global.json, &output::one_or_list(reports), |_| sentences.join("\n"))
 }
 
-fn check_and_format(mut disk: NodeDisk, force: bool) -> Result<Label> {
-    let (path, is_device) = (disk.path.clone(), disk.disk.is_device());
-    if is_device && let Ok(Some(old)) = Label::read(&mut disk.disk) {
-        device_lock::hold(&old)?;
+fn choose(mut disks: Vec<DiskConfig>, ids: &[u32], force: bool) -> Result<Vec<DiskConfig>> {
+    let known = output::list(disks.iter().map(|disk| disk.id));
+    if let Some(id) = ids.iter().find(|&&id| disks.iter().all(|disk| disk.id.0 != id)) {
+        bail!("the configuration has no node {id}; choose among {known}");
     }
-    if !force {
-        if let Some(contents) = contents(&mut disk)? {
-            bail!(
-                "it holds {contents}; check that it is the right disk, and pass --force to destroy what it holds"
-            );
-        }
-    } else if is_device {
+    ensure!(
+        !(force && ids.is_empty() && disks.len() > 1),
+        "--force would destroy all {} disks of this server; name those to format, among {known}",
+        disks.len()
+    );
+    disks.retain(|disk| ids.is_empty() || ids.contains(&disk.id.0));
+    Ok(disks)
+}
+
+fn check(disk: &mut NodeDisk, force: bool) -> Result<Option<DeviceLock>> {
+    let old = if disk.disk.is_device() { Label::read(&mut disk.disk).ok().flatten() } else { None };
+    let lock = old.as_ref().map(device_lock::hold).transpose()?;
+    if !force && let Some(contents) = contents(disk)? {
+        bail!(
+            "it holds {contents}; check that it is the right disk, and pass --force to destroy what it holds"
+        );
+    }
+    Ok(lock)
+}
+
+fn overwrite(mut disk: NodeDisk, force: bool) -> Result<Label> {
+    let (path, is_device) = (disk.path.clone(), disk.disk.is_device());
+    if force && is_device {
         signatures::erase(&path)?;
-    } else {
+    } else if force {
         disk.disk.truncate()?;
     }
     let label = disk.format(force || is_device)?;

@@ -1,28 +1,29 @@
-//! `parvol node run`: the event loop of a storage node. It serves without a manager (C12), and
-//! starts without one unless its address has changed.
+//! `parvol node run`: a server, which runs a storage node for each of its disks. `server` starts and stops them, and
+//! this file is the life of one. A node serves without a manager (C12), and starts without one unless its address
+//! has changed.
 
 mod control;
 mod device_lock;
 mod disk;
 mod format;
+mod handle;
+mod plan;
 mod retirement;
+mod server;
 mod start;
 
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
 use std::sync::mpsc::Receiver;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail};
+use parvol_api::HeartbeatReply;
 use parvol_api::reporter::Reporter;
-use parvol_api::{HeartbeatReply, Location};
-use parvol_io::mailbox::Mailbox;
 use parvol_io::{Reactor, now};
-use parvol_manager::metrics::{NodeFigures, Page};
 use parvol_node::{Node, SpecError};
-use parvol_tls::{Callers, Role, TlsTransport};
+use parvol_tls::{Callers, TlsTransport};
 use parvol_types::Incarnation;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -30,11 +31,9 @@ use tracing::{error, info};
 
 use self::control::{Control, Request};
 pub use self::format::format;
-use super::metrics;
-use crate::cli::Global;
-use crate::config::{self, NodeConfig};
-use crate::process::{self, PidFile};
-use crate::security;
+use self::handle::NodeHandle;
+use self::plan::NodePlan;
+pub use self::server::{has_ended, run};
 
 /// Why a node whose disk is sound has stopped serving.
 enum End {
@@ -43,37 +42,25 @@ enum End {
     Duplicate(SocketAddr),
 }
 
-pub fn run(global: &Global, replace: bool, retired_dir: Option<&Path>) -> Result<()> {
-    let (config, base) = global.load::<NodeConfig>()?;
-    let credential = security::load_as(&Role::Node(config.id), base, config.credential.as_deref())?;
-    global.check_exposure(config.listen, credential.as_ref())?;
-    let location = Location {
-        address: config::advertised(config.listen, config.advertise)?,
-        host: start::host_name(&config),
-        rack: config.rack.clone(),
-    };
-    let managers = config::managers(config.managers.clone(), credential.clone())?;
-    let mut reactor = Reactor::new().context("cannot start the event loop")?;
-    let (mailbox, requests) = Mailbox::of(&reactor);
-    process::forward(process::stop_signals(global.supervised)?, mailbox.clone(), || Request::Stop)?;
-    let _pid_file = config.pid_file.as_ref().map(|path| PidFile::claim(&base.join(path))).transpose()?;
-    if let Some(address) = config.metrics {
-        let mailbox = mailbox.clone();
-        metrics::export(global, address, credential.as_ref(), move || {
-            let report = mailbox.ask(Request::Measure)?;
-            Some(Page { nodes: vec![NodeFigures::new(&report, &report.replicas)], ..Page::default() })
-        })?;
+/// Runs one disk on this thread, until it fails or is asked to stop.
+fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
+    let plan @ NodePlan { disk: config, location, managers, .. } = &handle.plan;
+    let mut reactor = Reactor::with_waker(handle.waker()).context("cannot start the event loop")?;
+    let (_lock, mut node, label) = start::open(plan, &mut reactor)?;
+    // However this ends, the sockets close before the node is dropped, which waits for its disk.
+    let (mut reactor, requests) = (reactor, requests);
+    handle.note_opened();
+    if handle.is_stopping() {
+        return Ok(());
     }
-
-    let go_on = || !requests.try_iter().any(|request| matches!(request, Request::Stop));
+    let go_on = || !handle.is_stopping();
     let incarnation = Incarnation(rand::random());
-    let (mut node, retirement) = start::open(&config, base, retired_dir, &mut reactor)?;
-    start::check_not_refused(&mut node, replace)?;
+    start::check_not_refused(&mut node, plan.replace)?;
     let listening = reactor.net().listen_tcp(config.listen);
     listening.with_context(|| format!("cannot listen on {}", config.listen))?;
     let mut reporter = Reporter::new(location.clone(), incarnation);
     if let Some(HeartbeatReply::Duplicate(address)) =
-        start::register(&node, &managers, &mut reporter, node.may_be_clone(), go_on)?
+        start::register(&node, managers, &mut reporter, node.may_be_clone(), go_on)?
     {
         return start::stop_duplicate(node, address);
     }
@@ -82,11 +69,11 @@ pub fn run(global: &Global, replace: bool, retired_dir: Option<&Path>) -> Result
         "node {} listens on {} and holds {replicas} replicas on disk {disk:016x}",
         config.id, config.listen
     );
-    let control = Control::start(managers.clone(), reporter, mailbox)?;
+    let control = Control::start(managers.clone(), reporter, handle.mailbox())?;
 
-    let failed = |error| retirement.note(&error);
-    let tls_transport = TlsTransport::new(credential, None, Callers::Cluster);
-    let end = serve(&mut node, &mut reactor, tls_transport, &requests, &control).map_err(failed)?;
+    let failed = |error| plan.shared.retired.note(&label, &error);
+    let tls_transport = TlsTransport::new(plan.credential.clone(), None, Callers::Cluster);
+    let end = serve(&mut node, &mut reactor, tls_transport, &requests, &control, handle).map_err(failed)?;
     if let End::Duplicate(address) = end {
         drop(reactor);
         return start::stop_duplicate(node, address);
@@ -101,7 +88,9 @@ pub fn run(global: &Global, replace: bool, retired_dir: Option<&Path>) -> Result
     drop((reactor, requests, control));
     let report = node.report();
     node.stop().map_err(failed)?;
-    control::send_last(&managers, Reporter::new(location, incarnation), report);
+    if !handle.is_overdue() {
+        control::send_last(managers, Reporter::new(location.clone(), incarnation), report);
+    }
     info!("node {} has stopped", config.id);
     Ok(())
 }
@@ -119,17 +108,17 @@ fn serve(
     mut tls_transport: TlsTransport,
     requests: &Receiver<Request>,
     control: &Control,
+    handle: &NodeHandle,
 ) -> io::Result<End> {
     let mut announced = node.report_version();
     let mut pending_node_spec = None;
-    loop {
+    while !handle.is_stopping() {
         while let Ok(request) = requests.try_recv() {
             match request {
                 Request::Reconcile(node_spec, sender) => pending_node_spec = Some((node_spec, sender)),
                 Request::Report => control.deliver(node.report()),
                 Request::Measure(reply) => _ = reply.send(node.report()),
                 Request::Inventory(reply) => _ = reply.send(node.inventory()),
-                Request::Stop => return Ok(End::Stopped),
                 Request::Replaced => return Ok(End::Replaced),
                 Request::Duplicate(address) => return Ok(End::Duplicate(address)),
             }
@@ -151,4 +140,5 @@ fn serve(
         let has_node_spec = pending_node_spec.is_some() && node.is_ready_for_node_spec();
         tls_transport.wait(reactor, if has_node_spec { Some(now()) } else { node.deadline() });
     }
+    Ok(End::Stopped)
 }

@@ -1,7 +1,6 @@
 //! From a node's configuration to a node that may serve.
 
 use std::net::SocketAddr;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,12 +9,14 @@ use parvol_api::remote::Managers;
 use parvol_api::reporter::Reporter;
 use parvol_io::{Disk, Reactor, now};
 use parvol_node::{Config, HostId, Node};
+use parvol_store::Label;
 use tracing::warn;
 
+use super::device_lock::DeviceLock;
 use super::disk::NodeDisk;
-use super::retirement::Retirement;
+use super::plan::NodePlan;
 use super::{control, device_lock};
-use crate::config::{self, NodeConfig, Ordering};
+use crate::config::Ordering;
 
 /// How long each manager may hold up a start. A node must start without them too (C12).
 const REGISTER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -24,20 +25,15 @@ const IF_REFUSED: &str =
     "empty it and give it another id, or stop the other process for good and start this one with --replace";
 
 /// Opens the node's store.
-pub fn open(
-    config: &NodeConfig,
-    base: &Path,
-    retired_dir: Option<&Path>,
-    reactor: &mut Reactor,
-) -> Result<(Node, Retirement)> {
-    let mut disk = NodeDisk::claim(config, base, reactor)?;
-    let settings = Config { is_volatile: disk.is_volatile, ..settings(config) };
+pub fn open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Option<DeviceLock>, Node, Label)> {
+    let config = &plan.disk;
+    let mut disk = NodeDisk::claim(&plan.shared.config, config, reactor)?;
+    let settings = Config { is_volatile: disk.is_volatile, ..settings(plan) };
     let cannot = format!("cannot use {}", disk.path.display());
     let label = disk.identify().context(cannot.clone())?;
-    if disk.disk.is_device() {
-        device_lock::hold(&label).context(cannot.clone())?;
-    }
-    let retirement = Retirement::check(retired_dir, &label).context(cannot.clone())?;
+    let lock =
+        disk.disk.is_device().then(|| device_lock::hold(&label)).transpose().context(cannot.clone())?;
+    plan.shared.retired.check(&label).context(cannot.clone())?;
     disk.restore_allocation().context(cannot.clone())?;
     let node = Node::open(settings, disk.disk, disk.options, now()).context(cannot)?;
     let store_bytes = node.report().capacity_bytes;
@@ -51,7 +47,7 @@ pub fn open(
     if settings.is_volatile {
         warn!("{} is in memory: NOTHING WRITTEN THERE IS DURABLE", disk.path.display());
     }
-    Ok((node, retirement))
+    Ok((lock, node, label))
 }
 
 /// Sends the first heartbeat before the node serves, because only a manager can know that another copy
@@ -101,18 +97,16 @@ pub fn stop_duplicate(node: Node, address: SocketAddr) -> Result<()> {
     bail!("this node is already running at {address}, so this disk is refused; {IF_REFUSED}")
 }
 
-pub fn host_name(config: &NodeConfig) -> String {
-    config.host.clone().unwrap_or_else(crate::process::host_name)
-}
-
-fn settings(config: &NodeConfig) -> Config {
+fn settings(plan: &NodePlan) -> Config {
+    let config = &plan.shared.config;
     let ordering = match config.ordering {
         Ordering::Parallel => parvol_node::Ordering::Parallel,
         Ordering::Strict => parvol_node::Ordering::Strict,
     };
-    let mut settings = Config::new(config.id, ordering);
-    settings.address = config::advertised(config.listen, config.advertise).ok();
-    settings.host = Some(HostId::of(&host_name(config)));
+    let mut settings = Config::new(plan.disk.id, ordering);
+    settings.address = Some(plan.location.address);
+    settings.host = Some(HostId::of(&plan.location.host));
+    settings.server = Some(plan.shared.id);
     settings.peer_timeout = config.peer_timeout.unwrap_or(settings.peer_timeout);
     settings.disk_timeout = config.disk_timeout.unwrap_or(settings.disk_timeout);
     settings.copy_bytes_per_second =

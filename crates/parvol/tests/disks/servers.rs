@@ -1,0 +1,244 @@
+//! Servers with several disks: each disk fails, hangs, is replaced or is added by itself, under a checked load.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use serde_json::Value;
+
+use crate::clients::Load;
+use crate::devices::{Device, format};
+use crate::harness::{Attachment, Cluster, Signal, free_port, wait_until};
+use crate::space_and_failure::FileSystem;
+
+const TWO_DISKS: &str = "--disks 2 --node-capacity 200M";
+
+impl Cluster {
+    /// Reloads server 3, and waits until it has logged these words once more.
+    #[track_caller]
+    fn reload(&self, words: &str) {
+        let count = || self.log("node-3").matches(words).count();
+        let before = count();
+        self.signal("node-3", Signal::HUP);
+        wait_until(words, || count() > before);
+    }
+
+    fn node(&self, id: u64) -> Value {
+        let nodes = self.json("node list");
+        nodes.as_array().unwrap().iter().find(|node| node["id"] == id).cloned().unwrap_or_default()
+    }
+
+    /// Runs node 3 on a new loop device.
+    fn replace_disk(&self, image: &str) -> Device {
+        let device = Device::attach(self, "node-3", image);
+        format(self, "node-3", "3");
+        self.reload("node 3 listens");
+        device
+    }
+
+    fn start_load(&self) -> (Attachment, Load) {
+        self.run("volume create db --size 384M --chunk-size 64M");
+        let attachment = self.attach("db", "");
+        let load = Load::start(self, &attachment);
+        self.wait_healthy();
+        (attachment, load)
+    }
+
+    /// Nothing was lost, each chunk is on three servers, and the second disk of server 3 was started only once.
+    #[track_caller]
+    fn finish(&self, (attachment, mut load): (Attachment, Load)) {
+        self.wait_healthy();
+        load.wait_for_progress();
+        load.stop();
+        load.check(&attachment);
+        self.run("volume verify db");
+        for chunk in self.json("volume show db")["chunks"].as_array().unwrap() {
+            let servers = chunk["replicas"].as_array().unwrap().iter().map(|id| id.as_u64().unwrap() % 10);
+            assert_eq!(BTreeSet::from_iter(servers), [1, 2, 3].into(), "{chunk}");
+        }
+        assert_eq!(self.node(10003)["state"], "up");
+        assert_eq!(self.log("node-3").matches("node 10003 listens").count(), 1);
+    }
+}
+
+fn fail_and_replace_a_disk(arguments: &str) {
+    let cluster = Cluster::start(&format!("{TWO_DISKS} {arguments}"));
+    let device = cluster.replace_disk("image");
+    let (attachment, mut load) = cluster.start_load();
+    assert_ne!(cluster.node(3)["replicas"], 0);
+
+    device.run("blockdev --setro $0");
+    wait_until("the disk has failed", || cluster.log("node-3").contains("node 3 has ended"));
+    device.run("blockdev --setrw $0");
+    load.wait_for_progress();
+    cluster.wait_for_status("one node is down", |it| it["nodes"]["down"] == 1 && it["nodes"]["up"] == 5);
+    cluster.reload("it was retired");
+
+    format(&cluster, "node-3", "3 --force");
+    cluster.reload("node 3 listens");
+    cluster.finish((attachment, load));
+    wait_until("the new disk has replicas", || cluster.node(3)["replicas"] != 0);
+}
+
+#[test]
+fn a_disk_fails_and_is_replaced_while_its_server_runs() {
+    fail_and_replace_a_disk("");
+}
+
+#[test]
+fn a_disk_fails_and_is_replaced_under_tls() {
+    fail_and_replace_a_disk("--tls");
+}
+
+/// The device is a file in a frozen file system, so its writes never end.
+#[test]
+fn a_disk_is_replaced_while_it_still_hangs() {
+    let cluster = Cluster::start(TWO_DISKS);
+    let small = FileSystem::make(&cluster, "400M", "ext4");
+    let _hung = cluster.replace_disk("small/image");
+    // Declared last, so that a failure thaws the file system before anything waits for it.
+    let small = small;
+    let (attachment, mut load) = cluster.start_load();
+    small.run("fsfreeze --freeze $0");
+    cluster.wait_for_status("its replicas fall behind", |status| status["health"] == "degraded");
+    load.wait_for_progress();
+
+    cluster.reconfigure("node-3", "node-3", &[("data", "new".into())]);
+    cluster.reload("node 3 listens");
+    assert!(cluster.log("node-3").contains("is left behind as hung"));
+    cluster.wait_healthy();
+
+    small.run("fsfreeze --unfreeze $0");
+    wait_until("the old thread ends", || cluster.log("node-3").matches("node 3 has stopped").count() == 2);
+    assert_eq!(cluster.node(3)["state"], "up");
+    cluster.finish((attachment, load));
+}
+
+#[test]
+fn a_reload_notices_a_new_disk_in_the_old_place() {
+    let cluster = Cluster::start(TWO_DISKS);
+    let load = cluster.start_load();
+    fs::remove_dir_all(cluster.path("node-3")).unwrap();
+    cluster.reload("holds 0 replicas");
+    cluster.finish(load);
+}
+
+#[test]
+fn a_disk_is_added_once_the_credential_names_it_and_is_taken_out_again() {
+    let cluster = Cluster::start(&format!("{TWO_DISKS} --tls"));
+    let load = cluster.start_load();
+    let (path, port) = (cluster.path("node-3.toml"), free_port());
+    let before = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("{before}[[disk]]\nid = 73\n")).unwrap();
+    cluster.reload("nothing was reloaded: correct line");
+    fs::write(&path, format!("{before}[[disk]]\nid = 73\nlisten = '127.0.0.1:{port}'\ndata = 'new'\n"))
+        .unwrap();
+    cluster.reload("`parvol tls issue node 3 73 10003`");
+
+    let tls = cluster.path("tls").display().to_string();
+    cluster.run(&format!("tls issue node 3 73 10003 --authority {tls}/authority --out {tls}/node-3"));
+    cluster.reload("node 73 listens");
+    cluster.run("node drain 3");
+    assert_ne!(cluster.node(73)["replicas"], 0);
+
+    cluster.run("node remove 73");
+    fs::write(&path, before).unwrap();
+    cluster.reload("node 73 has stopped");
+    cluster.finish(load);
+}
+
+#[test]
+fn a_server_starts_without_a_missing_disk_and_takes_it_back_later() {
+    let mut cluster = Cluster::start(TWO_DISKS);
+    let (mut attachment, mut load) = cluster.start_load();
+    load.stop();
+    attachment.process.stop();
+    cluster.stop();
+    let metrics = format!("127.0.0.1:{}", free_port());
+    let changes = [("data", "/dev/parvol-missing".into()), ("metrics", metrics.as_str().into())];
+    cluster.reconfigure("node-3", "node-3", &changes);
+    cluster.start_again("");
+    assert!(cluster.log("dev").contains("there is no such device"), "{}", cluster.log("dev"));
+    let shows = |series: &str| {
+        let mut page = ureq::get(format!("http://{metrics}/metrics")).call().unwrap();
+        page.body_mut().read_to_string().unwrap().contains(series)
+    };
+    wait_until("the other disk is measured", || shows("parvol_node_replicas{node=\"10003\"} 3"));
+    assert!(shows("parvol_node_running{node=\"3\"} 0"));
+
+    cluster.reconfigure("node-3", "node-3", &[("data", "node-3".into())]);
+    cluster.reload("node 3 listens");
+    wait_until("both are measured", || shows("parvol_node_running{node=\"3\"} 1"));
+    cluster.wait_healthy();
+    load.check(&cluster.attach("db", ""));
+}
+
+#[test]
+fn a_cluster_gains_disks_and_outlasts_the_loss_of_a_whole_server() {
+    let mut cluster = Cluster::start("--tls --node-capacity 200M");
+    cluster.reload("reloaded: this server runs node 3");
+    cluster.stop();
+    cluster.start_again("--disks 3");
+    assert_eq!(cluster.json("status")["nodes"]["up"], 9);
+    let (attachment, mut load) = cluster.start_load();
+    cluster.signal("node-2", Signal::KILL);
+    load.wait_for_progress();
+    cluster.restart("node-2");
+    cluster.finish((attachment, load));
+}
+
+#[test]
+fn a_chunk_is_not_kept_twice_by_one_process_even_where_hosts_may_be_shared() {
+    let mut cluster = Cluster::start(TWO_DISKS);
+    cluster.signal("manager", Signal::TERM);
+    cluster.reconfigure("manager", "manager", &[("allow_shared_hosts", true.into())]);
+    cluster.restart("manager");
+    cluster.wait_for_status("all report", |status| status["nodes"]["up"] == 6);
+    cluster.run("node remove 3");
+    cluster.run("node remove 10003");
+    assert!(cluster.fail("volume create db --size 64M").contains("three nodes on distinct hosts"));
+}
+
+/// Only moving disks by hand brings that about. A snapshot of the machine would restore both of them.
+#[test]
+fn two_disks_of_one_process_do_not_prove_that_it_has_run_without_a_break() {
+    let mut cluster = Cluster::start("--node-capacity 200M");
+    cluster.run("volume create db --size 64M --chunk-size 64M");
+    cluster.wait_healthy();
+    ["node-1", "node-2", "node-3"].iter().for_each(|name| cluster.signal(name, Signal::TERM));
+    let mut moved: toml::Table = fs::read_to_string(cluster.path("node-2.toml")).unwrap().parse().unwrap();
+    moved.retain(|key, _| ["id", "listen", "data"].contains(&key));
+    cluster.reconfigure("node-3", "node-3", &[("disk", vec![moved].into())]);
+    cluster.restart("node-3");
+    cluster.wait_for_status("the two have had time to meet", |status| {
+        let is_long_down = |seconds| status["problems"].to_string().contains(&format!("down for {seconds}s"));
+        status["nodes"]["up"] == 2 && (4..60).any(is_long_down)
+    });
+    assert!(cluster.fail("node trust 3").contains("reaches none of its peers"));
+    cluster.restart("node-1");
+    cluster.first_leader("db");
+}
+
+#[test]
+fn mistakes_in_a_servers_file_or_a_format_change_nothing() {
+    let mut cluster = Cluster::start(TWO_DISKS);
+    cluster.stop();
+    let server: toml::Table = fs::read_to_string(cluster.path("node-3.toml")).unwrap().parse().unwrap();
+    for key in ["id", "listen", "data"] {
+        let mut disks = server["disk"].clone();
+        disks[0][key] = server[key].clone();
+        cluster.reconfigure("node-3", "wrong", &[("disk", disks)]);
+        assert!(cluster.refuses("run", "wrong").contains(&format!("the same `{key}`")));
+    }
+
+    let stored = fs::read(cluster.path("node-10003/store")).unwrap();
+    fs::remove_file(cluster.path("node-3/store")).unwrap();
+    assert!(cluster.refuses("format --force", "node-3").contains("name those to format, among 3,10003"));
+    assert!(cluster.refuses("format 4", "node-3").contains("no node 4"));
+    assert!(cluster.refuses("format", "node-3").contains("holds the store of node 10003"));
+    assert_eq!(cluster.path("node-3/store").metadata().unwrap().len(), 0);
+    let formatted =
+        |ids| cluster.json(&format!("node format {ids} --config {}", cluster.path("node-3.toml").display()));
+    assert_eq!(formatted("3")["node"], 3);
+    assert!(fs::read(cluster.path("node-10003/store")).unwrap() == stored);
+    assert_eq!(formatted("3 10003 --force")[1]["node"], 10003);
+}
