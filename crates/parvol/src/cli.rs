@@ -322,10 +322,7 @@ pub enum NodeCommand {
     /// Rebuild a node's replicas elsewhere now, whether it is up or not, and forget it
     Remove(Evacuation),
     /// Let a node that was drained or removed hold replicas again
-    Resume {
-        /// The node
-        id: u32,
-    },
+    Resume(Nodes),
     /// Let writes use the space that nodes keep back, to end a stall in a full cluster
     #[command(subcommand)]
     Reserve(ReserveCommand),
@@ -363,9 +360,20 @@ pub enum ReserveCommand {
 }
 
 #[derive(Debug, Args)]
+#[group(required = true, multiple = false)]
+pub struct Nodes {
+    /// The nodes
+    #[arg(value_name = "ID")]
+    pub ids: Vec<u32>,
+    /// Every node of this host, as `parvol node list` names it
+    #[arg(long)]
+    pub host: Option<String>,
+}
+
+#[derive(Debug, Args)]
 pub struct Evacuation {
-    /// The node
-    pub id: u32,
+    #[command(flatten)]
+    pub nodes: Nodes,
     /// Return at once; the work goes on either way
     #[arg(long)]
     pub no_wait: bool,

@@ -46,7 +46,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         &["parvol node format --config node-7.toml", "parvol node format 7 --config node-7.toml --force"],
     ),
     ("node list", &["parvol node list"]),
-    ("node drain", &["parvol node drain 7", "parvol node drain 7 --no-wait"]),
+    ("node drain", &["parvol node drain 7", "parvol node drain --host storage3 --no-wait"]),
     ("node remove", &["parvol node remove 7"]),
     ("node resume", &["parvol node resume 7"]),
     ("node reserve release", &["parvol node reserve release", "parvol node reserve release 2 3"]),

@@ -63,7 +63,7 @@ fn run(cli: &Cli) -> Result<()> {
             NodeCommand::List => admin()?.list_nodes(),
             NodeCommand::Drain(evacuation) => admin()?.drain(evacuation),
             NodeCommand::Remove(evacuation) => admin()?.remove(evacuation),
-            NodeCommand::Resume { id } => admin()?.resume((*id).into()),
+            NodeCommand::Resume(nodes) => admin()?.resume(nodes),
             NodeCommand::Reserve(command) => admin()?.set_reserves(command),
             NodeCommand::Trust { ids, without } if without.is_empty() => admin()?.trust(ids),
             NodeCommand::Trust { without, .. } => admin()?.trust_without(without),

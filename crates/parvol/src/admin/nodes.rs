@@ -1,17 +1,17 @@
 //! `parvol node`, apart from running one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parvol_api::{AdminState, NodeState, NodeView, Reserve};
 use parvol_types::NodeId;
 use serde_json::json;
 
 use super::{Admin, status};
-use crate::cli::{Evacuation, ReserveCommand};
-use crate::output::{list, report, table, word};
+use crate::cli::{Evacuation, Nodes, ReserveCommand};
+use crate::output::{list, one_or_list, report, table, word};
 use crate::size::Size;
 
 /// After this long without progress, the cluster's problems are shown.
@@ -31,10 +31,19 @@ pub fn state(node: &NodeView) -> String {
         + volatile
 }
 
+/// The disks of each server follow its first.
+fn by_host(nodes: &[NodeView]) -> Vec<&NodeView> {
+    let mut first_ids = BTreeMap::new();
+    nodes.iter().for_each(|node| _ = first_ids.entry(&node.location.host).or_insert(node.id));
+    let mut nodes = Vec::from_iter(nodes);
+    nodes.sort_by_key(|node| first_ids[&node.location.host]);
+    nodes
+}
+
 impl Admin {
     pub fn list_nodes(&self) -> Result<()> {
         report(self.json, &self.managers.nodes()?, |nodes| {
-            let rows = nodes.iter().map(|node| {
+            let rows = by_host(nodes).into_iter().map(|node| {
                 [
                     node.id.to_string(),
                     state(node),
@@ -59,9 +68,10 @@ impl Admin {
         self.evacuate(evacuation, AdminState::Leave, "is removed")
     }
 
-    pub fn resume(&self, id: NodeId) -> Result<()> {
-        self.managers.set_admin_state(id, AdminState::Serve)?;
-        report(self.json, &json!({ "id": id }), |_| format!("Node {id} may hold replicas again."))
+    pub fn resume(&self, nodes: &Nodes) -> Result<()> {
+        let ids = self.set_admin_states(nodes, AdminState::Serve)?;
+        let reports = one_or_list(ids.iter().map(|id| json!({ "id": id })).collect());
+        report(self.json, &reports, |_| format!("Node {} may hold replicas again.", list(&ids)))
     }
 
     pub fn set_reserves(&self, command: &ReserveCommand) -> Result<()> {
@@ -109,23 +119,68 @@ impl Admin {
     }
 
     fn evacuate(&self, evacuation: &Evacuation, admin_state: AdminState, done: &str) -> Result<()> {
-        let id = NodeId(evacuation.id);
-        self.managers.set_admin_state(id, admin_state)?;
-        let left = if evacuation.no_wait { self.replicas_left(id)? } else { self.watch_it_empty(id)? };
-        report(self.json, &json!({ "id": id, "replicas": left }), |_| match left {
-            0 => format!("Node {id} {done}."),
-            _ => format!("Node {id} has {left} replicas to hand over; `parvol status` shows the progress."),
-        })
+        let ids = self.set_admin_states(&evacuation.nodes, admin_state)?;
+        if !evacuation.no_wait {
+            self.watch_them_empty(&ids)?;
+        }
+        let (mut reports, mut sentences) = (Vec::new(), Vec::new());
+        for id in ids {
+            let left = self.replicas_left(id)?;
+            reports.push(json!({ "id": id, "replicas": left }));
+            sentences.push(match left {
+                0 => format!("Node {id} {done}."),
+                _ => {
+                    format!("Node {id} has {left} replicas to hand over; `parvol status` shows the progress.")
+                }
+            });
+        }
+        report(self.json, &one_or_list(reports), |_| sentences.join("\n"))
     }
 
-    fn watch_it_empty(&self, id: NodeId) -> Result<usize> {
-        let total = self.replicas_left(id)?;
+    /// If one node is refused, those before it are set back, so that no server is left half drained.
+    fn set_admin_states(&self, nodes: &Nodes, admin_state: AdminState) -> Result<Vec<NodeId>> {
+        let nodes = self.select(nodes)?;
+        for (at, node) in nodes.iter().enumerate() {
+            let Err(refusal) = self.managers.set_admin_state(node.id, admin_state) else { continue };
+            for NodeView { id, state, .. } in &nodes[..at] {
+                let before = match state {
+                    NodeState::Draining | NodeState::Drained => AdminState::Drain,
+                    NodeState::Removing | NodeState::Removed => AdminState::Leave,
+                    NodeState::Up | NodeState::Down | NodeState::Unknown | NodeState::Failing => {
+                        AdminState::Serve
+                    }
+                };
+                let undone = self.managers.set_admin_state(*id, before);
+                undone.context("only some of the nodes were changed, which `parvol node list` shows")?;
+            }
+            return Err(refusal.into());
+        }
+        Ok(nodes.iter().map(|node| node.id).collect())
+    }
+
+    fn select(&self, nodes: &Nodes) -> Result<Vec<NodeView>> {
+        let Some(host) = &nodes.host else {
+            let ids = BTreeSet::from_iter(&nodes.ids).into_iter();
+            return ids.map(|&id| Ok(self.managers.node(NodeId(id))?)).collect();
+        };
+        let mut found = self.managers.nodes()?;
+        found.retain(|node| node.location.host == *host);
+        ensure!(
+            !found.is_empty(),
+            "no node has the host {host:?}; `parvol node list` shows those that exist"
+        );
+        Ok(found)
+    }
+
+    fn watch_them_empty(&self, ids: &[NodeId]) -> Result<()> {
+        let all_left = || ids.iter().map(|&id| self.replicas_left(id)).sum::<Result<usize>>();
+        let total = all_left()?;
         let bar = status::repair_bar()?;
         bar.set_length(total as u64);
         let (mut left, mut progressed) = (total, Instant::now());
         while left > 0 {
             thread::sleep(Duration::from_millis(100));
-            let before = std::mem::replace(&mut left, self.replicas_left(id)?);
+            let before = std::mem::replace(&mut left, all_left()?);
             bar.set_position(total.saturating_sub(left) as u64);
             if !bar.is_hidden() {
                 let forecast = self.next_status()?.repair.map(status::forecast).unwrap_or_default();
@@ -140,7 +195,7 @@ impl Admin {
             }
         }
         bar.finish_and_clear();
-        Ok(left)
+        Ok(())
     }
 
     fn replicas_left(&self, id: NodeId) -> Result<usize> {

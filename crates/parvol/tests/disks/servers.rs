@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::clients::Load;
 use crate::devices::{Device, format};
@@ -71,6 +71,7 @@ fn fail_and_replace_a_disk(arguments: &str) {
     device.run("blockdev --setrw $0");
     load.wait_for_progress();
     cluster.wait_for_status("one node is down", |it| it["nodes"]["down"] == 1 && it["nodes"]["up"] == 5);
+    wait_until("status blames the disk", || cluster.run("status").contains("the other disks of node-3 run"));
     cluster.reload("it was retired");
 
     format(&cluster, "node-3", "3 --force");
@@ -182,8 +183,27 @@ fn a_cluster_gains_disks_and_outlasts_the_loss_of_a_whole_server() {
     let (attachment, mut load) = cluster.start_load();
     cluster.signal("node-2", Signal::KILL);
     load.wait_for_progress();
+    wait_until("status blames the server", || cluster.run("status").contains("All 3 nodes of host node-2"));
+    assert!(!cluster.run("status").contains("the other disks"));
     cluster.restart("node-2");
     cluster.finish((attachment, load));
+}
+
+#[test]
+fn a_server_is_drained_wholly_or_not_at_all() {
+    let cluster = Cluster::start(&format!("{TWO_DISKS} --nodes 4"));
+    let list = cluster.run("node list");
+    let ids: Vec<_> = list.lines().filter_map(|line| line.split_whitespace().next()).collect();
+    assert_eq!(ids[1..5], ["1", "10001", "2", "10002"]);
+    let load = cluster.start_load();
+    assert!(cluster.fail("node drain --host nowhere").contains("no node has the host"));
+    let drained = cluster.json("node drain --host node-4");
+    assert_eq!(drained, json!([{"id": 4, "replicas": 0}, {"id": 10004, "replicas": 0}]));
+    assert!(cluster.fail("node drain --host node-3").contains("add a node first"));
+    assert_eq!(cluster.node(3)["state"], "up");
+    cluster.finish(load);
+    cluster.run("node resume 4 10004");
+    assert_eq!(cluster.node(10004)["state"], "up");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use parvol_api::{AdminState, GatewayState, Health, NodeCounts, Reserve, Status};
+use parvol_api::{AdminState, GatewayState, HEARTBEAT, Health, Location, NodeCounts, Reserve, Status};
 use parvol_types::limits::REPLICAS;
 use parvol_types::{DiskId, NodeId, Time, VolumeId};
 
@@ -31,7 +31,7 @@ impl Cluster {
             problems
                 .push("No node reports. Either all are down, or the manager is cut off from them.".into());
         } else {
-            problems.extend(abridge(self.dark_racks(&assessment), |sentence| sentence));
+            problems.extend(abridge(self.outages(&assessment), |sentence| sentence));
             let troubled = present().filter(|(_, node)| self.is_troubled(now, node));
             problems.extend(abridge(troubled, |(&id, node)| self.explain_node(&assessment, id, node)));
         }
@@ -164,19 +164,42 @@ impl Cluster {
         }
     }
 
-    /// A whole rack that is down has one cause, which a list of its nodes would hide.
-    fn dark_racks(&self, assessment: &Assessment) -> impl Iterator<Item = String> {
-        let mut racks = BTreeMap::<&str, (usize, bool)>::new();
+    /// A whole rack or server that is down has one cause, which a list of its nodes would hide.
+    fn outages(&self, assessment: &Assessment) -> impl Iterator<Item = String> {
+        let racks = self.wholly_down(assessment, |location| location.rack.as_deref());
+        let hosts = self.wholly_down(assessment, |location| {
+            location.rack.as_deref().is_none_or(|rack| !racks.contains_key(rack)).then_some(&location.host)
+        });
+        let racks = racks.into_iter().map(|(rack, nodes)| {
+            format!("All {nodes} nodes of {rack} are down; check its power and its switch.")
+        });
+        racks.chain(hosts.into_iter().map(|(host, nodes)| {
+            format!("All {nodes} nodes of host {host} are down; check that the machine and its server run.")
+        }))
+    }
+
+    /// The groups of several nodes that are all down, with their sizes.
+    fn wholly_down(
+        &self,
+        assessment: &Assessment,
+        group_of: impl Fn(&Location) -> Option<&str>,
+    ) -> BTreeMap<&str, usize> {
+        let mut groups = BTreeMap::<&str, (usize, bool)>::new();
         for (&id, node) in self.nodes.iter().filter(|(_, node)| !node.is_removed()) {
-            let Some(rack) = &node.record.location.rack else { continue };
-            let (nodes, any_up) = racks.entry(rack).or_default();
+            let Some(group) = group_of(&node.record.location) else { continue };
+            let (nodes, any_up) = groups.entry(group).or_default();
             *nodes += 1;
             *any_up |= node.live(assessment.now).is_some() || assessment.is_unknown(id);
         }
-        let dark = racks.into_iter().filter(|&(_, (nodes, any_up))| nodes > 1 && !any_up);
-        dark.map(|(rack, (nodes, _))| {
-            format!("All {nodes} nodes of {rack} are down; check its power and its switch.")
-        })
+        let down = groups.into_iter().filter(|&(_, (nodes, any_up))| nodes > 1 && !any_up);
+        down.map(|(group, (nodes, _))| (group, nodes)).collect()
+    }
+
+    /// Whether the node's process has gone on reporting for other disks without it.
+    fn is_outlived_by_its_server(&self, now: Time, node: &Node) -> bool {
+        let (Some(server), Some(last)) = (node.server(), &node.heard) else { return false };
+        let mut live = self.nodes.values().filter_map(|other| other.live(now));
+        live.any(|heard| heard.report.server == Some(server) && heard.at > last.at + 2 * HEARTBEAT)
     }
 
     fn is_troubled(&self, now: Time, node: &Node) -> bool {
@@ -233,7 +256,11 @@ impl Cluster {
             };
         };
         let (time, wait) = (roughly(downtime), self.policy.repair_wait.saturating_sub(downtime));
-        let down = format!("Node {id} has been down for {time}");
+        let mut down = format!("Node {id} has been down for {time}");
+        if self.is_outlived_by_its_server(assessment.now, node) {
+            let host = &node.record.location.host;
+            down += &format!(" (the other disks of {host} run, and its log says why this one does not)");
+        }
         if assessment.is_unknown(id) {
             format!(
                 "Node {id} has not reported for {time} and may be running; check that it reaches the manager."
