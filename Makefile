@@ -64,7 +64,7 @@ faults: ## Real faults on real processes; without ARGS, the next too   ARGS="--f
 	exec target/release/parvol-faults run $(ARGS)
 	$(if $(ARGS),,$(MAKE) faults-databases)
 
-faults-databases: need-databases ## PostgreSQL and MariaDB while nodes and their host die       ARGS="--engine mariadb"
+faults-databases: need-databases ## PostgreSQL and MariaDB while nodes, gateways and hosts die  ARGS="--engine mariadb"
 	exec target/release/parvol-databases faults $(ARGS)
 
 audit: ## An independent recorder and checker, through every fault    ARGS="--seed 7"
@@ -84,7 +84,7 @@ prove: ## The model check's deep searches and long walks
 	cargo run --release --package parvol-model --example walk --locked 3000000000 3000040000
 
 ##@ Measure it
-.PHONY: bench bench-databases trace-databases failover scale need-databases need-compiler
+.PHONY: bench bench-databases bench-files trace-databases failover scale need-databases need-compiler
 
 # docs/performance.md has the command for each figure.
 # Beside Ceph, with a plot: make bench ARGS="--ceph --save target/all.json", then ARGS="--draw target/all.json"
@@ -98,8 +98,10 @@ bench: ## The headline run, against a local disk and the floor        ARGS="--fu
 bench-databases: need-databases ## PostgreSQL and MariaDB against a local disk                 ARGS="--engine mariadb --rounds 5"
 	exec target/release/parvol-databases bench $(ARGS)
 
+bench-files: need-databases ## A log beside page writes, on files of a mount                   ARGS="--mib 3072"
+	exec target/release/parvol-databases files $(ARGS)
+
 trace-databases: need-databases ## Record their requests to a volume, in target/*.csv          ARGS="--clients 16"
-	scripts/need nbdkit
 	exec target/release/parvol-databases trace $(ARGS)
 
 failover: ## How long clients wait when things fail                      ARGS="failover takeover --repeats 9"
@@ -113,7 +115,7 @@ scale: ## Up to 600 nodes and 80,000 chunks on etcd                   ARGS="--no
 	exec target/release/parvol-faults scale $(ARGS)
 
 need-databases:
-	scripts/need e2fsprogs libnbd-bin mariadb-client-core mariadb-server-core qemu-utils sysbench
+	scripts/need e2fsprogs fio libnbd-bin mariadb-client-core mariadb-server-core sysbench
 	scripts/unpack postgresql postgresql postgresql-client
 	$(RELEASE) --package parvol-databases
 

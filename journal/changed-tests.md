@@ -548,3 +548,13 @@ No checker of answers changed, and every history below is still judged whole.
 | The audit's `script`: "it votes again at once" | A takeover ends when one of two crashed nodes returns | As for `takeover-waits` | It stalls until the third returns. Then the crash and the clean shutdown are repeated under an owner, and must serve |
 | The audit's `script`: "the machine must be vouched for" | An empty disk and a restarted machine stall until `node trust` | The owner now vouches | They serve, and the cluster mends, with no operator |
 | The audit's step `forget` | It deleted a machine's witness | There is none | Removed. Of the two images of a clean shutdown that it told apart, one is now taken after a crash |
+
+## The mount's tests, now that there is no nbdfuse
+
+| Test | It asserted | Why that is now wrong | It now asserts |
+|---|---|---|---|
+| Four tests that awaited the end of nbdfuse | That showed that the loop device had let go | There is no nbdfuse | The gateway's process ends, and the loop device is detached. `..._leaves_no_device_and_no_socket` is now `..._no_directory` |
+| `a_mount_whose_nbdfuse_dies_...`, `a_mount_whose_nbdfuse_loses_its_connection_...` | The mount says so, keeps what was synced, and releases the volume | The server's death is now survived | `a_mount_whose_connection_is_aborted_...` asserts all three after the kernel's connection is aborted |
+| `an_unmount_whose_writes_fail_...`, `a_device_that_cannot_be_read_...`, `the_loss_of_the_device_or_of_the_volume_...` | Their outcomes after nbdfuse is killed | The same | The same outcomes after that abort |
+| `a_takeover_that_cannot_succeed_leaves_the_owner_alone` | A broken nbdfuse or a missing `TMPDIR` stops a takeover; a bad `/dev/fuse` is blamed on nbdfuse | Neither is used | A broken `dd` or a read-only `/run` does; the complaint names `/dev/fuse` |
+| `databases`: `a_reply_completes_the_request_of_its_own_connection` | nbdkit's log is parsed | The gateway's own log is read instead | `only_an_answered_request_is_recorded` |

@@ -1,7 +1,7 @@
 //! The command line. Its comments are the help text.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -67,6 +67,9 @@ pub enum Command {
     Attach(Attach),
     /// Own a volume and mount its file system, in the foreground; a signal unmounts it
     Mount(Mount),
+    /// Carry the I/O of a mount, which runs this in a child process
+    #[command(hide = true)]
+    MountGateway(MountGateway),
     /// Run and operate storage nodes
     #[command(subcommand)]
     Node(NodeCommand),
@@ -199,18 +202,19 @@ pub struct Mount {
     pub pid_file: Option<PathBuf>,
 }
 
-impl Mount {
-    /// The attachment under the file system.
-    pub fn attach(&self, socket: &Path) -> Attach {
-        Attach {
-            name: self.name.clone(),
-            socket: Some(socket.to_owned()),
-            force: self.force,
-            metrics: self.metrics,
-            pid_file: self.pid_file.clone(),
-            ..Attach::default()
-        }
-    }
+#[derive(Debug, Args)]
+pub struct MountGateway {
+    /// The volume
+    pub name: String,
+    /// The version of what the mount and its gateway say to each other
+    #[arg(long)]
+    pub protocol: u32,
+    /// Fail at the start unless a manager answers
+    #[arg(long)]
+    pub check_managers: bool,
+    /// Serve /metrics for Prometheus on this address
+    #[arg(long, value_name = "ADDR")]
+    pub metrics: Option<SocketAddr>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -225,7 +229,7 @@ pub enum OnFence {
 pub enum Driver {
     /// The kernel's NBD driver
     Nbd,
-    /// FUSE and a loop device with direct I/O, which is slower
+    /// FUSE and a loop device with direct I/O
     Fuse,
 }
 

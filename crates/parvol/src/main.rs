@@ -43,6 +43,7 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Dev(options) => dev::run(options),
         Command::Attach(options) => roles::gateway::run(global, options),
         Command::Mount(options) => mount::run(global, options),
+        Command::MountGateway(options) => mount::gateway_process::run(global, options),
         Command::Status { wait: None } => admin()?.status(),
         Command::Status { wait: Some(limit) } => admin()?.wait_until_settled(*limit),
         Command::Top { once } => admin()?.top(*once),

@@ -1,21 +1,21 @@
-//! The same database on three disks, in turn, so that all meet the same machine in the same mood.
+//! The same load on the local disk and on a volume, in turn, so that both meet the machine in the same state.
 
 use std::path::Path;
 use std::time::Duration;
+use std::{array, fmt, fs};
 
 use anyhow::Result;
 use clap::Args;
 use comfy_table::{Table, presets};
 use parvol_testbed::Process;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Host};
 use crate::database::Database;
 use crate::engine::{Commits, Engine};
-use crate::local;
 use crate::probe::{Probe, p99};
-use crate::site::Site;
+use crate::site::{MountPoint, Site};
 
-const DISKS: [&str; 3] = ["local disk", "local file, mounted", "volume"];
+const DISKS: [&str; 2] = ["local disk", "volume"];
 
 #[derive(Args)]
 pub struct Options {
@@ -24,42 +24,77 @@ pub struct Options {
     rounds: u32,
     /// How long each run lasts
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=240))]
-    seconds: u64,
+    pub seconds: u64,
 }
 
-/// Transactions a second, and the p99 of a transaction and of a commit in milliseconds.
-type Run = [f64; 3];
+impl fmt::Display for Options {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "median (range) of {} runs of {} s", self.rounds, self.seconds)
+    }
+}
+
+/// A directory on the disk under test, and a mounted volume whose three replicas share that disk.
+pub struct Disks<'a> {
+    local: MountPoint,
+    host: Host,
+    cluster: Cluster<'a>,
+}
+
+impl<'a> Disks<'a> {
+    pub fn new(site: &'a Site) -> Result<Self> {
+        let (cluster, local) = (Cluster::start(site, "10G")?, site.disk.path().join("local"));
+        fs::create_dir(&local)?;
+        Ok(Self { local: MountPoint::showing(site, &local)?, host: cluster.mount("--format")?, cluster })
+    }
+
+    pub fn roots(&self) -> [&Path; 2] {
+        [&self.local.0, self.host.path()]
+    }
+
+    /// Calls `measure` with each root in each round, and gives a table of the figures.
+    pub fn compare<const N: usize>(
+        &self,
+        options: &Options,
+        heads: [&str; N],
+        measure: impl Fn(&Path, u32) -> Result<[f64; N]>,
+    ) -> Result<String> {
+        let mut runs: [Vec<[f64; N]>; 2] = Default::default();
+        for round in 0..options.rounds {
+            // So that neither always goes first.
+            for disk in [round, round + 1].map(|turn| turn as usize % 2) {
+                let run = measure(self.roots()[disk], round)?;
+                let figures = heads.iter().zip(run).map(|(head, figure)| format!("{head} {figure:.0}"));
+                eprintln!("{}: {}", DISKS[disk], figures.collect::<Vec<_>>().join("; "));
+                runs[disk].push(run);
+            }
+        }
+        Ok(table(heads, &runs))
+    }
+
+    /// Unmounts the volume, and compares its replicas.
+    pub fn finish(self) -> Result<()> {
+        self.host.unmount()?;
+        self.cluster.compare_replicas()
+    }
+}
 
 pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
-    let cluster = Cluster::start(site, "10G")?;
-    let (directory, file, host) =
-        (local::directory(site)?, local::mounted_file(site)?, cluster.mount("--format")?);
-    let roots = [&directory.0, &file.path, host.path()];
-    roots.iter().try_for_each(|root| Database::create(site, engine, root))?;
-
-    let mut runs: [Vec<Run>; 3] = Default::default();
-    for round in 0..options.rounds {
-        // So that none always goes first.
-        for disk in (round as usize..).take(DISKS.len()).map(|turn| turn % DISKS.len()) {
-            let run = measure(site, engine, roots[disk], round, options)?;
-            eprintln!("{} on {}: {:.0}/s, commit p99 {:.2} ms", engine.name(), DISKS[disk], run[0], run[2]);
-            runs[disk].push(run);
-        }
-    }
-    host.unmount()?;
-    cluster.compare_replicas()?;
-
-    let (Options { rounds, seconds }, crate::Options { clients, mib, .. }) = (options, &site.options);
+    let disks = Disks::new(site)?;
+    disks.roots().iter().try_for_each(|root| Database::create(site, engine, root))?;
+    let heads = ["transactions/s", "their p99, µs", "commit p99, µs"];
+    let table = disks.compare(options, heads, |root, round| measure(site, engine, root, round, options))?;
+    disks.finish()?;
     println!(
-        "{}, {clients} clients on {mib} MiB: median (range) of {rounds} runs of {seconds} s",
-        engine.name()
+        "{}, {} clients on {} MiB: {options}\n{table}\n",
+        engine.name(),
+        site.options.clients,
+        site.options.mib
     );
-    println!("{}\n", table(&runs));
     Ok(())
 }
 
 /// The server runs only for its turn, so that its checkpoints do not fall into another's.
-fn measure(site: &Site, engine: &dyn Engine, root: &Path, round: u32, options: &Options) -> Result<Run> {
+fn measure(site: &Site, engine: &dyn Engine, root: &Path, round: u32, options: &Options) -> Result<[f64; 3]> {
     let database = Database::start(site, engine, root, Commits::Durable)?;
     let mut load = engine.timed_load(&database.home, options.seconds);
     let mut load = Process::start(&mut load, &site.fresh("load.log"))?;
@@ -73,21 +108,29 @@ fn measure(site: &Site, engine: &dyn Engine, root: &Path, round: u32, options: &
     }
     database.stop()?;
     parvol_testbed::run(std::process::Command::new("sync").arg("--file-system").arg(root))?;
-    let millis = |wait: Duration| wait.as_secs_f64() * 1e3;
-    Ok([figures.per_second, millis(figures.p99), millis(commit)])
+    let micros = |wait: Duration| wait.as_secs_f64() * 1e6;
+    Ok([figures.per_second, micros(figures.p99), micros(commit)])
 }
 
-fn table(runs: &[Vec<Run>; 3]) -> String {
-    let mut table = Table::new();
-    table.load_style(presets::NOTHING).set_header(["", "transactions/s", "their p99, ms", "commit p99, ms"]);
-    for (disk, runs) in DISKS.iter().zip(runs) {
-        let cell = |(column, digits): (usize, usize)| {
+fn table<const N: usize>(heads: [&str; N], runs: &[Vec<[f64; N]>; 2]) -> String {
+    // For each disk and figure: the median, the least and the most.
+    let summaries = runs.each_ref().map(|runs| {
+        array::from_fn::<_, N, _>(|column| {
             let mut values: Vec<_> = runs.iter().map(|run| run[column]).collect();
             values.sort_by(f64::total_cmp);
-            let (least, median, most) = (values[0], values[values.len() / 2], values[values.len() - 1]);
-            format!("{median:.digits$} ({least:.digits$}-{most:.digits$})")
-        };
-        table.add_row([disk.to_string()].into_iter().chain([(0, 0), (1, 2), (2, 2)].map(cell)));
+            (values[values.len() / 2], values[0], values[values.len() - 1])
+        })
+    });
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_header([""].into_iter().chain(heads));
+    let mut add_row =
+        |name: &str, cells: [String; N]| _ = table.add_row([name.to_owned()].into_iter().chain(cells));
+    for (disk, summary) in DISKS.iter().zip(summaries) {
+        add_row(disk, summary.map(|(median, least, most)| format!("{median:.0} ({least:.0}-{most:.0})")));
     }
+    add_row(
+        "ratio",
+        array::from_fn(|column| format!("{:.2}", summaries[1][column].0 / summaries[0][column].0)),
+    );
     table.trim_fmt()
 }

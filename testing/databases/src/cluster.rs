@@ -1,14 +1,13 @@
 //! Three nodes and one volume, run and mounted as a user would.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
 
 use anyhow::{Context, Result};
-use parvol_mount::Driver;
 use parvol_testbed::{Dev, Process, run, wait_until};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::site::{MountPoint, Site};
 
@@ -44,19 +43,31 @@ impl<'a> Cluster<'a> {
         Ok(Host { process, point })
     }
 
-    /// Gives a gateway and its NBD socket.
-    pub fn attach(&self) -> Result<(Process, PathBuf)> {
-        let (mut attach, socket) = (self.dev.command("attach db --socket"), self.site.fresh("socket"));
-        let mut gateway = Process::start(attach.arg(&socket), &self.site.fresh("attach.log"))?;
+    /// Runs a program with a copy of the volume as its last argument, and writes the copy back if that changed it.
+    pub fn run_on_image(&self, command: &mut Command) -> Result<()> {
+        let (socket, image) = (self.site.fresh("socket"), self.site.disk.path().join("image"));
+        let mut gateway = Process::start(
+            self.dev.command("attach db --socket").arg(&socket),
+            &self.site.fresh("attach.log"),
+        )?;
         gateway.await_that("the volume is attached", |it| it.log().contains("is ready at"))?;
-        Ok((gateway, socket))
+        let uri = format!("nbd+unix:///?socket={}", socket.display());
+        run(Command::new("nbdcopy").arg(&uri).arg(&image))?;
+        let copied_at = image.metadata()?.modified()?;
+        run(command.arg(&image))?;
+        if image.metadata()?.modified()? != copied_at {
+            run(Command::new("nbdcopy").arg(&image).arg(&uri))?;
+        }
+        fs::remove_file(image)?;
+        gateway.stop(Signal::TERM).map(drop)
     }
 
-    /// Runs a program with the volume's device as its last argument.
-    pub fn run_on_device(&self, command: &mut Command) -> Result<()> {
-        let (mut gateway, socket) = self.attach()?;
-        Driver::Fuse.connect(&socket).and_then(|device| run(command.arg(device.path())))?;
-        gateway.stop(Signal::TERM).map(drop)
+    /// Kills the gateway under the mount, and waits until the next one has reported.
+    pub fn kill_gateway(&self) -> Result<()> {
+        let gateway = || anyhow::Ok(self.dev.ask("volume show db")?["gateway_pid"].as_i64());
+        let victim = gateway()?.context("the volume has no gateway")?;
+        kill_process(Pid::from_raw(victim as i32).context("its process has no id")?, Signal::KILL)?;
+        wait_until("another gateway reports", || Ok(gateway()?.is_some_and(|next| next != victim)))
     }
 
     /// How many chunks each node leads.
@@ -100,7 +111,18 @@ impl Drop for Cluster<'_> {
     }
 }
 
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
 impl Host {
+    /// The gateway ends with the mount. The mount's other child is spared, to free the loop device.
+    pub fn kill(&mut self) {
+        self.process.signal(Signal::KILL).and_then(|()| self.process.wait()).ok();
+    }
+
     pub fn path(&self) -> &Path {
         &self.point.0
     }

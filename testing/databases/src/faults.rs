@@ -1,4 +1,4 @@
-//! Rounds of: commit, lose each node for a while, lose the database's host, and start again on another.
+//! Rounds of: commit, lose each node for a while, lose the gateway, lose the database's host, and start again on another.
 
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -57,6 +57,12 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
         {
             lose_node(&mut cluster, &mut loaded, node, stop)?;
         }
+        cluster.kill_gateway()?;
+        println!(
+            "{}: the gateway was killed; the longest commit took {:.0?}",
+            engine.name(),
+            loaded.goes_on()?
+        );
 
         let successor = if round % 2 == 0 { None } else { Some(cluster.mount("--force")?) };
         let fate = successor.as_ref().map_or(Ok("crashed"), |_| pass(AFTERLIFE).map(|()| "was fenced"))?;
@@ -75,7 +81,7 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
 
     database.stop()?;
     host.unmount()?;
-    cluster.run_on_device(Command::new("/sbin/e2fsck").arg("-fn"))?;
+    cluster.run_on_image(Command::new("/sbin/e2fsck").arg("-fn"))?;
     cluster.compare_replicas()?;
     println!("{}: its tables, the file system and the three replicas are sound", engine.name());
     Ok(())
@@ -110,7 +116,7 @@ impl Loaded<'_> {
 
     /// Nothing is flushed or unmounted. Gives what the clients were told until then.
     fn crash(mut self) -> Result<Confirmed> {
-        self.host.process.kill();
+        self.host.kill();
         self.database.server.kill();
         self.load.wait()?;
         let mut confirmed = self.database.engine.confirmed(&self.database.home)?;

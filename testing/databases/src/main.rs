@@ -6,7 +6,7 @@ mod database;
 mod engine;
 mod extents;
 mod faults;
-mod local;
+mod files;
 mod pages;
 mod probe;
 mod site;
@@ -20,7 +20,7 @@ use std::process::{Command, ExitCode};
 use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
 
-use crate::engine::Kind;
+use crate::engine::{Engine, Kind};
 use crate::site::Site;
 
 /// Runs PostgreSQL and MariaDB on a mounted volume
@@ -34,10 +34,12 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Task {
-    /// Kill and pause leaders, then the database's host, and look for every confirmed commit
+    /// Kill and pause leaders, kill the gateway and then the database's host, and look for every confirmed commit
     Faults(faults::Options),
-    /// Measure on a local disk, on a local file behind the same mount path, and on a volume, in turn
+    /// Measure on a local disk and on a volume, in turn
     Bench(bench::Options),
+    /// The same with no database: fio appends to a log beside page writes, on files
+    Files(bench::Options),
     /// Count the pages that reach the gateway in more than one request
     Pages(pages::Options),
     /// Record the requests that reach the volume under a steady load
@@ -92,16 +94,24 @@ fn run(Cli { task, options }: &Cli) -> Result<()> {
         return Err(failure).context("mounting takes root, and sudo did not run");
     }
     parvol_testbed::catch_signals()?;
-    for &kind in &options.engine {
-        let site = Site::new(options)?;
-        let engine = kind.engine(&site)?;
-        let done = match task {
-            Task::Faults(options) => faults::run(&site, &*engine, options),
-            Task::Bench(options) => bench::run(&site, &*engine, options),
-            Task::Pages(options) => pages::run(&site, &*engine, options),
-            Task::Trace(options) => trace::run(&site, &*engine, options),
-        };
-        done.inspect_err(|_| site.print_logs()).context(engine.name())?;
+    let with_each_engine = |task: &dyn Fn(&Site, &dyn Engine) -> Result<()>| {
+        options.engine.iter().try_for_each(|kind| {
+            on_new_site(options, |site| {
+                let engine = kind.engine(site)?;
+                task(site, &*engine).context(engine.name())
+            })
+        })
+    };
+    match task {
+        Task::Faults(task) => with_each_engine(&|site, engine| faults::run(site, engine, task)),
+        Task::Bench(task) => with_each_engine(&|site, engine| bench::run(site, engine, task)),
+        Task::Files(task) => on_new_site(options, |site| files::run(site, task)),
+        Task::Pages(task) => with_each_engine(&|site, engine| pages::run(site, engine, task)),
+        Task::Trace(task) => with_each_engine(&|site, engine| trace::run(site, engine, task)),
     }
-    Ok(())
+}
+
+fn on_new_site(options: &Options, task: impl FnOnce(&Site) -> Result<()>) -> Result<()> {
+    let site = Site::new(options)?;
+    task(&site).inspect_err(|_| site.print_logs())
 }

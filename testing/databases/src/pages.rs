@@ -31,7 +31,7 @@ pub struct Options {
 pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
     let cluster = Cluster::start(site, "10G")?;
     if options.bigalloc {
-        cluster.run_on_device(Command::new("/sbin/mkfs.ext4").args(["-b4096", "-Obigalloc", "-C16384"]))?;
+        cluster.run_on_image(Command::new("/sbin/mkfs.ext4").args(["-b4096", "-Obigalloc", "-C16384"]))?;
     }
     let host = cluster.mount("--format --log trace")?;
     if options.fragment {

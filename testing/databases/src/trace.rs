@@ -1,7 +1,7 @@
-//! Records what a database asks of a volume through ext4. nbdkit stands between the mount and the gateway and
-//! logs each request; where the files lie tells what each one was for.
+//! Records what a database asks of a volume through ext4. The gateway logs each request, and
+//! where the files lie tells what each one was for.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -10,17 +10,16 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use parvol_testbed::Process;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::cluster::Cluster;
 use crate::database::Database;
 use crate::engine::{Commits, Engine};
 use crate::extents::{BLOCK_BYTES, locate};
-use crate::local::MountedExport;
 use crate::site::Site;
 
 /// PostgreSQL makes and removes log files as it runs, so they are located again and again.
 const LOCATE_EVERY: Duration = Duration::from_millis(200);
-const DAY_US: u64 = 86_400_000_000;
 
 #[derive(Args)]
 pub struct Options {
@@ -45,15 +44,14 @@ impl Ranges {
     }
 }
 
-/// As nbdkit logged it.
+/// As the gateway logged it.
+#[derive(Debug, PartialEq)]
 struct Request {
     issued_us: u64,
-    completed_us: Option<u64>,
+    completed_us: u64,
     kind: String,
     offset: u64,
     len: u64,
-    /// Where its line begins in nbdkit's log.
-    position: usize,
 }
 
 /// A completed request. Its times count from the start of the recording.
@@ -68,48 +66,47 @@ struct Record {
 
 pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
     let cluster = Cluster::start(site, "10G")?;
-    let ((_gateway, behind), socket, logged) =
-        (cluster.attach()?, site.fresh("socket"), site.fresh("requests"));
-    let mut nbdkit = Command::new("nbdkit");
-    nbdkit.args(["--foreground", "--filter=log", "--unix"]).arg(&socket).args(["nbd", "shared=true"]);
-    nbdkit.args([format!("socket={}", behind.display()), format!("logfile={}", logged.display())]);
-    let export = MountedExport::new(site, &mut nbdkit, &socket)?;
-    let journal = journal(export.device.path())?;
+    let host = cluster.mount("--format --log trace")?;
+    let device = parvol_testbed::run(Command::new("findmnt").args(["-no", "SOURCE"]).arg(host.path()))?;
+    let journal = journal(device.trim().as_ref())?;
 
-    Database::create(site, engine, &export.path)?;
-    let database = Database::start(site, engine, &export.path, Commits::Durable)?;
+    Database::create(site, engine, host.path())?;
+    let database = Database::start(site, engine, host.path(), Commits::Durable)?;
     // It outlasts the recording, whose last requests can then complete under the same load.
     let mut load = engine.mixed_load(&database.home, options.ramp + options.seconds + 2);
     let mut load = Process::start(&mut load, &site.fresh("load.log"))?;
     thread::sleep(Duration::from_secs(options.ramp));
 
-    // Where the database's log lay, by how much nbdkit had logged at the time.
+    // Where the database's log lay, by the time on the gateway's clock.
     let mut logs = BTreeMap::new();
     let end = Instant::now() + Duration::from_secs(options.seconds);
     while Instant::now() < end + LOCATE_EVERY {
-        logs.insert(logged.metadata()?.len() as usize, log_ranges(&database)?);
+        logs.insert(
+            Duration::try_from(clock_gettime(ClockId::Boottime))?.as_micros() as u64,
+            log_ranges(&database)?,
+        );
         thread::sleep(LOCATE_EVERY);
     }
     let figures = engine.figures(&database.home, &load.finish()?)?;
     database.stop()?;
 
-    let mut requests = parse(&fs::read_to_string(&logged)?)?;
-    requests.retain(|request| logs.range(..=request.position).next().is_some());
-    let start_us = requests.first().context("no request was logged")?.issued_us;
-    let since_start = |time_us: u64| (time_us + DAY_US - start_us) % DAY_US;
-    requests.retain(|request| since_start(request.issued_us) < options.seconds * 1_000_000);
+    let log = host.unmount()?;
+    ensure!(!log.contains("lines of this log were dropped"), "the gateway could not log every request");
+    let start_us = *logs.keys().next().context("the log was never located")?;
+    let recording = start_us..start_us + options.seconds * 1_000_000;
+    let requests = log.lines().filter_map(parse).filter(|request| recording.contains(&request.issued_us));
 
     let mut records = Vec::new();
-    for Request { issued_us, completed_us, kind, offset, len, position } in requests {
-        let mut around = logs.range(..=position).next_back().into_iter().chain(logs.range(position..).next());
+    for Request { issued_us, completed_us, kind, offset, len } in requests {
+        let mut around =
+            logs.range(..=issued_us).next_back().into_iter().chain(logs.range(issued_us..).next());
         let target = match () {
-            () if len == 0 => "none",
             () if journal.contains(offset) => "journal",
             () if around.any(|(_, log)| log.contains(offset)) => "log",
             () => "data",
         };
-        let completed_us = since_start(completed_us.context("a request got no reply")?);
-        records.push(Record { issued_us: since_start(issued_us), completed_us, kind, offset, len, target });
+        let (issued_us, completed_us) = (issued_us - start_us, completed_us - start_us);
+        records.push(Record { issued_us, completed_us, kind, offset, len, target });
     }
     ensure!(records.iter().any(|record| record.target == "log"), "no request was for the database's log");
     records.sort_by_key(|record| record.issued_us);
@@ -180,39 +177,17 @@ fn journal(device: &Path) -> Result<Ranges> {
     Ok(ranges)
 }
 
-/// Reads nbdkit's log, which has a line for each request and one for its reply. Times are of the day.
-fn parse(log: &str) -> Result<Vec<Request>> {
-    let (mut requests, mut in_flight, mut end) = (Vec::new(), HashMap::new(), 0);
-    for line in log.split_inclusive('\n') {
-        let (position, words) = (end, line.split_whitespace().collect::<Vec<_>>());
-        end += line.len();
-        let &[_date, time, connection, action, id, ref fields @ ..] = &words[..] else { continue };
-        let kind = action.trim_start_matches('.');
-        if !["Read", "Write", "Flush", "Trim", "Zero"].contains(&kind) || !line.ends_with('\n') {
-            continue;
-        }
-        let time_us = time_of_day_us(time).with_context(|| format!("nbdkit logged {line}"))?;
-        if kind == action {
-            let number = |name| {
-                let digits = fields.iter().find_map(|field| field.strip_prefix(name));
-                u64::from_str_radix(digits.unwrap_or("0"), 16)
-            };
-            let (kind, offset, len) = (kind.to_lowercase(), number("offset=0x")?, number("count=0x")?);
-            in_flight.insert((connection, id), requests.len());
-            requests.push(Request { issued_us: time_us, completed_us: None, kind, offset, len, position });
-        } else {
-            ensure!(fields.first() == Some(&"return=0"), "a request failed: {line}");
-            let at = in_flight.remove(&(connection, id)).context("a reply without a request")?;
-            requests[at].completed_us = Some(time_us);
-        }
-    }
-    Ok(requests)
-}
-
-fn time_of_day_us(time: &str) -> Option<u64> {
-    let (seconds, micros) = time.split_once('.')?;
-    let seconds = seconds.split(':').try_fold(0, |sum, part| Some(sum * 60 + part.parse::<u64>().ok()?))?;
-    Some(seconds * 1_000_000 + micros.parse::<u64>().ok()?)
+/// Reads the line that the gateway logs when it has answered a request.
+fn parse(line: &str) -> Option<Request> {
+    let fields = line.split_once(" answered ")?.1;
+    let field = |name| fields.split(' ').find_map(|field| field.strip_prefix(name));
+    Some(Request {
+        issued_us: field("arrived_us=")?.parse().ok()?,
+        completed_us: field("answered_us=")?.parse().ok()?,
+        kind: field("kind=")?.to_lowercase(),
+        offset: field("offset=")?.parse().ok()?,
+        len: field("bytes=")?.parse().ok()?,
+    })
 }
 
 #[cfg(test)]
@@ -220,19 +195,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_reply_completes_the_request_of_its_own_connection() {
-        let log = "2027-01-01 00:00:00.000001 connection=1 Connect export=\"\" tls=0\n\
-                   2027-01-01 00:01:00.000010 connection=1 Write id=1 offset=0x1000 count=0x200 fua=0 ...\n\
-                   2027-01-01 00:01:00.000020 connection=2 Flush id=1 ...\n\
-                   2027-01-01 00:01:00.000030 connection=1 ...Write id=1 return=0\n";
-        let requests = parse(log).unwrap();
-        let found: Vec<_> =
-            requests.iter().map(|it| (it.issued_us, it.completed_us, &*it.kind, it.offset, it.len)).collect();
+    fn only_an_answered_request_is_recorded() {
+        let line = "00:01:00Z TRACE answered kind=Write offset=4096 bytes=512 arrived_us=10 answered_us=30";
         assert_eq!(
-            found,
-            [(60_000_010, Some(60_000_030), "write", 4096, 512), (60_000_020, None, "flush", 0, 0)]
+            parse(line),
+            Some(Request { issued_us: 10, completed_us: 30, kind: "write".into(), offset: 4096, len: 512 })
         );
-        assert!(parse(&log.replace("return=0", "return=-1")).is_err());
+        assert_eq!(parse("00:01:00Z TRACE write offset=4096 bytes=512"), None);
     }
 
     #[test]

@@ -212,6 +212,10 @@ pub const NBD_REQUESTS: usize = 1024;
 pub const NBD_REPLY_BYTES: u64 = 64 * MIB;
 /// The longest option in an NBD handshake.
 pub const NBD_OPTION_BYTES: u64 = 16 * KIB;
+/// The most requests in progress through FUSE.
+pub const FUSE_REQUESTS: usize = 512;
+/// The longest read or write among them. Each request has a buffer of this size.
+pub const FUSE_REQUEST_BYTES: usize = 256 << 10;
 /// How many chunks a verification compares at once.
 pub const VERIFY_CHUNKS: usize = 4;
 

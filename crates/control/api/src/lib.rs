@@ -405,6 +405,8 @@ pub struct VolumeView {
     /// All but its chunks.
     #[serde(flatten)]
     pub summary: VolumeSummary,
+    /// The process that carries its I/O, on the owner's host, once that has reported.
+    pub gateway_pid: Option<u32>,
     /// Its chunks.
     pub chunks: Vec<ChunkView>,
 }

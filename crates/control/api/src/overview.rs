@@ -14,6 +14,8 @@ use super::{NodeView, Obstacle, Status, VolumeSummary};
 pub struct GatewayReport {
     /// Its epoch. Only the latest owner's reports count.
     pub epoch: Epoch,
+    /// Its process, on its own host.
+    pub pid: Option<u32>,
     /// How long it has been attached.
     pub uptime: Duration,
     /// Whether it fails every request because a node refused one of its commands as invalid.

@@ -258,7 +258,8 @@ impl Managers {
         unpack(&self.long_poll(&format!("nodes/{node}/orders"), seen)?)
     }
 
-    fn identify(&self, name: &str) -> Result<VolumeIdentity, CallError> {
+    /// Which volume has this name. Only a manager that can reach its metadata answers.
+    pub fn identify(&self, name: &str) -> Result<VolumeIdentity, CallError> {
         self.get(&format!("{}/identity", volume_path(name)?))
     }
 

@@ -148,7 +148,11 @@ fn a_gateway_that_lies_overflows_nothing() {
     let lie =
         VolumeMeters { writes, write_bytes: u64::MAX, oldest_wait: Duration::MAX, ..Default::default() };
     for (uptime, meters) in [(Duration::ZERO, VolumeMeters::default()), (SECOND / 2, lie.clone())] {
-        monitor.hear(world.now, id, GatewayReport { epoch: Epoch::new(1), uptime, broken: false, meters });
+        monitor.hear(
+            world.now,
+            id,
+            GatewayReport { epoch: Epoch::new(1), pid: None, uptime, broken: false, meters },
+        );
     }
     assert_eq!(look(&mut world, &mut monitor).history[0].writes.bytes_per_second, u64::MAX);
     assert!(Page { gateways: vec![("db".into(), lie)], ..Page::default() }.render().ends_with("# EOF\n"));

@@ -11,8 +11,9 @@ use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{Epoch, Time};
 use tracing::warn;
 
+use crate::blank_check::BlankCheck;
 use crate::stall_log::StallLog;
-use crate::{DataPath, Error, Event, FrontEnd, Loss};
+use crate::{Config, DataPath, Error, Event, FrontEnd, Loss};
 
 /// How long requests in progress have to end after a stop. The next owner decides any that are left.
 const DRAIN: Duration = Duration::from_secs(5);
@@ -42,6 +43,8 @@ pub(crate) struct EventLoop<F> {
     reactor: Reactor,
     tls_transport: TlsTransport,
     data_path: DataPath<F>,
+    /// While there is one, the front end stays closed.
+    blank_check: Option<BlankCheck>,
     began: Time,
     state: State,
     stall_log: StallLog,
@@ -54,7 +57,7 @@ pub(crate) struct EventLoop<F> {
 
 impl<F: FrontEnd> EventLoop<F> {
     pub fn new(
-        name: String,
+        config: &Config,
         epoch: Epoch,
         reserve_bytes: u64,
         reactor: Reactor,
@@ -62,12 +65,13 @@ impl<F: FrontEnd> EventLoop<F> {
         data_path: DataPath<F>,
     ) -> Self {
         Self {
-            name,
+            name: config.name.clone(),
             epoch,
             reserve_bytes,
             reactor,
             tls_transport,
             data_path,
+            blank_check: config.checks_blank.then(BlankCheck::default),
             began: now(),
             state: State::Attaching,
             stall_log: StallLog::new(now()),
@@ -96,10 +100,7 @@ impl<F: FrontEnd> EventLoop<F> {
             }
             self.check_next_chunk_if_due(now);
             let had_clients = self.data_path.front_end.clients() > 0;
-            self.data_path.step(now, &mut self.tls_transport.over(self.reactor.net()));
-            if self.data_path.volume.state() != self.state {
-                self.change_state(tell)?;
-            }
+            self.step(now, tell)?;
             if let Some(query) = self.data_path.volume.poll_manager_query(now) {
                 queries.send(query).expect("the thread that carries queries outlives the event loop");
             }
@@ -128,6 +129,26 @@ impl<F: FrontEnd> EventLoop<F> {
         }
     }
 
+    fn step(&mut self, now: Time, tell: &dyn Fn(Event)) -> Result<(), Error> {
+        let is_blank = {
+            let net = &mut self.tls_transport.over(self.reactor.net());
+            if let Some(check) = &mut self.blank_check {
+                check.step(now, net, &mut self.data_path.volume)
+            } else {
+                self.data_path.step(now, net);
+                None
+            }
+        };
+        if self.data_path.volume.state() != self.state {
+            self.change_state(tell)?;
+        }
+        if let Some(is_blank) = is_blank {
+            self.blank_check = None;
+            self.open_if_ready(is_blank, tell)?;
+        }
+        Ok(())
+    }
+
     fn take(&mut self, now: Time, message: Message) -> Result<(), Error> {
         let volume = &mut self.data_path.volume;
         match message {
@@ -143,9 +164,8 @@ impl<F: FrontEnd> EventLoop<F> {
             Message::Measure(reply) => {
                 let (uptime, broken) =
                     (now - self.began, matches!(self.state, State::Broken { .. } | State::Restored { .. }));
-                reply
-                    .send(GatewayReport { epoch: self.epoch, uptime, broken, meters: volume.meters(now) })
-                    .ok();
+                let (epoch, pid) = (self.epoch, Some(std::process::id()));
+                reply.send(GatewayReport { epoch, pid, uptime, broken, meters: volume.meters(now) }).ok();
             }
             Message::IsAttaching(reply) => _ = reply.send(self.state == State::Attaching),
             Message::CheckHealth(chunk) => volume.check_health(chunk),
@@ -175,9 +195,14 @@ impl<F: FrontEnd> EventLoop<F> {
             if self.data_path.front_end.clients() > 0 {
                 tell(Event::Lost(loss));
             }
-        } else if self.state == State::Ready && self.stop_by.is_none() {
+        }
+        self.open_if_ready(false, tell)
+    }
+
+    fn open_if_ready(&mut self, is_blank: bool, tell: &dyn Fn(Event)) -> Result<(), Error> {
+        if self.state == State::Ready && self.blank_check.is_none() && self.stop_by.is_none() {
             let uri = self.data_path.front_end.open(&mut self.reactor).map_err(Error::FrontEnd)?;
-            tell(Event::Ready { uri, reserve_bytes: self.reserve_bytes });
+            tell(Event::Ready { uri, reserve_bytes: self.reserve_bytes, is_blank });
         }
         Ok(())
     }

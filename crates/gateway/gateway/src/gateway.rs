@@ -16,7 +16,7 @@ use tracing::warn;
 use crate::event_loop::{EventLoop, Message};
 use crate::layout_watcher::LayoutWatcher;
 use crate::ownership::{self, TAKEOVER_TIMEOUT};
-use crate::{DataPath, Error, FrontEnd, Loss, manager_session, reporter, wait_log};
+use crate::{AttachmentId, DataPath, Error, FrontEnd, Loss, manager_session, reporter, wait_log};
 
 /// Which volume to attach, and how.
 #[derive(Clone, Debug, Default)]
@@ -25,23 +25,41 @@ pub struct Config {
     pub name: String,
     /// How the managers describe this owner to whoever else wants the volume.
     pub owner: String,
+    /// See [`Owner::token`]. `None` draws one. One may be used again only if it has led to no [`Event::Attached`].
+    pub token: Option<u64>,
     /// Whether to take the volume from its present owner.
     pub force: bool,
     /// The only attachment that this one may replace.
     pub replaces: Option<VolumeIdentity>,
+    /// The attachment whose clients this one goes on serving. It needs no `force`, and is fenced from the start if the
+    /// volume has had another owner since.
+    pub succeeds: Option<AttachmentId>,
+    /// Whether to find out if the volume is blank.
+    pub checks_blank: bool,
     /// How long a request may take before it fails. `None` waits for ever (C7).
     pub io_timeout: Option<Duration>,
+}
+
+impl Config {
+    /// Whether the volume may have an owner.
+    pub(crate) fn takes_over(&self) -> bool {
+        self.force || self.succeeds.is_some()
+    }
 }
 
 /// What becomes of an attachment.
 #[derive(Debug)]
 pub enum Event {
+    /// The managers have given it an epoch, which no node has been sent yet.
+    Attached(AttachmentId),
     /// Every earlier owner is fenced, and the front end accepts clients.
     Ready {
         /// What [`FrontEnd::open`] returned.
         uri: String,
         /// See [`Attachment::reserve_bytes`].
         reserve_bytes: u64,
+        /// Whether every byte is known to be zero. That needs [`Config::checks_blank`].
+        is_blank: bool,
     },
     /// The volume can no longer be used, and clients are still connected.
     Lost(Loss),
@@ -95,23 +113,24 @@ impl Gateway {
         if config.force {
             front_end.check().map_err(Error::FrontEnd)?;
         }
-        let owner = Owner { name: config.owner.clone(), token: rand::random() };
+        let owner = Owner { name: config.owner.clone(), token: config.token.unwrap_or_else(rand::random) };
         let is_stopped = || messages.try_iter().any(|message| matches!(message, Message::Stop));
         let Some(Attachment { epoch, layout, grant, reserve_bytes, .. }) =
             ownership::take(&managers, &config, &owner, is_stopped, TAKEOVER_TIMEOUT)?
         else {
             return Ok(());
         };
+        tell(Event::Attached(AttachmentId { cluster: layout.cluster, volume: layout.volume, epoch }));
         let key = VolumeKey { cluster: layout.cluster, volume: layout.volume };
         let callers = if front_end.requires_tls() { Callers::UsersOf(key) } else { Callers::Anyone };
         let tls_transport = TlsTransport::new(managers.credential().cloned(), grant, callers);
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
-        let mut may_release = !config.force;
+        let mut may_release = !config.takes_over();
         let served = start_threads(&managers, config.name.clone(), key, owner, mailbox).and_then(|queries| {
             let volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
             let data_path = DataPath { volume, front_end };
             let mut event_loop =
-                EventLoop::new(config.name, epoch, reserve_bytes, reactor, tls_transport, data_path);
+                EventLoop::new(&config, epoch, reserve_bytes, reactor, tls_transport, data_path);
             let served = event_loop.run(messages, queries, tell);
             may_release |= event_loop.was_ready();
             served

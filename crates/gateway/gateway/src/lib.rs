@@ -1,4 +1,4 @@
-//! Attaches a volume and serves it through a [`FrontEnd`], such as NBD. Once attached, it needs no manager (C12).
+//! Attaches a volume and serves it through a [`FrontEnd`], NBD or FUSE. Once attached, it needs no manager (C12).
 //!
 //! | Module | What it does |
 //! |---|---|
@@ -6,12 +6,14 @@
 //! | `ownership` | takes an epoch from the managers, and releases it |
 //! | `event_loop` | runs the data path on real sockets, between the messages of the other threads |
 //! | `data_path` | [`DataPath`]: a volume and its front end as one state machine, which is told the time |
+//! | `blank_check` | finds out whether the volume may be formatted |
 //! | `layout_watcher` | the thread that follows the layout and the owner, and renews the credential |
 //! | `manager_session` | the thread that has the managers confirm the epoch, for the takeover and for vouching |
 //! | `reporter` | the thread that reports to the managers |
 //! | `stall_log` | names the chunks that keep the gateway waiting |
 //! | `wait_log` | the thread that asks a manager why the attachment waits |
 
+mod blank_check;
 mod data_path;
 mod error;
 mod event_loop;
@@ -28,3 +30,4 @@ pub use data_path::DataPath;
 pub use error::{Error, Loss};
 pub use front_end::FrontEnd;
 pub use gateway::{Config, Event, Gateway, Handle};
+pub use ownership::AttachmentId;

@@ -4,13 +4,25 @@ use std::mem::discriminant;
 use std::time::Duration;
 
 use parvol_api::remote::{CallError, Managers};
-use parvol_api::{Attach, Attachment, Owner};
+use parvol_api::{Attach, Attachment, Owner, VolumeIdentity, WatchCursor};
 use parvol_io::now;
 use parvol_tls::Credential;
-use parvol_types::{Epoch, VolumeId};
+use parvol_types::{ClusterId, Epoch, VolumeId};
+use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use crate::{Config, Error};
+use crate::{Config, Error, Loss};
+
+/// Names one attachment of one volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachmentId {
+    /// The configuration may name other managers by the time that a successor reads it.
+    pub cluster: ClusterId,
+    /// No other volume of the cluster ever has this number.
+    pub volume: VolumeId,
+    /// No other attachment of the volume ever has this epoch.
+    pub epoch: Epoch,
+}
 
 /// How long a takeover waits for a manager. One that was forgotten must not fence an owner that came long after it.
 pub(crate) const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -23,16 +35,17 @@ pub(crate) fn take(
     is_stopped: impl Fn() -> bool,
     takeover_timeout: Duration,
 ) -> Result<Option<Attachment>, Error> {
-    let request = Attach { owner: owner.clone(), force: config.force };
+    let request = Attach { owner: owner.clone(), force: config.takes_over() };
     let (mut warned_of, mut last_heard) = (None, now());
     let may_fence_anyone = config.force && config.replaces.is_none();
     while !is_stopped() {
         if may_fence_anyone && now() - last_heard >= takeover_timeout {
             return Err(Error::TakeoverExpired(takeover_timeout));
         }
-        let answer = match config.replaces {
-            Some(seen) => managers.attach_exactly(&config.name, seen, &request),
-            None => managers.attach(&config.name, &request),
+        let answer = match (config.succeeds, config.replaces) {
+            (Some(last), _) => succeed(managers, &config.name, last, &request)?,
+            (None, Some(seen)) => managers.attach_exactly(&config.name, seen, &request),
+            (None, None) => managers.attach(&config.name, &request),
         };
         if let Err(CallError::TooEarly(_)) = answer {
             last_heard = now();
@@ -47,6 +60,34 @@ pub(crate) fn take(
         }
     }
     Ok(None)
+}
+
+/// Asks for the epoch after `last`, and gives the managers' answer. Fails if the volume has gone to someone else.
+fn succeed(
+    managers: &Managers,
+    name: &str,
+    last: AttachmentId,
+    request: &Attach,
+) -> Result<Result<Attachment, CallError>, Error> {
+    let latest = match managers.layout(last.volume, WatchCursor::default()) {
+        Ok(Some((_, latest))) if latest.layout.cluster == last.cluster => latest.epoch,
+        Err(CallError::NotFound(_)) if managers.cluster() == Ok(last.cluster) => {
+            return Err(Error::Deleted(name.into()));
+        }
+        Ok(_) => return Ok(Err(CallError::Unreachable("none knows the volume's cluster".into()))),
+        Err(error) => return Ok(Err(error)),
+    };
+    let fenced = Loss::Fenced { name: name.into(), by: latest };
+    // The request names only the epoch's number, which restored metadata may have given to another owner too.
+    if latest.number == last.epoch.number && latest != last.epoch {
+        return Err(fenced.into());
+    }
+    // A later epoch may be the answer to an earlier try of this request, which the manager can tell.
+    match managers.attach_exactly(name, VolumeIdentity { id: last.volume, epoch: last.epoch.number }, request)
+    {
+        Err(CallError::Changed(_)) if latest > last.epoch => Err(fenced.into()),
+        answer => Ok(answer),
+    }
 }
 
 /// The credential that the gateway began with may have expired, or its authority may have been replaced.

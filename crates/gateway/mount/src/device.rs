@@ -1,20 +1,20 @@
-//! A block device that is backed by an NBD socket.
+//! A block device that is backed by a gateway.
 
 use std::path::Path;
 
-use anyhow::{Error, Result, ensure};
+use anyhow::{Result, ensure};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::tool::{BLKID, MOUNT, SH, SYNC, UMOUNT};
+use crate::tool::{BLKID, DD, MOUNT, SH, UMOUNT};
 use crate::{fuse, kernel};
 
-/// How the kernel reaches the socket.
+/// How the kernel reaches the gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Driver {
     /// Its own NBD driver.
     Nbd,
-    /// A loop device with direct I/O, on a file that nbdfuse serves.
+    /// A loop device with direct I/O, on a file that the gateway serves through FUSE.
     Fuse,
 }
 
@@ -27,23 +27,24 @@ impl Driver {
     /// Says what is missing for a mount through this driver.
     pub fn check(self) -> Result<()> {
         ensure!(rustix::process::geteuid().is_root(), "only root may mount; run this with sudo");
-        [BLKID, MOUNT, SH, SYNC, UMOUNT].iter().try_for_each(|tool| tool.find().map(drop))?;
+        [BLKID, DD, MOUNT, SH, UMOUNT].iter().try_for_each(|tool| tool.find().map(drop))?;
         match self {
             Self::Nbd => kernel::check(),
             Self::Fuse => fuse::check(),
         }
     }
 
-    /// Makes a device of the socket's default export. Afterwards the socket's name is not needed.
-    pub fn connect(self, socket: &Path) -> Result<Box<dyn Device>> {
+    /// Makes a device of an NBD socket's default export, or of a [FUSE file](crate::mount_fuse_file). Afterwards
+    /// the path is not needed.
+    pub fn connect(self, export: &Path) -> Result<Box<dyn Device>> {
         Ok(match self {
-            Self::Nbd => Box::new(kernel::Nbd::connect(socket)?),
-            Self::Fuse => Box::new(fuse::Loop::connect(socket)?),
+            Self::Nbd => Box::new(kernel::Nbd::connect(export)?),
+            Self::Fuse => Box::new(fuse::Loop::connect(export)?),
         })
     }
 }
 
-/// Its requests wait for as long as the socket takes to answer (C7). Dropping it gives it back.
+/// Its requests wait for as long as the gateway takes to answer (C7). Dropping it gives it back.
 pub trait Device {
     /// Its name in `/dev`.
     fn path(&self) -> &Path;
@@ -54,15 +55,10 @@ pub trait Device {
         rustix::fs::open(self.path(), flags, Mode::empty()).err() != Some(Errno::BUSY)
     }
 
-    /// Fails if it is known to have stopped working, which is for good. It does not wait for I/O.
+    /// Fails unless its number is still reserved. It is until it is dropped, unless somebody kills the process that
+    /// holds it.
     fn check(&mut self) -> Result<()>;
 
-    /// Says why it has closed its connection. Only the socket's server can tell that it has.
-    fn explain_disconnection(&mut self) -> Error;
-
-    /// Fails all its requests, also those in progress.
+    /// Fails all its requests, also those in progress, once the gateway has closed its connection.
     fn disconnect(&mut self);
-
-    /// Whether its number is still reserved. It is until it is dropped, unless somebody kills the process that holds it.
-    fn is_held(&mut self) -> bool;
 }

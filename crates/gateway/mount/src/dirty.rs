@@ -4,9 +4,9 @@
 //! before the file system can delete or trim anything, so it has to fit in the nodes' reserve.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use crate::Device;
+use crate::{Device, queue};
 
 /// The settings that it changes, with the kernel's defaults.
 const DEFAULTS: [(&str, &str); 2] = [("strict_limit", "0"), ("max_ratio", "100")];
@@ -21,7 +21,7 @@ pub struct DirtyLimit {
 impl DirtyLimit {
     /// Gives `None` on a kernel before 6.2, which has no such limit.
     pub fn new(device: &dyn Device, bytes: u64) -> Option<Self> {
-        let settings = Path::new("/sys/block").join(device.path().file_name()?).join("bdi");
+        let settings = queue::sysfs(device.path()).join("bdi");
         let limit = settings.join("strict_limit").exists().then_some(Self { settings, bytes })?;
         limit.renew();
         Some(limit)

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 
 use crate::eviction::FileSystemId;
 use crate::processes::Process;
-use crate::tool::{self, BLKID, MKFS, MOUNT, NBDINFO, SYNC, UMOUNT, run};
+use crate::tool::{self, BLKID, DD, MKFS, MOUNT, UMOUNT, run};
 use crate::{Device, table};
 
 /// The type of the device's file system. Anything else that is recognised, such as a partition table,
@@ -20,7 +20,7 @@ pub fn probe(device: &mut dyn Device) -> Result<Option<String>> {
     let output = tool::output(command.args(["--probe", "--output", "export"]).arg(device.path()))?;
     if output.status.code() == Some(NOTHING_FOUND) {
         // It says the same of a device that it cannot read.
-        return flush(device).context("cannot read the volume").map(|()| None);
+        return check_readable(device).context("cannot read the volume").map(|()| None);
     }
     let found = tool::expect_success(&command, &output)?;
     let field = |name| found.lines().find_map(|line| line.strip_prefix(name));
@@ -33,28 +33,17 @@ pub fn probe(device: &mut dyn Device) -> Result<Option<String>> {
     }
 }
 
-/// Sends the device a flush. One that answers has worked all along, because its failures are for good.
-pub fn flush(device: &mut dyn Device) -> Result<()> {
+/// Reads a sector past the page cache. A device that answers has worked all along, because its failures are for good.
+pub fn check_readable(device: &mut dyn Device) -> Result<()> {
     device.check()?;
-    let flushed = run(SYNC.command()?.arg(device.path()));
-    device.check().and(flushed.map(drop))
+    let source = format!("if={}", device.path().display());
+    let read = run(DD.command()?.args([&source, "of=/dev/null", "iflag=direct", "count=1", "status=none"]));
+    device.check().and(read.map(drop))
 }
 
-/// Says what is missing for [`is_blank`] and [`format()`].
+/// Says what is missing for [`format()`].
 pub fn check_formatter() -> Result<()> {
-    NBDINFO.find().and(MKFS.find()).map(drop)
-}
-
-/// Whether every byte of the export is known to be zero. That no signature was found proves nothing:
-/// a raw database, or a file system that has lost its first block, has none.
-pub fn is_blank(socket: &Path) -> Result<bool> {
-    const READS_AS_ZERO: u32 = 2;
-    let uri = format!("nbd+unix:///?socket={}", socket.display());
-    let totals = run(NBDINFO.command()?.args(["--map", "--totals", &uri]))?;
-    // Each line gives bytes, a percentage and their flags.
-    let flags = |line: &str| line.split_whitespace().nth(2)?.parse::<u32>().ok();
-    let is_zero = |line| flags(line).is_some_and(|flags| flags & READS_AS_ZERO != 0);
-    Ok(!totals.is_empty() && totals.lines().all(is_zero))
+    MKFS.find().map(drop)
 }
 
 /// Makes ext4 on a device that is blank.

@@ -1,42 +1,29 @@
-//! A child process that ends with its owner, and tidies up even if this process is killed.
+//! Child processes that end with their owner, and tidy up even if this process is killed.
 
-use std::fs::File;
-use std::path::Path;
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use tempfile::TempDir;
 
-use crate::tool::SH;
+use crate::queue::{self, Setting};
+use crate::tool::{SH, UMOUNT, run};
 
 /// A shell that waits for the end of a pipe. Dropping it closes the pipe, and waits for the shell.
-pub struct Guard(Child);
+struct Guard(Child);
 
 impl Guard {
-    /// Removes a directory and all in it when it ends.
-    pub fn removing(directory: &Path) -> Result<Self> {
+    /// A shell that runs `script` once its input has ended.
+    fn shell(script: &str) -> Result<Command> {
         let mut shell = SH.command()?;
-        shell.args(["-c", r#"read -r _; rm -rf -- "$0""#]).arg(directory);
-        Ok(Self(shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
+        shell.arg("-c").arg(format!("read -r _; {script}")).stdout(Stdio::null()).stderr(Stdio::null());
+        Ok(shell)
     }
 
-    /// Keeps a device open until it ends, and runs a last command then. This process must not hold the device,
-    /// because the last close waits for I/O.
-    pub(crate) fn holding(device: &Path, last: Option<&Command>) -> Result<Self> {
-        let mut shell = SH.command()?;
-        shell.args(["-c", r#"read -r _; "$@""#, "sh"]).stdout(File::open(device)?);
-        if let Some(last) = last {
-            shell.arg(last.get_program()).args(last.get_args());
-        }
-        Ok(Self(shell.stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?))
-    }
-
-    pub(crate) fn check_holding(&mut self, device: &Path) -> Result<()> {
-        ensure!(
-            matches!(self.0.try_wait(), Ok(None)),
-            "the process that holds {} open has ended",
-            device.display()
-        );
-        Ok(())
+    fn start(shell: &mut Command) -> Result<Self> {
+        Ok(Self(shell.stdin(Stdio::piped()).spawn()?))
     }
 }
 
@@ -45,4 +32,88 @@ impl Drop for Guard {
         // This closes the pipe first.
         self.0.wait().ok();
     }
+}
+
+/// A directory that only root can enter, for the sockets and mounted files that drivers connect to.
+pub struct PrivateDirectory {
+    _guard: Guard,
+    directory: TempDir,
+}
+
+impl PrivateDirectory {
+    /// Makes one under `/run`.
+    pub fn new() -> Result<Self> {
+        let private = Permissions::from_mode(0o700);
+        let directory = tempfile::Builder::new().prefix("parvol-").permissions(private).tempdir_in("/run")?;
+        let mut shell =
+            Guard::shell(r#"rmdir "$0" || "$1" --lazy --no-canonicalize "$0"/*; rm -rf -- "$0""#)?;
+        Ok(Self { _guard: Guard::start(shell.arg(directory.path()).arg(UMOUNT.find()?))?, directory })
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        self.directory.path()
+    }
+}
+
+/// A device that has a volume's [settings](Setting), and that the kernel gives to nobody else until they are undone.
+/// The next user of a device that was left write-through would lose its flushes.
+///
+/// A guard keeps the device open. This process must not, because the last close waits for I/O.
+pub(crate) struct Reservation {
+    path: PathBuf,
+    /// Changes when the device gets another user.
+    disk_sequence: Option<String>,
+    shell: Command,
+    guard: Guard,
+}
+
+impl Reservation {
+    /// `release` gives the device back. It is run at the end, or now if this fails.
+    pub fn new(path: PathBuf, mut release: Command) -> Result<Self> {
+        let held = Self::hold(&path, &release).inspect_err(|_| _ = run(&mut release));
+        held.with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    fn hold(path: &Path, release: &Command) -> Result<Self> {
+        let mut shell =
+            Guard::shell(r#"until [ "$1" = -- ]; do echo "$2" >"$1"; shift 2; done; shift; "$@""#)?;
+        let settings = Setting::all(path);
+        shell.arg("sh");
+        for setting in &settings {
+            shell.arg(&setting.file).arg(&setting.before);
+        }
+        shell.arg("--").arg(release.get_program()).args(release.get_args());
+        let guard = Guard::start(shell.stdout(File::open(path)?))?;
+        // The command would keep the device open.
+        shell.stdout(Stdio::null());
+        settings.iter().for_each(Setting::apply);
+        Ok(Self { path: path.to_owned(), disk_sequence: disk_sequence(path), shell, guard })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Fails if somebody has killed the guard.
+    pub fn check(&mut self) -> Result<()> {
+        ensure!(
+            matches!(self.guard.0.try_wait(), Ok(None)),
+            "the process that holds {} open has ended",
+            self.path.display()
+        );
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        if self.check().is_err() && disk_sequence(&self.path) == self.disk_sequence {
+            drop(Guard::start(&mut self.shell));
+        }
+    }
+}
+
+fn disk_sequence(device: &Path) -> Option<String> {
+    fs::read_to_string(queue::sysfs(device).join("diskseq")).ok()
 }

@@ -1,8 +1,7 @@
-//! From an NBD socket to a mounted file system: socket, [`Device`], [`Mount`]. A [`Supervisor`] then looks after it.
+//! From a gateway's NBD socket or FUSE file to a [`Device`], and then to a [`Mount`]. A [`Supervisor`] looks after that.
 //!
-//! Whatever waits for the device's I/O runs as another process. If a thread of the process that serves
-//! the socket waited in the kernel, that process could not be killed: it would keep the socket open
-//! and never answer.
+//! Whatever waits for the device's I/O runs as another process. If a thread of the process that keeps the kernel's
+//! connection open waited in the kernel, that process could not be killed: the connection would never close.
 
 mod device;
 mod dirty;
@@ -13,6 +12,7 @@ mod guard;
 mod kernel;
 mod point;
 mod processes;
+mod queue;
 pub mod signatures;
 mod supervisor;
 mod table;
@@ -21,8 +21,9 @@ mod trial;
 
 pub use crate::device::{Device, Driver};
 pub use crate::dirty::DirtyLimit;
-pub use crate::filesystem::{Mount, check_formatter, flush, format, is_blank, is_read_only, probe};
-pub use crate::guard::Guard;
+pub use crate::filesystem::{Mount, check_formatter, check_readable, format, is_read_only, probe};
+pub use crate::fuse::mount_fuse_file;
+pub use crate::guard::PrivateDirectory;
 pub use crate::point::MountPoint;
 pub use crate::supervisor::{Message, SIGNAL_ECHO, Supervisor};
 pub use crate::trial::try_mount;

@@ -7,7 +7,7 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use tracing::{error, warn};
 
 use crate::eviction::Eviction;
-use crate::{Device, DirtyLimit, Mount, MountPoint, flush};
+use crate::{Device, DirtyLimit, Mount, MountPoint, check_readable};
 
 /// How often the mount is looked at.
 const POLL: Duration = Duration::from_millis(200);
@@ -18,11 +18,11 @@ pub const SIGNAL_ECHO: Duration = Duration::from_secs(1);
 pub enum Message {
     /// Unmount as soon as nothing uses the file system.
     Stop,
-    /// The socket's server has been told to stop, whatever uses it.
+    /// The gateway has been told to stop, whatever uses it.
     CutOff,
-    /// The socket's server fails all requests from now on, for this reason.
+    /// The gateway fails all requests from now on, for this reason.
     Lost(Error),
-    /// The socket's server has no client any more.
+    /// The gateway has no client any more.
     Disconnected,
 }
 
@@ -38,7 +38,7 @@ pub struct Supervisor<'a> {
     pub limit: Option<&'a DirtyLimit>,
     /// Whether a loss kills the processes that have files open for writing.
     pub kills_writers: bool,
-    /// Called once, at a loss. It must make the socket's server close the socket.
+    /// Called once, at a loss. It must close the kernel's connection.
     pub on_loss: &'a dyn Fn(&Error),
 }
 
@@ -50,7 +50,10 @@ impl Supervisor<'_> {
         loop {
             let trouble = match messages.recv_timeout(POLL) {
                 Ok(Message::Lost(reason)) => Some(reason),
-                Ok(Message::Disconnected) => Some(self.device.explain_disconnection()),
+                Ok(Message::Disconnected) => Some(anyhow!(
+                    "{} lost its connection, and `dmesg` may say why",
+                    self.device.path().display()
+                )),
                 Ok(Message::CutOff) => return Err(self.cut_off(&mut eviction)),
                 Ok(Message::Stop) if loss.is_some() => break,
                 Ok(Message::Stop) => {
@@ -72,7 +75,7 @@ impl Supervisor<'_> {
             }
             if self.try_unmount() {
                 // An unmount succeeds even if its writes fail.
-                loss = loss.or_else(|| flush(self.device).err());
+                loss = loss.or_else(|| check_readable(self.device).err());
                 let is_cut_off = messages.try_iter().any(|message| matches!(message, Message::CutOff));
                 ensure!(!is_cut_off, self.cut_off(&mut eviction));
                 break;
@@ -104,7 +107,7 @@ impl Supervisor<'_> {
     fn evict(&mut self, eviction: &mut Eviction, kills_writers: bool) {
         self.device.disconnect();
         // Otherwise the device's number may be another file system's by now.
-        if self.device.is_held() || self.mount.is_mounted() {
+        if self.device.check().is_ok() || self.mount.is_mounted() {
             eviction.run_round(self.mount.id(), kills_writers);
         }
     }

@@ -15,6 +15,7 @@ pub struct Tool {
 
 pub const BLKID: Tool = Tool { name: "blkid", package: "util-linux" };
 pub const BLOCKDEV: Tool = Tool { name: "blockdev", package: "util-linux" };
+pub const DD: Tool = Tool { name: "dd", package: "coreutils" };
 pub const LOSETUP: Tool = Tool { name: "losetup", package: "mount" };
 pub const MKFS: Tool = Tool { name: "mkfs.ext4", package: "e2fsprogs" };
 pub const MKFS_BTRFS: Tool = Tool { name: "mkfs.btrfs", package: "btrfs-progs" };
@@ -22,10 +23,7 @@ pub const MKFS_XFS: Tool = Tool { name: "mkfs.xfs", package: "xfsprogs" };
 pub const MODPROBE: Tool = Tool { name: "modprobe", package: "kmod" };
 pub const MOUNT: Tool = Tool { name: "mount", package: "mount" };
 pub const NBD_CLIENT: Tool = Tool { name: "nbd-client", package: "nbd-client" };
-pub const NBDFUSE: Tool = Tool { name: "nbdfuse", package: "libnbd-bin" };
-pub const NBDINFO: Tool = Tool { name: "nbdinfo", package: "libnbd-bin" };
 pub const SH: Tool = Tool { name: "sh", package: "dash" };
-pub const SYNC: Tool = Tool { name: "sync", package: "coreutils" };
 pub const UMOUNT: Tool = Tool { name: "umount", package: "mount" };
 pub const UNSHARE: Tool = Tool { name: "unshare", package: "util-linux" };
 pub const WIPEFS: Tool = Tool { name: "wipefs", package: "util-linux" };

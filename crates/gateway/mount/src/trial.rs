@@ -4,29 +4,52 @@
 
 mod export;
 
+use std::fs::File;
+use std::os::unix::net::UnixListener;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use parvol_io::mailbox;
+use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::filesystem::mount_command;
 use crate::tool::{MKFS, MKFS_BTRFS, MKFS_XFS, SH, Tool, UMOUNT, UNSHARE, run};
-use crate::{Device, Driver, MountPoint, flush, probe, table};
+use crate::{Device, Driver, MountPoint, check_readable, mount_fuse_file, probe, table};
 
-/// Fails if this machine cannot mount with these options. `private` is a directory for sockets.
+/// XFS needs 300 MiB. Only what is written takes memory.
+const DISK_BYTES: u64 = 320 << 20;
+
+/// Fails if this machine cannot mount with these options. `private` is a directory for the exports.
 ///
 /// Only a volume's owner can read which file system it holds. So options that ext4 refuses pass if XFS or btrfs takes them.
 pub fn try_mount(driver: Driver, point: &MountPoint, options: Option<&str>, private: &Path) -> Result<()> {
     let attempt = |kind: &str, mkfs: Tool| {
-        let (mut mkfs, socket) = (mkfs.command()?, private.join(kind));
-        export::start(&socket)?;
-        let mut device = driver.connect(&socket)?;
+        let (mut mkfs, export) = (mkfs.command()?, private.join(kind));
+        serve_blank_disk(driver, &export)?;
+        let mut device = driver.connect(&export)?;
         run(mkfs.arg("-q").arg(device.path()))?;
         ensure!(probe(&mut *device)?.is_some(), "blkid does not recognise {kind}");
         mount_unseen(&*device, kind, point.path(), options)?;
-        flush(&mut *device)
+        check_readable(&mut *device)
     };
     attempt("ext4", MKFS)
         .or_else(|error| attempt("xfs", MKFS_XFS).or_else(|_| attempt("btrfs", MKFS_BTRFS)).or(Err(error)))
+}
+
+/// Serves a disk in memory on a thread, until the driver lets go of it.
+fn serve_blank_disk(driver: Driver, export: &Path) -> Result<()> {
+    let disk = File::from(memfd_create("trial", MemfdFlags::CLOEXEC)?);
+    disk.set_len(DISK_BYTES)?;
+    match driver {
+        Driver::Nbd => {
+            let listener = UnixListener::bind(export)?;
+            Ok(mailbox::spawn("trial", move || _ = export::serve(&listener, &disk))?)
+        }
+        Driver::Fuse => {
+            let connection = mount_fuse_file(export)?;
+            Ok(mailbox::spawn("trial", move || _ = parvol_fuse::serve_scratch_disk(connection, &disk))?)
+        }
+    }
 }
 
 /// Mounts and unmounts in a mount namespace of its own, so that no database can take the scratch disk for the volume.

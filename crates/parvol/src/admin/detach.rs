@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use parvol_api::{GATEWAY_SILENCE, GatewayState, VolumeIdentity, VolumeSummary};
+use parvol_gateway::Event;
 use serde_json::json;
 
 use super::Admin;
@@ -31,7 +32,11 @@ impl Admin {
             let replaces = Some(VolumeIdentity { id: volume.id, epoch: volume.epoch.number });
             let attach = Attach { name: name.into(), socket, force: true, replaces, ..Attach::default() };
             let (stop, stops) = mpsc::channel();
-            gateway::serve(global, &attach, stops.into_iter(), &|_ready| _ = stop.send(()))?;
+            gateway::serve(global, &attach, stops.into_iter(), &|event| {
+                if let Event::Ready { .. } = event {
+                    stop.send(()).ok();
+                }
+            })?;
             let owner = self.managers.volume(name)?.summary.owner;
             ensure!(owner.is_none(), "{name} still has an owner; `parvol volume show {name}` names it");
         }

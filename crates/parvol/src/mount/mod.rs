@@ -1,24 +1,28 @@
-//! `parvol mount`: a gateway on one thread, and a file system on top of it that this one looks after.
+//! `parvol mount`: a file system on top of a gateway. This process is off the data path. One of its threads looks after
+//! the file system, and another keeps a gateway running in a child process.
 //!
 //! The gateway serves until the file system has let go of it, whoever asks it to stop: only a
 //! repeated signal takes the disk from under a running database.
 
+mod control;
+pub mod gateway_process;
+mod gateways;
+mod launcher;
 mod signals;
 
-use std::fs::Permissions;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc;
 use std::thread;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
-use parvol_gateway::Event;
-use parvol_mount::{Device, DirtyLimit, Driver, Guard, Message, Mount, MountPoint, Supervisor};
+use parvol_mount::{Device, DirtyLimit, Driver, Message, Mount, MountPoint, PrivateDirectory, Supervisor};
 use serde_json::json;
 use tracing::info;
 
+use self::control::Ready;
+use self::gateways::{Gateways, KernelEnd};
 use crate::cli::{self, Global, OnFence};
-use crate::roles::gateway;
+use crate::process::PidFile;
 use crate::{output, systemd};
 
 pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
@@ -28,48 +32,54 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
         parvol_mount::check_formatter()?;
     }
     let point = MountPoint::prepare(&options.mountpoint)?;
-    let private = Permissions::from_mode(0o700);
-    let directory = tempfile::Builder::new().prefix("parvol-").permissions(private).tempdir_in("/run")?;
-    let socket = directory.path().join("nbd");
-    let cleaner = Guard::removing(directory.path())?;
-    // Memory is freed by writing through this process, which must therefore not wait for that.
-    rustix::process::configure_io_flusher_behavior(true).ok();
+    let directory = PrivateDirectory::new()?;
     if options.force {
         check_takeover(options, driver, &point, directory.path())?;
     }
+    let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
+    let export = directory.path().join("volume");
+    let kernel_end = match driver {
+        Driver::Fuse => KernelEnd::Fuse(parvol_mount::mount_fuse_file(&export)?),
+        Driver::Nbd => KernelEnd::Nbd(export.clone()),
+    };
+    let gateways = Gateways::new(global, options, kernel_end)?;
+    let handle = gateways.handle();
 
     let (supervisor, messages) = mpsc::channel();
-    let (ready, reserve_bytes) = mpsc::channel();
-    let (stop_gateway, stops) = mpsc::channel();
-    let stop = stop_gateway.clone();
-    // Twice, so that it does not wait for requests in progress.
-    let abort_gateway = move || _ = stop.send(()).and(stop.send(()));
-    let give_up = ready.clone();
-    signals::forward(supervisor.clone(), move || _ = give_up.send(None), abort_gateway.clone())?;
+    // It gets `None` if the volume will never be ready.
+    let (readiness, ready) = mpsc::channel();
+    let give_up = readiness.clone();
+    signals::forward(supervisor.clone(), move || _ = give_up.send(None), handle.clone())?;
     let on_loss = &|reason: &Error| {
-        abort_gateway();
+        handle.abort();
         systemd::stopping(reason);
     };
 
     thread::scope(|scope| {
-        let gateway = scope.spawn(|| serve(global, options, &socket, stops, ready, supervisor));
-        let mounted = reserve_bytes.recv().ok().flatten().map_or(Ok(()), |reserve_bytes| {
-            let device = &mut *driver.connect(&socket)?;
-            let kind = file_system(options, device, &socket)?;
+        let gateways = scope.spawn(move || {
+            let served = gateways.run(&|ready| _ = readiness.send(Some(ready)), &supervisor);
+            readiness.send(None).ok();
+            supervisor.send(Message::Lost(anyhow!("the gateway has stopped"))).ok();
+            let is_read_only = options.options.as_deref().is_some_and(parvol_mount::is_read_only);
+            served.map_err(|error| if is_read_only { without_advice_to_force(error) } else { error })
+        });
+        let mounted = ready.recv().ok().flatten().map_or(Ok(()), |Ready { reserve_bytes, is_blank }| {
+            let device = &mut *driver.connect(&export)?;
+            let kind = file_system(options, device, is_blank)?;
             // The other half is for the journal, and for whatever frees space.
             let limit = DirtyLimit::new(device, reserve_bytes / 2);
             // A database that did not wait for the mount may have started in the directory meanwhile.
             point.check()?;
             let mount = &Mount::new(device, &kind, point.path(), options.options.as_deref())?;
-            drop(cleaner);
+            drop(directory);
             announce(global, options, device, point.path());
             let kills_writers = options.on_fence == OnFence::Stop;
             Supervisor { mount, device, point: &point, limit: limit.as_ref(), kills_writers, on_loss }
                 .run(&messages)
         });
-        stop_gateway.send(()).ok();
+        handle.stop();
         // If the gateway failed, that is the reason for whatever else did.
-        gateway.join().expect("a panic ends the process").and(mounted)
+        gateways.join().expect("a panic ends the process").and(mounted)
     })
 }
 
@@ -87,26 +97,6 @@ fn check_takeover(options: &cli::Mount, driver: Driver, point: &MountPoint, priv
     })
 }
 
-/// Runs the gateway. `ready` gets the smallest reserve of the volume's nodes once the socket accepts, and `None` at the end.
-fn serve(
-    global: &Global,
-    options: &cli::Mount,
-    socket: &Path,
-    stops: Receiver<()>,
-    ready: Sender<Option<u64>>,
-    supervisor: Sender<Message>,
-) -> Result<()> {
-    let served = gateway::serve(global, &options.attach(socket), stops.into_iter(), &|event| match event {
-        Event::Ready { reserve_bytes, .. } => _ = ready.send(Some(reserve_bytes)),
-        Event::Lost(reason) => _ = supervisor.send(Message::Lost(reason.into())),
-        Event::LastClientLeft => _ = supervisor.send(Message::Disconnected),
-    });
-    ready.send(None).ok();
-    supervisor.send(Message::Lost(anyhow!("the gateway has stopped"))).ok();
-    let is_read_only = options.options.as_deref().is_some_and(parvol_mount::is_read_only);
-    served.map_err(|error| if is_read_only { without_advice_to_force(error) } else { error })
-}
-
 /// The manager suggests `--force` for an owned volume. Whoever only wants to read does not mean to stop the owner.
 fn without_advice_to_force(error: Error) -> Error {
     match error.to_string().rsplit_once("; ") {
@@ -118,14 +108,15 @@ fn without_advice_to_force(error: Error) -> Error {
 }
 
 /// The type of the volume's file system, which is made first if that is allowed.
-fn file_system(options: &cli::Mount, device: &mut dyn Device, socket: &Path) -> Result<String> {
+fn file_system(options: &cli::Mount, device: &mut dyn Device, is_blank: bool) -> Result<String> {
     let name = &options.name;
     if let Some(kind) = parvol_mount::probe(device)? {
         return Ok(kind);
     }
     ensure!(options.format, "{name} has no file system; if it is new, add --format to make one");
+    // That no signature was found proves nothing: a raw database has none.
     ensure!(
-        parvol_mount::is_blank(socket)?,
+        is_blank,
         "{name} has no file system but is not blank, so it was not formatted; look at it through `parvol \
          attach`, or use a new volume"
     );

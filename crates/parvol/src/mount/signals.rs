@@ -1,4 +1,5 @@
-//! What signals do to a mount: the first unmounts it once it is free, and a later one cuts it off.
+//! What signals do to a mount: the first unmounts it once it is free, and a later one cuts it off. SIGUSR1
+//! replaces its gateway.
 
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
@@ -7,27 +8,33 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parvol_mount::{Message, SIGNAL_ECHO};
-use signal_hook::consts::SIGHUP;
+use signal_hook::consts::{SIGHUP, SIGUSR1};
 use tracing::warn;
 
+use super::gateways;
 use crate::process;
 
 /// How long stopping may take before the operator is told how to end the wait.
 const LONG: Duration = Duration::from_secs(10);
 
-/// The first signal also calls `stop_waiting`, for a mount whose volume is not ready yet. A repeated one also calls
-/// `abort_gateway`, because the supervisor may be waiting for a chunk that has no majority.
+/// The first signal also calls `stop_waiting`, for a mount whose volume is not ready yet. A repeated one also aborts
+/// the gateway, because the supervisor may be waiting for a chunk that has no majority.
 pub fn forward(
     supervisor: Sender<Message>,
     stop_waiting: impl Fn() + Send + 'static,
-    abort_gateway: impl Fn() + Send + 'static,
+    gateways: gateways::Handle,
 ) -> Result<()> {
     // A database must not lose its disk because a terminal was closed.
     signal_hook::flag::register(SIGHUP, Arc::default())?;
     let mut signals = process::stop_signals(false)?;
+    signals.add_signal(SIGUSR1)?;
     thread::Builder::new().name("signals".into()).spawn(move || {
         let mut first = None;
-        for _ in signals.forever() {
+        for signal in signals.forever() {
+            if signal == SIGUSR1 {
+                gateways.reload();
+                continue;
+            }
             if first.is_none() {
                 thread::spawn(|| {
                     thread::sleep(LONG);
@@ -39,7 +46,7 @@ pub fn forward(
                 stop_waiting();
             } else {
                 supervisor.send(Message::CutOff).ok();
-                abort_gateway();
+                gateways.abort();
             }
         }
     })?;

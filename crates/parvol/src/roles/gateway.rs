@@ -1,6 +1,9 @@
 //! `parvol attach`: a gateway with the NBD front end.
 
+use std::net::SocketAddr;
+
 use anyhow::Result;
+use parvol_api::remote::Managers;
 use parvol_gateway::{Config, Event, Gateway};
 use parvol_io::mailbox;
 use parvol_manager::metrics::Page;
@@ -26,7 +29,7 @@ pub fn run(global: &Global, options: &Attach) -> Result<()> {
             error!("{reason}");
             systemd::stopping(&reason);
         }
-        Event::LastClientLeft => {}
+        Event::Attached(_) | Event::LastClientLeft => {}
     })
 }
 
@@ -42,20 +45,13 @@ pub fn serve(
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
     let config = Config {
         name: options.name.clone(),
-        owner: format!("process {} on {}", std::process::id(), process::host_name()),
+        owner: owner_name(),
         force: options.force,
         replaces: options.replaces,
         io_timeout: options.io_timeout,
+        ..Config::default()
     };
-    let gateway = Gateway::new(managers.clone(), config)?;
-    let handle = gateway.handle();
-    mailbox::spawn("stops", move || stops.for_each(|()| handle.stop()))?;
-    if let Some(address) = options.metrics {
-        let (handle, name) = (gateway.handle(), options.name.clone());
-        metrics::export(global, address, managers.credential(), move || {
-            Some(Page { gateways: vec![(name.clone(), handle.measure()?.meters)], ..Page::default() })
-        })?;
-    }
+    let gateway = prepare(global, managers.clone(), config, options.metrics, stops)?;
     let endpoint = match (&options.socket, options.listen) {
         (Some(path), _) => Endpoint::Unix(path.clone()),
         (None, Some(address)) => {
@@ -65,4 +61,30 @@ pub fn serve(
     };
     let writers = if options.shared { Writers::All } else { Writers::Newest };
     Ok(gateway.serve(Server::new(&options.name, endpoint, writers), tell)?)
+}
+
+/// How the managers describe this process to whoever else wants its volume.
+pub fn owner_name() -> String {
+    format!("process {} on {}", std::process::id(), process::host_name())
+}
+
+/// Makes a gateway that obeys `stops` and serves its metrics, for any front end.
+pub fn prepare(
+    global: &Global,
+    managers: Managers,
+    config: Config,
+    metrics: Option<SocketAddr>,
+    stops: impl Iterator<Item = ()> + Send + 'static,
+) -> Result<Gateway> {
+    let name = config.name.clone();
+    let gateway = Gateway::new(managers.clone(), config)?;
+    let handle = gateway.handle();
+    mailbox::spawn("stops", move || stops.for_each(|()| handle.stop()))?;
+    if let Some(address) = metrics {
+        let handle = gateway.handle();
+        metrics::export(global, address, managers.credential(), move || {
+            Some(Page { gateways: vec![(name.clone(), handle.measure()?.meters)], ..Page::default() })
+        })?;
+    }
+    Ok(gateway)
 }

@@ -96,6 +96,28 @@ fn a_mount_notices_the_loss_of_its_nbd_device() {
     assert_nothing_is_left(&mut guest);
 }
 
+/// This kernel is too old to send FUSE requests again by itself.
+#[test]
+fn a_mount_through_fuse_outlives_its_gateway() {
+    let cluster = cluster();
+    let mut guest = Guest::boot(&cluster, None);
+    guest.run("modprobe -a fuse loop; head -c 2000000 /dev/urandom >/data");
+    guest.run("parvol mount db /mnt --format --driver fuse >/tmp/log 2>&1 & mount=$!");
+    guest.await_that("grep -q 'is mounted at /mnt from /dev/loop' /tmp/log");
+    let majority = |signal| ["node-1", "node-2"].map(|node| cluster.signal(node, signal));
+    majority(Signal::STOP);
+    guest.run("dd if=/data of=/mnt/data bs=16k conv=fsync 2>/tmp/dd & writer=$!");
+    wait_until("the gateway has a request", || {
+        cluster.json("top --once")["volumes"][0]["in_flight"].as_u64() > Some(0)
+    });
+    guest.run(&format!("kill -KILL {}", cluster.json("volume show db")["gateway_pid"]));
+    majority(Signal::CONT);
+    guest.run("wait $writer && grep 'left unanswered' /tmp/log");
+    guest.run("echo 3 >/proc/sys/vm/drop_caches; cmp /data /mnt/data && kill $mount && wait $mount");
+    guest.fail("dmesg | grep -i 'I/O error'");
+    guest.await_that("! ls /sys/block/loop*/loop");
+}
+
 /// What docs/databases.md says of direct writes through this driver.
 #[test]
 fn a_direct_write_of_a_contiguous_page_reaches_the_gateway_whole() {

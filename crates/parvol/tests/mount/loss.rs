@@ -151,24 +151,8 @@ fn the_loss_of_the_device_or_of_the_volume_kills_writers_too() {
         assert_killed(&mut writer);
         mount.ends(false, words);
     };
-    lose("nbdfuse ended", &|mount| crate::kill(&mount.server()));
+    lose("lost its connection", &|mount| mount.device().abort_connection());
     lose("has been deleted", &|_| _ = cluster.run("volume delete db --force --yes"));
-}
-
-/// nbdfuse goes on running without its connection, and fails every request.
-#[test]
-fn a_mount_whose_nbdfuse_loses_its_connection_says_so_and_releases_the_volume() {
-    const SHUT_DOWN_ITS_SOCKETS: &str = "import ctypes, os, socket, sys
-PIDFD_GETFD, process = 438, os.pidfd_open(int(os.path.basename(sys.argv[1])))
-for file in os.scandir(sys.argv[1] + '/fd'):
-    if os.readlink(file).startswith('socket:'):
-        copy = ctypes.CDLL(None).syscall(PIDFD_GETFD, process, int(file.name), 0)
-        socket.socket(fileno=copy).shutdown(socket.SHUT_RDWR)";
-    let cluster = cluster();
-    let mut mount = Mount::start(&cluster, "--format");
-    succeed(as_root("/usr/bin/python3").args(["-c", SHUT_DOWN_ITS_SOCKETS]).arg(mount.server()));
-    mount.ends(false, "lost its connection");
-    assert!(cluster.json("volume show db")["owner"].is_null());
 }
 
 #[test]

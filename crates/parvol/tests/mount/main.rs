@@ -1,8 +1,12 @@
 //! `parvol mount` on this machine, through FUSE. It needs root, or sudo without a password.
 
+mod conformance;
+mod device;
+mod exerciser;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod loss;
+mod restart;
 mod start;
 
 use std::fs::{self, File};
@@ -11,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
 
+use device::Device;
 use harness::{Cluster, PARVOL, Process, Signal, as_root, qemu_io, succeed, wait_until};
 use serde_json::Value;
 
@@ -54,9 +59,14 @@ impl Mount {
     #[track_caller]
     fn start(cluster: &Cluster, arguments: &str) -> Self {
         let mut mount = Self::begin(cluster, arguments);
-        mount.await_words("is mounted at");
-        succeed(as_root("chmod").arg("777").arg(&mount.point));
+        mount.await_mount();
         mount
+    }
+
+    #[track_caller]
+    fn await_mount(&mut self) {
+        self.await_words("is mounted at");
+        succeed(as_root("chmod").arg("777").arg(&self.point));
     }
 
     #[track_caller]
@@ -74,15 +84,35 @@ impl Mount {
         as_root("sh").args(["-c", &format!("kill -{signal} {}", pid.trim())]).status().unwrap();
     }
 
-    /// The nbdfuse under it.
-    fn server(&self) -> PathBuf {
-        self.child("nbdfuse").unwrap()
+    /// The directory in `/proc` of its gateway, once it has one.
+    fn gateway(&self) -> PathBuf {
+        let mut gateway = None;
+        wait_until("it has a gateway", || {
+            gateway = self.child("parvol-gateway");
+            gateway.is_some()
+        });
+        gateway.unwrap()
+    }
+
+    /// During a reload, the first that is found may be ending already.
+    fn kill_gateway(&self) {
+        let mut gateway = self.gateway();
+        while !kill_command(&gateway).status().unwrap().success() {
+            gateway = self.gateway();
+        }
+        wait_until("the mount has noticed", || !gateway.exists());
+    }
+
+    fn device(&self) -> Device {
+        Device::held_by(&self.children())
     }
 
     fn children(&self) -> Vec<String> {
         let pid = fs::read_to_string(&self.pid_file).unwrap();
-        let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", pid.trim()));
-        children.unwrap_or_default().split_whitespace().map(String::from).collect()
+        let threads = fs::read_dir(format!("/proc/{}/task", pid.trim())).unwrap().flatten();
+        let children: String =
+            threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
+        children.split_whitespace().map(String::from).collect()
     }
 
     fn child(&self, name: &str) -> Option<PathBuf> {
@@ -131,14 +161,19 @@ fn noise() -> Vec<u8> {
     (0..1 << 20).map(|_| rand::random()).collect()
 }
 
-/// nbdfuse ends only when the file system and the loop device have both let go of it.
 #[track_caller]
-fn await_end(server: &Path) {
-    wait_until("nbdfuse has ended", || fs::read(server.join("cmdline")).unwrap_or_default().is_empty());
+fn await_end(process: &Path) {
+    wait_until("the process has ended", || fs::read(process.join("cmdline")).unwrap_or_default().is_empty());
 }
 
 fn kill(process: &Path) {
-    succeed(as_root("sh").args(["-c", &format!("kill -KILL {}", process.file_name().unwrap().display())]));
+    succeed(&mut kill_command(process));
+}
+
+fn kill_command(process: &Path) -> Command {
+    let mut shell = as_root("sh");
+    shell.args(["-c", r#"kill -KILL "$0""#]).arg(process.file_name().unwrap());
+    shell
 }
 
 #[test]
@@ -158,10 +193,11 @@ fn only_a_blank_volume_is_formatted_and_only_when_asked() {
     let (mut mount, data) = (Mount::start(&cluster, "--format"), noise());
     // Not synced: the unmount must do that.
     fs::write(mount.point.join("kept"), &data).unwrap();
-    let server = mount.server();
+    let (gateway, device) = (mount.gateway(), mount.device());
     mount.signal("INT");
     mount.ends(true, "is mounted at");
-    await_end(&server);
+    await_end(&gateway);
+    device.await_release();
 
     Mount::begin(&cluster, "--options nonsense").ends(false, "mount failed");
     let mut mount = Mount::start(&cluster, "--format");
@@ -198,7 +234,7 @@ fn a_busy_mount_is_served_until_it_is_free_and_through_a_stall() {
 fn a_second_signal_ends_a_mount_that_is_busy_and_stalled() {
     let cluster = cluster();
     let mut mount = Mount::start(&cluster, "--format");
-    let (mut open, server) = (mount.save("open", b"").unwrap(), mount.server());
+    let (mut open, gateway, device) = (mount.save("open", b"").unwrap(), mount.gateway(), mount.device());
     for node in ["node-1", "node-2"] {
         cluster.signal(node, Signal::KILL);
     }
@@ -208,7 +244,8 @@ fn a_second_signal_ends_a_mount_that_is_busy_and_stalled() {
     mount.signal("TERM");
     mount.ends(false, "was cut off");
     saving.join().unwrap().unwrap_err();
-    await_end(&server);
+    await_end(&gateway);
+    device.await_release();
 }
 
 #[test]
@@ -224,11 +261,12 @@ fn a_mount_that_is_taken_over_or_killed_loses_nothing_that_was_synced() {
     first.ends(false, "was fenced");
 
     second.save("second", &data).unwrap();
-    let server = second.server();
+    let (gateway, device) = (second.gateway(), second.device());
     second.signal("KILL");
     second.process.wait();
     succeed(as_root("umount").arg(&second.point));
-    await_end(&server);
+    await_end(&gateway);
+    device.await_release();
 
     let third = Mount::start(&cluster, "--force");
     assert!(third.load("first") == data && third.load("second") == data);
@@ -236,12 +274,13 @@ fn a_mount_that_is_taken_over_or_killed_loses_nothing_that_was_synced() {
 }
 
 #[test]
-fn a_mount_whose_nbdfuse_dies_says_so_and_releases_the_volume() {
+fn a_mount_whose_connection_is_aborted_says_so_and_releases_the_volume() {
     let (cluster, data) = (cluster(), noise());
     let mut mount = Mount::start(&cluster, "--format");
     mount.save("kept", &data).unwrap();
-    kill(&mount.server());
-    mount.ends(false, "nbdfuse ended");
+    mount.device().abort_connection();
+    mount.ends(false, "lost its connection");
+    assert!(cluster.json("volume show db")["owner"].is_null());
     assert!(Mount::start(&cluster, "").load("kept") == data);
 }
 
@@ -260,13 +299,11 @@ fn a_signal_to_all_its_processes_loses_nothing() {
 fn an_unmount_whose_writes_fail_is_a_failure() {
     let cluster = cluster();
     let (mut mount, waiting) = Mount::begin_until("umount", &cluster, "--format");
-    // The first is that of nbdfuse's file.
-    wait_until("it hides the file", || fs::remove_file(&waiting).is_ok());
     mount.await_words("is mounted at");
     succeed(as_root("touch").arg(mount.point.join("unsynced")));
     mount.signal("TERM");
     wait_until("it unmounts", || waiting.exists());
-    kill(&mount.server());
+    mount.device().abort_connection();
     fs::remove_file(waiting).unwrap();
     mount.ends(false, "kept only what had been synced");
 }
@@ -276,26 +313,29 @@ fn a_device_that_cannot_be_read_is_not_called_unformatted() {
     let cluster = cluster();
     let (mut mount, waiting) = Mount::begin_until("blkid", &cluster, "");
     wait_until("it probes", || waiting.exists());
-    let server = mount.server();
-    kill(&server);
-    await_end(&server);
+    mount.device().abort_connection();
     fs::remove_file(waiting).unwrap();
     mount.ends(false, "cannot read the volume");
 }
 
 #[test]
-fn a_mount_that_is_killed_before_it_has_mounted_leaves_no_device_and_no_socket() {
+fn a_mount_that_is_killed_before_it_has_mounted_leaves_no_device_and_no_directory() {
     let cluster = cluster();
     let (mut mount, waiting) = Mount::begin_until("blkid", &cluster, "");
     wait_until("it probes", || waiting.exists());
-    let server = mount.server();
-    let words = fs::read_to_string(server.join("cmdline")).unwrap();
-    let socket = Path::new(words.split('\0').find(|word| word.starts_with("/run/")).unwrap());
+    let (gateway, device) = (mount.gateway(), mount.device());
+    let words: String = mount
+        .children()
+        .iter()
+        .flat_map(|child| fs::read_to_string(format!("/proc/{child}/cmdline")))
+        .collect();
+    let directory = Path::new(words.split('\0').find(|word| word.starts_with("/run/")).unwrap());
     mount.signal("KILL");
     mount.process.wait();
     fs::remove_file(waiting).unwrap();
-    wait_until("the socket's directory has gone", || !socket.parent().unwrap().exists());
-    await_end(&server);
+    wait_until("its directory has gone", || !directory.exists());
+    await_end(&gateway);
+    device.await_release();
 }
 
 #[test]

@@ -27,6 +27,7 @@ pub(super) struct Gateways(BTreeMap<VolumeId, Reported>);
 #[derive(Debug)]
 struct Reported {
     epoch: Epoch,
+    pid: Option<u32>,
     at: Time,
     broken: bool,
     failures: u64,
@@ -72,13 +73,14 @@ fn successes(meters: &VolumeMeters) -> u64 {
 
 impl Gateways {
     fn hear(&mut self, now: Time, volume: VolumeId, report: &GatewayReport) {
-        let GatewayReport { epoch, uptime, broken, ref meters } = *report;
+        let GatewayReport { epoch, pid, uptime, broken, ref meters } = *report;
         let before = self.0.get(&volume).filter(|before| before.epoch == epoch);
         let oldest_made = uptime.saturating_sub(meters.oldest_wait);
         let unmoved = before.filter(|before| before.oldest_made == oldest_made);
         let oldest_since = unmoved.map_or(uptime, |before| before.oldest_since);
         let reported = Reported {
             epoch,
+            pid,
             at: now,
             broken,
             failures: meters.failures,
@@ -107,6 +109,12 @@ impl Cluster {
             self.gateways.hear(now, volume, report);
         }
         is_latest
+    }
+
+    /// The process that the volume's owner has reported from, if it has an owner.
+    pub(super) fn gateway_pid(&self, volume: VolumeId) -> Option<u32> {
+        let record = self.with_reported_owner(volume);
+        self.gateways.0.get(&volume).filter(|last| record.owner.is_some() && last.epoch == record.epoch)?.pid
     }
 
     /// The state of the volume's owner, if it has one, and for how long it has been silent or its oldest

@@ -45,7 +45,11 @@ impl Cluster {
                 },
             }
         });
-        Ok(VolumeView { summary: self.volume_summary(&assessment, id), chunks: chunks.collect() })
+        Ok(VolumeView {
+            summary: self.volume_summary(&assessment, id),
+            gateway_pid: self.gateway_pid(id),
+            chunks: chunks.collect(),
+        })
     }
 
     fn volume_summary(&self, assessment: &Assessment, id: VolumeId) -> VolumeSummary {

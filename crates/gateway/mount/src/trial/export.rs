@@ -4,24 +4,13 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::path::Path;
-use std::thread;
 
-use rustix::fs::{MemfdFlags, memfd_create};
+use super::DISK_BYTES;
 
-/// XFS needs 300 MiB. Only what is written takes memory.
-const SIZE_BYTES: u64 = 320 << 20;
-
-/// Serves the socket's first client on a thread, until that client leaves.
-pub fn start(socket: &Path) -> io::Result<()> {
-    let disk = File::from(memfd_create("trial", MemfdFlags::CLOEXEC)?);
-    disk.set_len(SIZE_BYTES)?;
-    let listener = UnixListener::bind(socket)?;
-    let serve = move || {
-        let (mut client, _) = listener.accept()?;
-        negotiate(&mut client).and_then(|()| transmit(&mut client, &disk))
-    };
-    thread::Builder::new().name("trial".into()).spawn(serve).map(drop)
+/// Serves the first client, until it leaves.
+pub fn serve(listener: &UnixListener, disk: &File) -> io::Result<()> {
+    let (mut client, _) = listener.accept()?;
+    negotiate(&mut client).and_then(|()| transmit(&mut client, disk))
 }
 
 fn negotiate(client: &mut UnixStream) -> io::Result<()> {
@@ -47,7 +36,7 @@ fn negotiate(client: &mut UnixStream) -> io::Result<()> {
             )
         };
         if option == OPT_GO.to_be_bytes() {
-            reply(REP_INFO, &[INFO_EXPORT, &SIZE_BYTES.to_be_bytes(), HAS_FLAGS_AND_FLUSH].concat())?;
+            reply(REP_INFO, &[INFO_EXPORT, &DISK_BYTES.to_be_bytes(), HAS_FLAGS_AND_FLUSH].concat())?;
             return reply(REP_ACK, &[]);
         }
         reply(REP_ERR_UNSUP, &[])?;
@@ -64,7 +53,7 @@ fn transmit(client: &mut UnixStream, disk: &File) -> io::Result<()> {
         let (_magic_and_flags, command) = (receive::<6>(client)?, u16::from_be_bytes(receive(client)?));
         let (cookie, offset) = (receive::<8>(client)?, u64::from_be_bytes(receive(client)?));
         let length = u32::from_be_bytes(receive(client)?);
-        if offset.saturating_add(length.into()) > SIZE_BYTES {
+        if offset.saturating_add(length.into()) > DISK_BYTES {
             return Err(io::ErrorKind::InvalidInput.into());
         }
         let mut data = vec![0; length as usize];

@@ -1,0 +1,65 @@
+//! Memory that outlives this process.
+#![allow(unsafe_code)]
+
+use std::io;
+use std::ops::{Deref, DerefMut, Range};
+use std::os::fd::AsFd;
+use std::ptr::{self, NonNull};
+
+use rustix::mm::{MapFlags, ProtFlags, mlock, mmap, munmap};
+
+const SMALLEST_PAGE_BYTES: usize = 4096;
+
+/// A mapped file, such as one from `memfd_create`, which processes use in turn and never at once.
+#[derive(Debug)]
+pub struct SharedMemory(NonNull<[u8]>);
+
+impl SharedMemory {
+    /// Maps all of a file, which must have this length.
+    pub fn map(file: impl AsFd, len: usize) -> io::Result<Self> {
+        if rustix::fs::fstat(&file)?.st_size as u64 != len as u64 {
+            return Err(io::Error::other("the shared memory has an unexpected size"));
+        }
+        // SAFETY: the kernel chooses an address that nothing else uses.
+        let start = unsafe {
+            mmap(ptr::null_mut(), len, ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED, file, 0)
+        }?;
+        let start = NonNull::new(start.cast()).expect("the kernel maps nothing at address zero");
+        Ok(Self(NonNull::slice_from_raw_parts(start, len)))
+    }
+
+    /// Maps the pages of a range for writing now, and keeps them out of swap if this process may.
+    pub fn make_resident(&mut self, range: Range<usize>) {
+        let bytes = &mut self[range];
+        // SAFETY: the range is mapped, and locking does not change what it holds.
+        let _ = unsafe { mlock(bytes.as_mut_ptr().cast(), bytes.len()) };
+        for byte in bytes.iter_mut().step_by(SMALLEST_PAGE_BYTES) {
+            let value = *byte;
+            // SAFETY: the pointer comes from a reference.
+            unsafe { ptr::write_volatile(byte, value) };
+        }
+    }
+}
+
+impl Deref for SharedMemory {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: it is mapped until it is dropped, and no other process uses it meanwhile.
+        unsafe { self.0.as_ref() }
+    }
+}
+
+impl DerefMut for SharedMemory {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as above.
+        unsafe { self.0.as_mut() }
+    }
+}
+
+impl Drop for SharedMemory {
+    fn drop(&mut self) {
+        // SAFETY: no reference to it is left.
+        let _ = unsafe { munmap(self.0.as_ptr().cast(), self.0.len()) };
+    }
+}

@@ -1,0 +1,202 @@
+//! The front end.
+//!
+//! A request is submitted only once every earlier one that it conflicts with has been answered. The volume would keep
+//! their order too, but might answer the later one first, and a successor would then repeat the earlier one on top of
+//! it. This way, repeating whatever is unanswered changes nothing that the kernel has seen (C3, C23). A file system
+//! almost never has conflicting requests in flight.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+
+use parvol_client::{Completion, Failure, Reply, Request, RequestId, Volume};
+use parvol_gateway::FrontEnd;
+use parvol_io::{Net, Reactor, Watched};
+use parvol_types::limits::{
+    BULK_TURN_BYTES, FUSE_REQUEST_BYTES, FUSE_REQUESTS, GATEWAY_DATA_BYTES, GATEWAY_WRITES,
+};
+use parvol_types::{Range, Time};
+use rustix::io::Errno;
+use tracing::{debug, info, trace};
+
+use crate::Connection;
+use crate::session::Session;
+use crate::slots::Slot;
+
+// So the volume has room for whatever has a slot.
+const _: () = assert!(
+    FUSE_REQUESTS <= GATEWAY_WRITES && (FUSE_REQUESTS * FUSE_REQUEST_BYTES) as u64 <= GATEWAY_DATA_BYTES
+);
+
+/// Serves a volume as the file of a [`Connection`].
+pub struct Server {
+    session: Session,
+    /// What the last server left unanswered.
+    inherited: Vec<Slot>,
+    /// `None` before the volume is ready, after a shutdown, and once the connection has ended.
+    input: Option<Watched<Rc<OwnedFd>>>,
+    /// Whether reading stopped before the kernel had run out of requests.
+    has_unread_input: bool,
+    /// In the order of arrival.
+    pending: Vec<Pending>,
+    /// Whether a request has been answered since the held ones were last looked at.
+    has_answered: bool,
+}
+
+struct Pending {
+    slot: Slot,
+    kind: Kind,
+    range: Range,
+    arrived: Time,
+    /// Until it is submitted.
+    held: Option<Request>,
+    id: Option<RequestId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Read,
+    Write,
+    Trim,
+}
+
+impl Pending {
+    fn conflicts_with(&self, other: &Self) -> bool {
+        self.range.overlaps(other.range) && (self.kind, other.kind) != (Kind::Read, Kind::Read)
+    }
+}
+
+impl FrontEnd for Server {
+    fn open(&mut self, reactor: &mut Reactor) -> io::Result<String> {
+        self.input = Some(reactor.watch(self.session.device.clone())?);
+        self.has_unread_input = true;
+        if !self.inherited.is_empty() {
+            info!("repeating {} requests that the last gateway left unanswered", self.inherited.len());
+        }
+        Ok("/dev/fuse".into())
+    }
+
+    fn advance(&mut self, now: Time, _: &mut impl Net, volume: &mut Volume) {
+        if self.input.is_none() {
+            return;
+        }
+        for slot in std::mem::take(&mut self.inherited) {
+            self.take(now, volume, slot);
+        }
+        // What has been taken is sent, and what has ended is answered, before more pages are copied.
+        let mut copied_bytes = 0;
+        self.has_unread_input = true;
+        while copied_bytes < BULK_TURN_BYTES as u64
+            && self.session.has_room()
+            && let Some(slot) = self.receive()
+        {
+            copied_bytes += self.take(now, volume, slot);
+        }
+    }
+
+    fn complete(&mut self, _: &mut impl Net, Completion { id, result }: Completion) {
+        let at = self.pending.iter().position(|pending| pending.id == Some(id));
+        self.answer(at.expect("only this front end makes requests"), result);
+    }
+
+    fn resume(&mut self, now: Time, _: &mut impl Net, volume: &mut Volume) -> bool {
+        std::mem::take(&mut self.has_answered) && self.submit_from(0, now, volume)
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        (self.input.is_some() && self.has_unread_input && self.session.has_room()).then(Time::default)
+    }
+
+    fn clients(&self) -> usize {
+        self.input.iter().count()
+    }
+
+    fn shut_down(&mut self) {
+        self.input = None;
+    }
+
+    fn has_unsent_replies(&self, _: &impl Net) -> bool {
+        false
+    }
+}
+
+impl Server {
+    /// The process of the connection's last server must have ended.
+    pub fn new(connection: Connection) -> io::Result<Self> {
+        let (session, inherited) = Session::open(connection)?;
+        Ok(Self {
+            session,
+            inherited,
+            input: None,
+            has_unread_input: false,
+            pending: Vec::new(),
+            has_answered: false,
+        })
+    }
+
+    fn receive(&mut self) -> Option<Slot> {
+        let slot = self.input.as_mut()?.try_read(|_| self.session.receive()).unwrap_or_else(|error| {
+            debug!("the FUSE connection has ended: {error}");
+            self.input = None;
+            None
+        });
+        self.has_unread_input = slot.is_some();
+        slot
+    }
+
+    /// Gives how much data came with the request.
+    fn take(&mut self, now: Time, volume: &mut Volume, slot: Slot) -> u64 {
+        let Some((slot, request)) = self.session.decode(slot, volume.layout().size_bytes) else { return 0 };
+        let range = request.range();
+        let (kind, data_bytes) = match request {
+            Request::Write { .. } => {
+                // Shows an operator how a database's pages are cut up on their way here.
+                trace!(offset = range.offset, bytes = range.len, "write");
+                (Kind::Write, range.len)
+            }
+            Request::Zero(_) => (Kind::Trim, 0),
+            Request::Read(_) | Request::Extents(_) => (Kind::Read, 0),
+        };
+        self.pending.push(Pending { slot, kind, range, arrived: now, held: Some(request), id: None });
+        self.submit_from(self.pending.len() - 1, now, volume);
+        data_bytes
+    }
+
+    /// Submits each held request, from this position on, that conflicts with no earlier one. Gives whether any did.
+    fn submit_from(&mut self, mut at: usize, now: Time, volume: &mut Volume) -> bool {
+        let mut any = false;
+        while let (earlier, [pending, ..]) = self.pending.split_at_mut(at) {
+            let is_free =
+                pending.held.is_some() && !earlier.iter().any(|other| other.conflicts_with(pending));
+            any |= is_free;
+            match pending.held.take_if(|_| is_free).map(|request| volume.submit(now, request)) {
+                Some(Ok(id)) => pending.id = Some(id),
+                Some(Err(failure)) => {
+                    self.answer(at, Err(failure));
+                    continue;
+                }
+                None => {}
+            }
+            at += 1;
+        }
+        any
+    }
+
+    fn answer(&mut self, at: usize, result: Result<Reply, Failure>) {
+        let Pending { slot, kind, range, arrived, .. } = self.pending.remove(at);
+        let result = result.map_err(|failure| match failure {
+            Failure::Malformed | Failure::BeyondEnd => Errno::INVAL,
+            _ => Errno::IO,
+        });
+        self.session.answer(slot, result);
+        self.has_answered = true;
+        trace!(
+            ?kind,
+            offset = range.offset,
+            bytes = range.len,
+            arrived_us = arrived.nanos / 1000,
+            answered_us = parvol_io::now().nanos / 1000,
+            "answered"
+        );
+    }
+}

@@ -1,0 +1,151 @@
+//! The protocol. It keeps no state but the unanswered requests, so any process can take over at any moment.
+
+use std::io::{self, IoSlice};
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use parvol_client::{Reply, Request};
+use parvol_types::Range;
+use parvol_types::limits::{FUSE_REQUEST_BYTES, FUSE_REQUESTS};
+use rustix::fs::{FallocateFlags, FileType};
+use rustix::io::Errno;
+use tracing::warn;
+use zerocopy::IntoBytes;
+
+use crate::Connection;
+use crate::abi::{self, AttrOut, FallocateIn, InitOut, OpenOut, OutHeader, StatfsOut, TransferIn, WriteOut};
+use crate::slots::{Slot, Slots, split};
+
+const BLOCK_BYTES: u32 = 4096;
+/// The kernel's limit. Each page of a request may hold as little as one sector.
+const REQUEST_PAGES: u16 = 256;
+
+pub struct Session {
+    pub device: Rc<OwnedFd>,
+    slots: Slots,
+}
+
+impl Session {
+    /// Also gives the requests that the last server left unanswered, oldest first.
+    pub fn open(connection: Connection) -> io::Result<(Self, Vec<Slot>)> {
+        let (slots, left) = Slots::open(&connection.requests)?;
+        let mut session = Self { device: Rc::new(connection.device), slots };
+        let (awaited, ended): (Vec<_>, Vec<_>) = left.into_iter().partition(|slot| session.is_awaited(slot));
+        ended.into_iter().for_each(|slot| session.slots.release(slot));
+        Ok((session, awaited))
+    }
+
+    /// Whether it can [receive](Self::receive) another request.
+    pub fn has_room(&self) -> bool {
+        self.slots.has_room()
+    }
+
+    /// Takes the next request. Any error but `WouldBlock` means that the connection has ended.
+    pub fn receive(&mut self) -> io::Result<Slot> {
+        self.slots
+            .fill(|buffer| Ok(rustix::io::retry_on_intr(|| rustix::io::read(&*self.device, &mut *buffer))?))
+    }
+
+    /// Gives what a request asks of a disk of this size. One that asks nothing of it is answered here.
+    pub fn decode(&mut self, slot: Slot, size_bytes: u64) -> Option<(Slot, Request)> {
+        let (header, body) = self.slots.request(&slot);
+        let ((transfer, data), (allocation, _)) = (split::<TransferIn>(body), split::<FallocateIn>(body));
+        let zeroing = FallocateFlags::PUNCH_HOLE | FallocateFlags::ZERO_RANGE;
+        let request = match header.opcode {
+            abi::READ => Request::Read(Range::new(transfer.offset, transfer.size.into())),
+            abi::WRITE => Request::Write {
+                offset: transfer.offset,
+                data: Bytes::copy_from_slice(&data[..transfer.size as usize]),
+            },
+            abi::FALLOCATE if allocation.mode & zeroing.bits() != 0 => {
+                Request::Zero(Range::new(allocation.offset, allocation.length))
+            }
+            opcode => {
+                self.answer_about_file(opcode, header.unique, size_bytes);
+                self.slots.release(slot);
+                return None;
+            }
+        };
+        Some((slot, request))
+    }
+
+    /// Answers a request that was [decoded](Self::decode).
+    pub fn answer(&mut self, slot: Slot, result: Result<Reply, Errno>) {
+        let (header, body) = self.slots.request(&slot);
+        let written = WriteOut { size: split::<TransferIn>(body).0.size, padding: 0 };
+        let body = result.map(|reply| match reply {
+            // Memory that only ever held zeroes would cause a page fault.
+            Reply::Data(data) => {
+                let resident = &mut self.slots.reply_buffer(&slot)[..data.len()];
+                resident.copy_from_slice(&data);
+                &*resident
+            }
+            _ if header.opcode == abi::WRITE => written.as_bytes(),
+            _ => &[],
+        });
+        reply(&self.device, header.unique, body);
+        self.slots.release(slot);
+    }
+
+    fn answer_about_file(&self, opcode: u32, unique: u64, size: u64) {
+        let answer = |body: &[u8]| reply(&self.device, unique, Ok(body));
+        match opcode {
+            abi::INIT => answer(
+                InitOut {
+                    major: abi::MAJOR,
+                    minor: abi::MINOR,
+                    flags: abi::ASYNC_READ | abi::BIG_WRITES | abi::ASYNC_DIO | abi::MAX_PAGES,
+                    max_background: FUSE_REQUESTS as u16,
+                    congestion_threshold: FUSE_REQUESTS as u16,
+                    max_write: FUSE_REQUEST_BYTES as u32,
+                    max_pages: REQUEST_PAGES,
+                    ..InitOut::default()
+                }
+                .as_bytes(),
+            ),
+            abi::GETATTR => answer(
+                AttrOut {
+                    valid_seconds: u32::MAX.into(),
+                    inode: 1,
+                    size,
+                    mode: FileType::RegularFile.as_raw_mode() | 0o600,
+                    links: 1,
+                    block_size: BLOCK_BYTES,
+                    ..AttrOut::default()
+                }
+                .as_bytes(),
+            ),
+            abi::OPEN => {
+                let flags = abi::FOPEN_DIRECT_IO | abi::FOPEN_PARALLEL_DIRECT_WRITES;
+                answer(OpenOut { flags, ..OpenOut::default() }.as_bytes());
+            }
+            abi::STATFS => answer(StatfsOut { block_size: BLOCK_BYTES, ..StatfsOut::default() }.as_bytes()),
+            abi::RELEASE => answer(&[]),
+            abi::FORGET | abi::BATCH_FORGET | abi::INTERRUPT => {}
+            // For a flush or a sync, which have nothing to do (C1), the kernel takes this as success and sends no more.
+            _ => reply(&self.device, unique, Err(Errno::NOSYS)),
+        }
+    }
+
+    /// The last server may have died between a reply and the release of its slot, or in the middle of a read that
+    /// then failed. An empty reply to the request's interruption does nothing, and fails if the request has ended.
+    fn is_awaited(&self, slot: &Slot) -> bool {
+        send(&self.device, self.slots.request(slot).0.unique | abi::INTERRUPT_BIT, Ok(&[]))
+            != Err(Errno::NOENT)
+    }
+}
+
+fn reply(device: &OwnedFd, unique: u64, body: Result<&[u8], Errno>) {
+    match send(device, unique, body) {
+        // The connection has ended, which the next read shows.
+        Ok(_) | Err(Errno::NOENT | Errno::NODEV) => {}
+        Err(error) => warn!("the kernel refused a reply through FUSE: {error}"),
+    }
+}
+
+fn send(device: &OwnedFd, unique: u64, body: Result<&[u8], Errno>) -> Result<usize, Errno> {
+    let (error, body) = (body.err().map_or(0, |error| -error.raw_os_error()), body.unwrap_or_default());
+    let header = OutHeader { len: (size_of::<OutHeader>() + body.len()) as u32, error, unique };
+    rustix::io::writev(device, &[IoSlice::new(header.as_bytes()), IoSlice::new(body)])
+}

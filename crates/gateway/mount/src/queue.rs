@@ -1,0 +1,40 @@
+//! The settings of a device's queue in the block layer. `journal/fuse-front-end.md` says what each gains.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// Each file under `queue/`, and its value.
+const SETTINGS: [(&str, &str); 2] = [
+    // A write is durable when it is answered (C1), so the kernel need not send flushes.
+    ("write_cache", "write through"),
+    // The longest request through FUSE, and the longest write that can be urgent.
+    ("max_sectors_kb", "256"),
+];
+
+/// One setting of one device.
+pub struct Setting {
+    pub file: PathBuf,
+    pub before: String,
+    wanted: &'static str,
+}
+
+impl Setting {
+    /// Those that this kernel has.
+    pub fn all(device: &Path) -> Vec<Self> {
+        let read = |(name, wanted)| {
+            let file = sysfs(device).join("queue").join(name);
+            Some(Self { before: fs::read_to_string(&file).ok()?.trim().to_owned(), file, wanted })
+        };
+        SETTINGS.into_iter().filter_map(read).collect()
+    }
+
+    /// A refusal, as in a container whose `/sys` is read-only, costs only speed.
+    pub fn apply(&self) {
+        fs::write(&self.file, self.wanted).ok();
+    }
+}
+
+/// A device's directory in `/sys`.
+pub fn sysfs(device: &Path) -> PathBuf {
+    Path::new("/sys/block").join(device.file_name().unwrap_or_default())
+}

@@ -1,0 +1,101 @@
+//! What a mount and its gateway say to each other: one JSON value in each packet of a Unix socket.
+//!
+//! After a reload the gateway is a newer program than the mount. A field may be added if it has a default. Any other
+//! change here, to the gateway's arguments or to the FUSE front end's shared memory needs a new [`PROTOCOL`].
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::PathBuf;
+
+use parvol_gateway::AttachmentId;
+use rustix::io::retry_on_intr;
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub const PROTOCOL: u32 = 1;
+const PACKET_BYTES: usize = 64 << 10;
+const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(2));
+
+/// From the mount.
+#[derive(Serialize, Deserialize)]
+pub enum Command {
+    /// Follows [`Report::Prepared`], once the last gateway's process has ended.
+    Start(Start),
+    /// End the requests in progress, release the volume and exit. A second one does not wait for the requests.
+    Stop,
+}
+
+/// How to attach. The fields are those of [`parvol_gateway::Config`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Start {
+    pub owner: String,
+    pub token: u64,
+    pub force: bool,
+    pub succeeds: Option<AttachmentId>,
+    pub checks_blank: bool,
+    /// Where to serve NBD. Without it, the packet carries the descriptors of a FUSE connection.
+    pub socket: Option<PathBuf>,
+}
+
+/// From the gateway.
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    /// The program runs and has read its configuration.
+    Prepared,
+    /// It has an epoch, and has not used it yet.
+    Attached(AttachmentId),
+    Ready(Ready),
+    /// The kernel has closed its end.
+    Disconnected,
+    /// No gateway of this mount can use the volume again.
+    Lost(String),
+    /// It exits for some other reason.
+    Failed(String),
+}
+
+/// The fields are those of [`parvol_gateway::Event::Ready`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Ready {
+    pub reserve_bytes: u64,
+    pub is_blank: bool,
+}
+
+pub fn pair() -> io::Result<(OwnedFd, OwnedFd)> {
+    Ok(socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?)
+}
+
+/// It does nothing if the other process has ended, which [`receive`] shows.
+pub fn send(socket: impl AsFd, message: &impl Serialize, descriptors: &[BorrowedFd]) {
+    let packet = serde_json::to_vec(message).expect("the only path is one that the mount has chosen");
+    let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
+    let mut ancillary = SendAncillaryBuffer::new(&mut space);
+    assert!(descriptors.is_empty() || ancillary.push(SendAncillaryMessage::ScmRights(descriptors)));
+    retry_on_intr(|| sendmsg(&socket, &[IoSlice::new(&packet)], &mut ancillary, SendFlags::NOSIGNAL)).ok();
+}
+
+/// Waits for a message that this program knows. Gives `None` once the other process has ended.
+pub fn receive<T: DeserializeOwned>(socket: impl AsFd) -> Option<(T, Vec<OwnedFd>)> {
+    let (mut packet, mut space) = (vec![0; PACKET_BYTES], [MaybeUninit::uninit(); ANCILLARY_BYTES]);
+    loop {
+        let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+        let received =
+            recvmsg(&socket, &mut [IoSliceMut::new(&mut packet)], &mut ancillary, RecvFlags::CMSG_CLOEXEC);
+        let length = match received {
+            // A process that dies with input unread causes a reset, which is reported before its last messages.
+            Err(rustix::io::Errno::INTR | rustix::io::Errno::CONNRESET) => continue,
+            received => received.ok().filter(|received| received.bytes > 0)?.bytes,
+        };
+        if let Ok(message) = serde_json::from_slice(&packet[..length]) {
+            let descriptors = match ancillary.drain().next() {
+                Some(RecvAncillaryMessage::ScmRights(descriptors)) => descriptors.collect(),
+                _ => Vec::new(),
+            };
+            return Some((message, descriptors));
+        }
+    }
+}

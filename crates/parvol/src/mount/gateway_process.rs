@@ -1,0 +1,71 @@
+//! `parvol mount-gateway`: the child process that carries a mount's I/O. Its standard input is the control socket.
+
+use std::io::stdin;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use parvol_fuse::Connection;
+use parvol_gateway::{Config, Error, Event};
+use parvol_nbd::{Endpoint, Writers};
+
+use super::control::{self, Command, PROTOCOL, Ready, Report, Start};
+use crate::admin::Admin;
+use crate::cli::{Global, MountGateway};
+use crate::roles::gateway;
+
+/// The mount reports a failure, so this prints none.
+pub fn run(global: &Global, options: &MountGateway) -> Result<()> {
+    rustix::net::sockopt::socket_type(stdin()).context("only `parvol mount` runs this command")?;
+    rustix::thread::set_name(c"parvol-gateway")?;
+    // Memory is freed by writing through this process, which must therefore not wait for that.
+    rustix::process::configure_io_flusher_behavior(true).ok();
+    if let Err(error) = serve(global, options) {
+        let is_lost = matches!(error.downcast_ref(), Some(Error::Lost(_) | Error::Deleted(_)));
+        let reason = format!("{error:#}");
+        report(&if is_lost { Report::Lost(reason) } else { Report::Failed(reason) });
+    }
+    Ok(())
+}
+
+fn serve(global: &Global, options: &MountGateway) -> Result<()> {
+    ensure!(
+        options.protocol == PROTOCOL,
+        "this version of parvol cannot serve a mount that the running one began; unmount, and mount again"
+    );
+    let managers = Admin::connect(global)?.managers;
+    if options.check_managers {
+        managers.identify(&options.name)?;
+    }
+    report(&Report::Prepared);
+    let Some((Command::Start(start), descriptors)) = control::receive(stdin()) else { return Ok(()) };
+    let Start { owner, token, force, succeeds, checks_blank, socket } = start;
+    let name = options.name.clone();
+    let config =
+        Config { name, owner, token: Some(token), force, succeeds, checks_blank, ..Config::default() };
+    let stops = std::iter::repeat_with(|| {
+        // Nobody would stop the file system's users at a takeover. The volume is not released, since they still run.
+        if control::receive::<Command>(stdin()).is_none() {
+            std::process::exit(1);
+        }
+    });
+    let gateway = gateway::prepare(global, managers, config, options.metrics, stops)?;
+    if let Some(socket) = socket {
+        let server = parvol_nbd::Server::new(&options.name, Endpoint::Unix(socket), Writers::Newest);
+        return Ok(gateway.serve(server, &tell)?);
+    }
+    let [device, requests] =
+        descriptors.try_into().map_err(|_| anyhow!("the FUSE connection did not arrive"))?;
+    Ok(gateway.serve(parvol_fuse::Server::new(Connection { device, requests })?, &tell)?)
+}
+
+fn tell(event: Event) {
+    report(&match event {
+        Event::Attached(attachment) => Report::Attached(attachment),
+        Event::Ready { reserve_bytes, is_blank, .. } => Report::Ready(Ready { reserve_bytes, is_blank }),
+        Event::Lost(loss) => Report::Lost(loss.to_string()),
+        Event::LastClientLeft => Report::Disconnected,
+    });
+}
+
+fn report(report: &Report) {
+    control::send(stdin(), report, &[]);
+}

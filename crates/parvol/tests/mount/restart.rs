@@ -1,0 +1,132 @@
+//! A mount outlives its gateway (C23).
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::thread;
+
+use crate::harness::{PARVOL, Signal, as_root, qemu_io, wait_until};
+use crate::{Mount, await_end, cluster, kill, noise};
+
+#[test]
+fn requests_that_a_killed_gateway_had_taken_are_answered_by_the_next() {
+    let (cluster, data) = (cluster(), noise());
+    let mut mount = Mount::start(&cluster, "--format");
+    let shown = || format!("/proc/{}", cluster.json("volume show db")["gateway_pid"]);
+    let majority = |signal| ["node-1", "node-2"].map(|node| cluster.signal(node, signal));
+    wait_until("the manager names the gateway", || mount.gateway().as_os_str() == &*shown());
+    majority(Signal::STOP);
+    thread::scope(|scope| {
+        let saving = scope.spawn(|| mount.save("data", &data).map(drop));
+        wait_until("the gateway has the writes", || {
+            cluster.json("top --once")["volumes"][0]["in_flight"].as_u64() > Some(0)
+        });
+        // The second has inherited the requests, and waits for its takeover.
+        mount.kill_gateway();
+        wait_until("the manager names the next", || mount.gateway().as_os_str() == &*shown());
+        mount.kill_gateway();
+        assert!(!saving.is_finished());
+        majority(Signal::CONT);
+        saving.join().unwrap().unwrap();
+    });
+    mount.await_words("that the last gateway left unanswered");
+    mount.signal("TERM");
+    mount.ends(true, "");
+    assert!(Mount::start(&cluster, "").load("data") == data);
+}
+
+/// Even one that has come and gone has made the page cache stale.
+#[test]
+fn a_new_gateway_never_takes_the_volume_back_from_a_later_owner() {
+    for has_left in [false, true] {
+        let cluster = cluster();
+        let mut mount = Mount::start(&cluster, "--format");
+        mount.signal("STOP");
+        kill(&mount.gateway());
+        let mut owner = cluster.attach("db", "--force");
+        if has_left {
+            owner.process.stop();
+        }
+        let epoch = cluster.json("volume show db")["epoch"].clone();
+        mount.signal("CONT");
+        mount.ends(false, "was fenced");
+        assert_eq!(cluster.json("volume show db")["epoch"], epoch);
+        if !has_left {
+            qemu_io(&owner.uri, &["read 0 4k"]);
+        }
+    }
+}
+
+#[test]
+fn without_a_manager_a_reload_is_refused_and_a_crash_is_waited_out() {
+    let (mut cluster, data) = (cluster(), noise());
+    let mut mount = Mount::start(&cluster, "--format");
+    cluster.signal("manager", Signal::KILL);
+    mount.signal("USR1");
+    mount.await_words("was not replaced");
+    mount.save("before", &data).unwrap();
+
+    mount.kill_gateway();
+    mount.await_words("the attachment waits");
+    cluster.restart("manager");
+    mount.save("after", &data).unwrap();
+}
+
+#[test]
+fn only_a_reload_starts_the_installed_program_and_only_if_that_works() {
+    let (cluster, data) = (cluster(), noise());
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (installed, upgrade) = (directory.path().join("parvol"), directory.path().join("upgrade"));
+    let install = |program: &str| {
+        fs::remove_file(&installed).ok();
+        symlink(program, &installed).unwrap();
+    };
+    install(PARVOL);
+    let mut mount = Mount::begin_with(as_root(installed.to_str().unwrap()), &cluster, "--format");
+    mount.await_mount();
+    let program =
+        |mount: &Mount| crate::harness::succeed(as_root("readlink").arg(mount.gateway().join("exe")));
+
+    let first = mount.gateway();
+    install("/bin/false");
+    mount.signal("USR1");
+    mount.await_words("was not replaced");
+    assert_eq!(mount.gateway(), first);
+    mount.kill_gateway();
+    mount.save("crashed", &data).unwrap();
+
+    let second = mount.gateway();
+    fs::hard_link(PARVOL, &upgrade).unwrap();
+    install("upgrade");
+    mount.signal("USR1");
+    await_end(&second);
+    mount.save("reloaded", &data).unwrap();
+    assert!(program(&mount).ends_with("/upgrade\n"));
+    mount.kill_gateway();
+    mount.save("crashed again", &data).unwrap();
+    assert!(program(&mount).ends_with("/upgrade\n"));
+}
+
+/// The device's next user would lose its flushes.
+#[test]
+fn the_device_is_write_through_only_until_the_mount_ends_however_it_does() {
+    let cluster = cluster();
+    for (victim, signal) in [("mount", "TERM"), ("mount", "KILL"), ("guard", "KILL")] {
+        let mut mount = Mount::start(&cluster, "--format --force");
+        let device = mount.device();
+        assert_eq!(device.read("queue/write_cache"), "write through");
+        // So that no other test is given the device meanwhile.
+        let mut holder = as_root("sh");
+        holder
+            .args(["-c", r#"exec 3<"$0"; echo ready; while [ -e "$1" ]; do sleep 0.02; done"#])
+            .arg(&device.path);
+        let log = cluster.path(&format!("holder-{victim}-{signal}.log"));
+        let holder = crate::harness::Process::spawn(holder.arg(&log), log.clone());
+        wait_until("the device is held", || holder.log().contains("ready"));
+        match victim {
+            "guard" => kill(&mount.child("sh").unwrap()),
+            _ => mount.signal(signal),
+        }
+        mount.process.wait();
+        wait_until("the setting is undone", || device.read("queue/write_cache") == "write back");
+    }
+}
