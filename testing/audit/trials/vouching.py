@@ -3,7 +3,7 @@
 import asyncio
 import signal
 
-from cluster import MANAGER
+from cluster import MANAGER, VOLUME
 from local import shell
 
 from .crashes import cut_power
@@ -65,6 +65,9 @@ async def restored_metadata(t):
         old, waiting, is_replaced = t.gateway, None, "replaced" in owner
         if is_replaced:
             old.send(signal.SIGSTOP)
+            await c.kill_control()  # It would otherwise leave news of the takeover in the old owner's socket.
+            c.start_control()
+            await t.does("setup", "volume", "show", VOLUME)
         for process in c.nodes[loser], *c.managers:
             process.send(signal.SIGSTOP)
         await asyncio.to_thread(c.disks[loser].take_image)

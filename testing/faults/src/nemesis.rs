@@ -89,7 +89,7 @@ pub(crate) fn round_on(base: &Plan, seed: u64, faults: u64) -> Result<Tally> {
 fn partners(first: Fault) -> Vec<Fault> {
     match first {
         KillEveryNode | PowerLossEverywhere => vec![KillManager, KillGateway],
-        // A clean shutdown and a takeover both need the manager.
+        // A takeover needs the manager. A clean shutdown is left to the scenario `no-manager`.
         KillManager => OUTAGES.iter().copied().filter(|&fault| fault != Reboot).collect(),
         FullDisk => [OUTAGES, &[KillManager]].concat(),
         _ if NEW_OWNERS.contains(&first) => OUTAGES.to_vec(),

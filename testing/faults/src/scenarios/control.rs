@@ -73,7 +73,7 @@ fn expect_decisions(rig: &mut Rig) -> Result<()> {
 fn no_control_plane(plan: &Plan) -> Result<Tally> {
     Rig::run(plan, Shape::default(), |rig| {
         rig.cluster.kill_manager()?;
-        for (node, fault) in (1..).zip([Fault::Kill, Fault::CutOff, Fault::Pause]) {
+        for (node, fault) in [(1, Fault::Kill), (2, Fault::CutOff), (3, Fault::Pause), (1, Fault::Reboot)] {
             let cure = rig.amid_surge(|rig| fault.inflict(rig, node, node, &mut rand::rng()))?;
             rig.expect_service().with_context(|| format!("C12: after a node's {fault:?}"))?;
             cure(rig)?;

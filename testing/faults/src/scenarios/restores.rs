@@ -82,6 +82,9 @@ pub fn forgotten_takeover() -> Result<Tally> {
         rig.quiesce()?;
         take_images(rig)?;
         rig.gateway()?.signal(Signal::STOP)?;
+        // The manager would otherwise leave news of the takeover in the old owner's socket.
+        rig.cluster.kill_manager()?;
+        rig.cluster.start_manager()?;
         let mut old = rig.attach()?.context("there was no owner")?;
         rig.expect_service()?;
         rig.gateway()?.signal(Signal::STOP)?;
