@@ -542,8 +542,10 @@ No checker of answers changed, and every history below is still judged whole.
 |---|---|---|---|
 | `faults`: `takeover-waits` | With two nodes dead, one's return ends a takeover | The old owner may no longer vouch, and the new one cannot yet | The takeover still waits 6 s after that return, and ends when the third returns |
 | `faults`: `power-loss` | A power cut beside a dead node stalls until `node trust` | The owner now vouches | It serves by itself, also when both lose power, and all data is read back. The stall, the advice and `node trust` moved to `nobody-vouches`, where the owner dies too |
-| `faults`: `no-manager`, `no-etcd` | Service when a node fails at the instant that the last one returns | Until that one is readmitted, these are two failures. Both passed, but only by winning a race | The same, with 5 s under load between a return and the next failure |
+| `faults`: `no-manager`, `no-etcd` | Service when a node fails at the instant that the last one returns | Until that one is readmitted, these are two failures. Both passed, but only by winning a race | The same, with 5 s under load between a return and the next failure. A clean shutdown is tried too |
 | `faults`: `old-disk` | No answer for 3 s | A wrong vouch might take longer | No answer for 6 s |
+| `faults`: random rounds | Every chunk serves during any fault of one node | Seed 102 killed a node before the last victim had finished starting, and then took the volume over. That is two failures with no owner to vouch | The same faults at the same times. Service *during* the fault is not demanded if another node was struck since the cluster was last whole, and the owner or the manager is lost too. It is still demanded after the cure |
+| `make scale` | Its load wrote on five connections of a plain export | One connection writes at a time (C3), so the gateway closed the others | It attaches with `--shared`. No check changed |
 | The audit's `power`, and "power is back for two" in `script` | Two nodes stall after a power cut, until `node trust` | The owner now vouches | They serve by themselves. Then the owner loses power too, and the old expectations follow |
 | The audit's `script`: "it votes again at once" | A takeover ends when one of two crashed nodes returns | As for `takeover-waits` | It stalls until the third returns. Then the crash and the clean shutdown are repeated under an owner, and must serve |
 | The audit's `script`: "the machine must be vouched for" | An empty disk and a restarted machine stall until `node trust` | The owner now vouches | They serve, and the cluster mends, with no operator |

@@ -68,7 +68,7 @@ pub(crate) fn round_on(base: &Plan, seed: u64, faults: u64) -> Result<Tally> {
     Rig::run(&plan, shape, |rig| {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         // Dealt like cards, so that a round meets every kind before it meets one again.
-        let (mut deck, mut whole) = (Vec::new(), true);
+        let (mut deck, mut unsettled) = (Vec::new(), Vec::new());
         rig.load.set_rate(CRUISE);
         while rig.tally.get("faults") < faults {
             if deck.is_empty() {
@@ -79,7 +79,7 @@ pub(crate) fn round_on(base: &Plan, seed: u64, faults: u64) -> Result<Tally> {
             let first = deck.pop().expect("it was dealt");
             let second = partners(first).choose(&mut rng).copied().filter(|_| rng.random());
             let episode: Vec<_> = [first].into_iter().chain(second).collect();
-            whole = endure(rig, &episode, whole, &mut rng).with_context(|| format!("with {episode:?}"))?;
+            endure(rig, &episode, &mut unsettled, &mut rng).with_context(|| format!("with {episode:?}"))?;
         }
         Ok(())
     })
@@ -97,13 +97,14 @@ fn partners(first: Fault) -> Vec<Fault> {
     }
 }
 
-/// Inflicts the faults, lets them last, and cures them. Says whether the cluster is then known to be whole:
-/// now and then the next fault finds it still catching up.
-fn endure(rig: &mut Rig, episode: &[Fault], whole: bool, rng: &mut impl Rng) -> Result<bool> {
+/// Inflicts the faults, lets them last, and cures them. Now and then the next fault finds the cluster still
+/// catching up, and `unsettled` keeps the faults since it was last known to be whole.
+fn endure(rig: &mut Rig, episode: &[Fault], unsettled: &mut Vec<Fault>, rng: &mut impl Rng) -> Result<()> {
     let is_light =
         |fault: &Fault| OUTAGES.contains(fault) || NEW_OWNERS.contains(fault) || *fault == KillManager;
-    if !whole && !episode.iter().all(is_light) {
+    if !unsettled.is_empty() && !episode.iter().all(is_light) {
         rig.settle()?;
+        unsettled.clear();
     }
     let mut nodes = rig.cluster.ids();
     nodes.shuffle(rng);
@@ -121,7 +122,10 @@ fn endure(rig: &mut Rig, episode: &[Fault], whole: bool, rng: &mut impl Rng) -> 
     }
     rig.tally.add("pairs of faults", episode.len() as u64 - 1);
     pass(Duration::from_millis(*[20, 200, 500, 1000, 2000, 5000].choose(rng).expect("there are some")))?;
-    if episode.iter().map(|&fault| nodes_struck(fault)).sum::<u32>() <= 1 && rng.random_bool(0.8) {
+    if episode.iter().map(|&fault| nodes_struck(fault)).sum::<u32>() <= 1
+        && rng.random_bool(0.8)
+        && !may_lack_a_vouch(episode, unsettled)
+    {
         rig.note("expecting service");
         expect_service(rig, episode, "during").context("while a majority of every chunk was well")?;
         rig.tally.add("faults during which every chunk served", episode.len() as u64);
@@ -141,11 +145,22 @@ fn endure(rig: &mut Rig, episode: &[Fault], whole: bool, rng: &mut impl Rng) -> 
         || episode.iter().any(|fault| NEW_OWNERS.contains(fault) || *fault == FullDisk);
     ensure!(may_fail || rig.load.totals().failed == failed, "C7: requests failed instead of waiting");
     let hurried = episode.iter().all(is_light) && rng.random_bool(0.4);
+    unsettled.extend(episode);
     if !hurried {
         rig.note("settling");
         rig.settle()?;
+        unsettled.clear();
     }
-    Ok(!hurried)
+    Ok(())
+}
+
+/// Whether a node fails while an earlier victim may still be untrusted, and the owner or its session with the
+/// manager is lost too. C9 then lets the chunks wait for the cure.
+fn may_lack_a_vouch(episode: &[Fault], unsettled: &[Fault]) -> bool {
+    let strikes_a_node = |faults: &[Fault]| faults.iter().any(|&fault| nodes_struck(fault) > 0);
+    let loses_owner = episode.iter().any(|fault| NEW_OWNERS.contains(fault));
+    let loses_session = episode.contains(&KillManager) || unsettled.contains(&KillManager);
+    strikes_a_node(episode) && strikes_a_node(unsettled) && (loses_owner || loses_session)
 }
 
 /// A slow recovery breaks no promise, but deserves a look.

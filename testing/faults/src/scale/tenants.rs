@@ -30,7 +30,7 @@ impl Tenant {
     pub fn move_in(number: u32) -> Result<Self> {
         let name = format!("db-{number}");
         admin::run(&format!("volume create {name} --size {}G", CHUNKS * 10))?;
-        let attach = format!("attach {name} --config client.toml --socket {name}.sock");
+        let attach = format!("attach {name} --config client.toml --socket {name}.sock --shared");
         let mut gateway = start_here(&name, &attach)?;
         let address = format!("nbd+unix:///{name}?socket={name}.sock").parse()?;
         let workload = Workload { mix: Mix::Skewed, chunk: CHUNK, reach: REACH, seed: number.into() };
