@@ -51,6 +51,10 @@ pub struct VolumeMeters {
     pub write_bytes: u64,
     /// The data of those reads.
     pub read_bytes: u64,
+    /// Those of the writes that were urgent, as a database's log appends are.
+    pub urgent_writes: Histogram,
+    /// Their data.
+    pub urgent_write_bytes: u64,
     /// Requests that were taken, and then failed or timed out.
     pub failures: u64,
     /// The requests in progress at present.

@@ -74,6 +74,8 @@ pub struct VolumeRow {
     pub volume: VolumeSummary,
     /// Its writes, trims and zeroings.
     pub writes: Rate,
+    /// Those of the writes that are urgent, as a database's log appends are.
+    pub urgent_writes: Rate,
     /// Its reads.
     pub reads: Rate,
     /// How many requests are in progress. Absent unless a gateway reports.
@@ -89,6 +91,8 @@ pub struct Sample {
     pub unix_millis: u64,
     /// All gateways' writes.
     pub writes: Rate,
+    /// Those of them that are urgent.
+    pub urgent_writes: Rate,
     /// All gateways' reads.
     pub reads: Rate,
     /// All nodes' copies.

@@ -129,8 +129,10 @@ const SERVER: &[Metric<bool>] = &[
 #[rustfmt::skip]
 const GATEWAY: &[Metric<VolumeMeters>] = &[
     ("gateway_write_seconds", "Writes, trims and zeroings that succeeded", Seconds(|g| &g.writes)),
+    ("gateway_urgent_write_seconds", "Those writes that were urgent, as a database's log appends are", Seconds(|g| &g.urgent_writes)),
     ("gateway_read_seconds", "Reads that succeeded", Seconds(|g| &g.reads)),
     ("gateway_write_bytes", "Data written", Counter(|g| g.write_bytes)),
+    ("gateway_urgent_write_bytes", "Data of urgent writes", Counter(|g| g.urgent_write_bytes)),
     ("gateway_read_bytes", "Data read", Counter(|g| g.read_bytes)),
     ("gateway_failures", "Requests that were taken and then failed or timed out", Counter(|g| g.failures)),
     ("gateway_requests_in_flight", "Requests in progress", Gauge(|g| g.in_flight as f64)),

@@ -57,6 +57,7 @@ pub(crate) struct Job {
     pub data_bytes: u64,
     id: RequestId,
     kind: Kind,
+    class: TrafficClass,
     first_chunk: usize,
     /// The offset of that chunk in the volume.
     base: u64,
@@ -110,6 +111,7 @@ impl Job {
             data_bytes,
             id,
             kind,
+            class,
             first_chunk: first_chunk as usize,
             base: first_chunk * chunk_bytes,
             unended: pieces.len(),
@@ -387,6 +389,10 @@ impl Job {
             Kind::Write | Kind::CrossChunkWrite | Kind::Zero => {
                 meters.writes.record(now - self.submitted);
                 meters.write_bytes += self.data_bytes;
+                if self.class == TrafficClass::Urgent && self.kind != Kind::Zero {
+                    meters.urgent_writes.record(now - self.submitted);
+                    meters.urgent_write_bytes += self.data_bytes;
+                }
             }
         }
     }

@@ -12,7 +12,7 @@ use crate::output::{report, table, word};
 use crate::size::Size;
 
 /// The lines of a screen that are not a volume's or a node's.
-const OTHER_LINES: usize = 10;
+const OTHER_LINES: usize = 11;
 
 const HOME: &str = "\x1b[H";
 const CLEAR_LINE: &str = "\x1b[K";
@@ -51,19 +51,23 @@ fn screen(overview: &Overview, rows: usize) -> String {
     volumes.truncate(rows.saturating_sub(nodes.len()).max(rows / 2));
     nodes.truncate(rows - volumes.len());
 
-    let (writes, reads) = overview.history.last().map(|now| (now.writes, now.reads)).unwrap_or_default();
+    let (writes, urgent_writes, reads) =
+        overview.history.last().map(|now| (now.writes, now.urgent_writes, now.reads)).unwrap_or_default();
     let total = |name: &str, rate: Rate| {
         let (bytes, p50, p99) =
             (Size(rate.bytes_per_second).roughly(), time(rate.p50_micros), time(rate.p99_micros));
         format!("{name}  {}/s, {bytes}/s, p50 {p50}, p99 {p99}", rate.per_second)
     };
     let (up, all, count) = (status.nodes.up, status.nodes.total, status.volumes);
-    let volume_heads =
-        ["VOLUME", "HEALTH", "WRITES/S", "P99", "READS/S", "P99", "BYTES/S", "QUEUE", "OLDEST"];
+    let volume_heads = [
+        "VOLUME", "HEALTH", "WRITES/S", "P99", "URGENT/S", "P99", "READS/S", "P99", "BYTES/S", "QUEUE",
+        "OLDEST",
+    ];
     let node_heads = ["NODE", "STATE", "WRITES/S", "P99", "READS/S", "P99", "DISK/S", "P99", "COPY/S"];
     [
         format!("health  {}; nodes up: {up} of {all}; volumes: {count}", word(status.health)),
         total("writes", writes),
+        total("urgent", urgent_writes),
         total("reads ", reads),
         format!("repair  {}", status.repair.map_or("none".into(), status::progress)),
         String::new(),
@@ -74,12 +78,14 @@ fn screen(overview: &Overview, rows: usize) -> String {
     .join("\n")
 }
 
-fn volume_cells(row: &VolumeRow) -> [String; 9] {
+fn volume_cells(row: &VolumeRow) -> [String; 11] {
     [
         row.volume.name.clone(),
         word(row.volume.health),
         row.writes.per_second.to_string(),
         time(row.writes.p99_micros),
+        row.urgent_writes.per_second.to_string(),
+        time(row.urgent_writes.p99_micros),
         row.reads.per_second.to_string(),
         time(row.reads.p99_micros),
         Size(row.writes.bytes_per_second.saturating_add(row.reads.bytes_per_second)).roughly(),

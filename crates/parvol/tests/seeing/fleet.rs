@@ -80,6 +80,8 @@ impl Fleet {
                 let writes = if volume.0 % 20 == 0 { 40_000 } else { 200 };
                 report.uptime = uptime;
                 report.meters.write_bytes += record(&mut report.meters.writes, writes, 400);
+                report.meters.urgent_write_bytes +=
+                    record(&mut report.meters.urgent_writes, writes / 10, 250);
                 report.meters.read_bytes += record(&mut report.meters.reads, writes / 4, 150);
                 managers.report(*volume, report).unwrap();
             }

@@ -14,6 +14,7 @@ mod ports;
 mod prometheus;
 mod recipes;
 mod terminal;
+mod urgent_writes;
 
 use std::fs;
 use std::path::{Path, PathBuf};

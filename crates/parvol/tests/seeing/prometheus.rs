@@ -118,6 +118,13 @@ fn every_role_is_scraped_and_a_stall_raises_an_alert_with_no_manager() {
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     words.filter(|word| word.starts_with("parvol_")).for_each(|metric| prometheus.wait_for(metric));
 
+    qemu_io(&disk.uri, &["write -z 400M 4k", "write 300M 4k"]);
+    for job in ["manager", "gateway"] {
+        let own = format!("{{job='{job}', volume='db'}}");
+        prometheus.wait_for(&format!("parvol_gateway_urgent_write_bytes_total{own} == 4096"));
+        prometheus.wait_for(&format!("parvol_gateway_urgent_write_seconds_count{own} == 1"));
+    }
+
     for port in [node_port, gateway_port] {
         assert!(scrape(&cluster, port, Some("viewer"), "Accept:*/*").ends_with("# EOF\n200"));
         assert_eq!(scrape(&cluster, port, None, "Accept:*/*"), "000");

@@ -35,8 +35,8 @@ pub struct Monitor {
 struct Gateway {
     heard: Time,
     report: GatewayReport,
-    /// Writes and reads.
-    gauge: Gauge<2>,
+    /// Writes, urgent writes and reads.
+    gauge: Gauge<3>,
 }
 
 impl Monitor {
@@ -44,8 +44,11 @@ impl Monitor {
     pub fn hear(&mut self, now: Time, volume: VolumeId, report: GatewayReport) {
         let same = self.gateways.remove(&volume).filter(|known| known.report.epoch == report.epoch);
         let (mut gauge, meters) = (same.map(|known| known.gauge).unwrap_or_default(), &report.meters);
-        let flows =
-            [Flow::new(&meters.writes, meters.write_bytes), Flow::new(&meters.reads, meters.read_bytes)];
+        let flows = [
+            Flow::new(&meters.writes, meters.write_bytes),
+            Flow::new(&meters.urgent_writes, meters.urgent_write_bytes),
+            Flow::new(&meters.reads, meters.read_bytes),
+        ];
         gauge.read(report.uptime, flows);
         self.gateways.insert(volume, Gateway { heard: now, report, gauge });
     }
@@ -69,7 +72,8 @@ impl Monitor {
             ];
             self.nodes.entry(id).or_default().read(meters.uptime, flows);
         }
-        let [writes, reads] = rates::total(self.gateways.values().map(|gateway| &gateway.gauge));
+        let [writes, urgent_writes, reads] =
+            rates::total(self.gateways.values().map(|gateway| &gateway.gauge));
         let [.., copies] = rates::total(self.nodes.values());
         if self.history.len() == HISTORY_SECONDS {
             self.history.pop_front();
@@ -77,6 +81,7 @@ impl Monitor {
         self.history.push_back(Sample {
             unix_millis,
             writes,
+            urgent_writes,
             reads,
             copy_bytes_per_second: copies.bytes_per_second,
         });
@@ -105,10 +110,17 @@ impl Monitor {
         });
         let volumes = volumes.into_iter().map(|volume| {
             let gateway = self.gateways.get(&volume.id).filter(|_| volume.owner.is_some());
-            let [writes, reads] = rates::total(gateway.map(|gateway| &gateway.gauge));
+            let [writes, urgent_writes, reads] = rates::total(gateway.map(|gateway| &gateway.gauge));
             let meters = gateway.map(|gateway| &gateway.report.meters);
             let oldest_wait_micros = meters.map_or(0, |meters| meters.oldest_wait.as_micros() as u64);
-            VolumeRow { volume, writes, reads, in_flight: meters.map(|it| it.in_flight), oldest_wait_micros }
+            VolumeRow {
+                volume,
+                writes,
+                urgent_writes,
+                reads,
+                in_flight: meters.map(|it| it.in_flight),
+                oldest_wait_micros,
+            }
         });
         let (history, events) = (self.history.iter().copied().collect(), self.event_log.latest_first());
         Overview { status, nodes: nodes.collect(), volumes: volumes.collect(), history, events }

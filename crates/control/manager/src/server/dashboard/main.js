@@ -17,6 +17,7 @@ const plots = [
     "write p99": sample => sample.writes.p99_micros,
     "p50": sample => sample.writes.p50_micros,
     "read p99": sample => sample.reads.p99_micros,
+    "urgent p99": sample => sample.urgent_writes.p99_micros,
   }),
   plot(byId("requests"), linear(1000), count, {
     "writes/s": sample => sample.writes.per_second,
@@ -78,20 +79,20 @@ function showVolumes() {
   const found = volumes.filter(({ volume }) => volume.name.includes(sought) || volume.owner?.includes(sought));
   found.sort((a, b) => gravity(b) - gravity(a) || traffic(b) - traffic(a));
   const rows = found.slice(0, MOST_ROWS).map(row => {
-    const { volume, writes, reads } = row;
+    const { volume, writes, urgent_writes, reads } = row;
     const cause = volume.gateway && volume.gateway != "serving" ? make("span", "faint", ` (${volume.gateway})`) : "";
     const health = make("span", `dot ${volume.health}`, volume.health, cause);
     health.title = volume.problems.join("\n");
     const cells = [
       make("b", "", volume.name), health, make("span", "faint", volume.owner ?? "not attached"), bytes(volume.size),
-      whole(writes.per_second), micros(writes.p99_micros), whole(reads.per_second), micros(reads.p99_micros),
+      ...[writes, urgent_writes, reads].flatMap(rate => [whole(rate.per_second), micros(rate.p99_micros)]),
       bytes(writes.bytes_per_second + reads.bytes_per_second),
     ];
     return make("tr", "", ...cells.map(cell => make("td", "", cell)));
   });
   const note = !volumes.length ? "None yet: run parvol volume create."
     : found.length > MOST_ROWS && `and ${found.length - MOST_ROWS} more, which a search finds`;
-  if (note) rows.push(make("tr", "", Object.assign(make("td", "faint", note), { colSpan: 9 })));
+  if (note) rows.push(make("tr", "", Object.assign(make("td", "faint", note), { colSpan: 11 })));
   byId("volumes").replaceChildren(...rows);
 }
 

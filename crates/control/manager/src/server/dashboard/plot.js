@@ -3,7 +3,7 @@
 import { make } from "./parts.js";
 
 const [LEFT, RIGHT, TOP, BOTTOM] = [58, 4, 8, 20];
-const TONES = ["first", "second", "third"];
+const TONES = ["first", "second", "third", "fourth"];
 
 function shape(tag, attributes, text = "") {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
