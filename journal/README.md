@@ -225,6 +225,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [175](bugs/175-api-ignored-parts-of-a-request.md): The API said yes to requests of which it ignored a part.
 - [176](bugs/176-token-with-other-contents.md): A token that was repeated with other contents was answered as a repeat.
 - [177](bugs/177-store-in-memory.md): A store in memory acknowledged writes as durable.
+- [180](bugs/180-stop-during-a-change-of-manager.md): A gateway that stopped during a change of manager did not release its volume.
+- [181](bugs/181-hang-up-kills-a-role.md): SIGHUP killed a node, a manager or an attachment.
 - [166](bugs/166-database-starts-before-its-mount.md): Under systemd, a database started before its mount.
 - [167](bugs/167-mount-covers-old-files.md): A mount covered the files in its mount point.
 - [168](bugs/168-fenced-database-answers-from-its-cache.md): A fenced database went on answering from its cache.

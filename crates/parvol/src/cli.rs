@@ -92,6 +92,19 @@ pub enum Command {
     },
 }
 
+impl Command {
+    /// Whether it runs a node, a manager or a gateway.
+    pub fn is_role(&self) -> bool {
+        matches!(
+            self,
+            Self::Attach(_)
+                | Self::Mount(_)
+                | Self::Node(NodeCommand::Run { .. })
+                | Self::Manager(ManagerCommand::Run)
+        )
+    }
+}
+
 /// A setting that is left out keeps the value that it had in the directory.
 #[derive(Debug, Args)]
 pub struct Dev {

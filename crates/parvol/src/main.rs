@@ -38,6 +38,9 @@ fn main() -> ExitCode {
 fn run(cli: &Cli) -> Result<()> {
     let global = &cli.global;
     process::prepare(global)?;
+    if cli.command.is_role() {
+        process::survive_hang_ups()?;
+    }
     let admin = || Admin::connect(global);
     match &cli.command {
         Command::Dev(options) => dev::run(options),

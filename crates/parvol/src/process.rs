@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rustix::fs::Mode;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::cli::Global;
@@ -38,6 +38,12 @@ pub fn prepare(global: &Global) -> Result<()> {
 pub fn stop_signals(supervised: bool) -> Result<Signals> {
     let interrupt = (!supervised).then_some(SIGINT);
     Ok(Signals::new([SIGTERM].into_iter().chain(interrupt))?)
+}
+
+/// A database must not lose its disk because a terminal was closed or a log was rotated.
+pub fn survive_hang_ups() -> Result<()> {
+    signal_hook::flag::register(SIGHUP, Arc::default())?;
+    Ok(())
 }
 
 thread_local! {

@@ -349,3 +349,38 @@ fn output_that_nobody_reads_stops_no_role() {
     drop(writer);
     assert_eq!(lines.filter(|line| line.contains("lines of this log were dropped")).count(), 1);
 }
+
+#[test]
+fn a_hang_up_kills_no_role_and_stops_dev_in_order() {
+    // Under nohup, the processes would otherwise inherit that the signal is ignored.
+    signal_hook::flag::register(signal_hook::consts::SIGHUP, Arc::default()).unwrap();
+    let mut cluster = Cluster::start("--attach db");
+    let roles = ["manager", "node-1", "gateway"];
+    roles.iter().for_each(|name| cluster.signal(name, Signal::HUP));
+    let uri = format!("nbd+unix:///db?socket={}", cluster.path("db.sock").display());
+    qemu_io(&uri, &["write -P 9 0 1M"]);
+    assert!(roles.iter().all(|name| cluster.pid(name).is_some()));
+
+    cluster.stop_with(Signal::HUP);
+    assert!(roles.iter().all(|name| cluster.pid(name).is_none()));
+    cluster.start_again("");
+    qemu_io(&cluster.attach("db", "").uri, &["read -P 9 0 1M"]);
+}
+
+#[test]
+fn a_gateway_that_stops_while_the_managers_fail_over_releases_its_volume() {
+    let mut etcd = harness::Etcd::start(1);
+    let cluster = Cluster::start(&format!("--managers 2 --etcd {}", etcd.urls()));
+    cluster.run("volume create db --size 64M");
+    let mut owner = cluster.attach("db", "").process;
+    let active = cluster.json("status")["dashboard"].as_str().unwrap().split('/').nth(2).unwrap().to_owned();
+    let is_first = fs::read_to_string(cluster.path("manager.toml")).unwrap().contains(&active);
+    etcd.kill(0);
+    cluster.signal(if is_first { "manager" } else { "manager-2" }, Signal::KILL);
+    owner.signal(Signal::TERM);
+    wait_until("it waits", || owner.log().contains("to release the volume") || !owner.is_running());
+    etcd.restart(0);
+    owner.assert_succeeds();
+    wait_until("the other one serves", || cluster.command("status").output().unwrap().status.success());
+    assert_eq!(cluster.json("volume show db")["owner"], json!(null), "{}", owner.log());
+}

@@ -108,6 +108,13 @@ impl Managers {
         self.with_timeout(CONNECT_TIMEOUT).get("ping")
     }
 
+    /// Whether any of them answers, be it only as a standby.
+    pub fn is_any_running(&self) -> bool {
+        let managers = self.with_timeout(CONNECT_TIMEOUT);
+        let answer = |turn| managers.attempt_if_compatible(turn, &Method::GET, "/v1/cluster", None);
+        (0..self.addresses.len()).any(|turn| matches!(answer(turn), Ok(Some(_))))
+    }
+
     /// Which cluster they manage.
     pub fn cluster(&self) -> Result<ClusterId, CallError> {
         self.get("cluster")

@@ -89,7 +89,7 @@ impl<F: FrontEnd> EventLoop<F> {
 
     pub fn run(
         &mut self,
-        messages: Receiver<Message>,
+        messages: &Receiver<Message>,
         queries: Sender<OwnerQuery>,
         tell: &dyn Fn(Event),
     ) -> Result<(), Error> {

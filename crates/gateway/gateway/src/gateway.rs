@@ -131,7 +131,7 @@ impl Gateway {
             let data_path = DataPath { volume, front_end };
             let mut event_loop =
                 EventLoop::new(&config, epoch, reserve_bytes, reactor, tls_transport, data_path);
-            let served = event_loop.run(messages, queries, tell);
+            let served = event_loop.run(&messages, queries, tell);
             may_release |= event_loop.was_ready();
             served
         });
@@ -139,7 +139,9 @@ impl Gateway {
             warn!(
                 "the takeover did not finish and the old owner may still be working, so the next attach will need --force"
             );
-        } else if let Err(error) = ownership::release(&managers, key.volume, epoch) {
+        } else if let Err(error) =
+            ownership::release(&managers, key.volume, epoch, || served.is_err() || is_stopped())
+        {
             warn!("the volume was not released, so the next attach will need --force: {error}");
         }
         served

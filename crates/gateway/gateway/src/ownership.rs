@@ -26,6 +26,8 @@ pub struct AttachmentId {
 
 /// How long a takeover waits for a manager. One that was forgotten must not fence an owner that came long after it.
 pub(crate) const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(60);
+/// It covers an election in etcd and then a change of manager, and is well within systemd's 90 s for a stop.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Waits for a manager, and for as long as that waits for the volume's nodes. Gives `None` if told to stop first.
 pub(crate) fn take(
@@ -90,8 +92,32 @@ fn succeed(
     }
 }
 
+/// Outlasts a change of the active manager, unless told to stop. It does not wait if no manager runs that could take over.
+pub(crate) fn release(
+    managers: &Managers,
+    volume: VolumeId,
+    epoch: Epoch,
+    is_stopped: impl Fn() -> bool,
+) -> Result<(), CallError> {
+    let (deadline, mut has_warned) = (now() + RELEASE_TIMEOUT, false);
+    loop {
+        match try_release(managers, volume, epoch) {
+            Err(CallError::Unreachable(_))
+                if now() < deadline && !is_stopped() && managers.is_any_running() =>
+            {
+                if !std::mem::replace(&mut has_warned, true) {
+                    warn!(
+                        "waiting for an active manager, to release the volume; another signal ends the wait"
+                    );
+                }
+            }
+            released => return released,
+        }
+    }
+}
+
 /// The credential that the gateway began with may have expired, or its authority may have been replaced.
-pub(crate) fn release(managers: &Managers, volume: VolumeId, epoch: Epoch) -> Result<(), CallError> {
+fn try_release(managers: &Managers, volume: VolumeId, epoch: Epoch) -> Result<(), CallError> {
     let release =
         |managers: &Managers| managers.with_retry_for(Duration::from_secs(2)).release(volume, epoch);
     match managers.credential().and_then(Credential::renewed) {

@@ -1,14 +1,13 @@
 //! What signals do to a mount: the first unmounts it once it is free, and a later one cuts it off. SIGUSR1
 //! replaces its gateway.
 
-use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parvol_mount::{Message, SIGNAL_ECHO};
-use signal_hook::consts::{SIGHUP, SIGUSR1};
+use signal_hook::consts::SIGUSR1;
 use tracing::warn;
 
 use super::gateways;
@@ -24,8 +23,6 @@ pub fn forward(
     stop_waiting: impl Fn() + Send + 'static,
     gateways: gateways::Handle,
 ) -> Result<()> {
-    // A database must not lose its disk because a terminal was closed.
-    signal_hook::flag::register(SIGHUP, Arc::default())?;
     let mut signals = process::stop_signals(false)?;
     signals.add_signal(SIGUSR1)?;
     thread::Builder::new().name("signals".into()).spawn(move || {

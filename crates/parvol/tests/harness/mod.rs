@@ -202,7 +202,11 @@ impl Cluster {
 
     /// Stops the cluster as an operator would.
     pub fn stop(&mut self) {
-        self.dev.take().expect("it is running").stop();
+        self.stop_with(Signal::TERM);
+    }
+
+    pub fn stop_with(&mut self, signal: Signal) {
+        self.dev.take().expect("it is running").0.stop(signal).unwrap();
         self.keep_ports();
     }
 
