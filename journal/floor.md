@@ -35,6 +35,34 @@ These are medians and ranges, with times in µs.
 The ranges overlap in every row. The floor may be up to a tenth slower under `steady`: its median wait is higher, and the C
 relay's two best rounds had a lower p99 than any of the floor's. That was not investigated.
 
+## Huge pages, and as much space as the nodes
+
+That floor was no limit. The disk takes about 55,000 pages a second as three copies from huge pages, and the floor wrote from small ones. It also wrote over 6 GiB where the
+nodes write over 24, which favoured it on disks that slow down as more of them is written. Now each batch is one huge page, and a node's files are as large as a store may be.
+
+These are pages a second in three rounds of 4 s, on an otherwise idle machine with 32 virtual cores. Its disk switched between two states for a minute at a time. A star marks a run after
+which the p99 under `steady` was over 3 ms, and not about 1 ms.
+
+| Pages | Batches in flight | Each node | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|---|---|
+| small | 2 of 512 KiB | 1 GiB | 28,115 | 21,553* | 21,976* |
+| huge | 2 of 512 KiB | 1 GiB | 45,562 | 38,203 | 32,053* |
+| huge | 2 of 512 KiB | 4 GiB | 30,805* | 28,019* | 52,961 |
+| huge | 1 of 1,000 KiB | 1 GiB | 29,381* | 34,185* | 52,524 |
+| huge | 4 of 512 KiB | 1 GiB | 26,744* | 52,768 | 19,462* |
+| **huge** | **4 of 256 KiB** | 1 GiB | 34,079* | 55,729 | 21,891* |
+| huge | 8 of 128 KiB | 1 GiB | 24,545* | 45,181 | 38,485 |
+
+Huge pages gain about half by themselves. The shapes of batches cannot be told apart in this noise, so the one with the best run was kept.
+
+## A disk for each replica
+
+| Option | |
+|---|---|
+| Two nodes in memory, and all three acks awaited | The floor does this. Parvol would need a quorum of three, which is code that ships only for a benchmark. |
+| Two nodes in memory, and nothing else | The majority would never touch the disk. |
+| **Two nodes in memory, and the follower among them paused** | Parvol is measured so. Its leader saves a send, and loses the choice of the faster disk. |
+
 ## The order of a run
 
 - The ramp is an fio run of its own, with its own log of writes. Both logs are read only after the measured run, so

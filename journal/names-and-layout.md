@@ -17,7 +17,7 @@ listing did not show which of them ship.
 a new name that a file already bound found four, and none shadowed anything.
 
 The script leaves every string without a space alone, since those are keys, routes and labels. So the metadata key `seat`, the routes `duty` and `orders`, the metrics, and the JSON
-fields `suspects` and `damage_mended` are as they were. It does poorly on sentences and long test names ("an untrusted replica voter"), which were mended by hand.
+fields `suspects` and `damage_mended` are as they were. It does poorly on sentences and long test names ("an untrusted replica voter"), which were mended one by one.
 
 ## Old names
 Pages of this journal that are older than this one use them.

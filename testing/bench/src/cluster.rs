@@ -4,16 +4,19 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::Result;
-use parvol_testbed::{Dev, Process, run, usage, wait_until};
+use parvol_testbed::{Dev, Process, run, usage, wait_until, wait_within};
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 
 use crate::device::LoopDevice;
 use crate::options::Options;
+use crate::own_disks::OwnDisks;
 
 const VOLUME: &str = "bench";
+const RESYNC_LIMIT: Duration = Duration::from_secs(600);
 
 /// Processor time.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -44,6 +47,7 @@ pub struct Cluster {
     scratch: PathBuf,
     // Stopped in this order.
     gateway: Process,
+    own_disks: Option<OwnDisks>,
     dev: Dev,
     _devices: Vec<LoopDevice>,
 }
@@ -62,23 +66,30 @@ impl Cluster {
         let on_devices = (1..=3).filter(|_| options.devices);
         let devices = on_devices.map(|node| put_on_device(node, capacity, &binary, &data));
         let _devices = devices.collect::<Result<_>>()?;
-        let dev = Dev::start(binary, &arguments, data, &scratch)?;
+        let dir = if options.own_disks { scratch.join("nodes") } else { data.clone() };
+        let dev = Dev::start(binary, &arguments, dir, &scratch)?;
         dev.ask(&format!(
             "volume create {VOLUME} --size={} --chunk-size={}",
             options.size, options.chunk_size
         ))?;
 
+        // A binary that is measured for comparison may be older than this option.
+        let shared =
+            if run(&mut dev.command("attach --help"))?.contains("--shared") { "--shared" } else { "" };
         let (mut attach, socket) =
-            (dev.command(&format!("attach {VOLUME} --shared --socket")), scratch.join("nbd.sock"));
+            (dev.command(&format!("attach {VOLUME} {shared} --socket")), scratch.join("nbd.sock"));
         let mut gateway = Process::start(attach.arg(&socket), &scratch.join("attach.log"))?.with_grace();
         gateway.await_that("the volume is attached", |_| socket.exists())?;
-        Ok(Self {
+        let mut cluster = Self {
             uri: format!("nbd+unix:///{VOLUME}?socket={}", socket.display()),
             scratch,
             gateway,
+            own_disks: None,
             dev,
             _devices,
-        })
+        };
+        cluster.own_disks = options.own_disks.then(|| OwnDisks::arrange(&cluster, &data)).transpose()?;
+        Ok(cluster)
     }
 
     /// In seconds. An error if a process has died, since two nodes would flatter the figures.
@@ -87,14 +98,15 @@ impl Cluster {
         Ok(Cpu { nodes: nodes.sum::<Result<_>>()?, gateway: Some(cpu_seconds(self.gateway.pid())?) })
     }
 
-    /// What a node has sent to its disk, as the mean of the three. The kernel counts it, so it is the same
+    /// What a node has sent to its disk, as the mean of those that have one. The kernel counts it, so it is the same
     /// measure for every version of parvol. It leaves out what a file system adds.
     pub fn written_bytes(&self) -> Option<f64> {
         let of_node = |node| {
             let counters = fs::read_to_string(format!("/proc/{}/io", self.dev.node_pid(node).ok()?)).ok()?;
             counters.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse::<f64>().ok()
         };
-        Some((1..=3).map(of_node).sum::<Option<f64>>()? / 3.0)
+        let on_disks = if self.own_disks.is_some() { 1.0 } else { 3.0 };
+        Some((1..=3).map(of_node).sum::<Option<f64>>()? / on_disks)
     }
 
     /// That of the first chunk.
@@ -102,8 +114,20 @@ impl Cluster {
         Ok(serde_json::from_value(self.dev.ask(&format!("volume show {VOLUME}"))?["chunks"][0].take())?)
     }
 
+    pub fn await_whole_group(&self) -> Result<()> {
+        wait_until("all three replicas are in sync", || Ok(self.group()?.in_sync.len() == 3))
+    }
+
+    pub fn await_missed(&self, node: u32) -> Result<()> {
+        wait_until("the node is missed", || Ok(!self.group()?.in_sync.contains(&node)))
+    }
+
     pub fn store(&self, node: u32) -> PathBuf {
         self.dev.path(&format!("node-{node}/store"))
+    }
+
+    pub fn node_pid(&self, node: u32) -> Result<Pid> {
+        self.dev.node_pid(node)
     }
 
     pub fn signal(&self, node: u32, signal: Signal) -> Result<()> {
@@ -121,6 +145,12 @@ impl Cluster {
     }
 
     pub fn compare_replicas(&self) -> Result<()> {
+        if let Some(own_disks) = &self.own_disks {
+            own_disks.resume();
+            wait_within(RESYNC_LIMIT, "the paused node has caught up", || {
+                Ok(self.dev.ask("status")?["health"] == "ok")
+            })?;
+        }
         self.dev.verify(VOLUME)
     }
 }

@@ -92,7 +92,7 @@ impl<'a> Fio<'a> {
     /// The writes of the last run, as fio logged them.
     pub fn issued(&self, jobs: &[Job]) -> Result<Issued> {
         let mut issued = Issued::default();
-        for &job in jobs {
+        for job in jobs.iter().filter(|job| !job.stream.is_read()) {
             issued.add_job(&fs::read_to_string(self.log(job.stream))?)?;
         }
         Ok(issued)
@@ -103,21 +103,23 @@ impl<'a> Fio<'a> {
     }
 
     fn describe(&self, Job { stream, depth, per_second, kib: (least, most) }: Job) -> String {
-        let (pages, log) = (log_offset(self.size_bytes), self.size_bytes / 4);
+        let (pages, log) = (log_offset(self.size_bytes), self.size_bytes / 8);
         let mut text = format!(" --name={stream} --iodepth={depth} --bsrange={least}k-{most}k ");
         text += &match stream {
             Stream::Log => format!("--rw=write --offset={pages} --size={log}"),
+            Stream::SecondLog => format!("--rw=write --offset={} --size={log}", pages + log),
+            Stream::StripedLog => format!("--rw=write:252k --offset={pages} --size={log}"),
             Stream::Pages => format!("--rw=randwrite --size={pages} --random_distribution=zipf:0.9"),
             // With its map fio would write every page once in each pass, which is kind to a cleaner.
             Stream::Uniform => format!("--rw=randwrite --size={pages} --norandommap"),
             Stream::First => format!("--rw=randwrite --size={} --fallocate=none", self.size_bytes),
             Stream::Reads => format!("--rw=randread --size={pages}"),
         };
-        if stream != Stream::Reads {
+        if !stream.is_read() {
             text += &format!(" --do_verify=0 --write_iolog={}", self.log(stream).display());
         }
         if let Some(rate) = per_second {
-            let process = if stream == Stream::Log { "linear" } else { "poisson" };
+            let process = if stream.is_log() { "linear" } else { "poisson" };
             // fio paces by bytes, and would convert a rate of requests at the least size.
             text += &format!(" --rate={} --rate_process={process}", u64::from(rate * (least + most)) * 512);
         }
@@ -140,7 +142,7 @@ impl<'a> Fio<'a> {
 }
 
 fn figures(job: Job, report: &Value) -> Option<Figures> {
-    let side = &report[if job.stream == Stream::Reads { "read" } else { "write" }];
+    let side = &report[if job.stream.is_read() { "read" } else { "write" }];
     let micros = |nanos: &Value| nanos.as_f64().map(|nanos| nanos / 1e3);
     let percentile = |key| micros(&side["clat_ns"]["percentile"][key]);
     Some(Figures {

@@ -9,6 +9,7 @@ mod direct;
 mod fio;
 mod floor;
 mod options;
+mod own_disks;
 mod plot;
 mod probe;
 mod replay;
@@ -29,7 +30,6 @@ use clap::Parser;
 
 use crate::ceph::Ceph;
 use crate::fio::Fio;
-use crate::floor::Floor;
 use crate::options::Options;
 use crate::report::Report;
 use crate::rounds::Rounds;
@@ -40,7 +40,7 @@ fn main() -> ExitCode {
     let options = Options::parse();
     let result = match (&options.draw, &options.serve_floor) {
         (Some(file), _) => draw(file),
-        (_, Some(socket)) => floor::serve(socket, &options.dir, options.size),
+        (_, Some(socket)) => floor::serve(socket, &options),
         _ => bench(&options),
     };
     match result {
@@ -108,13 +108,13 @@ fn check_directory(options: &Options) -> Result<bool> {
 /// The most that the targets take at one time.
 fn disk_bytes(options: &Options) -> u64 {
     let only_if = |condition, bytes| if condition { bytes } else { 0 };
-    let cluster = 3 * options.node_capacity();
+    let cluster = if options.own_disks { 1 } else { 3 } * options.node_capacity();
     if options.blocking.is_wanted {
         return 2 * cluster;
     }
     let own = only_if(!options.volume_only, options.size) + cluster * options.builds().len() as u64;
     let temporary =
         only_if(options.workloads.contains(&Workload::First), own).max(only_if(options.new, cluster));
-    let floor = only_if(!options.volume_only, Floor::disk_bytes(options.size));
+    let floor = only_if(!options.volume_only, cluster);
     own + temporary + floor + only_if(options.ceph, Ceph::disk_bytes(options.size))
 }

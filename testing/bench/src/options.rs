@@ -40,6 +40,12 @@ pub struct Options {
     /// Put each node on a raw block device: a loop device with direct I/O in --dir. Takes root or sudo
     #[arg(long)]
     pub devices: bool,
+    /// As if each replica had a disk to itself: one follower is on the disk, and every write waits for it
+    #[arg(long, conflicts_with_all = ["devices", "ceph", "is_wanted"])]
+    pub own_disks: bool,
+    /// How many page writes are in flight in the workloads that run flat out
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    pub depth: u32,
     /// Leave out the local file and the floor
     #[arg(long)]
     pub volume_only: bool,
@@ -138,7 +144,11 @@ impl Options {
         if self.devices {
             text += ", on loop devices";
         }
+        if self.own_disks {
+            text += ", as if on a disk each";
+        }
         if !self.blocking.is_wanted {
+            text += &format!("; {} pages in flight when flat out", self.depth);
             text +=
                 &format!("; aged with {} MiB of {}, ramp {} s", self.age() >> 20, self.ageing(), self.ramp);
         }

@@ -37,7 +37,7 @@ impl<'a> Rounds<'a> {
                     continue;
                 }
                 rounds.take_turns(round, workload, &mut targets)?;
-                if options.new && workload != Workload::Read {
+                if options.new && !workload.has_reads() {
                     rounds.on_new_clusters(round, workload)?;
                 }
             }
@@ -67,7 +67,7 @@ impl<'a> Rounds<'a> {
         for turn in 0..targets.len() {
             // So that nobody always goes first.
             let target = &mut targets[(turn + round as usize - 1) % targets.len()];
-            if workload != Workload::Read || target.is_readable() {
+            if !workload.has_reads() || target.is_readable() {
                 let is_calm = self.probe.await_calm()?;
                 let ramp = if workload.has_ramp() { self.options.ramp } else { 0 };
                 self.record(round, workload, target, ramp, is_calm)?;
@@ -114,7 +114,7 @@ impl<'a> Rounds<'a> {
     /// so nothing slow may come between it and the run. Every target gets it, since a disk too can be faster
     /// in its first seconds.
     fn measure(&self, workload: Workload, target: &mut Target, ramp_seconds: u64) -> Result<Run> {
-        let jobs = workload.jobs();
+        let jobs = workload.jobs_at_depth(self.options.depth);
         let ramp = (ramp_seconds > 0 && !jobs.is_empty())
             .then(|| Fio { label: "ramp", ..self.fio.lasting(Length::Seconds(ramp_seconds)) });
         if let Some(ramp) = ramp {
@@ -133,10 +133,10 @@ impl<'a> Rounds<'a> {
         let (cpu, written) = (cpu_before.zip(target.cpu()?), written_before.zip(target.written_bytes()));
 
         let requests: u64 = streams.iter().map(|it| it.requests).sum();
-        let bytes: u64 = streams.iter().map(|it| it.bytes).sum();
+        let bytes: u64 = streams.iter().filter(|it| !it.stream.is_read()).map(|it| it.bytes).sum();
         let cpu_us = cpu.map(|(before, after)| after.per_request_since(before, requests));
         let mut run = Run { cpu_us, ..Run::new(workload, &target.name, streams) };
-        if workload != Workload::Read {
+        if bytes > 0 {
             let written = written.filter(|_| self.durable);
             run.write_amplification = written.map(|(before, after)| (after - before) / bytes as f64);
             let issued = ramp.map(|ramp| ramp.issued(&jobs)).transpose()?.unwrap_or_default();

@@ -28,9 +28,16 @@ impl Headline {
             | Workload::Busy
             | Workload::SmallPages
             | Workload::LargeAppends
+            | Workload::DeepLog
+            | Workload::TwoLogs
+            | Workload::StripedLog
             | Workload::Postgresql
             | Workload::Mariadb => Self::P99,
-            Workload::Pages | Workload::Uniform | Workload::First => Self::Rate,
+            Workload::Pages
+            | Workload::Uniform
+            | Workload::First
+            | Workload::LargeWrites
+            | Workload::LargeReads => Self::Rate,
             Workload::Read => Self::P50,
         }
     }

@@ -36,7 +36,7 @@ enum Kind {
     Export {
         uri: String,
         contents: Contents,
-        cluster: Option<Cluster>,
+        cluster: Option<Box<Cluster>>,
     },
     Ceph {
         ceph: Ceph,
@@ -50,7 +50,7 @@ impl Target {
         let mut targets = Self::own(options, data, scratch, durable)?;
         if !options.volume_only {
             eprintln!("starting the {FLOOR}");
-            let floor = Floor::start(options.size, &data.join(FLOOR), scratch)?;
+            let floor = Floor::start(options, &data.join(FLOOR), scratch)?;
             let fio_arguments = nbd_arguments(&floor.uri);
             targets.insert(1, Self { name: FLOOR.into(), fio_arguments, kind: Kind::Floor(floor) });
         }
@@ -105,7 +105,11 @@ impl Target {
         Self {
             name,
             fio_arguments,
-            kind: Kind::Export { uri, contents: Contents::unknown(size_bytes), cluster },
+            kind: Kind::Export {
+                uri,
+                contents: Contents::unknown(size_bytes),
+                cluster: cluster.map(Box::new),
+            },
         }
     }
 
@@ -136,7 +140,7 @@ impl Target {
 
     pub fn cluster(&self) -> Option<&Cluster> {
         let Kind::Export { cluster, .. } = &self.kind else { return None };
-        cluster.as_ref()
+        cluster.as_deref()
     }
 
     pub fn check(&mut self, issued: &Issued) -> Result<()> {

@@ -16,6 +16,12 @@ pub enum Workload {
     SmallPages,
     /// Like steady, with appends of 4 to 64 KiB
     LargeAppends,
+    /// 4,000 appends of 4 to 60 KiB a second, up to 32 in flight, beside 200 reads of 1 MiB
+    DeepLog,
+    /// Like steady, with a second log that is as busy
+    TwoLogs,
+    /// Like steady, with each append 256 KiB after the last
+    StripedLog,
     /// The recorded writes of PostgreSQL under pgbench
     Postgresql,
     /// The recorded writes of MariaDB under sysbench
@@ -28,19 +34,35 @@ pub enum Workload {
     Uniform,
     /// Every page once, in random order, 64 in flight, on a new cluster and a new file in each round
     First,
+    /// Writes of 1 MiB, 16 in flight, flat out
+    LargeWrites,
     /// Page reads, one at a time
     Read,
+    /// Reads of 1 MiB, 16 in flight, flat out
+    LargeReads,
 }
 
 /// One of a workload's kinds of request. Each has its own connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Stream {
     Log,
+    SecondLog,
+    StripedLog,
     Pages,
     Uniform,
     First,
     Reads,
+}
+
+impl Stream {
+    pub fn is_log(self) -> bool {
+        matches!(self, Self::Log | Self::SecondLog | Self::StripedLog)
+    }
+
+    pub fn is_read(self) -> bool {
+        self == Self::Reads
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -55,12 +77,12 @@ pub struct Job {
 
 impl Job {
     fn new(stream: Stream, depth: u32, per_second: Option<u32>) -> Self {
-        let kib = if stream == Stream::Log { 4 } else { 16 };
+        let kib = if stream.is_log() { 4 } else { 16 };
         Self { stream, depth, per_second, kib: (kib, kib) }
     }
 }
 
-/// A target's last quarter is for the log, and the rest for pages.
+/// A target's last quarter is for two logs, and the rest for pages.
 pub fn log_offset(size_bytes: u64) -> u64 {
     size_bytes / 4 * 3
 }
@@ -68,7 +90,19 @@ pub fn log_offset(size_bytes: u64) -> u64 {
 impl Workload {
     /// Whether it overwrites pages, and so is faster while a store has space that it freed when idle.
     pub fn has_ramp(self) -> bool {
-        !matches!(self, Self::Commit | Self::First | Self::Read)
+        !matches!(self, Self::Commit | Self::First | Self::Read | Self::LargeReads)
+    }
+
+    pub fn has_reads(self) -> bool {
+        self.streams().into_iter().any(Stream::is_read)
+    }
+
+    /// Its jobs, with so many writes in flight if it writes pages flat out.
+    pub fn jobs_at_depth(self, depth: u32) -> Vec<Job> {
+        match self {
+            Self::Pages | Self::Uniform | Self::First => vec![Job { depth, ..self.jobs()[0] }],
+            _ => self.jobs(),
+        }
     }
 
     /// The recording that it replays, if it is not made by fio.
@@ -97,17 +131,25 @@ impl Workload {
         let job = Job::new;
         let (log, pages) =
             (|rate| job(Stream::Log, 1, Some(rate)), |rate| job(Stream::Pages, 63, Some(rate)));
+        let large = |stream, per_second| Job { kib: (1024, 1024), ..job(stream, 16, per_second) };
         match self {
             Self::Commit => vec![job(Stream::Log, 1, None)],
             Self::Steady => vec![log(1_000), pages(12_000)],
             Self::SmallPages => vec![log(1_000), Job { kib: (8, 8), ..pages(16_000) }],
             Self::LargeAppends => vec![Job { kib: (4, 64), ..log(1_000) }, pages(12_000)],
+            Self::DeepLog => {
+                vec![Job { kib: (4, 60), depth: 32, ..log(4_000) }, large(Stream::Reads, Some(200))]
+            }
+            Self::TwoLogs => vec![log(1_000), job(Stream::SecondLog, 1, Some(1_000)), pages(12_000)],
+            Self::StripedLog => vec![job(Stream::StripedLog, 1, Some(1_000)), pages(12_000)],
             Self::Postgresql | Self::Mariadb => Vec::new(),
             Self::Busy => vec![log(2_000), pages(38_000)],
             Self::Pages => vec![job(Stream::Pages, 64, None)],
             Self::Uniform => vec![job(Stream::Uniform, 64, None)],
             Self::First => vec![job(Stream::First, 64, None)],
+            Self::LargeWrites => vec![large(Stream::Uniform, None)],
             Self::Read => vec![job(Stream::Reads, 1, None)],
+            Self::LargeReads => vec![large(Stream::Reads, None)],
         }
     }
 }
@@ -120,6 +162,6 @@ impl fmt::Display for Workload {
 
 impl fmt::Display for Stream {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&format!("{self:?}").to_lowercase())
+        self.serialize(f)
     }
 }

@@ -70,7 +70,7 @@ impl Subject {
         for node in [present, wanted].into_iter().flatten().filter(|_| wanted != present) {
             self.await_health()?;
             self.cluster.stop_node(node)?;
-            wait_until("the node is missed", || Ok(!self.cluster.group()?.in_sync.contains(&node)))?;
+            self.cluster.await_missed(node)?;
             self.slow = None;
             if wanted == Some(node) {
                 self.slow = Some((node, SlowDisk::cover(&self.cluster.store(node), self.durable)?));

@@ -8,28 +8,31 @@
 //!
 //! It shares only the submission of disk writes with parvol, so that it does not change when parvol does.
 
+mod files;
 mod gateway;
 mod link;
 mod log;
 mod node;
 
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::AtomicUsize;
-use std::sync::{Barrier, mpsc};
+use std::sync::Barrier;
+use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::Result;
-use parvol_testbed::Process;
+use parvol_testbed::{Process, wait_within};
 
+use self::files::NodeFiles;
 use self::link::Link;
 use self::log::Log;
+use crate::options::Options;
 use crate::workload::log_offset;
 
 const NODES: usize = 3;
-/// One for a database's log and one for its pages. Another client waits until one of them has left.
-const CONNECTIONS: usize = 2;
+/// It writes all its files first.
+const START_LIMIT: Duration = Duration::from_secs(1800);
 
 /// A running floor, in a process of its own. Dropping it stops it.
 pub struct Floor {
@@ -38,17 +41,15 @@ pub struct Floor {
 }
 
 impl Floor {
-    pub fn disk_bytes(size_bytes: u64) -> u64 {
-        (CONNECTIONS * NODES) as u64 * file_bytes(size_bytes)
-    }
-
-    pub fn start(size_bytes: u64, data: &Path, scratch: &Path) -> Result<Self> {
+    pub fn start(options: &Options, data: &Path, scratch: &Path) -> Result<Self> {
         let socket = scratch.join("floor.sock");
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("--serve-floor").arg(&socket).arg("--dir").arg(data);
-        command.arg(format!("--size={}M", size_bytes >> 20));
+        command.arg(format!("--size={}M", options.size >> 20));
+        command.arg(format!("--node-capacity={}M", options.node_capacity() >> 20));
+        command.args(options.own_disks.then_some("--own-disks"));
         let mut process = Process::start(&mut command, &scratch.join("floor.log"))?;
-        process.await_that("the floor listens", |_| socket.exists())?;
+        wait_within(START_LIMIT, "the floor listens", || process.ensure_running().map(|()| socket.exists()))?;
         Ok(Self { uri: format!("nbd+unix:///?socket={}", socket.display()), process })
     }
 
@@ -57,38 +58,29 @@ impl Floor {
     }
 }
 
-/// Each node has one file for each connection, which it writes in a circle.
-fn file_bytes(size_bytes: u64) -> u64 {
-    (size_bytes / 4).next_multiple_of(log::BUFFER_BYTES as u64)
-}
-
 /// Serves until the process is killed. Any failure ends the process, since two copies would be faster.
-pub fn serve(socket: &Path, dir: &Path, size_bytes: u64) -> Result<()> {
-    static APPENDS: [AtomicUsize; NODES] = [const { AtomicUsize::new(0) }; NODES];
-
-    fs::create_dir_all(dir)?;
-    let (release, unused) = mpsc::channel();
-    for connection in 0..CONNECTIONS {
-        let files = std::array::from_fn(|node| dir.join(format!("floor-{connection}-{node}")));
-        files.iter().try_for_each(|file| crate::direct::write_file(file, file_bytes(size_bytes)))?;
-        release.send(files)?;
-    }
-    for client in UnixListener::bind(socket)?.incoming() {
-        let (client, files, release) = (client?, unused.recv()?, release.clone());
-        thread::spawn(move || {
-            exit_on_failure(serve_client(client, &files, &APPENDS, size_bytes));
-            release.send(files).ok();
-        });
-    }
-    Ok(())
+///
+/// A node's files are as large as a store may be, since some disks are slower the more of them is written.
+/// With `--own-disks` only the last is on the disk, and all three copies are awaited.
+pub fn serve(socket: &Path, options: &Options) -> Result<()> {
+    fs::create_dir_all(&options.dir)?;
+    let create = |node| {
+        let (name, is_in_memory) = (format!("floor-{node}"), options.own_disks && node < NODES);
+        let path = if is_in_memory { socket.with_file_name(name) } else { options.dir.join(name) };
+        NodeFiles::create(&path, options.node_capacity())
+    };
+    let files = &(1..=NODES).map(create).collect::<Result<Vec<_>>>()?;
+    let listener = UnixListener::bind(socket)?;
+    thread::scope(|scope| {
+        loop {
+            let (client, _) = listener.accept()?;
+            scope.spawn(move || exit_on_failure(serve_client(client, files, options)));
+        }
+    })
 }
 
-fn serve_client(
-    client: UnixStream,
-    files: &[PathBuf; NODES],
-    appends: &[AtomicUsize; NODES],
-    size_bytes: u64,
-) -> Result<()> {
+fn serve_client(client: UnixStream, files: &[NodeFiles], options: &Options) -> Result<()> {
+    let quorum = if options.own_disks { NODES } else { NODES / 2 + 1 };
     let (to_leader, from_gateway) = Link::tcp_pair()?;
     let ((to_first, first), (to_second, second)) = (Link::tcp_pair()?, Link::tcp_pair()?);
     let links = [(from_gateway, vec![to_first, to_second]), (first, Vec::new()), (second, Vec::new())];
@@ -96,16 +88,14 @@ fn serve_client(
     thread::scope(|scope| {
         for (at, (upstream, followers)) in links.into_iter().enumerate() {
             scope.spawn(move || {
-                exit_on_failure(Log::open(&files[at], &appends[at], log_offset(size_bytes)).and_then(
-                    |log| {
-                        opened.wait();
-                        node::run(upstream, followers, log)
-                    },
-                ));
+                exit_on_failure(Log::open(&files[at], log_offset(options.size)).and_then(|log| {
+                    opened.wait();
+                    node::run(upstream, followers, log, quorum)
+                }));
             });
         }
         opened.wait();
-        gateway::run(client, to_leader, size_bytes)
+        gateway::run(client, to_leader, options.size)
     })
 }
 

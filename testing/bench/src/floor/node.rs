@@ -7,8 +7,8 @@ use anyhow::Result;
 use super::link::Link;
 use super::log::Log;
 
-/// Acknowledges a write once a majority of this node and its followers have synced it.
-pub fn run(mut upstream: Link, mut followers: Vec<Link>, mut log: Log) -> Result<()> {
+/// Acknowledges a write once `quorum` of this node and its followers have synced it, or all if they are fewer.
+pub fn run(mut upstream: Link, mut followers: Vec<Link>, mut log: Log, quorum: usize) -> Result<()> {
     let members = followers.len() + 1;
     // Every member reports each write once, and libnbd never uses a cookie twice.
     let (mut copies, mut synced) = (BTreeMap::new(), Vec::new());
@@ -26,7 +26,7 @@ pub fn run(mut upstream: Link, mut followers: Vec<Link>, mut log: Log) -> Result
             if count == members {
                 copies.remove(&cookie);
             }
-            count == members / 2 + 1
+            count == quorum.min(members)
         });
         upstream.send(synced.as_flattened())?;
         synced.clear();

@@ -11,10 +11,10 @@ fn write(name: u8, len: u32) -> Vec<u8> {
     [header.concat(), vec![name; len as usize]].concat()
 }
 
-fn log_file() -> tempfile::NamedTempFile {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    crate::direct::write_file(file.path(), file_bytes(1 << 20)).unwrap();
-    file
+fn node_files() -> (tempfile::TempDir, NodeFiles) {
+    let dir = tempfile::TempDir::new().unwrap();
+    let files = NodeFiles::create(&dir.path().join("node"), 1 << 20).unwrap();
+    (dir, files)
 }
 
 fn next_cookies(link: &mut Link) -> Vec<Cookie> {
@@ -29,12 +29,11 @@ fn next_cookies(link: &mut Link) -> Vec<Cookie> {
 
 #[test]
 fn the_leader_acknowledges_a_write_at_its_second_copy_and_only_then() {
-    let (file, appends) = (log_file(), AtomicUsize::new(0));
+    let (_dir, files) = &node_files();
     thread::scope(|scope| {
         let [(mut gateway, upstream), (first, to_first), (second, to_second)] =
             std::array::from_fn(|_| Link::tcp_pair().unwrap());
-        let (path, appends) = (file.path(), &appends);
-        scope.spawn(move || node::run(upstream, vec![to_first, to_second], Log::open(path, appends, 0)?));
+        scope.spawn(move || node::run(upstream, vec![to_first, to_second], Log::open(files, 0)?, 2));
 
         gateway.send(&[write(1, 4096), write(2, 4096)].concat()).unwrap();
         first.send(&[2; 8]).unwrap();
@@ -46,9 +45,9 @@ fn the_leader_acknowledges_a_write_at_its_second_copy_and_only_then() {
 
 #[test]
 fn pages_wait_for_an_append_and_are_then_written_in_sequence() {
-    let (file, appends) = (log_file(), AtomicUsize::new(1));
-    let (mut log, (leader, mut link)) =
-        (Log::open(file.path(), &appends, 1 << 20).unwrap(), Link::tcp_pair().unwrap());
+    let (dir, files) = node_files();
+    files.appends.store(1, Relaxed);
+    let (mut log, (leader, mut link)) = (Log::open(&files, 1 << 20).unwrap(), Link::tcp_pair().unwrap());
     let pages = [write(1, 16 << 10), write(2, 16 << 10)].concat();
     leader.send(&pages).unwrap();
     wait_until("both pages arrive", || {
@@ -59,10 +58,10 @@ fn pages_wait_for_an_append_and_are_then_written_in_sequence() {
     log.write_from(&mut link).unwrap();
     assert!(link.write_at(0).unwrap().is_some(), "the pages were taken");
 
-    appends.store(0, Relaxed);
+    files.appends.store(0, Relaxed);
     log.write_from(&mut link).unwrap();
     let mut synced = Vec::new();
     wait_until("they are synced", || log.collect_synced(&mut synced).map(|()| !synced.is_empty())).unwrap();
     assert_eq!(synced, [[1; 8], [2; 8]]);
-    assert!(fs::read(file.path()).unwrap().starts_with(&pages));
+    assert!(fs::read(dir.path().join("node.pages")).unwrap().starts_with(&pages));
 }
