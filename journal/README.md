@@ -47,6 +47,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [system-calls.md](system-calls.md): sockets under epoll, disks under io_uring.
 - [polling.md](polling.md): when an event loop spins, yields and sleeps.
 - [hot-path.md](hot-path.md): short transfers go first, and bulk in rations.
+- [worker-threads.md](worker-threads.md): a connection that carries a stream of bulk moves to a thread of its own, and back.
 - [transport.md](transport.md): nodes and clients pull whole, verified frames, wherever the bytes are moved.
 - [head-of-line-blocking.md](head-of-line-blocking.md): keeping a lost packet or a slow replica away from log appends.
 - [floor.md](floor.md): the reference that `make bench` compares a volume with, and how a run is ordered.

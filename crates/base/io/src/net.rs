@@ -82,7 +82,7 @@ pub trait Net {
     fn set_class(&mut self, _conn: Conn, _class: TrafficClass) {}
 
     /// Says that the inbox begins with a message, and that only whole ones will be taken from it. Another thread may
-    /// then move the connection's bytes. `None` withdraws that, and must come before a part of a message is taken.
+    /// then move the connection's bytes. `None` withdraws that, and must come in the turn in which a part of a message is taken.
     fn set_framing(&mut self, _conn: Conn, _framing: Option<Framing>) {}
 
     /// Whether the inbox now holds only whole messages that have passed the connection's [`Framing`].
@@ -102,6 +102,11 @@ pub trait Net {
 
     /// How many queued bytes the socket has not taken. The caller bounds this.
     fn unsent_bytes(&self, conn: Conn) -> usize;
+
+    /// Whether queued bytes wait for the socket, and are not merely passing between threads.
+    fn is_backed_up(&self, conn: Conn) -> bool {
+        self.unsent_bytes(conn) > 0
+    }
 
     /// The bytes received and not yet consumed. The caller splits off what it uses.
     fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut>;

@@ -16,4 +16,4 @@ pub use credential::{Credential, RENEW_WITHIN, expiry};
 pub use files::FileError;
 pub use grant::Grant;
 pub use role::{Role, manager_name, node_name};
-pub use tls_transport::{Callers, TlsNet, TlsTransport};
+pub use tls_transport::{Callers, Detached, TlsNet, TlsTransport};

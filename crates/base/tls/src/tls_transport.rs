@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use parvol_io::{Conn, Net, NetEvent, Reactor, Remote};
+use parvol_io::{Conn, DetachedSocket, Framing, Net, NetEvent, Reactor, Remote, Sockets};
 use parvol_types::access::Principal;
 use parvol_types::limits::{HANDSHAKES_PER_TURN, SEAL_BYTES, SOCKET_TURN_BYTES};
 use parvol_types::{NodeId, Time, TrafficClass};
@@ -81,6 +81,55 @@ impl TlsTransport {
         reactor.wait(if has_work { Some(parvol_io::now()) } else { deadline });
     }
 
+    /// Takes an open connection out, with its session. See [`Sockets::detach`].
+    pub fn detach(&mut self, sockets: &mut Sockets, conn: Conn) -> Option<Detached> {
+        Some(Detached { socket: sockets.detach(conn)?, session: self.forget(conn) })
+    }
+
+    /// See [`Sockets::attach`]. A connection that has been admitted needs no credential here.
+    pub fn attach(&mut self, sockets: &mut Sockets, conn: Conn, Detached { socket, session }: Detached) {
+        sockets.attach(conn, socket);
+        if let Some(session) = session {
+            self.sessions.insert(conn, session);
+            for set in [&mut self.unsealed, &mut self.unopened, &mut self.holding] {
+                set.insert(conn);
+            }
+        }
+    }
+
+    /// See [`Net::principal`].
+    pub fn principal(&self, conn: Conn) -> Principal {
+        match self.sessions.get(&conn) {
+            Some(session) => session.principal,
+            None if self.callers == Callers::Anyone => Principal::Unchecked,
+            None => Principal::Unauthenticated,
+        }
+    }
+
+    /// See [`Net::unsent_bytes`].
+    pub fn unsent_bytes(&self, net: &impl Net, conn: Conn) -> usize {
+        net.unsent_bytes(conn) + self.sessions.get(&conn).map_or(0, |it| it.unsealed_bytes())
+    }
+
+    /// See [`Net::remote`].
+    pub fn remote(&self, net: &impl Net, conn: Conn) -> Remote {
+        match net.remote(conn) {
+            Remote::Finished if self.sessions.get(&conn).is_some_and(|it| !it.has_opened_all) => {
+                Remote::HalfClosed
+            }
+            remote => remote,
+        }
+    }
+
+    /// See [`Net::inbox`].
+    pub fn inbox<'a>(&'a mut self, net: &'a mut impl Net, conn: Conn) -> Option<&'a mut BytesMut> {
+        match self.sessions.get_mut(&conn) {
+            Some(session) if session.principal == Principal::Unauthenticated => Some(&mut session.nothing),
+            Some(session) => Some(&mut session.inbox),
+            None => net.inbox(conn),
+        }
+    }
+
     /// Gives whether there is more to do without news from the network.
     fn end_turn(&mut self, net: &mut impl Net) -> bool {
         self.over(net).flush();
@@ -98,6 +147,12 @@ impl TlsTransport {
         self.unopened.remove(&conn);
         self.sessions.remove(&conn)
     }
+}
+
+/// A connection between two threads.
+pub struct Detached {
+    socket: DetachedSocket,
+    session: Option<Box<Session>>,
 }
 
 /// A [`Net`] seen through a [`TlsTransport`].
@@ -198,11 +253,7 @@ impl<N: Net> Net for TlsNet<'_, N> {
     }
 
     fn principal(&self, conn: Conn) -> Principal {
-        match self.tls_transport.sessions.get(&conn) {
-            Some(session) => session.principal,
-            None if self.tls_transport.callers == Callers::Anyone => Principal::Unchecked,
-            None => Principal::Unauthenticated,
-        }
+        self.tls_transport.principal(conn)
     }
 
     fn start_tls(&mut self, conn: Conn) {
@@ -222,6 +273,10 @@ impl<N: Net> Net for TlsNet<'_, N> {
 
     fn set_class(&mut self, conn: Conn, class: TrafficClass) {
         self.net.set_class(conn, class);
+    }
+
+    fn set_framing(&mut self, conn: Conn, framing: Option<Framing>) {
+        self.net.set_framing(conn, framing);
     }
 
     fn send_copy(&mut self, conn: Conn, bytes: &[u8]) {
@@ -262,8 +317,7 @@ impl<N: Net> Net for TlsNet<'_, N> {
     }
 
     fn unsent_bytes(&self, conn: Conn) -> usize {
-        self.net.unsent_bytes(conn)
-            + self.tls_transport.sessions.get(&conn).map_or(0, |it| it.unsealed_bytes())
+        self.tls_transport.unsent_bytes(self.net, conn)
     }
 
     fn has_unread_input(&mut self, conn: Conn) -> bool {
@@ -273,14 +327,7 @@ impl<N: Net> Net for TlsNet<'_, N> {
     }
 
     fn remote(&self, conn: Conn) -> Remote {
-        match self.net.remote(conn) {
-            Remote::Finished
-                if self.tls_transport.sessions.get(&conn).is_some_and(|it| !it.has_opened_all) =>
-            {
-                Remote::HalfClosed
-            }
-            remote => remote,
-        }
+        self.tls_transport.remote(self.net, conn)
     }
 
     fn allow_half_close(&mut self, conn: Conn) {
@@ -288,11 +335,7 @@ impl<N: Net> Net for TlsNet<'_, N> {
     }
 
     fn inbox(&mut self, conn: Conn) -> Option<&mut BytesMut> {
-        match self.tls_transport.sessions.get_mut(&conn) {
-            Some(session) if session.principal == Principal::Unauthenticated => Some(&mut session.nothing),
-            Some(session) => Some(&mut session.inbox),
-            None => self.net.inbox(conn),
-        }
+        self.tls_transport.inbox(self.net, conn)
     }
 
     fn expect(&mut self, conn: Conn, bytes: usize) {

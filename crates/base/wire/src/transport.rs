@@ -34,6 +34,9 @@ pub trait Transport {
     /// How many queued bytes the socket has not taken. The caller bounds this.
     fn unsent_bytes(&self, conn: Conn) -> usize;
 
+    /// See [`Net::is_backed_up`].
+    fn is_backed_up(&self, conn: Conn) -> bool;
+
     /// The first frame of an accepted connection. Until then its caller gets no room for a long frame, and no thread.
     fn receive_hello(&mut self, conn: Conn) -> Result<Option<Hello>, FrameError>;
 
@@ -75,6 +78,10 @@ impl<N: Net + ?Sized> Transport for N {
 
     fn unsent_bytes(&self, conn: Conn) -> usize {
         Net::unsent_bytes(self, conn)
+    }
+
+    fn is_backed_up(&self, conn: Conn) -> bool {
+        Net::is_backed_up(self, conn)
     }
 
     fn receive_hello(&mut self, conn: Conn) -> Result<Option<Hello>, FrameError> {

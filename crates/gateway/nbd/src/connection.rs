@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use parvol_client::{Failure, Reply, Request, RequestId, Volume};
-use parvol_io::{Conn, Net, Remote};
+use parvol_io::{Conn, Net, Remote, Scan};
 use parvol_types::Time;
 use parvol_types::access::Principal;
 use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NBD_OPTION_BYTES, NBD_REPLY_BYTES, NBD_REQUESTS};
@@ -249,6 +249,7 @@ impl Connection {
             Next::Transmission => {
                 self.handshake_by = None;
                 net.allow_half_close(self.conn);
+                net.set_framing(self.conn, Some(framing));
                 Phase::Commands
             }
         };
@@ -266,6 +267,7 @@ impl Connection {
         if u64::from(command.data_bytes) > MAX_REQUEST_BYTES {
             inbox.advance(COMMAND_BYTES);
             self.phase = Phase::LongWrite { command, bytes_left: command.data_bytes };
+            net.set_framing(self.conn, None);
             return Ok(None);
         }
         let refusal = self.refusal(net, &command, volume, service);
@@ -371,6 +373,7 @@ impl Connection {
             Phase::LongWrite { command, bytes_left: 0 } => {
                 self.reply(net, &command, Err(Failure::Malformed.into()));
                 self.phase = Phase::Commands;
+                net.set_framing(self.conn, Some(framing));
             }
             _ => {}
         }
@@ -379,6 +382,14 @@ impl Connection {
     fn reply(&self, net: &mut impl Net, command: &Command, result: Result<Reply, Error>) {
         reply::send(net, self.conn, self.terms.structured, command, result);
     }
+}
+
+/// Delimits a command with its data.
+fn framing(stream: &[u8]) -> Option<Scan> {
+    let Some(command) = parse::command(stream).ok()? else { return Some(Scan::Needs(COMMAND_BYTES)) };
+    let bytes = COMMAND_BYTES + command.data_bytes as usize;
+    let scan = if stream.len() < bytes { Scan::Needs(bytes) } else { Scan::Whole(bytes) };
+    (u64::from(command.data_bytes) <= MAX_REQUEST_BYTES).then_some(scan)
 }
 
 fn reply_bytes(command: &Command) -> u64 {

@@ -213,6 +213,11 @@ impl Continuity {
         conn.map_or(0, |conn| net.unsent_bytes(conn) as u64 + waiting_bytes(conn))
     }
 
+    /// Whether any of that waits for a proof or for the socket.
+    pub fn is_backed_up(&self, net: &dyn Transport, conn: Conn) -> bool {
+        net.is_backed_up(conn) || self.dialled.get(&conn).is_some_and(|unopened| unopened.waiting_bytes > 0)
+    }
+
     /// A peer has called.
     pub fn on_hello(&mut self, conn: Conn, from: NodeId, now: Time) {
         self.on_client_hello(conn);

@@ -230,7 +230,7 @@ impl Peers {
     pub fn is_drained(&self, net: &dyn Transport, node: NodeId) -> bool {
         self.peers
             .get(&node)
-            .is_none_or(|peer| peer.channels.is_drained(|conn| self.continuity.unsent_bytes(net, conn)))
+            .is_none_or(|peer| peer.channels.is_drained(|conn| self.continuity.is_backed_up(net, conn)))
     }
 
     /// The room that a peer keeps from writes, as of its last grant.

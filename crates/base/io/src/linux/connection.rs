@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 
 use bytes::BytesMut;
-use parvol_types::limits::INBOX_BYTES;
+use parvol_types::limits::{INBOX_BYTES, STREAMED_TRANSFER_BYTES};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 
 use super::inbox::{Blocks, Received};
 use super::io_budget::{self, IoBudget};
 use super::outbox::Outbox;
-use crate::{Conn, NetEvent, Remote};
+use crate::{Conn, Framing, NetEvent, Remote};
 
 pub const READABLE: EventFlags = EventFlags::IN.union(EventFlags::RDHUP).union(EventFlags::ET);
 
@@ -48,6 +48,10 @@ pub struct Connection {
     pub dialled: bool,
     /// It is in `Sockets::watched`.
     pub watched: bool,
+    pub framing: Option<Framing>,
+    pub is_paused: bool,
+    /// See [`Sockets::take_streaming`](super::Sockets::take_streaming).
+    pub streamed_bytes: usize,
 }
 
 impl Connection {
@@ -83,7 +87,13 @@ impl Connection {
     }
 
     pub fn can_receive(&self) -> bool {
-        self.readable && self.room() > 0
+        self.readable && !self.is_paused && self.room() > 0
+    }
+
+    pub fn note_transfer(&mut self, bytes: usize) {
+        if bytes >= STREAMED_TRANSFER_BYTES && !self.is_urgent {
+            self.streamed_bytes += bytes;
+        }
     }
 
     pub fn stays_active(&mut self) -> bool {
@@ -101,6 +111,7 @@ impl Connection {
             Ok(Received { bytes: bytes @ 1.., more }) => {
                 io_budget.note(bytes, self.brings_bulk);
                 self.brings_bulk = self.is_bulk(bytes) || self.brings_bulk && more;
+                self.note_transfer(bytes);
                 self.readable = more || self.hung_up;
                 Some(NetEvent::Received(Conn(self.id)))
             }

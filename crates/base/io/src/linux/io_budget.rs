@@ -19,6 +19,8 @@ pub fn is_bulk(bytes: usize) -> bool {
 pub struct IoBudget {
     /// See [`Reactor::set_long_turns`](super::Reactor::set_long_turns).
     pub is_long: bool,
+    /// Saves [`Sockets::take_streaming`](super::Sockets::take_streaming) a look at every connection.
+    pub has_moved_bulk: bool,
     spent_bytes: usize,
     /// What was let through at once in this turn. Bulk gets as much again, so that a crowd of
     /// short messages cannot starve it.
@@ -34,6 +36,7 @@ impl IoBudget {
 
     /// Counts a transfer, which was either rationed or let through at once.
     pub fn note(&mut self, bytes: usize, budgeted: bool) {
+        self.has_moved_bulk |= is_bulk(bytes);
         *(if budgeted { &mut self.spent_bytes } else { &mut self.short_bytes }) += bytes;
     }
 

@@ -9,6 +9,8 @@ use parvol_types::limits::SOCKET_TURN_BYTES;
 use rustix::io::Result;
 use rustix::net::{SendAncillaryBuffer, SendFlags};
 
+use crate::{Conn, Net};
+
 /// The most pieces in one system call.
 const PIECES: usize = 128;
 /// An empty outbox keeps room for this many copied bytes, and for this many pieces.
@@ -21,6 +23,7 @@ enum Piece {
     Shared(Bytes),
 }
 
+/// Queued bytes, in order.
 #[derive(Default)]
 pub struct Outbox {
     pieces: VecDeque<Piece>,
@@ -31,10 +34,30 @@ pub struct Outbox {
 }
 
 impl Outbox {
+    /// How many bytes it holds.
     pub fn len(&self) -> usize {
         self.len
     }
 
+    /// Whether it holds none.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Moves its bytes to the end of a connection's queue.
+    pub fn queue_on(self, net: &mut impl Net, conn: Conn) {
+        let mut copied = &self.copied[..];
+        for piece in self.pieces {
+            match piece {
+                Piece::Copied(len) => {
+                    net.send_copy(conn, copied.split_off(..len).expect("pieces account for what is copied"))
+                }
+                Piece::Shared(bytes) => net.send(conn, bytes),
+            }
+        }
+    }
+
+    /// See [`Net::send_copy`].
     pub fn push_copy(&mut self, bytes: &[u8]) {
         self.len += bytes.len();
         self.copied.extend_from_slice(bytes);
@@ -45,13 +68,14 @@ impl Outbox {
         }
     }
 
+    /// See [`Net::send`].
     pub fn push(&mut self, bytes: Bytes) {
         self.len += bytes.len();
         self.pieces.push_back(Piece::Shared(bytes));
     }
 
     /// Sends until it is empty, the socket is full, or `most` bytes have gone. True if it is full.
-    pub fn send(&mut self, socket: &OwnedFd, most: usize) -> Result<bool> {
+    pub(super) fn send(&mut self, socket: &OwnedFd, most: usize) -> Result<bool> {
         let rest = self.len.saturating_sub(most);
         while self.len > rest {
             let mut slices = [IoSlice::new(&[]); PIECES];

@@ -58,9 +58,13 @@ impl Reactor {
 
     /// One that answers to a waker made before its thread was. A waker serves one reactor.
     pub fn with_waker(waker: Waker) -> io::Result<Self> {
-        let sockets = Sockets::new()?;
-        sockets.wake_on(&waker.0.eventfd)?;
-        Ok(Self { sockets, rings: Vec::new(), waker, poller: Poller::new() })
+        Ok(Self::for_thread(waker)?())
+    }
+
+    /// The same in two steps: it does all that can fail, and leaves another thread to finish.
+    pub fn for_thread(waker: Waker) -> io::Result<impl FnOnce() -> Self + Send> {
+        let epoll = Sockets::create_epoll(&waker.0.eventfd)?;
+        Ok(|| Self { sockets: Sockets::new(epoll), rings: Vec::new(), waker, poller: Poller::new() })
     }
 
     /// Its connections and listeners.
@@ -97,6 +101,11 @@ impl Reactor {
     /// keeps a short transfer waiting longer.
     pub fn set_long_turns(&mut self, are_long: bool) {
         self.sockets.io_budget.is_long = are_long;
+    }
+
+    /// How much bulk it takes from one connection in a turn.
+    pub fn turn_bytes(&self) -> usize {
+        self.sockets.io_budget.turn_bytes()
     }
 
     /// Sends and starts what is queued, bulk a ration at a time, until the net or a disk has something

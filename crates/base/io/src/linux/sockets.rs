@@ -1,5 +1,7 @@
 //! A process's connections: edge-triggered epoll, and system calls that never block.
 
+mod handover;
+
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
@@ -16,6 +18,7 @@ use rustix::io::Errno;
 use rustix::net::Shutdown;
 use slab::Slab;
 
+pub use self::handover::DetachedSocket;
 use super::connection::{Connection, READABLE};
 use super::inbox::Blocks;
 use super::io_budget::IoBudget;
@@ -23,7 +26,7 @@ use super::listener::Listener;
 use super::outbox::Outbox;
 use super::tcp::{self, Delivery, Peer};
 use super::watch::{Watched, Watches};
-use crate::{Conn, Net, NetEvent, Remote};
+use crate::{Conn, Framing, Net, NetEvent, Remote};
 
 /// A `Conn` is a serial number above the slot in the table. Serial 0 names what is not a connection.
 const SLOT_BITS: u32 = 20;
@@ -77,9 +80,9 @@ pub struct Sockets {
 }
 
 impl Sockets {
-    pub(super) fn new() -> io::Result<Self> {
-        Ok(Self {
-            epoll: Rc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?),
+    pub(super) fn new(epoll: OwnedFd) -> Self {
+        Self {
+            epoll: Rc::new(epoll),
             ready: Vec::with_capacity(256),
             listeners: Vec::new(),
             watches: Watches::default(),
@@ -91,7 +94,14 @@ impl Sockets {
             io_budget: IoBudget::default(),
             watched: VecDeque::new(),
             events: VecDeque::new(),
-        })
+        }
+    }
+
+    /// An epoll instance for [`Self::new`], whose waits end each time that `waker` becomes readable.
+    pub(super) fn create_epoll(waker: impl AsFd) -> io::Result<OwnedFd> {
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        epoll::add(&epoll, waker, EventData::new_u64(OUTSIDER), READABLE)?;
+        Ok(epoll)
     }
 
     /// Accepts TCP connections, and tells the address, which matters if its port was 0.
@@ -204,7 +214,10 @@ impl Sockets {
         while let Some(&(_, conn)) = self.watched.front().filter(|&&(due, _)| due <= now) {
             self.watched.pop_front();
             let Some(it) = self.table.get_mut(conn) else { continue };
-            let Some(socket) = &it.socket else { continue };
+            let Some(socket) = &it.socket else {
+                it.watched = false;
+                continue;
+            };
             match tcp::delivery(socket, DELIVERY) {
                 Delivery::Done if !it.blocked => it.watched = false,
                 Delivery::Done | Delivery::UnderWay => self.watched.push_back((now + DELIVERY, conn)),
@@ -236,7 +249,7 @@ impl Sockets {
 
     fn outbox(&mut self, conn: Conn, adding_bytes: usize) -> Option<&mut Outbox> {
         let it = self.table.get_mut(conn).filter(|it| adding_bytes > 0 && !it.broken)?;
-        if it.outbox.len() == 0 {
+        if it.outbox.is_empty() {
             it.mark_unflushed(&mut self.unflushed);
         }
         Some(&mut it.outbox)
@@ -256,6 +269,7 @@ impl Sockets {
         }
         let left = it.outbox.len();
         self.io_budget.note(queued - left, it.is_bulk(queued));
+        it.note_transfer(queued - left);
         if std::mem::replace(&mut it.behind, left > 0) && left == 0 {
             self.events.push_back(NetEvent::Drained(conn));
         }
@@ -269,7 +283,7 @@ impl Net for Sockets {
         let dialled = tcp::connect(address).and_then(|socket| self.adopt(Some(socket)));
         let conn = dialled.unwrap_or_else(|error| {
             tracing::debug!("cannot connect to {address}: {error}");
-            let conn = self.adopt(None).expect("only a socket can be refused");
+            let conn = self.reserve();
             self.events.push_back(NetEvent::Closed(conn));
             conn
         });
@@ -281,6 +295,12 @@ impl Net for Sockets {
         if let Some(it) = self.table.get_mut(conn) {
             it.is_urgent = class == TrafficClass::Urgent;
             it.brings_bulk &= !it.is_urgent;
+        }
+    }
+
+    fn set_framing(&mut self, conn: Conn, framing: Option<Framing>) {
+        if let Some(it) = self.table.get_mut(conn) {
+            it.framing = framing;
         }
     }
 

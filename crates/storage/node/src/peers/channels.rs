@@ -166,9 +166,9 @@ impl PeerChannels {
         self.reserved.iter().sum()
     }
 
-    pub fn is_drained(&self, unsent: impl Fn(Option<Conn>) -> u64) -> bool {
+    pub fn is_drained(&self, is_backed_up: impl Fn(Conn) -> bool) -> bool {
         self.reserved == [0; CHANNELS]
-            && self.conns[..Channel::Repair as usize].iter().all(|&conn| unsent(conn) == 0)
+            && !self.conns[..Channel::Repair as usize].iter().flatten().any(|&conn| is_backed_up(conn))
     }
 
     /// Whether a connection that had a queue at the last call still has one, and has sent some of it.
@@ -178,7 +178,7 @@ impl PeerChannels {
             let unsent_bytes = conn.map_or(0, |conn| net.unsent_bytes(conn) as u64);
             let sent_bytes = self.queued_bytes[channel].saturating_sub(unsent_bytes);
             // A socket takes the first bytes whether or not any get through, so it must have been full before.
-            let after = conn.filter(|_| unsent_bytes > 0).map(|conn| (conn, sent_bytes));
+            let after = conn.filter(|&conn| net.is_backed_up(conn)).map(|conn| (conn, sent_bytes));
             let before = std::mem::replace(&mut self.backed_up[channel], after);
             has_moved |=
                 before.zip(after).is_some_and(|(before, after)| before.0 == after.0 && before.1 < after.1);

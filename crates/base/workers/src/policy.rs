@@ -1,0 +1,44 @@
+//! How many workers there may be, and which connections get one.
+
+use std::time::Duration;
+
+/// Workers gain nothing unless they have cores beside those of the loop, the kernel and the database.
+const RESERVED_CORES: usize = 4;
+
+/// When connections are offloaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Policy {
+    /// The most workers of all the process's loops together.
+    pub process_threads: usize,
+    /// The most workers of one loop. Further connections share them.
+    pub loop_threads: usize,
+    /// A connection is offloaded once its long transfers add up to this much in one `period`.
+    pub streamed_bytes: usize,
+    /// How often the loop looks for such connections.
+    pub period: Duration,
+    /// It comes back after this long at under a quarter of that rate.
+    pub linger: Duration,
+}
+
+impl Policy {
+    /// For the cores that this process may use, given its affinity and its CPU quota.
+    pub fn for_this_machine() -> Self {
+        Self::for_cores(std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
+    /// For a process that may use this many cores.
+    pub fn for_cores(cores: usize) -> Self {
+        Self {
+            process_threads: cores.saturating_sub(RESERVED_CORES) / 2,
+            loop_threads: 4,
+            streamed_bytes: 2 << 20,
+            period: Duration::from_millis(20),
+            linger: Duration::from_millis(500),
+        }
+    }
+
+    /// What a connection at the threshold streams in this time.
+    pub(crate) fn streamed_bytes_in(&self, elapsed: Duration) -> usize {
+        (self.streamed_bytes as f64 * elapsed.div_duration_f64(self.period)) as usize
+    }
+}

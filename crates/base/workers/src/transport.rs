@@ -1,0 +1,134 @@
+//! Which of a loop's connections are offloaded, and what their workers report.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use parvol_io::{Conn, Net, NetEvent, Reactor, Sockets, now};
+use parvol_tls::{Credential, Grant, TlsTransport};
+use parvol_types::Time;
+
+use crate::offloaded::Offloaded;
+use crate::pool::Pool;
+use crate::worker::{Command, Report};
+use crate::{Policy, ThreadedNet};
+
+/// The TLS state and the workers of one event loop. It is used like a [`TlsTransport`].
+pub struct ThreadedTransport {
+    pub(crate) tls: TlsTransport,
+    pub(crate) pool: Pool,
+    pub(crate) offloaded: BTreeMap<Conn, Offloaded>,
+    pub(crate) events: VecDeque<NetEvent>,
+    policy: Policy,
+    reviewed_at: Time,
+}
+
+impl ThreadedTransport {
+    /// It starts no thread yet.
+    pub fn new(tls: TlsTransport, policy: Policy) -> Self {
+        let (pool, offloaded, events) = Default::default();
+        Self { tls, pool, offloaded, events, policy, reviewed_at: now() }
+    }
+
+    /// The network to use in place of `sockets`, which must be the same each time.
+    pub fn over<'a>(&'a mut self, sockets: &'a mut Sockets) -> ThreadedNet<'a> {
+        ThreadedNet { transport: self, sockets }
+    }
+
+    /// How many workers it has now.
+    pub fn threads(&self) -> usize {
+        self.pool.threads()
+    }
+
+    /// See [`TlsTransport::renew`].
+    pub fn renew(&mut self, sockets: &mut Sockets, credential: Credential, grant: Grant) {
+        self.recall_all(sockets);
+        self.tls.renew(credential, grant);
+    }
+
+    /// Takes every connection back. It blocks for a turn of each worker.
+    pub fn recall_all(&mut self, sockets: &mut Sockets) {
+        for conn in Vec::from_iter(self.offloaded.keys().copied()) {
+            self.recall(sockets, conn);
+        }
+    }
+
+    /// In place of [`Reactor::wait`].
+    pub fn wait(&mut self, reactor: &mut Reactor, deadline: Option<Time>) {
+        let now = now();
+        if now >= self.reviewed_at + self.policy.period && self.policy.process_threads > 0 {
+            self.offload_streaming_connections(now, reactor);
+        }
+        self.offloaded.values_mut().for_each(|it| it.flush(&self.pool));
+        let has_work = !self.events.is_empty() || self.offloaded.values().any(Offloaded::was_held_back);
+        self.tls.wait(reactor, if has_work { Some(now) } else { deadline });
+        for (&conn, it) in &mut self.offloaded {
+            if it.begin_turn(reactor.turn_bytes()) {
+                self.events.push_back(NetEvent::Received(conn));
+            }
+        }
+        while let Some((conn, report)) = self.pool.poll() {
+            self.take_report(reactor.net(), conn, report);
+        }
+    }
+
+    /// Blocks until a connection is back or has closed. Returns whether it was offloaded.
+    pub(crate) fn recall(&mut self, sockets: &mut Sockets, conn: Conn) -> bool {
+        let Some(it) = self.offloaded.get_mut(&conn) else { return false };
+        it.recall(&self.pool);
+        while let Some(it) = self.offloaded.get(&conn).filter(|it| !it.is_closed()) {
+            let (about, report) = self.pool.await_report(it.worker);
+            self.take_report(sockets, about, report);
+        }
+        true
+    }
+
+    pub(crate) fn forget(&mut self, conn: Conn) -> Option<Offloaded> {
+        self.offloaded.remove(&conn).inspect(|it| self.pool.release(it.worker))
+    }
+
+    fn offload_streaming_connections(&mut self, now: Time, reactor: &mut Reactor) {
+        let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
+        for (conn, framing) in reactor.net().take_streaming(self.policy.streamed_bytes_in(elapsed)) {
+            let Some(worker) = self.pool.assign(&self.policy, reactor.waker()) else { return };
+            self.offloaded.insert(conn, Offloaded::new(&self.tls.over(reactor.net()), conn, worker));
+            let detached = self.tls.detach(reactor.net(), conn).expect("it was just seen to be open");
+            self.pool.send(worker, Command::Attach(conn, detached.into(), framing));
+        }
+    }
+
+    fn take_report(&mut self, sockets: &mut Sockets, conn: Conn, report: Report) {
+        // Its owner may have closed it.
+        let Some(it) = self.offloaded.get_mut(&conn) else { return };
+        match report {
+            Report::Messages(batch) => {
+                it.on_messages(batch);
+                self.announce(NetEvent::Received(conn));
+            }
+            Report::Partial => self.announce(NetEvent::Received(conn)),
+            Report::Progress(queued_bytes, status) => {
+                if it.on_progress(queued_bytes, status) {
+                    self.announce(NetEvent::Drained(conn));
+                }
+            }
+            Report::WantsReturn => it.recall(&self.pool),
+            Report::Returned(detached) => {
+                self.tls.attach(sockets, conn, *detached);
+                if self.forget(conn).is_some_and(|it| it.restore(&mut self.tls.over(sockets))) {
+                    self.announce(NetEvent::Received(conn));
+                }
+                self.tls.over(sockets).flush();
+            }
+            Report::Closed => {
+                if it.on_closed() {
+                    self.announce(NetEvent::Received(conn));
+                }
+                self.announce(NetEvent::Closed(conn));
+            }
+        }
+    }
+
+    fn announce(&mut self, event: NetEvent) {
+        if !self.events.contains(&event) {
+            self.events.push_back(event);
+        }
+    }
+}

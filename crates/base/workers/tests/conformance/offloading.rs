@@ -1,0 +1,62 @@
+//! Which connections get a worker, and for how long.
+
+use std::time::Duration;
+
+use parvol_io::{Conn, Net, NetEvent};
+use parvol_types::TrafficClass;
+use parvol_wire::{self as wire, Payload};
+use parvol_workers::Policy;
+
+use crate::rig::{End, Mode, Rig, eager, random_payload};
+
+fn exchange(rig: &mut Rig, dialled: Conn, payload: &Payload) {
+    wire::send_with(&mut rig.caller.net(), dialled, &0u64, payload);
+    rig.until(|rig| rig.callee.frames.pop().is_some_and(|(_, frame)| frame.payload == *payload));
+}
+
+#[test]
+fn a_stream_gets_workers_that_end_with_it_and_single_pages_get_none() {
+    let policy =
+        Policy { streamed_bytes: 1024, linger: Duration::from_millis(100), ..Policy::for_cores(1024) };
+    let rig = &mut Rig::new(Mode::Threaded, true, policy);
+    let threads = |rig: &Rig| [&rig.caller, &rig.callee].map(|end| end.transport.threads());
+    let (dialled, accepted) = rig.connect();
+    rig.callee.start_reading(accepted);
+    let (page, large) = (random_payload(16 << 10), random_payload(1 << 20));
+    for _ in 0..500 {
+        exchange(rig, dialled, &page);
+        assert_eq!(threads(rig), [0, 0]);
+    }
+    for (payload, expected) in [(&large, [1, 1]), (&page, [0, 0])] {
+        rig.until(|rig| {
+            exchange(rig, dialled, payload);
+            threads(rig) == expected
+        });
+    }
+}
+
+#[test]
+fn an_urgent_connection_stays_on_the_loop() {
+    let rig = &mut Rig::new(Mode::Threaded, false, eager(usize::MAX));
+    let (dialled, accepted) = rig.connect();
+    rig.callee.start_reading(accepted);
+    assert_eq!(rig.caller.transport.threads(), 1);
+    rig.caller.net().set_class(dialled, TrafficClass::Urgent);
+    exchange(rig, dialled, &random_payload(1 << 20));
+    assert_eq!(rig.caller.transport.threads(), 0);
+}
+
+#[test]
+fn connections_share_the_workers_and_close_when_their_loop_ends() {
+    let rig = &mut Rig::new(Mode::Threaded, false, eager(usize::MAX));
+    let pairs = [(); 5].map(|()| rig.connect());
+    assert!(pairs.iter().all(|&(_, accepted)| rig.callee.net().is_scanned(accepted)));
+    assert_eq!(rig.callee.transport.threads(), 2);
+    rig.callee = End::new(Mode::Inline, None, eager(0));
+    rig.until(|rig| pairs.iter().all(|&(dialled, _)| rig.caller.events.contains(&NetEvent::Closed(dialled))));
+}
+
+#[test]
+fn a_small_machine_gets_no_workers() {
+    assert_eq!([1, 4, 8, 32].map(|cores| Policy::for_cores(cores).process_threads), [0, 0, 2, 14]);
+}
