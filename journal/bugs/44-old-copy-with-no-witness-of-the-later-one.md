@@ -15,3 +15,4 @@ untrusted, and the witness is gone. C12 now promises to outlast only one failure
 ## Test
 `an_old_copy_does_not_vote_although_no_manager_and_no_running_peer_knows_of_the_later_one` (`parvol/tests/disks/copies.rs`). Its steps read the old data from 0.1.0.
 Now the owner's read and a takeover both wait, and the later write is read once node 1 is back.
+With a start that keeps its replicas trusted, it fails at the takeover. The first owner still reads nothing stale, because a leader must hold all that it was promised.

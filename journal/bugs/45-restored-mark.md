@@ -14,3 +14,4 @@ shut down cleanly is untrusted like any other. The owner does not vouch here, be
 ## Test
 `an_old_image_does_not_vote_although_the_metadata_is_restored_to_the_same_moment` (`parvol/tests/disks/copies.rs`). Its steps read the old data from 0.1.0.
 Now the owner's read and a takeover both wait, and the later write is read once node 1 is back and the metadata is recovered.
+With a start that keeps its replicas trusted, and without the `node trust` that its setup then does not need, it fails at the takeover.
