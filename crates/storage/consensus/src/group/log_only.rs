@@ -219,7 +219,7 @@ impl Group {
         // An untrusted replica is readmitted only when every other voter has joined, which may take a copy.
         let is_any_behind = leader.voters().any(is_behind);
         let awaits_readmission =
-            |peer: &Progress| peer.heard && (peer.untrusted || self.untrusted) && is_any_behind;
+            |peer: &Progress| peer.heard && (peer.awaits_all_voters() || self.untrusted) && is_any_behind;
         let can_count =
             |peer: &Progress| links.is_up(peer.id.node) && !is_behind(peer) && !awaits_readmission(peer);
         let is_hopeless = |peer: &Progress| !can_count(peer) || peer.heard && peer.log_only_after.is_some();

@@ -22,6 +22,7 @@
 //! Two followers cannot each rely on the other, however old the leader's knowledge is. The first lacks
 //! a committed entry, or it would need no copy. So the second has that entry, and refuses, unless its disk was
 //! rolled back. It is then an untrusted replica, which is of no use until every voter answers anyway.
+//! One that an owner has vouched for counts as trusted here, or a full one could never join.
 
 use parvol_types::{Index, ReplicaId};
 
@@ -44,7 +45,7 @@ impl Progress {
         let released = if self.log_only_after.is_some() { self.base } else { Index(0) };
         let next_held = self.stored.next_not_in(&IndexSet::default(), released.max(held_twice_through));
         self.stage == Stage::Unaware
-            || self.untrusted && checkpoint > held_twice_through
+            || self.awaits_all_voters() && checkpoint > held_twice_through
             || self.refused_for > held_twice_through
             || next_held.is_some_and(|slot| slot <= checkpoint)
     }
@@ -97,7 +98,7 @@ impl Group {
             Some(_) if planted!(self.settings, CutShortWithoutOtherVoter) => leader.last,
             None => self.log.accepted.stored.prefix(),
             Some(other) if other.log_only_after.is_some() && follower.log_only_after.is_none() => Index(0),
-            Some(other) if other.incarnation.is_none() && follower.untrusted => Index(0),
+            Some(other) if other.incarnation.is_none() && follower.awaits_all_voters() => Index(0),
             Some(other) => other.held_through(&self.peer_copies),
         })
     }
@@ -114,12 +115,13 @@ impl Group {
         let last_held = in_blocks.max(self.log.last_entry_through(checkpoint));
         // It cannot tell which of its entries matter before it has seen the leader's term history.
         let is_unaware = self.stage() == Stage::Unaware;
+        let is_in_doubt = self.untrusted && self.vouch.as_ref().is_none_or(|vouch| self.term < vouch.term);
         let Role::Follower(follower) = &mut self.role else { return false };
         follower.owes_ack = true;
         if last_held > held_twice_through && !is_unaware {
             follower.refused_for = follower.refused_for.max(last_held);
         }
-        (if self.untrusted || is_unaware { checkpoint } else { last_held }) <= held_twice_through
+        (if is_in_doubt || is_unaware { checkpoint } else { last_held }) <= held_twice_through
     }
 
     pub(super) fn note_follower_copies(&mut self) {

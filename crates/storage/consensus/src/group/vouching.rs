@@ -43,7 +43,12 @@ impl Group {
             self.step_down();
         }
         let term = if planted!(self.settings, VouchWithoutJump) { Term(0) } else { vouch.term };
-        self.vouch = Some(Box::new(Vouch { term, ..vouch }));
+        let is_new =
+            self.vouch.replace(Box::new(Vouch { term, ..vouch })).is_none_or(|held| held.term != term);
+        // All get it at once. Only a first pre-vote insists on its rank, and so avoids a split vote.
+        if is_new && let Role::Follower(follower) = &mut self.role {
+            follower.poll = None;
+        }
         match self.leader() {
             None => self.start_pre_vote(),
             Some(_) if self.is_leader() => self.lead_with_vouch(),

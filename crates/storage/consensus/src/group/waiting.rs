@@ -24,17 +24,16 @@ impl Group {
     }
 
     /// Whether requests would wait for this leader, while the other voters could go on without it as far as
-    /// it knows. The host says which nodes may take part. A voter that is behind counts, since a successor
-    /// can catch it up.
+    /// it knows. The host says which nodes may take part. A voter that is behind or untrusted counts, since a
+    /// successor can catch it up and readmit it.
     pub fn holds_up_sound_voters(&self, may_take_part: impl Fn(NodeId) -> bool, links: &impl Links) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
         let takes_log = |peer: &Progress| peer.is_within_log(self.log.base, links) && !peer.resyncing;
         let is_idle = self.is_serving()
             && self.log.applied.prefix() == leader.last
             && leader.members.majority(|id| leader.progress(id).is_none_or(takes_log));
-        let is_sound = |peer: &Progress| {
-            !peer.untrusted && !peer.is_full && peer.log_only_after.is_none() && may_take_part(peer.id.node)
-        };
+        let is_sound =
+            |peer: &Progress| !peer.is_full && peer.log_only_after.is_none() && may_take_part(peer.id.node);
         !is_idle && leader.members.majority(|id| leader.progress(id).is_some_and(is_sound))
     }
 
@@ -46,7 +45,7 @@ impl Group {
     /// Whether the host reaches a majority of the voters that are not known to be untrusted, or all voters.
     pub fn has_quorum(&self, is_up: impl Fn(NodeId) -> bool) -> bool {
         is_enough(&self.chunk_state.members, |id| match &self.role {
-            _ if id == self.me => Some(self.untrusted),
+            _ if id == self.me => Some(self.untrusted && self.vouch.is_none()),
             _ if !is_up(id.node) => None,
             Role::Leader(leader) => Some(leader.progress(id).is_some_and(|peer| peer.untrusted)),
             Role::Follower(_) | Role::Candidate(_) => Some(false),
