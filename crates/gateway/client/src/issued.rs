@@ -7,10 +7,14 @@
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use parvol_types::limits::MAX_INDEX_SET_SPAN;
 use parvol_types::request::{Applied, Command, Op};
 use parvol_types::{Fingerprint, IndexSet, Seq};
 use parvol_wire::Payload;
 use twox_hash::XxHash3_64;
+
+/// How many later answers may overtake one before it can no longer be compared.
+const RECENT_ANSWERS: usize = 1024;
 
 /// The payload's CRC would not do: it is the same for all blocks that end with their own, such as ext4's superblocks.
 pub(crate) fn fingerprint(seq: Seq, op: Op, payload: &Payload) -> Fingerprint {
@@ -23,7 +27,7 @@ pub(crate) fn fingerprint(seq: Seq, op: Op, payload: &Payload) -> Fingerprint {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Origin {
     Ours,
-    /// A later answer has overtaken this one, so the sum cannot be compared.
+    /// Too many later answers have overtaken this one, so the sum cannot be compared.
     Unknown,
     /// Some were issued by another copy of this gateway.
     Foreign,
@@ -36,6 +40,8 @@ pub(crate) struct Issued {
     unanswered: VecDeque<(Seq, Fingerprint)>,
     answered: IndexSet<Seq>,
     answered_sum: Fingerprint,
+    /// The last of those, while any command is unanswered.
+    recent: VecDeque<(Seq, Fingerprint)>,
 }
 
 impl Issued {
@@ -53,6 +59,8 @@ impl Issued {
         self.unanswered.remove(at);
         self.answered.insert(command.seq);
         self.answered_sum = self.answered_sum.plus(command.fingerprint);
+        self.recent.push_front((command.seq, command.fingerprint));
+        self.recent.truncate(if self.unanswered.is_empty() { 0 } else { RECENT_ANSWERS });
     }
 
     /// `command` is the one that `applied` came with the answer to, if any.
@@ -61,11 +69,22 @@ impl Issued {
         if applied.done.last() > self.last || applied.is_cancelled && !is_cancelled_here {
             return Origin::Foreign;
         }
+        let mut theirs = applied.sum;
         if !applied.done.includes(&self.answered) {
-            return Origin::Unknown;
+            // Answers on other connections have overtaken this one, so their commands are added to it.
+            let mut done = applied.done.clone();
+            for &(seq, fingerprint) in self.recent.iter().filter(|it| !applied.done.contains(it.0)) {
+                if done.reaches(seq, MAX_INDEX_SET_SPAN) {
+                    done.insert(seq);
+                    theirs = theirs.plus(fingerprint);
+                }
+            }
+            if !done.includes(&self.answered) {
+                return Origin::Unknown;
+            }
         }
         let done = self.unanswered.iter().filter(|(seq, _)| applied.done.contains(*seq));
         let sum = done.fold(self.answered_sum, |sum, &(_, fingerprint)| sum.plus(fingerprint));
-        if sum == applied.sum { Origin::Ours } else { Origin::Foreign }
+        if sum == theirs { Origin::Ours } else { Origin::Foreign }
     }
 }
