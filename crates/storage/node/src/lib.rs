@@ -35,7 +35,7 @@ mod space;
 pub use config::{Config, HostId};
 pub use message::{
     AssignmentMessage, BlockRepairMessage, Condition, CreditGrant, CreditRequest, DiskLoad, GroupMessage,
-    PeerMessage, Piece, Recognition, ResyncMessage,
+    PeerMessage, Piece, Recognition, ResumePoint, ResyncMessage,
 };
 pub use node::{Node, OpenError};
 pub use node_spec::SpecError;

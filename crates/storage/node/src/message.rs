@@ -164,8 +164,8 @@ pub enum ResyncMessage {
         term: Term,
         /// The index of the checkpoint that will end the pass.
         through: Index,
-        /// The name of the interrupted pass that the leader could go on with.
-        resumes: Option<u64>,
+        /// How far the interrupted pass had come, if the leader could go on with one.
+        resumes: Option<ResumePoint>,
     },
     /// Send what changed after this slot. If ranges follow, the follower still has all that it acknowledged in
     /// the interrupted pass, except for those.
@@ -174,8 +174,9 @@ pub enum ResyncMessage {
     Trim(Vec<(Range, Index)>),
     /// From the leader: some blocks. The payload is the written parts, end to end.
     Piece(Piece),
-    /// The piece with this range and this much payload is installed. The range is empty for anything else.
-    Got(Range, u64),
+    /// The piece with this range and this much payload is installed, which makes so many in this pass. The range is
+    /// empty for anything else.
+    Got(Range, u64, u64),
     /// There was no room for the piece with this range and this much payload, or for a probe or an end.
     /// An empty range says that asking again soon is of no use.
     NoRoom(Range, u64),
@@ -191,6 +192,15 @@ pub enum ResyncMessage {
     Done,
     /// The pass cannot go on.
     Refused,
+}
+
+/// The last piece of a resync that a follower has acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResumePoint {
+    /// The id of its pass.
+    pub pass: u64,
+    /// How many pieces of that pass were installed then.
+    pub pieces: u64,
 }
 
 /// The shape of some blocks.

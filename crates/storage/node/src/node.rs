@@ -216,12 +216,13 @@ impl Node {
         let is_running = self.activity.is_running();
         if is_running {
             self.scrub.advance(turn.context, &self.replicas);
+        } else {
+            self.replicas.save_metadata(turn.context, self.has_grown);
         }
         let worked = is_running && self.replicas.advance(turn, self.has_grown);
         // A manager takes a reported version to mean that the size is durable too, since a recovery reads
         // it from the replicas. They have saved it only now, so the report waits for a later save.
-        if let Some(saved) = self.saved.as_ref().filter(|_| is_running && std::mem::take(&mut self.has_grown))
-        {
+        if let Some(saved) = self.saved.as_ref().filter(|_| std::mem::take(&mut self.has_grown)) {
             self.saving = Some(turn.context.store.save_node(saved::encode(saved), true));
         }
 

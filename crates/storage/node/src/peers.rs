@@ -45,6 +45,8 @@ struct Peer {
     has_stored_trust_id: bool,
     /// Whether the unanswered ping left before this node drew that id.
     was_asked_under_old_id: bool,
+    /// Whether the next pong was asked for early, to prove a connection.
+    is_asked_for_proof: bool,
     may_reconnect_at: Time,
 }
 
@@ -367,7 +369,10 @@ impl Peers {
             let is_stalled = condition.stalled_for.is_some() || peer.health.is_stalled();
             peer.pings.on_pong(is_stalled || peer.credit.is_unsettled() || !peer.has_stored_trust_id, now);
             let was_path_down = peer.health.is_path_down();
-            let change = peer.health.on_pong(condition, peer.channels.has_moving_queue(net), own_wait, now);
+            // A proof comes just as a new socket fills, which says nothing of whether its bytes get through.
+            let has_moving_queue =
+                !std::mem::take(&mut peer.is_asked_for_proof) && peer.channels.has_moving_queue(net);
+            let change = peer.health.on_pong(condition, has_moving_queue, own_wait, now);
             // TCP may have backed off for minutes on the connections that the fault held up.
             if was_path_down && !peer.health.is_path_down() {
                 self.close_data_channels(net, from);
@@ -438,7 +443,11 @@ impl Peers {
         let provers =
             self.continuity.provers().filter(|&(node, _)| self.is_reachable(node)).take(PROOF_PINGS);
         for (node, _) in Vec::from_iter(provers.filter(|&(_, is_due)| is_due)) {
-            self.ping_now(node, now);
+            if let Some(peer) = self.peers.get_mut(&node)
+                && peer.pings.hurry(now)
+            {
+                (peer.is_asked_for_proof, self.next_due) = (true, Some(now));
+            }
         }
     }
 
@@ -567,6 +576,7 @@ impl Peer {
             credit: Credit::default(),
             has_stored_trust_id: false,
             was_asked_under_old_id: false,
+            is_asked_for_proof: false,
             may_reconnect_at: now,
         }
     }

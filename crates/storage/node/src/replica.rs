@@ -119,8 +119,18 @@ impl Replica {
         std::mem::take(&mut self.requests).abandon(context, abandoned);
     }
 
-    /// Starts again from what the store holds, all of which must be durable. It keeps only its orders, and what
-    /// it knows of damage.
+    /// Saves a new assignment while the replica is stopped. The rest of its stored state stays as it is.
+    pub fn save_metadata(&mut self, context: &mut NodeContext) {
+        if self.spec.take_change() {
+            let found = context.store.contents(self.chunk).expect("a replica has a chunk in the store");
+            let stored = saved::decode(&found.state).expect("it has been read or written by this process");
+            let saved = SavedReplica { metadata: self.metadata().clone(), ..stored };
+            context.store.save(self.chunk, saved::encode(&saved), false);
+        }
+    }
+
+    /// Starts again from what the store holds, all of which must be durable. It keeps only its spec, and what
+    /// it knows of damage and of an interrupted resync.
     pub fn reopen(&mut self, context: &mut NodeContext) {
         let found = context.store.contents(self.chunk).expect("a replica has a chunk in the store");
         let entries = found.entries.iter().map(|found| Recovered {
@@ -135,6 +145,7 @@ impl Replica {
         if old.metadata() != self.metadata() {
             self.set_metadata(old.metadata().clone());
         }
+        self.resync_receiver = old.resync_receiver.reopened();
     }
 
     /// Does what the events of this step have made possible. Returns when it next needs a turn.
@@ -149,7 +160,9 @@ impl Replica {
             self.timer.note_timeout(&self.group);
             self.group.handle_timeout(&turn.links(self.chunk));
         }
-        self.spec.save_if_changed(&mut self.group);
+        if self.spec.take_change() {
+            self.group.request_save();
+        }
         self.preferred_leader.advance(turn.context, &mut self.group, self.resync_sender.is_active());
         self.repair.advance(turn, &mut self.group);
         loop {
@@ -164,6 +177,9 @@ impl Replica {
             }
         }
         self.fresh.clear();
+        if self.group.leader().is_some_and(|leader| leader != self.group.id()) {
+            self.resync_sender.forget_interrupted();
+        }
 
         let waits_for = self.group.timer(&turn.links(self.chunk));
         self.timer.note_saving(turn.context.now, !self.urgent_saves.is_empty());
@@ -272,7 +288,7 @@ impl Replica {
             }
             Effect::Deposed => {
                 self.requests.on_deposed(turn, self.group.leader().map(|leader| leader.node));
-                self.resync_sender.stop(turn.context);
+                self.resync_sender.on_deposed(turn.context, &self.group);
             }
         }
     }
@@ -379,6 +395,7 @@ impl Replica {
                 if reply != ResyncMessage::Refused {
                     // A repair that was asked for before may bring older blocks than an earlier pass has.
                     repair.note_change(Range::ALL);
+                    sender.forget_interrupted();
                 }
                 reply
             }

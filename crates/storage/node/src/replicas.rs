@@ -60,6 +60,15 @@ impl Replicas {
         self.answer_abandoned(turn);
     }
 
+    /// Takes the place of [`Self::advance`] while the replicas are stopped.
+    pub fn save_metadata(&mut self, context: &mut NodeContext, must_finish: bool) {
+        for slot in self.slots.values_mut() {
+            if must_finish || !context.store.journal_backlog().is_full() {
+                slot.replica.save_metadata(context);
+            }
+        }
+    }
+
     pub fn reopen_all(&mut self, context: &mut NodeContext) {
         self.touch_where(|_| true, |replica| replica.reopen(context));
     }

@@ -56,7 +56,12 @@ impl Scheduler {
 
     /// Called in each step, once the disk's completions have been handled.
     pub fn measure_speed(&mut self, store: &Store, now: Time) {
-        self.disk_speed.measure(now, store.written_bytes(), store.disk_latency());
+        self.disk_speed.measure(
+            now,
+            store.written_bytes(),
+            store.disk_latency(),
+            !store.disk_wait(now).is_zero(),
+        );
     }
 
     /// Called at the end of each step, with all that the node has read for clients.

@@ -113,8 +113,11 @@ impl Replica {
                 self.requests.reads.push(&mut turn.context.scheduler, request, started, applied);
             }
             Err(refusal @ RequestError::NotLeader { leader }) => {
-                // A gateway comes to a follower when it has lost the leader. So may the group have.
-                if !self.preferred_leader.has_head_start(turn.context, &self.group) {
+                // A gateway comes to a follower when it has lost the leader. So may the group have. But a resync
+                // shows that the leader lives, and would be given up if its answer took a long round trip.
+                if !self.preferred_leader.has_head_start(turn.context, &self.group)
+                    && !self.group.is_receiving_resync()
+                {
                     self.group.wake();
                 }
                 // Waiting is of use only if an election can be held here.

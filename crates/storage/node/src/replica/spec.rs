@@ -35,10 +35,9 @@ impl ReplicaSpec {
         (self.metadata, self.has_new_metadata) = (metadata, true);
     }
 
-    pub fn save_if_changed(&mut self, group: &mut Group) {
-        if std::mem::take(&mut self.has_new_metadata) {
-            group.request_save();
-        }
+    /// Whether the caller must save the metadata.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_metadata)
     }
 
     pub fn inventory(&self, group: &Group) -> ReplicaInventory {

@@ -23,7 +23,7 @@ use crate::context::{NodeContext, Turn};
 use crate::peers::Channel;
 use crate::replica::ReplicaInfo;
 use crate::schedule::ReadPurpose;
-use crate::{GroupMessage, Piece, ResyncMessage};
+use crate::{GroupMessage, Piece, ResumePoint, ResyncMessage};
 
 /// A part of the follower's index that a refused piece made it read is still cached after this long.
 const FIRST_PROBE_AFTER: Duration = Duration::from_millis(10);
@@ -242,9 +242,15 @@ impl Pass {
 
     fn start_sending(&mut self, since: Index, throttle: &mut WriteThrottle, now: Time) {
         assert!(matches!(self.phase, Phase::Offered | Phase::Planning { .. }), "a pass is planned once");
-        let (name, to, is_first) = (self.id, self.to, self.is_first);
+        let (acknowledged, to, is_first) = (ResumePoint { pass: self.id, pieces: 0 }, self.to, self.is_first);
         throttle.note_pass(now, to, self.todo.bytes(), self.record.is_some());
-        self.record.get_or_insert_with(|| SentRecord { name, to, since, left: self.todo.clone(), is_first });
+        self.record.get_or_insert_with(|| SentRecord {
+            acknowledged,
+            to,
+            since,
+            left: self.todo.clone(),
+            is_first,
+        });
         self.to_trim.insert_all(&self.todo);
         self.phase = Phase::Sending;
     }
@@ -411,7 +417,7 @@ impl Pass {
         reply: &ResyncMessage,
     ) {
         let (now, chunk_bytes) = (context.now, self.replica.chunk_bytes);
-        if let ResyncMessage::Got(range, _) | ResyncMessage::NoRoom(range, _) = reply
+        if let ResyncMessage::Got(range, ..) | ResyncMessage::NoRoom(range, _) = reply
             && range.len > 0
         {
             self.window.note_answer(now, range.len);
@@ -420,8 +426,11 @@ impl Pass {
             (ResyncMessage::Ready(since, overwritten), Phase::Offered) => {
                 self.on_ready(shared, *since, overwritten.as_deref(), now)
             }
-            (&ResyncMessage::Got(range, bytes), Phase::Sending) => {
-                if let Some(record) = self.record.as_mut().filter(|_| range.is_sectors_within(chunk_bytes)) {
+            (&ResyncMessage::Got(range, bytes, pieces), Phase::Sending) => {
+                if let Some(record) =
+                    self.record.as_mut().filter(|_| range.len > 0 && range.is_sectors_within(chunk_bytes))
+                {
+                    record.acknowledged = ResumePoint { pass: self.id, pieces };
                     record.left.remove(range);
                 }
                 self.note_answered(bytes);
@@ -448,7 +457,7 @@ impl Pass {
                 let wait = if is_lasting { PROBE_AFTER } else { FIRST_PROBE_AFTER };
                 self.pause(&mut context.resync_pacer, now + wait, is_lasting);
             }
-            (&ResyncMessage::Got(_, bytes) | &ResyncMessage::NoRoom(_, bytes), Phase::CuttingShort) => {
+            (&ResyncMessage::Got(_, bytes, _) | &ResyncMessage::NoRoom(_, bytes), Phase::CuttingShort) => {
                 self.note_answered(bytes)
             }
             (ResyncMessage::Done, Phase::Ending | Phase::CutShort) => self.phase = Phase::Done,

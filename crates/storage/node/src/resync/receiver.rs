@@ -10,7 +10,7 @@ use super::{STALLED_AFTER, sink};
 use crate::context::{NodeContext, Turn};
 use crate::peers::Channel;
 use crate::replica::ReplicaInfo;
-use crate::{GroupMessage, Piece, ResyncMessage};
+use crate::{GroupMessage, Piece, ResumePoint, ResyncMessage};
 
 /// The pass that a leader's message is about.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,6 +33,11 @@ impl ResyncReceiver {
         Self { replica, current: None, record: None }
     }
 
+    /// The receiver of the same replica once that is reopened. The store has kept its blocks, so a pass can be resumed.
+    pub fn reopened(self) -> Self {
+        Self { current: None, ..self }
+    }
+
     pub fn is_active(&self) -> bool {
         self.current.is_some()
     }
@@ -42,7 +47,7 @@ impl ResyncReceiver {
         group: &mut Group,
         pass: IncomingPass,
         (term, through): (Term, Index),
-        resumes: Option<u64>,
+        resumes: Option<ResumePoint>,
         now: Time,
     ) -> ResyncMessage {
         let since = group.blocks_through();
@@ -51,7 +56,7 @@ impl ResyncReceiver {
         }
         self.current = Some((pass, now + STALLED_AFTER));
         // A record that is resumed stays, since this answer may be lost.
-        let overwritten = self.record.as_ref().and_then(|record| record.resume(pass.from, resumes?));
+        let overwritten = self.record.as_mut().and_then(|record| record.resume(pass.from, resumes?, pass.id));
         if overwritten.is_none() {
             self.record = Some(ReceivedRecord::new(pass.from, pass.id));
         }
@@ -98,7 +103,7 @@ impl ResyncReceiver {
                 on_change(range);
             }
         }
-        ResyncMessage::Got(Range::default(), 0)
+        ResyncMessage::Got(Range::default(), 0, 0)
     }
 
     pub fn on_probe(
@@ -112,7 +117,7 @@ impl ResyncReceiver {
         if !sink::is_well_formed(piece, chunk_bytes) || !self.expects(group, pass, context.now) {
             ResyncMessage::Refused
         } else if sink::has_room_for(context, chunk, piece) {
-            ResyncMessage::Got(Range::default(), 0)
+            ResyncMessage::Got(Range::default(), 0, 0)
         } else if sink::may_fit_soon(&mut context.store, chunk, piece) {
             ResyncMessage::NoRoom(piece.range, 0)
         } else {
@@ -140,7 +145,9 @@ impl ResyncReceiver {
         if sink::has_room_for(context, chunk, piece) {
             on_change(piece.range);
             if sink::install(&mut context.store, chunk, piece, payload) {
-                return ResyncMessage::Got(piece.range, bytes);
+                // Without its record it cannot count, and no earlier state of that record may resume.
+                let pieces = self.record.as_mut().map_or(u64::MAX, ReceivedRecord::note_installed);
+                return ResyncMessage::Got(piece.range, bytes, pieces);
             }
         }
         ResyncMessage::NoRoom(piece.range, bytes)

@@ -4,8 +4,9 @@
 //! since. The leader knows its own changes. The follower may make some too: between two passes it applies
 //! the entries that it holds, which can be older than the blocks that it was sent. So it lists them.
 //!
-//! Both records are only in memory, and the leader's ends with its term. An acknowledged piece may not be
-//! durable yet, so after a restart of either side the resync starts again.
+//! Both records are only in memory, and the leader's ends when another leads. An acknowledged piece may not be
+//! durable yet, so after a restart of either side the resync starts again. A follower that is only reopened keeps its
+//! record. It may have been restored with its memory, so it checks that it has reached the leader's [`ResumePoint`].
 
 use std::collections::BTreeSet;
 
@@ -13,12 +14,12 @@ use parvol_consensus::Group;
 use parvol_types::limits::RESUME_RANGES;
 use parvol_types::{Index, Range, ReplicaId};
 
+use crate::ResumePoint;
 use crate::blocks::BlockSet;
 
 /// The leader's record of a pass, which outlives the pass if that fails.
 pub(super) struct SentRecord {
-    /// The id of the pass that was planned from scratch. Those that resume it keep the name.
-    pub name: u64,
+    pub acknowledged: ResumePoint,
     pub to: ReplicaId,
     /// The follower's applied prefix at that time.
     pub since: Index,
@@ -45,8 +46,8 @@ impl InterruptedPasses {
         self.0.iter_mut().for_each(|record| record.left.insert(range));
     }
 
-    pub fn name_for(&self, to: ReplicaId) -> Option<u64> {
-        self.0.iter().find(|record| record.to == to).map(|record| record.name)
+    pub fn resume_point(&self, to: ReplicaId) -> Option<ResumePoint> {
+        self.0.iter().find(|record| record.to == to).map(|record| record.acknowledged)
     }
 
     /// Removes a follower's record. Returns it to go on with, if the follower's answer allows that.
@@ -68,15 +69,23 @@ impl InterruptedPasses {
 
 /// The follower's record of a pass.
 pub(super) struct ReceivedRecord {
-    name: u64,
     from: ReplicaId,
+    /// Where the latest pass went on from. The leader names that again if it gets no acknowledgement in this one.
+    resumed: Option<ResumePoint>,
+    installed: ResumePoint,
     /// The offset and length of each change to its blocks that the leader did not send.
     overwritten: BTreeSet<(u64, u64)>,
 }
 
 impl ReceivedRecord {
-    pub fn new(from: ReplicaId, name: u64) -> Self {
-        Self { name, from, overwritten: BTreeSet::new() }
+    pub fn new(from: ReplicaId, pass: u64) -> Self {
+        Self { from, resumed: None, installed: ResumePoint { pass, pieces: 0 }, overwritten: BTreeSet::new() }
+    }
+
+    /// Returns how many pieces of the latest pass are now installed.
+    pub fn note_installed(&mut self) -> u64 {
+        self.installed.pieces += 1;
+        self.installed.pieces
     }
 
     /// Returns false once the list is too long to send, and the record is of no more use.
@@ -85,9 +94,12 @@ impl ReceivedRecord {
         self.overwritten.len() <= RESUME_RANGES
     }
 
-    /// What the follower has overwritten, if this is the record of the named pass.
-    pub fn resume(&self, from: ReplicaId, name: u64) -> Option<Vec<Range>> {
-        let ranges = self.overwritten.iter().map(|&(offset, len)| Range::new(offset, len));
-        ((self.from, self.name) == (from, name)).then(|| ranges.collect())
+    /// Goes on with a new pass, if the follower has all that it acknowledged up to `point`. Returns what it has overwritten.
+    pub fn resume(&mut self, from: ReplicaId, point: ResumePoint, pass: u64) -> Option<Vec<Range>> {
+        let is_reached = point.pass == self.installed.pass && point.pieces <= self.installed.pieces;
+        (from == self.from && (is_reached || self.resumed == Some(point))).then(|| {
+            (self.resumed, self.installed) = (Some(point), ResumePoint { pass, pieces: 0 });
+            self.overwritten.iter().map(|&(offset, len)| Range::new(offset, len)).collect()
+        })
     }
 }

@@ -84,6 +84,19 @@ impl ResyncSender {
         }
     }
 
+    /// The replica no longer leads. It may be elected again at once, as after a vouch, and then resumes its passes.
+    pub fn on_deposed(&mut self, context: &mut NodeContext, group: &Group) {
+        self.shared.throttle = WriteThrottle::default();
+        for mut resync in std::mem::take(&mut self.resyncs) {
+            resync.interrupt(context, group, &mut self.shared);
+        }
+    }
+
+    /// Another replica leads, whose resyncs make these records useless.
+    pub fn forget_interrupted(&mut self) {
+        self.shared.interrupted = Default::default();
+    }
+
     /// Returns whether the group was told that a pass has ended. No piece is read while the leader `is_repairing`
     /// its own blocks.
     pub fn advance(&mut self, turn: &mut Turn, group: &mut Group, is_repairing: bool) -> bool {
@@ -114,10 +127,7 @@ impl ResyncSender {
                     if was_silent && !turn.context.peers.health(to.node).is_busy() {
                         turn.context.peers.reconnect(turn.net, now, to.node);
                     }
-                    let (_, record) = pass.end(&mut turn.context.resync_pacer);
-                    if let (Some(record), Some(changed)) = (record, &resync.changed) {
-                        shared.interrupted.keep(group, record, &changed.blocks);
-                    }
+                    resync.interrupt(turn.context, group, shared);
                     resync.fail(now + RETRY_AFTER);
                 }
                 Stage::Passing(pass) => pass.advance(turn, group, shared, is_repairing),
@@ -180,7 +190,7 @@ impl ResyncSender {
         let Some(resync) = self.resyncs.iter_mut().find(|resync| resync.to == from) else { return };
         // An answer to a pass that has since failed shows progress too.
         if matches!(reply, ResyncMessage::NoRoom(..))
-            || matches!(reply, ResyncMessage::Got(_, 1..)) && !is_opening
+            || matches!(reply, ResyncMessage::Got(_, 1.., _)) && !is_opening
         {
             resync.progressing_until = context.now + PROGRESS_LASTS;
             context.resync_pacer.note_progress(resync.progressing_until);
@@ -305,6 +315,14 @@ impl Resync {
         }
     }
 
+    /// Ends its pass, if it has one, and keeps what a later one needs to resume.
+    fn interrupt(&mut self, context: &mut NodeContext, group: &Group, shared: &mut SharedByPasses) {
+        let record = self.pass().and_then(|pass| pass.end(&mut context.resync_pacer).1);
+        if let (Some(record), Some(changed)) = (record, &self.changed) {
+            shared.interrupted.keep(group, record, &changed.blocks);
+        }
+    }
+
     fn fail(&mut self, tell_group_at: Time) {
         (self.stage, self.due, self.changed) = (Stage::Failed, tell_group_at, None);
     }
@@ -336,7 +354,7 @@ impl Resync {
         let begin = ResyncMessage::Begin {
             term: group.term(),
             through,
-            resumes: shared.interrupted.name_for(self.to),
+            resumes: shared.interrupted.resume_point(self.to),
         };
         replica.send(
             turn,

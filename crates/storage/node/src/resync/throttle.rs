@@ -237,8 +237,11 @@ impl WriteThrottle {
                 throttle.note_progress(now, bytes);
             }
             throttle.take_through(Index(group.held_slots().start.0 - 1));
-            (is_resyncing(throttle.to) || stored < group.applied().prefix())
-                && now - throttle.last_progress < FORGET_AFTER
+            // A learner is promoted only once it is close to the end of the log, which a deep queue keeps far ahead.
+            let is_learner = !group.latest_members().has_voter(throttle.to);
+            let goal =
+                if is_learner { Index(group.held_slots().end.0 - 1) } else { group.applied().prefix() };
+            (is_resyncing(throttle.to) || stored < goal) && now - throttle.last_progress < FORGET_AFTER
         });
     }
 

@@ -29,15 +29,18 @@ impl DiskSpeed {
         self.read_bytes += bytes;
     }
 
-    /// Called in each step, with all that the store has written, and its disk's latency.
-    pub fn measure(&mut self, now: Time, written_bytes: u64, latency: Duration) {
+    /// Called in each step, with all that the store has written, its disk's latency, and whether that disk has work.
+    pub fn measure(&mut self, now: Time, written_bytes: u64, latency: Duration, is_busy: bool) {
         let period = PERIOD.max(PERIOD_LATENCIES * latency);
         let (elapsed, total_bytes) = (now - self.period.0, self.read_bytes + written_bytes);
         self.this_period_bytes = total_bytes - self.period.1;
         if elapsed >= period {
             let bytes = std::mem::take(&mut self.this_period_bytes);
             self.last_period_bytes = (bytes as f64 * period.div_duration_f64(elapsed)) as u64;
-            self.period = (now, total_bytes);
+            // A long write must not count as the work of the one period in which it ends.
+            if bytes > 0 || !is_busy {
+                self.period = (now, total_bytes);
+            }
         }
     }
 
