@@ -10,6 +10,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 ## The protocol
 - [recovery.md](recovery.md): a new leader chooses a lineage, not a value for each hole.
 - [space-in-the-protocol.md](space-in-the-protocol.md): a write gets a slot only when a majority has room, and what a full replica can still do.
+- [restored-disks.md](restored-disks.md): only a process that has run without a break counts, unless the owner vouches for it.
 - [look-behind.md](look-behind.md): how an entry says which earlier ones it must wait for.
 
 ## The store
@@ -211,7 +212,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [122](bugs/122-successor-on-an-avoided-node.md): A move that was called off too late did not end while its new voter's node was avoided.
 - [123](bugs/123-short-trims-to-an-incomplete-replica.md): A flood of short trims overran the journal of an incomplete replica.
 - [124](bugs/124-removed-replica-keeps-its-space.md): With no manager, a removed replica keeps its space, even after a trim. **Open.**
-- [125](bugs/125-suspect-beside-a-full-follower.md): A suspect is not cleared beside a full follower that lacks undecided writes. **Open.**
+- [125](bugs/125-suspect-beside-a-full-follower.md): An untrusted replica is not readmitted beside a full follower that lacks undecided writes. **Open** if no owner can vouch.
 - [126](bugs/126-replies-read-during-a-pause.md): A client that read its replies during a pause had its next write counted too early.
 - [127](bugs/127-missed-trims-before-a-seal.md): A seal waited for room on an incomplete follower that held trimmed data.
 - [128](bugs/128-two-tests-on-one-port.md): Two tests could choose the same port.
@@ -220,6 +221,16 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [131](bugs/131-simulator-waits-for-a-volume.md): The simulator could wait for ever to create a volume.
 - [132](bugs/132-split-vote-after-a-pause.md): A split vote left a paused leader's chunk without a leader for up to two seconds.
 - [133](bugs/133-last-twentieth-of-a-node.md): A replica stays behind on a full node although another node has room for it. **Open.**
+- [140](bugs/140-restored-gateway.md): A gateway that was restored with its memory had writes acknowledged that were never stored.
+- [141](bugs/141-parked-request-starts-an-election.md): A parked request could start an election whose effects were not carried out.
+- [142](bugs/142-vouched-full-follower.md): A full follower that the owner had vouched for could never join.
+- [143](bugs/143-stuck-leader-stays-after-restarts.md): A leader that committed nothing resigned late or never.
+- [144](bugs/144-resync-starts-again-after-a-reopening.md): A resync started again whenever its follower was reopened, or the owner vouched.
+- [145](bugs/145-isolated-node-forgets-its-assignments.md): An isolated node did not store its new assignments.
+- [146](bugs/146-split-vote-after-a-vouch.md): A vouch split the vote.
+- [147](bugs/147-probes-end-a-needed-resync.md): Over a long round trip, a gateway's probes kept ending the resync that it waited for.
+- [148](bugs/148-resync-queue-does-not-shrink.md): A resync's queue did not shrink on a disk that had become slow.
+- [149](bugs/149-throttle-ends-before-a-promotion.md): Writes stopped being slowed just before a learner could be promoted.
 - [160](bugs/160-late-write-of-a-replaced-client.md): A replaced client's late write undid its successor's.
 - [161](bugs/161-order-after-many-segments.md): After 4,096 TCP segments, an earlier write won.
 - [165](bugs/165-delete-without-a-terminal.md): `volume delete` asked nothing when there was no terminal.

@@ -560,3 +560,24 @@ No checker of answers changed, and every history below is still judged whole.
 | `an_unmount_whose_writes_fail_...`, `a_device_that_cannot_be_read_...`, `the_loss_of_the_device_or_of_the_volume_...` | Their outcomes after nbdfuse is killed | The same | The same outcomes after that abort |
 | `a_takeover_that_cannot_succeed_leaves_the_owner_alone` | A broken nbdfuse or a missing `TMPDIR` stops a takeover; a bad `/dev/fuse` is blamed on nbdfuse | Neither is used | A broken `dd` or a read-only `/run` does; the complaint names `/dev/fuse` |
 | `databases`: `a_reply_completes_the_request_of_its_own_connection` | nbdkit's log is parsed | The gateway's own log is read instead | `only_an_answered_request_is_recorded` |
+## The node's scenarios, now that every start is untrusted
+
+See [restored-disks.md](restored-disks.md). No limit and no seed changed. A *bystander* is a fourth node without replicas, which keeps the last voter from being isolated.
+
+| Test | It asserted | Why that is now wrong | What asserts as much now |
+|---|---|---|---|
+| `a_majority_serves_after_many_trims_on_a_log_only_replica` | A takeover reads all, with one node dead and one restarted | That waits (C9) | The same, with a bystander, once the restarted node is trusted |
+| `a_new_leader_knows_what_the_dead_one_held_even_after_its_own_restart` | The same | The same | The first owner vouches and reads all, and then a new one does. This found bug 142 |
+| Both in `missed_moves.rs` | The same | The same | The takeover gets no answer for 10 s. It serves once the two are trusted, by a spec that names no members. This found bug 145 |
+| `followers_replace_a_hung_leader_...` and `an_election_beside_a_hung_voter_ends_...`, which now end in `is_trusted`; the three users of `elect_an_untrusted_replica`; the three `..._ends_the_stall` | What happens while a replica stays untrusted | The owner vouched, so it did not stay so | The same, with an owner that reaches no manager |
+| The `known_issue_` test of bug 125 | A read stalls | The owner vouches | It stalls with no manager. `the_owner_ends_the_stall_...` reads within 5 s, and checks all data |
+| The four users of `with_a_log_only_follower` | A restarted full follower's resync is cut short at once | It is untrusted, and so refused | The same, with that follower trusted |
+| The three users of `start_needed_copies` | How many operations a resync takes, with one node dead and one restarted | The time now included a vouch and its election | The same limits, with a bystander and the restarted node trusted. This found bug 147 |
+| `a_copy_goes_on_after_either_disk_has_become_very_slow` | A running pass adapts to a slow disk | A vouch ended that pass, and held its election behind the disk's queue | The same limits, with the follower trusted. It still failed, on bug 148 |
+| The three in `slow_links.rs` | A resync with an intent ends, or never does (bug 130) | The leader was isolated and reopened, and the known issue no longer showed | The same, with a bystander |
+| The four users of `assert_the_old_copy_does_not_vote` | A node that starts on an old copy is refused as superseded | It starts under a new trust id | The old copy is a suspended process that resumes, and no assertion changed. `an_old_copy_does_not_vote_although_nobody_knows_of_the_later_one` covers a start |
+| `a_node_that_starts_on_a_restored_machine_does_not_vote`; the test of bug 65 | The owner's read gets no answer, or not the old one | The owner's own check made them pass without the rule | A new owner gets no answer either. The first moved to `restored_machines.rs`, and then reads the right data |
+| `a_log_append_goes_round_any_one_connection_that_stands_still` | Each of 200 appends takes under 100 ms | The very first needs a proof, which with one peer left cannot go round. It failed in half of eight seeds | The same 200, after one that opens the connections |
+| `hostile/peer.rs` | What a node says to an outsider | The outsider proved no connection, so it heard nothing, whether it should or not | It answers `Prove`. No assertion changed |
+| `an_idle_gateway_stops_when_it_arms_its_chunks` | It stops | The tests' manager accepted any token, unlike the real one | That manager checks tokens, and one query passes after the snapshot |
+| `a_crashed_process_votes_at_once` | Writes go on | They do, but by a vouch | Renamed only |

@@ -12,7 +12,7 @@ so nothing that is running has seen anything newer.
 
 ## Fix
 Nothing inside the machine tells this from a pause, but its peers can, because its old connections to them no longer work. A node that has lost all of those
-reopens its replicas as untrusted (`node::continuity`), as it does at every start.
+reopens its replicas as untrusted (`node::continuity`), as it does at every start. [restored-disks.md](../restored-disks.md) has the rules, and the restores that no peer can notice.
 
 ## Test
-`a_node_that_starts_on_a_restored_machine_does_not_vote` in `node/tests/scenarios/old_copies.rs`, and `model/tests/scenarios/restores.rs`.
+`node/tests/scenarios/restored_machines.rs` resumes a snapshot of a node's memory, disk and sockets, with and without its clock. See also `model/tests/scenarios/restores.rs`.

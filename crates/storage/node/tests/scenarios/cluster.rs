@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_client::{Reply, Request, State, Verifier, Volume};
-use parvol_io::virt::{Drive, DriveConfig, Host, VirtNet, World};
+use parvol_io::virt::{Drive, DriveConfig, Host, Inputs, Recorded, VirtNet, World};
 use parvol_node::{Config, Node, Ordering, StoreOptions};
 use parvol_types::control::{
     Assignment, InitialConfig, Layout, NodeAddress, NodeCounters, NodeReport, NodeSpec, Target,
 };
 use parvol_types::limits::{INDEX_MEMORY_BYTES, MIB, MIN_CHUNK_BYTES};
-use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::ownership::{OwnerQuery, OwnerReply, SessionToken};
 use parvol_types::{
     ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, Time, TrustId, VolumeId,
 };
@@ -20,12 +20,18 @@ use rand_chacha::ChaCha8Rng;
 
 pub const PAGE: u64 = 16 << 10;
 pub const PORT: u16 = 7000;
+/// Each ordered pair of the first three machines.
+pub const PAIRS: [(usize, usize); 6] = [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)];
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Machine {
     pub drive: Drive,
     pub host: Host,
-    pub running: Option<(Node, VirtNet)>,
+    pub running: Option<Recorded<Node>>,
+    /// What the running node was opened with, if the cluster takes snapshots.
+    pub opened_with: Option<(Config, StoreOptions, Time)>,
+    /// How far its clock is behind the world's.
+    pub clock_lag: Duration,
     pub is_paused: bool,
     pub index_memory_bytes: u64,
     trusted: Option<TrustId>,
@@ -55,6 +61,8 @@ impl Machine {
             drive: world.drive(DriveConfig::default()),
             host: world.host([10, 0, 0, at as u8 + 1]),
             running: None,
+            opened_with: None,
+            clock_lag: Duration::ZERO,
             is_paused: false,
             trusted: None,
             awaits_trust: false,
@@ -66,6 +74,10 @@ impl Machine {
             admin_state: AdminState::Wanted,
             chunks: 0..u32::MAX,
         }
+    }
+
+    pub fn clock(&self, world: &World) -> Time {
+        Time { nanos: world.now().nanos - self.clock_lag.as_nanos() as u64 }
     }
 }
 
@@ -83,6 +95,9 @@ pub struct Cluster {
     /// The chunks that prefer another leader than machine 0.
     preferred: BTreeMap<u32, usize>,
     owners: u64,
+    /// What the manager last gave the owner.
+    token: SessionToken,
+    takes_snapshots: bool,
     pub volume: Volume,
     net: VirtNet,
     rng: ChaCha8Rng,
@@ -132,6 +147,25 @@ impl Cluster {
         cluster
     }
 
+    /// One chunk, on machines whose memory can be snapshotted. It has a bystander.
+    pub fn with_snapshots(tune: impl FnOnce(&mut Config)) -> Self {
+        let mut cluster = Self::start(1, tune);
+        cluster.add_bystander();
+        cluster.takes_snapshots = true;
+        (0..3).for_each(|at| cluster.kill(at));
+        (0..3).for_each(|at| cluster.boot(at));
+        cluster.settle();
+        cluster
+    }
+
+    /// Adds a node without replicas, as any larger cluster has. The last voter then keeps a peer, and stays trusted.
+    pub fn add_bystander(&mut self) {
+        let at = self.machines.len();
+        self.machines.push(Machine { chunks: 0..0, ..Machine::new(&self.world, at, 32 * MIB) });
+        self.boot(at);
+        self.run_within(Duration::from_secs(1), |_| false);
+    }
+
     fn build(chunks: u32, capacities_mib: [u64; 3], tune: impl FnOnce(&mut Config)) -> Self {
         let world = World::new(1);
         let machines = (0..3).map(|at| Machine::new(&world, at, capacities_mib[at] * MIB)).collect();
@@ -154,6 +188,8 @@ impl Cluster {
             generation: 0,
             preferred: BTreeMap::new(),
             owners: 1,
+            token: SessionToken::default(),
+            takes_snapshots: false,
             rng: ChaCha8Rng::seed_from_u64(2),
             pages: BTreeMap::new(),
         };
@@ -169,9 +205,11 @@ impl Cluster {
             index_memory_bytes: machine.index_memory_bytes,
             ..StoreOptions::new(machine.capacity_bytes, self.rng.random())
         };
-        let node = Node::open(config, machine.drive.open(), options, self.world.now()).unwrap();
+        let (inputs, now) = (Inputs::new(self.takes_snapshots), machine.clock(&self.world));
+        let node = Node::open(config, inputs.disk(machine.drive.open()), options, now).unwrap();
+        machine.opened_with = self.takes_snapshots.then_some((config, options, now));
         machine.trust.get_or_insert(node.report().trust);
-        machine.running = Some((node, machine.host.listen(PORT)));
+        machine.running = Some(Recorded::new(node, machine.host.listen(PORT), inputs));
         self.give_node_spec();
     }
 
@@ -188,6 +226,13 @@ impl Cluster {
 
     pub fn kill(&mut self, at: usize) {
         self.machines[at].running = None;
+    }
+
+    /// Unlike a crash, this closes no connection, and loses what is not synced.
+    pub fn cut_power(&mut self, at: usize) {
+        self.machines[at].host.lose_power();
+        self.machines[at].drive.lose_power();
+        self.kill(at);
     }
 
     /// Empties a dead machine's disk, and makes it a new member of every group.
@@ -227,13 +272,13 @@ impl Cluster {
     }
 
     /// Does what `parvol node trust` does for a machine that was wiped.
-    pub fn vouch_for_successor(&mut self, at: usize) {
+    pub fn trust_successor(&mut self, at: usize) {
         self.vouched_successor = Some(self.machines[at].member);
         self.give_node_spec();
     }
 
     /// Does the same for a machine that is untrusted. As with the command, the word is for its present trust id.
-    pub fn vouch_for(&mut self, at: usize) {
+    pub fn trust(&mut self, at: usize) {
         let report = self.report(at);
         self.machines[at].awaits_trust = report.is_isolated;
         self.machines[at].trusted = Some(report.trust);
@@ -255,7 +300,7 @@ impl Cluster {
     fn give_node_spec(&mut self) {
         for at in 0..self.machines.len() {
             if let Some(node_spec) = self.node_spec(at, &self.layout()).filter(|_| self.has_manager) {
-                self.machines[at].running.as_mut().unwrap().0.reconcile(node_spec).unwrap();
+                self.reconcile(at, node_spec);
                 self.machines[at].is_new = false;
             }
         }
@@ -268,7 +313,7 @@ impl Cluster {
     /// The orders that make a machine hold a volume, if it runs.
     pub fn node_spec(&self, at: usize, volume: &Layout) -> Option<NodeSpec> {
         let machine = &self.machines[at];
-        let (node, _) = machine.running.as_ref()?;
+        let node = machine.running.as_ref()?;
         let members = |index, admin_state| -> Vec<_> {
             holders(&self.machines, index)
                 .filter(|it| it.admin_state == admin_state)
@@ -312,8 +357,17 @@ impl Cluster {
         })
     }
 
+    #[track_caller]
+    pub fn node(&self, at: usize) -> &Node {
+        self.machines[at].running.as_ref().expect("the node runs")
+    }
+
+    pub fn reconcile(&mut self, at: usize, node_spec: NodeSpec) {
+        self.machines[at].running.as_mut().unwrap().call(move |node, _| node.reconcile(node_spec)).unwrap();
+    }
+
     pub fn report(&self, at: usize) -> NodeReport {
-        self.machines[at].running.as_ref().unwrap().0.report()
+        self.node(at).report()
     }
 
     pub fn counters(&self, at: usize) -> NodeCounters {
@@ -322,33 +376,37 @@ impl Cluster {
 
     /// Lets time pass until the next event or `deadline`, then steps everything that runs.
     fn turn(&mut self, deadline: Time) {
-        let nodes = self
+        let deadlines = self
             .machines
             .iter()
             .filter(|machine| !machine.is_paused)
-            .filter_map(|machine| machine.running.as_ref());
-        let deadlines = nodes
-            .filter_map(|(node, _)| node.deadline())
+            .filter_map(|machine| Some(machine.running.as_ref()?.deadline()? + machine.clock_lag))
             .chain(self.volume.deadline())
             .chain(self.volume.manager_deadline());
         self.world.wait(Some(deadlines.fold(deadline, Time::min)));
         for machine in self.machines.iter_mut().filter(|machine| !machine.is_paused) {
-            if let Some((node, net)) = &mut machine.running {
-                node.step(self.world.now(), net, || self.world.now().nanos).unwrap();
+            let (now, fresh_seed) = (machine.clock(&self.world), self.world.now().nanos);
+            if let Some(node) = &mut machine.running {
+                node.call(move |node, net| node.step(now, net, || fresh_seed)).unwrap();
                 node.check_invariants();
             }
         }
         for at in 0..self.machines.len() {
             let machine = &self.machines[at];
             if machine.awaits_trust && machine.running.is_some() && !self.report(at).is_isolated {
-                self.vouch_for(at);
+                self.trust(at);
             }
         }
         self.volume.step(self.world.now(), &mut self.net);
         if let Some(query) = self.volume.poll_manager_query(self.world.now()) {
             let is_heard =
                 self.has_manager && self.gateway_has_manager || self.volume.state() == State::Attaching;
-            self.volume.handle_manager_reply(self.world.now(), is_heard.then(|| self.answer_owner(&query)));
+            let reply = is_heard.then(|| {
+                let is_continued = query.token == Some(self.token);
+                self.token.0 += 1;
+                OwnerReply { is_continued, token: self.token, ..self.answer_owner(&query) }
+            });
+            self.volume.handle_manager_reply(self.world.now(), reply);
             self.volume.step(self.world.now(), &mut self.net);
         }
     }
@@ -360,8 +418,7 @@ impl Cluster {
             (index, Target { generation: self.generation, voters: wanted.map(|it| it.member).collect() })
         };
         let running = self.machines.iter().filter(|it| !it.is_paused).filter_map(|it| it.running.as_ref());
-        let untrusted_replicas =
-            running.flat_map(|(node, _)| node.report().replicas).filter(|it| it.untrusted);
+        let untrusted_replicas = running.flat_map(|node| node.report().replicas).filter(|it| it.untrusted);
         OwnerReply {
             epoch: Epoch::new(self.owners),
             targets: query.chunks.iter().map(target).collect(),
@@ -387,7 +444,7 @@ impl Cluster {
         assert!(
             self.run_within(TIMEOUT, condition),
             "it never happened: {:#?}",
-            self.report(0).replicas.first()
+            self.machines.iter().find_map(|it| it.running.as_ref()?.report().replicas.into_iter().next())
         );
     }
 
@@ -396,7 +453,8 @@ impl Cluster {
         self.report(0).replicas.iter().all(|replica| {
             replica.leading.as_ref().is_some_and(|leading| {
                 leading.voters.len() == 3
-                    && self.machines.iter().all(|machine| leading.in_sync.contains(&machine.member))
+                    && holders(&self.machines, replica.chunk.index)
+                        .all(|machine| leading.in_sync.contains(&machine.member))
             })
         })
     }
@@ -406,7 +464,7 @@ impl Cluster {
     pub fn settle(&mut self) {
         self.run_until(|cluster| {
             let mut nodes = cluster.machines.iter().filter_map(|machine| machine.running.as_ref());
-            cluster.volume.is_idle() && nodes.all(|(node, _)| node.busy_groups() == 0) && cluster.is_whole()
+            cluster.volume.is_idle() && nodes.all(|node| node.busy_groups() == 0) && cluster.is_whole()
         });
     }
 
@@ -481,7 +539,8 @@ impl Cluster {
     pub fn read_back(&mut self) {
         for (offset, data) in self.pages.clone() {
             self.submit(Request::Read(Range::new(offset, PAGE)));
-            assert!(self.reply_within(TIMEOUT) == Some(Reply::Data(data)), "the page at {offset} is wrong");
+            let reply = self.reply_within(TIMEOUT).expect("a read is answered");
+            assert!(reply == Reply::Data(data), "the page at {offset} is wrong");
         }
     }
 

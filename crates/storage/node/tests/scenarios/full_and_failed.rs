@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, PAGE};
 use crate::space::pages;
 
 pub fn group(cluster: &Cluster, at: usize, index: u32) -> &parvol_consensus::Group {
-    cluster.machines[at].running.as_ref().unwrap().0.group(ChunkId { volume: VolumeId(1), index }).unwrap()
+    cluster.node(at).group(ChunkId { volume: VolumeId(1), index }).unwrap()
 }
 
 pub fn idle(cluster: &mut Cluster, seconds: u32) {
@@ -103,6 +103,7 @@ fn a_follower_dies_during_a_cross_chunk_write_beside_a_full_one() {
 #[test]
 fn a_majority_serves_after_many_trims_on_a_log_only_replica() {
     let mut cluster = Cluster::with_capacities(1, [256, 256, 48]);
+    cluster.add_bystander();
     cluster.write(pages(0..56));
     idle(&mut cluster, 1);
     cluster.kill(1);
@@ -114,7 +115,7 @@ fn a_majority_serves_after_many_trims_on_a_log_only_replica() {
     assert!((0..RETAIN_ENTRIES + 2000).take_while(is_answered).count() > 1000);
     idle(&mut cluster, 2);
     assert!(group(&cluster, 2, 0).is_log_only());
-    cluster.boot(1);
+    cluster.boot_trusted(1);
     cluster.kill(0);
     cluster.take_over();
     cluster.read_back();
@@ -239,6 +240,7 @@ fn a_new_leader_knows_what_the_dead_one_held_even_after_its_own_restart() {
     cluster.kill(0);
     cluster.kill(1);
     cluster.boot(1);
+    cluster.read_back();
     cluster.take_over();
     cluster.read_back();
 }

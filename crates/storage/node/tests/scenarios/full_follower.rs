@@ -24,7 +24,7 @@ fn time_writes(cluster: &mut Cluster, write: impl Fn(u64) -> Request) -> Duratio
 }
 
 fn spare_kib(cluster: &Cluster, at: usize) -> u64 {
-    cluster.machines[at].running.as_ref().unwrap().0.spare_bytes() / KIB
+    cluster.node(at).spare_bytes() / KIB
 }
 
 fn overwrite(n: u64) -> Request {

@@ -19,8 +19,9 @@ fn with_a_voter_behind(chunks: u32) -> Cluster {
     cluster
 }
 
-/// Restarts every machine, and returns as soon as machine 0 has been elected as untrusted.
+/// Restarts every machine, and returns as soon as machine 0 has been elected as untrusted. No owner vouches for it.
 fn elect_an_untrusted_replica(cluster: &mut Cluster) {
+    cluster.gateway_has_manager = false;
     (0..2).for_each(|at| cluster.kill(at));
     // The other two cannot elect each other meanwhile.
     cluster.machines[1].host.cut_to(&cluster.machines[2].host);
@@ -97,17 +98,18 @@ fn followers_replace_a_hung_leader_as_soon_as_they_reach_each_other() {
 }
 
 #[test]
-fn followers_replace_a_hung_leader_as_soon_as_the_untrusted_replica_is_vouched_for() {
+fn followers_replace_a_hung_leader_as_soon_as_the_untrusted_replica_is_trusted() {
     for seconds in 4..14 {
         let mut cluster = Cluster::start(1, |_| {});
         cluster.write([0]);
+        cluster.gateway_has_manager = false;
         cluster.kill(1);
         cluster.machines[0].drive.stall(true);
         cluster.boot(1);
         let mut load = Load::new([Client::reader(0, PAGE)]);
         load.run(&mut cluster, seconds * SECOND);
         assert!(group(&cluster, 1, 0).is_untrusted());
-        cluster.vouch_for(1);
+        cluster.trust(1);
         let is_replaced = |cluster: &Cluster| (1..3).any(|at| group(cluster, at, 0).is_serving());
         assert!(load.run_until(&mut cluster, 2 * SECOND, is_replaced), "it stayed after {seconds} s");
     }

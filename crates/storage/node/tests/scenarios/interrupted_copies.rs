@@ -77,11 +77,8 @@ fn a_resumed_copy_repairs_what_the_follower_overwrote_with_an_old_entry() {
     (0..2).for_each(|_| assert_eq!(cluster.reply_within(SECOND), Some(Reply::Done)));
     cluster.run_within(SECOND / 2, |_| false);
     assert!(
-        cluster.machines[2]
-            .running
-            .as_ref()
-            .unwrap()
-            .0
+        cluster
+            .node(2)
             .group(CHUNK)
             .is_some_and(|group| { group.applied().prefix() < group.applied().last() })
     );

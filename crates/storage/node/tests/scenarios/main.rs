@@ -14,7 +14,9 @@ mod outrun_copies;
 mod partial_faults;
 mod removed_replicas;
 mod replaced_disk;
+mod restarts;
 mod restored_gateway;
+mod restored_machines;
 mod slow_disks;
 mod slow_links;
 mod space;
@@ -45,7 +47,7 @@ fn hundreds_of_idle_groups_wait_for_nothing_and_write_nothing() {
 
     let before = cluster.machines[0].drive.counts();
     let woke = cluster.run_within(30 * SECOND, |cluster| {
-        cluster.machines.iter().any(|machine| machine.running.as_ref().unwrap().0.busy_groups() > 0)
+        cluster.machines.iter().any(|machine| machine.running.as_ref().unwrap().busy_groups() > 0)
     });
     assert!(!woke);
     assert_eq!(cluster.machines[0].drive.counts(), before);
@@ -157,6 +159,9 @@ fn a_leader_whose_disk_hangs_commits_on_its_followers_and_is_replaced() {
 fn a_log_append_goes_round_any_one_connection_that_stands_still() {
     let mut cluster = Cluster::start(1, |_| {});
     cluster.kill(2);
+    // A new connection waits for its proof, and with one peer left there is only one way to get that.
+    full_and_failed::answers(&mut cluster, full_and_failed::write(0, 4096), "the first append");
+    full_and_failed::idle(&mut cluster, 1);
     for append in 0..200 {
         let stall = SECOND / 5;
         cluster.machines[append as usize % 2].host.stall_one(stall);
@@ -286,7 +291,7 @@ fn an_old_disk_stalls_the_chunk_while_the_only_other_holder_is_down() {
 }
 
 #[test]
-fn a_crashed_process_votes_at_once() {
+fn a_crashed_process_votes_once_the_owner_has_vouched_for_it() {
     let mut cluster = Cluster::start(1, |_| {});
     cluster.write(0..10);
     cluster.kill(0);

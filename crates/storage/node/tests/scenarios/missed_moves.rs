@@ -2,6 +2,7 @@
 
 use parvol_client::{Reply, Request};
 use parvol_types::Range;
+use parvol_types::control::NodeSpec;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
@@ -23,9 +24,16 @@ fn lose_the_leader_after_a_missed_move() -> Cluster {
 }
 
 #[track_caller]
-fn assert_serves(cluster: &mut Cluster) {
+fn assert_serves_once_trusted(cluster: &mut Cluster) {
     cluster.take_over();
     cluster.submit(Request::Read(Range::new(PAGE, PAGE)));
+    assert!(cluster.reply_within(10 * SECOND).is_none(), "a restarted voter counted on its own word");
+    for at in [BEHIND, NEWCOMER] {
+        // They are told nothing of the members.
+        let (spec, trusted) =
+            (cluster.node_spec(at, &cluster.layout()).unwrap(), Some(cluster.report(at).trust));
+        cluster.reconcile(at, NodeSpec { assignments: Vec::new(), trusted, ..spec });
+    }
     let reply = cluster.reply_within(10 * SECOND);
     assert!(reply == Some(Reply::Data(cluster.page(1))), "two sound voters do not serve");
     cluster.write([2]);
@@ -38,7 +46,7 @@ fn a_voter_that_missed_a_move_elects_a_newcomer_that_is_already_leaving() {
     let mut cluster = lose_the_leader_after_a_missed_move();
     cluster.start_move(NEWCOMER);
     cluster.boot(BEHIND);
-    assert_serves(&mut cluster);
+    assert_serves_once_trusted(&mut cluster);
 }
 
 #[test]
@@ -52,5 +60,5 @@ fn a_voter_that_was_told_of_a_move_elects_the_newcomer_after_a_restart_with_no_m
     cluster.has_manager = false;
     cluster.boot(BEHIND);
     cluster.boot(NEWCOMER);
-    assert_serves(&mut cluster);
+    assert_serves_once_trusted(&mut cluster);
 }

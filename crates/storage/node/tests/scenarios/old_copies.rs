@@ -1,20 +1,34 @@
 //! An old copy of a disk returns, and no manager says so (C9).
 
 use parvol_client::Request;
-use parvol_io::virt::Image;
+use parvol_io::virt::{Drive, Image, Inputs, Recorded};
+use parvol_node::Node;
 use parvol_types::Range;
 use parvol_types::limits::PEER_TRUST_IDS;
 
 use crate::SECOND;
-use crate::cluster::{Cluster, PAGE};
+use crate::cluster::{Cluster, PAGE, PORT};
+use crate::restored_machines::assert_waits_for_the_other_holder;
 
-/// Crashes machine 1, and takes its disk to another machine. Gives what is left behind.
-fn move_the_disk(cluster: &mut Cluster) -> Image {
-    cluster.kill(1);
+/// A machine that was suspended when its disk was copied. A node that starts draws a new trust id, so only this can
+/// come back under an old one.
+struct LeftBehind {
+    drive: Drive,
+    node: Node,
+}
+
+/// Suspends machine 1, and starts another on this image of its disk.
+fn replace_the_disk(cluster: &mut Cluster, image: &Image) -> LeftBehind {
     let machine = &mut cluster.machines[1];
-    let left_behind = machine.drive.snapshot();
+    let node = machine.running.take().unwrap().into_inner();
+    let drive = std::mem::replace(&mut machine.drive, cluster.world.drive(Default::default()));
+    machine.drive.restore(image);
     cluster.boot(1);
-    left_behind
+    LeftBehind { drive, node }
+}
+
+fn move_the_disk(cluster: &mut Cluster) -> LeftBehind {
+    replace_the_disk(cluster, &cluster.machines[1].drive.snapshot())
 }
 
 fn is_untrusted(cluster: &Cluster, at: usize) -> bool {
@@ -22,17 +36,19 @@ fn is_untrusted(cluster: &Cluster, at: usize) -> bool {
 }
 
 /// Has page 0 overwritten on machine 0 and the moved disk alone, and leaves the old copy with machine 2.
-fn assert_the_old_copy_does_not_vote(mut cluster: Cluster, image: Image) {
+fn assert_the_old_copy_does_not_vote(mut cluster: Cluster, old: LeftBehind) {
     cluster.run_until(|cluster| !is_untrusted(cluster, 1));
     cluster.kill(2);
     cluster.write([0]);
     (0..2).for_each(|at| cluster.kill(at));
-    cluster.machines[1].drive.restore(&image);
-    (1..3).for_each(|at| cluster.boot(at));
+    let machine = &mut cluster.machines[1];
+    machine.drive = old.drive;
+    machine.running = Some(Recorded::new(old.node, machine.host.listen(PORT), Inputs::new(false)));
+    cluster.boot(2);
 
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     assert!(cluster.reply_within(10 * SECOND).is_none(), "a read was served from the old copy");
-    assert!(cluster.machines[1].running.as_ref().unwrap().0.is_superseded());
+    assert!(cluster.node(1).is_superseded());
 
     cluster.kill(1);
     (0..2).for_each(|at| cluster.boot(at));
@@ -89,27 +105,25 @@ fn a_peer_remembers_the_last_run_of_a_disk_that_is_restored_with_a_long_history(
         (0..runs_since_image).for_each(|_| reboot(&mut cluster));
         cluster.settle();
 
-        cluster.kill(1);
-        let machine = &mut cluster.machines[1];
-        let left_behind = machine.drive.snapshot();
-        machine.drive.restore(&image);
-        cluster.boot(1);
+        let left_behind = replace_the_disk(&mut cluster, &image);
         assert_the_old_copy_does_not_vote(cluster, left_behind);
     }
 }
 
-/// Bug 47: a snapshot of a virtual machine holds the disk and the memory of one moment, and its node is then restarted.
+/// Bug 44: the only node that is left knows nothing of the later copy.
 #[test]
-fn a_node_that_starts_on_a_restored_machine_does_not_vote() {
-    let mut cluster = Cluster::start(1, |_| {});
-    cluster.write([0]);
-    cluster.settle();
-    cluster.kill(2);
-    let image = cluster.machines[1].drive.snapshot();
-    cluster.write([0]);
-    (0..2).for_each(|at| cluster.kill(at));
-    cluster.machines[1].drive.restore(&image);
-    (1..3).for_each(|at| cluster.boot(at));
-    cluster.submit(Request::Read(Range::new(0, PAGE)));
-    assert!(cluster.reply_within(10 * SECOND).is_none(), "a read was served from the restored machine");
+fn an_old_copy_does_not_vote_although_nobody_knows_of_the_later_one() {
+    for is_taken_over in [true, false] {
+        let mut cluster = Cluster::start(1, |_| {});
+        cluster.write([0]);
+        cluster.settle();
+        cluster.kill(2);
+        let old = move_the_disk(&mut cluster);
+        cluster.write([0]);
+        (0..2).for_each(|at| cluster.kill(at));
+        cluster.machines[1].drive = old.drive;
+        cluster.boot(1);
+        cluster.boot_trusted(2);
+        assert_waits_for_the_other_holder(cluster, is_taken_over);
+    }
 }

@@ -209,7 +209,7 @@ fn a_leader_that_cannot_read_its_intent_leaves_the_copy_to_another() {
     let mut cluster = Cluster::start(2, |config| config.group.retain_entries = 2);
     let chunk_state = |cluster: &Cluster, at: usize| {
         let chunk = ChunkId { volume: VolumeId(1), index: 0 };
-        cluster.machines[at].running.as_ref().unwrap().0.group(chunk).unwrap().chunk_state().clone()
+        cluster.node(at).group(chunk).unwrap().chunk_state().clone()
     };
     cluster.kill(2);
     (0..8).for_each(|page| cluster.trim(page..page + 1));

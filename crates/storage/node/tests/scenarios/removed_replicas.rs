@@ -21,7 +21,7 @@ fn after_a_move_and_a_trim() -> Cluster {
     for at in 0..cluster.machines.len() {
         let mut node_spec = cluster.node_spec(at, &cluster.layout()).unwrap();
         node_spec.assignments.retain(|assignment| assignment.chunk == MOVED);
-        cluster.machines[at].running.as_mut().unwrap().0.reconcile(node_spec).unwrap();
+        cluster.reconcile(at, node_spec);
     }
     let old = cluster.report(SMALL).replicas[0].replica;
     cluster.run_until(|cluster| {
@@ -44,7 +44,7 @@ fn a_removed_replica_frees_its_space_when_a_manager_retires_it() {
     let mut node_spec = cluster.node_spec(SMALL, &cluster.layout()).unwrap();
     node_spec.assignments.clear();
     node_spec.removals.push((MOVED, cluster.report(SMALL).replicas[0].replica));
-    cluster.machines[SMALL].running.as_mut().unwrap().0.reconcile(node_spec).unwrap();
+    cluster.reconcile(SMALL, node_spec);
     write_half_of_the_small_machine(&mut cluster);
 }
 

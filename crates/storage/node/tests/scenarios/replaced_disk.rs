@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, PAGE};
 const REBUILT: usize = 1;
 
 fn voters(cluster: &Cluster, at: usize) -> usize {
-    let node = &cluster.machines[at].running.as_ref().unwrap().0;
+    let node = cluster.node(at);
     node.group(ChunkId { volume: VolumeId(1), index: 0 }).unwrap().latest_members().voters.len()
 }
 
@@ -33,7 +33,7 @@ fn no_majority_needs_two_disks_of_one_node() {
         // The lost node and the old disk might be serving.
         cluster.submit(Request::Read(Range::new(0, PAGE)));
         assert_eq!(cluster.reply_within(10 * SECOND), None);
-        cluster.vouch_for_successor(REBUILT);
+        cluster.trust_successor(REBUILT);
         assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Data(cluster.page(0))));
         cluster.write(128..160);
         cluster.read_back();
@@ -48,7 +48,6 @@ fn no_majority_needs_two_disks_of_one_node() {
 fn an_old_disk_does_not_serve_with_the_lost_node_after_its_successor_was_trusted() {
     let (mut cluster, survivor, lost) = (Cluster::start(1, |_| {}), 0, 2);
     cluster.write([0]);
-    let old_page = cluster.page(0);
     cluster.settle();
     cluster.kill(REBUILT);
     let machine = &mut cluster.machines[REBUILT];
@@ -58,13 +57,19 @@ fn an_old_disk_does_not_serve_with_the_lost_node_after_its_successor_was_trusted
     cluster.run_until(|cluster| voters(cluster, survivor) == 4);
     cluster.kill(lost);
     cluster.run_within(SECOND, |_| false);
-    cluster.vouch_for_successor(REBUILT);
+    cluster.trust_successor(REBUILT);
     cluster.write([0]);
 
     [survivor, REBUILT].into_iter().for_each(|at| cluster.kill(at));
     cluster.machines[REBUILT].drive.restore(&image);
     [REBUILT, lost].into_iter().for_each(|at| cluster.boot(at));
-    cluster.submit(Request::Read(Range::new(0, PAGE)));
-    let is_old = cluster.reply_within(10 * SECOND) == Some(Reply::Data(old_page));
-    assert!(!is_old, "the old disk and the lost node served old data");
+    // The first owner knows what it was promised, and the second does not.
+    for _ in 0..2 {
+        cluster.submit(Request::Read(Range::new(0, PAGE)));
+        assert!(
+            cluster.reply_within(10 * SECOND).is_none(),
+            "the old disk and the lost node served old data"
+        );
+        cluster.take_over();
+    }
 }

@@ -86,8 +86,12 @@ fn a_read_does_not_return_what_the_gateway_has_forgotten_writing() {
 
 #[test]
 fn an_idle_gateway_stops_when_it_arms_its_chunks() {
-    let mut cluster = restored(in_use, |cluster| answers(cluster, write(0, 2), "the forgotten write"));
-    cluster.gateway_has_manager = true;
+    let mut cluster = restored(in_use, |cluster| {
+        answers(cluster, write(0, 2), "the forgotten write");
+        // Its next query uses up the token that is in the snapshot.
+        cluster.gateway_has_manager = true;
+        idle(cluster, 1);
+    });
     cluster.run_until(|cluster| cluster.volume.state() == State::Restored { chunk: 0 });
 }
 

@@ -8,7 +8,7 @@ use parvol_types::Range;
 use parvol_types::limits::{KIB, MIB, MIN_CHUNK_BYTES};
 
 use crate::SECOND;
-use crate::cluster::{Cluster, PAGE};
+use crate::cluster::{Cluster, PAGE, PAIRS};
 use crate::full_and_failed::group;
 use crate::load::{Client, Load};
 
@@ -204,28 +204,27 @@ fn the_elections_of_several_chunks_end_beside_a_slow_untrusted() {
     assert!(stall < 45 * SECOND, "a client waited {stall:?}");
 }
 
-/// Stops every machine, of which one may have missed a write, and submits a read.
+/// Stops every machine, of which one may have missed a write, and submits a read. The owner cannot vouch.
 fn stop_and_read(behind: Option<usize>) -> Cluster {
     let mut cluster = Cluster::start(1, |_| {});
     behind.into_iter().for_each(|at| cluster.kill(at));
     cluster.write([0]);
+    cluster.gateway_has_manager = false;
     (0..3).for_each(|at| cluster.kill(at));
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     cluster
 }
 
-const PAIRS: [(usize, usize); 6] = [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)];
-
 /// The hung voter backs candidates and never votes, so they wait ever longer until the operator acts.
 #[test]
-fn an_election_beside_a_hung_voter_ends_once_the_untrusted_replica_is_vouched_for() {
+fn an_election_beside_a_hung_voter_ends_once_the_untrusted_replica_is_trusted() {
     for (hung, untrusted) in PAIRS {
         for behind in [None, Some(0), Some(1), Some(2)] {
             let mut cluster = stop_and_read(behind);
             (0..3).for_each(|at| cluster.boot_beside(at, Some(untrusted)));
             cluster.machines[hung].drive.stall(true);
             assert!(cluster.reply_within(200 * SECOND).is_none());
-            cluster.vouch_for(untrusted);
+            cluster.trust(untrusted);
             let reply = cluster.reply_within(15 * SECOND);
             assert!(
                 reply.is_some(),
@@ -254,7 +253,7 @@ fn a_former_untrusted_that_only_a_hung_voter_backs_gives_way() {
         [hung, untrusted].into_iter().for_each(|at| cluster.boot_beside(at, Some(untrusted)));
         cluster.machines[hung].drive.stall(true);
         assert!(cluster.reply_within(5 * SECOND).is_none());
-        cluster.vouch_for(untrusted);
+        cluster.trust(untrusted);
         assert!(cluster.reply_within(5 * SECOND).is_none());
         cluster.boot(returning);
         assert!(
@@ -329,6 +328,7 @@ fn a_copy_goes_on_after_either_disk_has_become_very_slow() {
         let mut cluster = start_copy_beside_a_very_slow_disk(slow);
         cluster.machines[slow].drive.set_bytes_per_second(Some(20 * MIB));
         cluster.run_until(|cluster| cluster.counters(0).copy_bytes > 8 * MIB);
+        cluster.trust(2);
         cluster.machines[slow].drive.set_bytes_per_second(Some(128 * KIB));
         cluster.kill(1);
         let mut load = occasional_writes();
@@ -366,12 +366,13 @@ fn many_copies_share_a_very_slow_disk_with_a_chunk_that_needs_it() {
 /// Machine 2 returns in need of a copy of this many pages of each chunk. Machine 1 is dead, so the chunks wait for it.
 fn start_needed_copies(chunks: u32, pages: u64) -> Cluster {
     let mut cluster = Cluster::start(chunks, |config| config.group.retain_entries = 8);
+    cluster.add_bystander();
     cluster.kill(2);
     let firsts = (0..u64::from(chunks)).map(|chunk| chunk * MIN_CHUNK_BYTES / PAGE);
     cluster.write(firsts.flat_map(|first| first..first + pages));
     cluster.run_within(5 * SECOND, |_| false);
     cluster.kill(1);
-    cluster.boot(2);
+    cluster.boot_trusted(2);
     cluster
 }
 

@@ -10,6 +10,7 @@ use crate::full_and_failed::{group, idle, write};
 /// Machine 2 is down, and will need a copy of 512 KiB.
 fn with_a_voter_behind() -> Cluster {
     let mut cluster = Cluster::start(2, |config| config.group.retain_entries = 8);
+    cluster.add_bystander();
     cluster.kill(2);
     cluster.write(0..32);
     idle(&mut cluster, 2);

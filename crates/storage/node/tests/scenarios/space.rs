@@ -14,7 +14,7 @@ pub fn pages(mib: std::ops::Range<u64>) -> std::ops::Range<u64> {
 }
 
 fn is_log_only(cluster: &Cluster, at: usize) -> bool {
-    let (node, _) = cluster.machines[at].running.as_ref().unwrap();
+    let node = cluster.node(at);
     node.group(ChunkId { volume: VolumeId(1), index: 0 }).unwrap().is_log_only()
 }
 

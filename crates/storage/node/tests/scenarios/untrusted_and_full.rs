@@ -16,7 +16,7 @@ const WRITE_BYTES: u64 = 2 * MIB;
 
 /// The leader loses power just after a write that is larger than the full follower's headroom, and comes back.
 /// The second chunk holds what fills that follower.
-fn after_a_power_cut() -> Cluster {
+fn after_a_power_cut(can_vouch: bool) -> Cluster {
     let mut cluster = Cluster::with_capacities(2, [256, 256, 32]);
     cluster.write(pages(64..80));
     cluster.settle();
@@ -24,16 +24,17 @@ fn after_a_power_cut() -> Cluster {
     idle(&mut cluster, 1);
     assert!(cluster.report(FULL).full);
     answers(&mut cluster, write(WRITE_MIB, WRITE_BYTES), "the write");
+    cluster.gateway_has_manager = can_vouch;
     cluster.kill(UNTRUSTED);
     cluster.machines[UNTRUSTED].drive.lose_power();
     cluster.boot(UNTRUSTED);
-    idle(&mut cluster, 10);
     cluster
 }
 
-/// Ends the stall in one of the ways that the README names. No acknowledged write may be lost.
+/// Ends the stall that remains if the owner cannot vouch. No acknowledged write may be lost.
 fn assert_the_stall_ends(remedy: impl FnOnce(&mut Cluster)) {
-    let mut cluster = after_a_power_cut();
+    let mut cluster = after_a_power_cut(false);
+    idle(&mut cluster, 10);
     assert!(group(&cluster, UNTRUSTED, 0).is_untrusted());
     assert!((0..3).any(|at| group(&cluster, at, 0).is_leader()));
     assert!((0..3).all(|at| !group(&cluster, at, 0).is_serving()));
@@ -43,12 +44,24 @@ fn assert_the_stall_ends(remedy: impl FnOnce(&mut Cluster)) {
     cluster.run_until(|cluster| !group(cluster, UNTRUSTED, 0).is_untrusted());
 }
 
-/// Bug 125. The read overlaps no undecided write.
+/// Bug 125.
+#[test]
+fn the_owner_ends_the_stall_beside_a_full_follower_that_lacks_undecided_writes() {
+    let mut cluster = after_a_power_cut(true);
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(5 * SECOND) == Some(Reply::Data(cluster.page(0))));
+    assert_nothing_is_lost(&mut cluster);
+    cluster.write([0]);
+    assert!(cluster.report(FULL).full && !group(&cluster, UNTRUSTED, 0).is_untrusted());
+}
+
+/// What is left of bug 125. The read overlaps no undecided write.
 #[test]
 #[should_panic(expected = "a read beside an untrusted replica and a full follower got no answer")]
-fn known_issue_an_untrusted_replica_is_not_cleared_beside_a_full_follower_that_lacks_undecided_writes() {
+fn known_issue_without_a_vouch_a_replica_is_not_readmitted_beside_a_full_follower_that_lacks_undecided_writes()
+ {
     let read = Request::Read(Range::new(0, PAGE));
-    answers(&mut after_a_power_cut(), read, "a read beside an untrusted replica and a full follower");
+    answers(&mut after_a_power_cut(false), read, "a read beside an untrusted replica and a full follower");
 }
 
 #[test]
@@ -67,7 +80,7 @@ fn more_capacity_on_the_full_node_ends_the_stall() {
 
 #[test]
 fn trusting_the_untrusted_replica_ends_the_stall() {
-    assert_the_stall_ends(|cluster| cluster.vouch_for(UNTRUSTED));
+    assert_the_stall_ends(|cluster| cluster.trust(UNTRUSTED));
 }
 
 /// Bug 127. The full follower misses a trim of the first chunk, and the leader dies after an undecided write.
@@ -83,7 +96,7 @@ fn with_a_log_only_follower(trimmed_mib: std::ops::Range<u64>) -> Cluster {
     idle(&mut cluster, 5);
     answers(&mut cluster, write(WRITE_MIB, WRITE_BYTES), "the write");
     cluster.kill(UNTRUSTED);
-    cluster.boot(FULL);
+    cluster.boot_trusted(FULL);
     cluster.run_until(|cluster| group(cluster, FULL, 0).is_log_only());
     assert!(!group(&cluster, 1, 0).is_serving());
     cluster

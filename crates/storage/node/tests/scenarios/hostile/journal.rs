@@ -146,7 +146,7 @@ fn long_trims_that_free_nothing_stop_no_full_node() {
     perform(&mut owner, (1..).zip(offsets.map(|offset| Op::Zero(Range::new(offset, 16 * KIB)))));
     // What the trims took comes back, so that short ones work again.
     owner.cluster.run_until(|cluster| {
-        cluster.machines.iter().all(|it| it.running.as_ref().unwrap().0.spare_bytes() > 0)
+        cluster.machines.iter().all(|it| it.running.as_ref().unwrap().spare_bytes() > 0)
     });
     owner.check();
 }

@@ -70,7 +70,7 @@ impl HostileOwner {
     }
 
     pub fn node(&self, at: usize) -> Option<&Node> {
-        self.cluster.machines[at].running.as_ref().map(|(node, _)| node)
+        self.cluster.machines[at].running.as_deref()
     }
 
     /// Grows the volume, and tells these machines.
@@ -92,7 +92,7 @@ impl HostileOwner {
         let Some(mut node_spec) = self.cluster.node_spec(at, &self.layout) else { return };
         let record = self.epoch.number.to_le_bytes().repeat(64);
         node_spec.assignments.iter_mut().for_each(|assignment| assignment.record = record.clone());
-        self.cluster.machines[at].running.as_mut().unwrap().0.reconcile(node_spec).unwrap();
+        self.cluster.reconcile(at, node_spec);
     }
 
     /// Attaches, and fences every chunk.

@@ -36,7 +36,7 @@ impl Outsider {
             if told.contains(&at) {
                 node_spec.assignments[0].target.voters[0] = OUTSIDER;
             }
-            cluster.machines[at].running.as_mut().unwrap().0.reconcile(node_spec).unwrap();
+            cluster.reconcile(at, node_spec);
         }
         let mut net = host.listen(7000);
         let conn = net.connect(layout.nodes[FOLLOWER].address);
@@ -61,8 +61,11 @@ impl Outsider {
                         greeted.extend(parvol_wire::receive_hello(net, conn).unwrap().map(|_| conn));
                     }
                     while let Some(frame) = parvol_wire::receive::<PeerMessage>(net, conn).unwrap() {
-                        let PeerMessage::Group { group_message, .. } = frame.header else { continue };
-                        heard.push(group_message);
+                        match frame.header {
+                            PeerMessage::Prove => parvol_wire::send(net, conn, &PeerMessage::Proved),
+                            PeerMessage::Group { group_message, .. } => heard.push(group_message),
+                            _ => {}
+                        }
                     }
                 }
                 false
@@ -103,7 +106,7 @@ fn a_leaving_member_is_heard_until_the_manager_ends_the_move() {
         let (cluster, is_leaving) = (&mut outsider.cluster, !leaving.is_empty());
         let mut node_spec = cluster.node_spec(FOLLOWER, &cluster.layout()).unwrap();
         (node_spec.assignments[0].leaving, node_spec.keep_peers) = (leaving, true);
-        cluster.machines[FOLLOWER].running.as_mut().unwrap().0.reconcile(node_spec).unwrap();
+        cluster.reconcile(FOLLOWER, node_spec);
         assert_eq!(!outsider.say(ask_for_blocks()).is_empty(), is_leaving);
     }
 }

@@ -1,0 +1,180 @@
+//! A machine is set back to a snapshot, and the only other holder of a later write is lost (bug 47, C8, C9).
+//!
+//! The third voter lacks the write and has run without a break, so one vote of the restored machine would lose it.
+
+use parvol_client::{Reply, Request};
+use parvol_io::virt::{Inputs, Recording, SuspendedDrive, SuspendedNet};
+use parvol_node::Node;
+use parvol_types::limits::MIB;
+use parvol_types::{Range, Time};
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::{group, idle};
+
+const HOLDER: usize = 0;
+const RESTORED: usize = 1;
+const BEHIND: usize = 2;
+
+struct Snapshot {
+    drive: SuspendedDrive,
+    net: SuspendedNet,
+    memory: Recording<Node>,
+    clock: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Clock {
+    SetBack,
+    Current,
+}
+
+impl Snapshot {
+    fn take(cluster: &mut Cluster) -> Self {
+        let machine = &mut cluster.machines[RESTORED];
+        let clock = machine.clock(&cluster.world);
+        let node = machine.running.as_mut().unwrap();
+        Self { drive: machine.drive.suspend(), net: node.net().suspend(), memory: node.recording(), clock }
+    }
+
+    fn resume(&self, cluster: &mut Cluster, clock: Clock) {
+        let machine = &mut cluster.machines[RESTORED];
+        let (disk, (config, options, now)) =
+            (machine.drive.resume(&self.drive), machine.opened_with.unwrap());
+        let open = |inputs: &Inputs| Node::open(config, inputs.disk(disk), options, now).unwrap();
+        machine.running = Some(self.memory.replay(machine.host.resume(&self.net), open));
+        if clock == Clock::SetBack {
+            machine.clock_lag = cluster.world.now() - self.clock;
+        }
+    }
+}
+
+fn cut_apart(cluster: &Cluster, one: usize, other: usize) {
+    let [one, other] = [one, other].map(|at| &cluster.machines[at].host);
+    one.cut_to(other);
+    other.cut_to(one);
+}
+
+/// Takes a snapshot and applies `fault`. Page 0 is then overwritten on two machines, which lose power after every
+/// connection has been pinged.
+fn lose_both_holders(fault: impl FnOnce(&mut Cluster)) -> (Cluster, Snapshot) {
+    let mut cluster = Cluster::with_snapshots(|_| {});
+    cluster.write([0]);
+    cluster.settle();
+    let snapshot = Snapshot::take(&mut cluster);
+    cut_apart(&cluster, HOLDER, BEHIND);
+    fault(&mut cluster);
+    cluster.write([0]);
+    idle(&mut cluster, 3);
+    assert!(group(&cluster, BEHIND, 0).applied().last() < group(&cluster, HOLDER, 0).applied().last());
+    [HOLDER, RESTORED].into_iter().for_each(|at| cluster.cut_power(at));
+    (cluster, snapshot)
+}
+
+/// Page 0 is not read until machine 0 returns, and is then right. A new owner knows of no earlier write, so only the
+/// nodes can protect it.
+#[track_caller]
+pub fn assert_waits_for_the_other_holder(mut cluster: Cluster, is_taken_over: bool) {
+    if is_taken_over {
+        cluster.take_over();
+    }
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(20 * SECOND).is_none(), "a stale page was read");
+    assert!(group(&cluster, RESTORED, 0).is_untrusted() && !group(&cluster, BEHIND, 0).is_untrusted());
+    cluster.world.heal_net();
+    cluster.boot(HOLDER);
+    assert!(cluster.reply_within(10 * SECOND) == Some(Reply::Data(cluster.page(0))));
+    cluster.check();
+}
+
+#[test]
+fn a_node_that_starts_on_a_restored_machine_does_not_vote() {
+    for is_taken_over in [true, false] {
+        let (mut cluster, snapshot) = lose_both_holders(|_| {});
+        snapshot.resume(&mut cluster, Clock::SetBack);
+        cluster.kill(RESTORED);
+        cluster.boot(RESTORED);
+        assert_waits_for_the_other_holder(cluster, is_taken_over);
+    }
+}
+
+#[test]
+fn a_resumed_node_whose_old_connections_are_all_dead_reopens_as_untrusted() {
+    for (clock, is_taken_over) in [(Clock::SetBack, true), (Clock::SetBack, false), (Clock::Current, true)] {
+        let (mut cluster, snapshot) = lose_both_holders(|_| {});
+        snapshot.resume(&mut cluster, clock);
+        assert_waits_for_the_other_holder(cluster, is_taken_over);
+    }
+}
+
+/// The third voter resets the old connections at once and takes new ones. The lost machine's are silent, so the
+/// resumed node takes seconds to give up its last proved connection.
+#[test]
+fn a_resumed_node_does_not_vote_on_new_connections_while_it_waits_for_an_old_one() {
+    let (mut cluster, snapshot) = lose_both_holders(|_| {});
+    idle(&mut cluster, 10);
+    snapshot.resume(&mut cluster, Clock::SetBack);
+    assert_waits_for_the_other_holder(cluster, true);
+}
+
+/// No byte has passed between the two since the snapshot, so their connections would still work.
+#[test]
+fn a_peer_that_was_cut_off_has_closed_the_connections_of_the_snapshot() {
+    let (mut cluster, snapshot) = lose_both_holders(|cluster| cut_apart(cluster, RESTORED, BEHIND));
+    idle(&mut cluster, 2);
+    snapshot.resume(&mut cluster, Clock::SetBack);
+    cluster.world.heal_net();
+    assert_waits_for_the_other_holder(cluster, true);
+}
+
+/// The third voter was frozen with its clock, so it notices nothing.
+#[test]
+fn a_resumed_node_whose_clock_shows_the_gap_hangs_up_by_itself() {
+    let (mut cluster, snapshot) = lose_both_holders(|cluster| {
+        cluster.machines[BEHIND].is_paused = true;
+        cluster.machines[BEHIND].host.isolate(true);
+        // This peer keeps the third voter trusted.
+        cluster.machines[3].is_paused = true;
+    });
+    idle(&mut cluster, 2);
+    snapshot.resume(&mut cluster, Clock::Current);
+    for frozen in &mut cluster.machines[BEHIND..] {
+        (frozen.is_paused, frozen.clock_lag) = (false, cluster.world.now() - snapshot.clock);
+    }
+    cluster.world.heal_net();
+    assert_waits_for_the_other_holder(cluster, true);
+}
+
+/// Otherwise the operator's word, or a vouch, for its first life would hold for its second.
+#[test]
+fn a_snapshot_that_is_resumed_twice_draws_two_trust_ids() {
+    let mut cluster = Cluster::with_snapshots(|_| {});
+    cluster.machines[RESTORED].host.isolate(true);
+    cluster.run_until(|cluster| cluster.report(RESTORED).is_isolated);
+    let snapshot = Snapshot::take(&mut cluster);
+    cluster.world.heal_net();
+    let [first, second] = [(); 2].map(|()| {
+        cluster.cut_power(RESTORED);
+        snapshot.resume(&mut cluster, Clock::SetBack);
+        cluster.run_until(|cluster| !cluster.report(RESTORED).is_isolated);
+        cluster.report(RESTORED).trust
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
+fn a_resync_sends_again_what_a_restored_follower_had_acknowledged() {
+    let mut cluster = Cluster::with_snapshots(|config| config.group.retain_entries = 64);
+    cluster.kill(RESTORED);
+    cluster.write(0..1024);
+    idle(&mut cluster, 1);
+    cluster.boot(RESTORED);
+    let before = cluster.counters(HOLDER).copy_bytes;
+    cluster.run_until(|cluster| cluster.counters(HOLDER).copy_bytes > before + 4 * MIB);
+    let snapshot = Snapshot::take(&mut cluster);
+    cluster.run_until(|cluster| cluster.counters(HOLDER).copy_bytes > before + 12 * MIB);
+    cluster.cut_power(RESTORED);
+    idle(&mut cluster, 5);
+    snapshot.resume(&mut cluster, Clock::SetBack);
+    cluster.check();
+}
