@@ -231,6 +231,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [147](bugs/147-probes-end-a-needed-resync.md): Over a long round trip, a gateway's probes kept ending the resync that it waited for.
 - [148](bugs/148-resync-queue-does-not-shrink.md): A resync's queue did not shrink on a disk that had become slow.
 - [149](bugs/149-throttle-ends-before-a-promotion.md): Writes stopped being slowed just before a learner could be promoted.
+- [150](bugs/150-restored-gateway-vouches.md): A restored gateway vouched for replicas that had forgotten a write.
+- [151](bugs/151-order-around-a-forgotten-number.md): A restored gateway's overlapping writes were applied in the wrong order.
 - [160](bugs/160-late-write-of-a-replaced-client.md): A replaced client's late write undid its successor's.
 - [161](bugs/161-order-after-many-segments.md): After 4,096 TCP segments, an earlier write won.
 - [165](bugs/165-delete-without-a-terminal.md): `volume delete` asked nothing when there was no terminal.

@@ -18,7 +18,7 @@ use crate::{Fault, Probe, Simulation, Violation};
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 /// On top of that for repair, which the manager may do one chunk at a time.
 const TIMEOUT_PER_CHUNK: Duration = Duration::from_secs(1);
-const CLUSTER_SUMMARY: Duration = Duration::from_millis(10);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// Longer than any wait that a group keeps no timer for.
 const QUIET_FOR: Duration = Duration::from_secs(6);
 /// What an empty store may still use, beside the 64th of its file that its journal need not sweep.
@@ -37,7 +37,7 @@ impl Simulation {
             if waited >= most {
                 return Ok(false);
             }
-            self.run_for(CLUSTER_SUMMARY.max(waited / 50))?;
+            self.run_for(LOOK_EVERY.max(waited / 50))?;
         }
         Ok(true)
     }
@@ -48,7 +48,7 @@ impl Simulation {
         awaited: &'static str,
         holds: impl FnMut(&mut Self) -> bool,
     ) -> Result<(), Violation> {
-        self.demand_within(TIMEOUT, awaited, holds)
+        self.demand_with_operator(TIMEOUT, awaited, holds)
     }
 
     /// The same for what may have to wait until every chunk has moved.
@@ -57,7 +57,7 @@ impl Simulation {
         awaited: &'static str,
         holds: impl FnMut(&mut Self) -> bool,
     ) -> Result<(), Violation> {
-        self.demand_within(self.time_to_move_every_chunk(), awaited, holds)
+        self.demand_with_operator(self.time_to_move_every_chunk(), awaited, holds)
     }
 
     pub(crate) fn time_to_move_every_chunk(&self) -> Duration {
@@ -140,9 +140,6 @@ impl Simulation {
             self.free_space()?;
         }
         self.compare_replicas()?;
-        for machine in &mut self.machines {
-            machine.has_lost_its_store = false;
-        }
         self.expect_owners_to_vouch();
         count("audits", 1);
         Ok(())
@@ -157,7 +154,7 @@ impl Simulation {
 
     fn demand_convergence(&mut self) -> Result<(), Violation> {
         self.demand("the writes that there is room for", |simulation| simulation.is_idle())?;
-        self.demand_after_moves("three cleared voters for every chunk", |simulation| simulation.is_whole())?;
+        self.demand_after_moves("three trusted voters for every chunk", |simulation| simulation.is_whole())?;
         let mut stirred = self.now();
         self.demand_after_moves("silence", |simulation| {
             if !simulation.is_quiet() {
@@ -200,7 +197,7 @@ impl Simulation {
         groups
     }
 
-    /// Whether every chunk has three cleared voters in sync, and no other replica is left anywhere (C13).
+    /// Whether every chunk has three trusted voters in sync, and no other replica is left anywhere (C13).
     pub fn is_whole(&self) -> bool {
         let layouts = self.histories.keys().filter_map(|&volume| self.control.attachment(self.now(), volume));
         let chunks: usize = layouts.map(|attachment| attachment.layout.chunks.len()).sum();
@@ -253,7 +250,7 @@ impl Simulation {
             {
                 return Ok(digest);
             }
-            self.run_for(CLUSTER_SUMMARY)?;
+            self.run_for(LOOK_EVERY)?;
         }
         let state = format!("node {node}, chunk {chunk}, {range:?}\n{}", self.describe());
         Err(Violation::Stuck { awaited: "a replica to be repaired", state })
@@ -295,7 +292,7 @@ impl Simulation {
                 });
                 _ = writeln!(
                     text,
-                    "  chunk {chunk}: {replica}, term {term}, {data_bytes} bytes, untrusted replica: {untrusted} {}",
+                    "  chunk {chunk}: {replica}, term {term}, {data_bytes} bytes, untrusted: {untrusted} {}",
                     leading.unwrap_or_default()
                 );
             }

@@ -19,14 +19,14 @@ pub(crate) const CLUSTER: ClusterId = ClusterId(7);
 
 /// The contents of the metadata store.
 #[derive(Clone)]
-pub(crate) struct Backup {
+pub struct Backup {
     cluster: ClusterId,
     /// Each decision, with its revision.
     commits: Vec<(u64, Vec<Change>)>,
 }
 
 impl Backup {
-    pub fn without_last_commit(mut self) -> Self {
+    pub(crate) fn without_last_commit(mut self) -> Self {
         self.commits.pop();
         self
     }
@@ -40,6 +40,8 @@ pub(crate) struct Control {
     pub cluster: Option<Cluster>,
     /// The nodes that cannot reach the manager, though they reach everyone else.
     pub hidden: BTreeSet<NodeId>,
+    /// Whether gateways are told of no change to their layouts, as when their watches lag.
+    pub withholds_layouts: bool,
     tenure: u64,
     balanced_at: Option<u64>,
     /// The time of the last round.
@@ -60,6 +62,7 @@ impl Control {
             stored: Backup { cluster: CLUSTER, commits: Vec::new() },
             cluster: Some(cluster),
             hidden: BTreeSet::new(),
+            withholds_layouts: false,
             tenure: 1,
             balanced_at: None,
             now: Time::default(),
@@ -211,14 +214,14 @@ impl Control {
                 running.wants_node_spec = true;
             }
         }
-        for gateway in gateways.iter_mut().filter(|gateway| !gateway.process.is_paused) {
+        for gateway in gateways.iter_mut().filter(|gateway| gateway.is_running()) {
             let volume = gateway.id;
             gateway.query_manager(now, |query| self.answer_owner(now, volume, query));
         }
-        for gateway in
-            gateways.iter_mut().filter(|gateway| !gateway.process.is_paused && rng.random_ratio(1, 4))
-        {
-            if let Some(attachment) = self.layout(now, gateway.id) {
+        for gateway in gateways.iter_mut().filter(|gateway| gateway.is_running() && rng.random_ratio(1, 4)) {
+            if !self.withholds_layouts
+                && let Some(attachment) = self.layout(now, gateway.id)
+            {
                 gateway.follow(attachment);
             }
         }
@@ -236,7 +239,6 @@ impl Control {
                     ..cluster.answer_owner(now, volume, &latest).ok()?
                 }
             }
-            Some(MetadataMistake::AnySessionContinued) => OwnerReply { is_continued: true, ..reply },
             _ => reply,
         })
     }

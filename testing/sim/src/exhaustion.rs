@@ -18,9 +18,7 @@ const LEAST_SPARE_BYTES: u64 = 16 * KIB;
 impl Simulation {
     /// Takes the operator's next step if a stall is at a limit. Returns whether there was one.
     pub(crate) fn relieve_exhaustion(&mut self) -> Result<bool, Violation> {
-        // A restart of full nodes may find a store too damaged to open, while a full replica is still untrusted.
-        let lost = self.machines.iter().find(|machine| machine.has_lost_its_store).map(|machine| machine.id);
-        if self.end_permitted_waits(lost)? || self.end_permitted_waits(self.broken)? {
+        if self.end_permitted_waits(self.broken)? {
             return Ok(true);
         }
         let blocked = self.blocked_volume();

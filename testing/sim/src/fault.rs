@@ -7,7 +7,7 @@ use parvol_io::Net;
 use parvol_io::virt::{Failure, Host, Image, Latency};
 use parvol_types::control::ReplicaReport;
 use parvol_types::limits::{MIB, MIN_STORE_BYTES, STORE_MARGIN_BYTES};
-use parvol_types::{NodeId, VolumeId};
+use parvol_types::{ChunkId, NodeId, VolumeId};
 use parvol_wire::{Caller, Request, RequestBody};
 use rand::Rng as _;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -116,6 +116,10 @@ faults! {
     TakeOverFromPaused,
     /// The same from one that is cut off.
     TakeOverFromIsolated,
+    /// A snapshot is taken of each idle gateway's memory.
+    SaveGateways,
+    /// Each gateway that has a snapshot goes on from it, as soon as the manager can notice that (C8).
+    RestoreGateways,
     /// A volume gains a chunk.
     Grow,
     /// A volume is deleted and another is made.
@@ -201,7 +205,13 @@ impl Simulation {
             Fault::BackUp => machine.backup = machine.drive.snapshot(),
             Fault::RollBack => replace_disk(machine, &machine.backup.clone(), rng.random()),
             Fault::SaveMemory if self.plan.restores_memory() => machine.save_memory(self.world.now()),
-            Fault::SaveMemory => {}
+            Fault::SaveGateways if self.plan.restores_gateways() => {
+                self.gateways.iter_mut().for_each(|gateway| gateway.save_memory(self.world.now()))
+            }
+            Fault::SaveMemory | Fault::SaveGateways => {}
+            Fault::RestoreGateways => {
+                self.gateways.iter_mut().for_each(|gateway| gateway.restore_memory(self.world.now()))
+            }
             Fault::RestoreMemory => machine.restore_memory(),
             Fault::Drain => {
                 _ = self.control.decide(|cluster| cluster.set_admin_state(node, AdminState::Drain))
@@ -269,7 +279,11 @@ impl Simulation {
                 }
             }
             Fault::Reset | Fault::HoldUp | Fault::BadSectors | Fault::FlipData | Fault::FlipMetadata => {}
-            Fault::Inspect | Fault::Verify | Fault::SaveMemory => {}
+            Fault::Inspect
+            | Fault::Verify
+            | Fault::SaveMemory
+            | Fault::SaveGateways
+            | Fault::RestoreGateways => {}
             Fault::BackUp | Fault::KillGateway | Fault::TakeOver | Fault::Grow | Fault::ReplaceVolume => {}
         }
     }
@@ -334,6 +348,11 @@ impl Simulation {
     fn inspect(&mut self, node: NodeId) {
         let Some(report) = self.report(node) else { return };
         let Some(&ReplicaReport { chunk, .. }) = report.replicas.choose(&mut self.rng) else { return };
+        self.inspect_chunk(node, chunk);
+    }
+
+    /// Does what [`Fault::Inspect`] does, to one chunk.
+    pub fn inspect_chunk(&mut self, node: NodeId, chunk: ChunkId) {
         let mut probe = Probe::new(self, chunk.volume);
         let conn = probe.connect(self, node, Some(Caller::Client { volume: chunk.volume }));
         for range in self.plan.workload.ends_of_a_chunk() {
@@ -381,5 +400,5 @@ fn replace_disk(machine: &mut Machine, image: &Image, keeps_machine: bool) {
         machine.lose_power()
     }
     machine.drive.restore(image);
-    machine.is_restoring = false;
+    (machine.is_restoring, machine.has_witness) = (false, false);
 }

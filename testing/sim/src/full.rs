@@ -27,7 +27,7 @@ impl Simulation {
         if !self.plan.is_short_of_space() {
             let end = self.now() + TIMEOUT;
             self.run_with_operator(self.broken, |simulation| simulation.is_idle())?;
-            return self.demand_within(end - self.now(), awaited, |simulation| simulation.is_idle());
+            return self.demand_with_operator(end - self.now(), awaited, |simulation| simulation.is_idle());
         }
         act_as("audit", 0);
         tracing::trace!(awaited, "waits");

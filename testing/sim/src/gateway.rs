@@ -1,21 +1,27 @@
 //! One attachment of a volume, with the client that uses it.
 
+mod snapshot;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use parvol_api::Attachment;
 use parvol_client::{Failure, Options, Reply, Request, RequestId, State, Volume};
-use parvol_io::virt::{Host, VirtNet};
+use parvol_io::virt::{Host, Inputs, Recorded};
 use parvol_types::control::Layout;
 use parvol_types::limits::SECTOR_BYTES;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{ChunkId, Epoch, Range, Time, VolumeId};
 use rand::{Rng as _, SeedableRng};
 
+use self::snapshot::Snapshot;
 use crate::process::Process;
 use crate::recorder::{act_as, count};
 use crate::workload::cost;
 use crate::{History, Plan, Rng, Turn, Violation, Workload, fill};
+
+/// How long a gateway that has stopped waits for the answers to its requests.
+const DRAIN: Duration = Duration::from_secs(5);
 
 pub(crate) struct Gateway {
     pub id: VolumeId,
@@ -34,8 +40,16 @@ pub(crate) struct Gateway {
     /// How many of its chunks have answered since its session with the manager last broke, as far as the
     /// simulator is sure. It must be able to vouch for their replicas (C9).
     pub vouches_for_chunks: usize,
-    volume: Volume,
-    net: VirtNet,
+    volume: Recorded<Volume>,
+    attached_with: (Attachment, Options),
+    snapshot: Option<Snapshot>,
+    /// Present while its machine is off, to go on from the snapshot.
+    resume_at: Option<Time>,
+    is_restored: bool,
+    /// When it noticed that.
+    noticed_restore_at: Option<Time>,
+    /// Whether it has since answered what it could, so that its process has ended.
+    pub has_exited: bool,
     rng: Rng,
     workload: Workload,
     /// Whether the manager tells it of later owners. If not, only nodes do.
@@ -65,9 +79,20 @@ impl Gateway {
         plan: &Plan,
         rng: &mut Rng,
     ) -> Self {
-        let Attachment { epoch, layout, .. } = attachment;
+        let (id, epoch) = (attachment.layout.volume, attachment.epoch);
+        let attached_with = (attachment, Options { io_timeout });
+        let volume = Recorded::new(
+            snapshot::attach(&attached_with),
+            host.start(),
+            Inputs::new(plan.restores_gateways()),
+        );
+        #[cfg(feature = "planted-faults")]
+        let volume = plan.owner_mistake.into_iter().fold(volume, |mut volume, fault| {
+            volume.call(move |volume, _| volume.plant(fault));
+            volume
+        });
         Self {
-            id: layout.volume,
+            id,
             epoch,
             process: Process::start(plan, rng),
             appetite: 0,
@@ -78,9 +103,13 @@ impl Gateway {
             has_io_timeout: io_timeout.is_some(),
             is_isolated: false,
             vouches_for_chunks: 0,
-            volume: Volume::attach(layout, epoch, Options { io_timeout })
-                .expect("the manager's layouts are sound"),
-            net: host.start(),
+            volume,
+            attached_with,
+            snapshot: None,
+            resume_at: None,
+            is_restored: false,
+            noticed_restore_at: None,
+            has_exited: false,
             host,
             rng: Rng::from_rng(rng),
             workload: plan.workload,
@@ -92,14 +121,29 @@ impl Gateway {
     }
 
     pub fn follow(&mut self, attachment: Attachment) {
-        let is_news = attachment.layout != *self.volume.layout();
-        self.volume.set_layout(attachment.layout).expect("a volume only grows");
-        if self.hears_of_owners && attachment.epoch > self.epoch {
-            self.volume.set_owner(attachment.epoch);
-            self.process.wake();
-        } else if is_news {
+        let Attachment { epoch, layout, .. } = attachment;
+        if layout != *self.volume.layout() {
+            self.volume.call(|volume, _| volume.set_layout(layout)).expect("a volume only grows");
             self.process.wake();
         }
+        if self.hears_of_owners && epoch > self.epoch {
+            self.volume.call(move |volume, _| volume.set_owner(epoch));
+            self.process.wake();
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        !self.process.is_paused && self.resume_at.is_none()
+    }
+
+    /// Whether C9 counts on its word for a chunk's replicas. It cannot excuse itself by failing to arm the chunk.
+    pub fn must_vouch_for(&self, chunk: ChunkId) -> bool {
+        (chunk.index as usize) < self.vouches_for_chunks
+            || self.resume_at.is_none() && self.volume.can_vouch_for(chunk.index)
+    }
+
+    pub fn is_attaching(&self) -> bool {
+        self.volume.state() == State::Attaching
     }
 
     /// Cuts it off from the nodes and the manager, or ends that.
@@ -112,8 +156,11 @@ impl Gateway {
     pub fn query_manager(&mut self, now: Time, answer: impl FnOnce(&OwnerQuery) -> Option<OwnerReply>) {
         self.act();
         let clock = self.process.clock(now);
-        if let Some(query) = self.volume.poll_manager_query(clock) {
+        if let Some(query) = self.volume.call(move |volume, _| volume.poll_manager_query(clock)) {
             let reply = if self.is_isolated { None } else { answer(&query) };
+            if let Some(snapshot) = &mut self.snapshot {
+                snapshot.is_token_used |= reply.is_some();
+            }
             let may_hear = self.hears_of_owners || self.volume.state() == State::Attaching;
             self.late_reply = Some(reply.filter(|reply| may_hear || reply.epoch <= self.epoch));
             if self.rng.random_ratio(1, 4) {
@@ -124,7 +171,7 @@ impl Gateway {
         if !reply.as_ref().is_some_and(|reply| reply.is_continued) {
             self.vouches_for_chunks = 0;
         }
-        self.volume.handle_manager_reply(clock, reply);
+        self.volume.call(move |volume, _| volume.handle_manager_reply(clock, reply));
         self.process.wake();
     }
 
@@ -163,6 +210,12 @@ impl Gateway {
     /// The first thing that it waits for although it neither is a write to a chunk that `may_stall`,
     /// nor has to wait behind one.
     pub fn first_unexcused(&self, may_stall: impl Fn(ChunkId) -> bool) -> Option<String> {
+        if self.has_exited {
+            return None;
+        }
+        if self.resume_at.is_some() {
+            return Some("its machine to be resumed".into());
+        }
         if self.volume.state() == State::Attaching {
             return Some("its takeover".into());
         }
@@ -216,12 +269,18 @@ impl Gateway {
 
     /// Whether it waits for nothing and wants nothing.
     pub fn is_idle(&self) -> bool {
-        self.volume.is_idle() && self.volume.state() != State::Attaching && !self.is_hungry()
+        self.has_exited
+            || self.resume_at.is_none()
+                && self.volume.is_idle()
+                && self.volume.state() != State::Attaching
+                && !self.is_hungry()
     }
 
     /// Its client goes away without its answers, and another takes its place.
     pub fn disconnect(&mut self) {
-        std::mem::take(&mut self.in_flight).into_keys().for_each(|id| self.volume.abandon(id));
+        std::mem::take(&mut self.in_flight)
+            .into_keys()
+            .for_each(|id| self.volume.call(move |volume, _| volume.abandon(id)));
         self.stalled = 0;
         self.process.wake();
     }
@@ -240,11 +299,14 @@ impl Gateway {
     }
 
     pub fn next_step(&mut self) -> Option<Time> {
-        self.process.next_step(self.net.has_news() || self.may_submit())
+        self.resume_at.or(self.process.next_step(self.volume.net().has_news() || self.may_submit()))
     }
 
     pub fn step(&mut self, now: Time, history: &mut History) -> Result<(), Violation> {
         self.act();
+        if self.resume_at.take().is_some() {
+            self.resume(now);
+        }
         let clock = self.process.clock(now);
         while self.may_submit() {
             let planned = self.script.pop_front().or_else(|| {
@@ -273,19 +335,20 @@ impl Gateway {
                 is_read: matches!(request, Request::Read(_) | Request::Extents(_)),
             };
             self.submitted += 1;
-            match self.volume.submit(clock, request) {
+            match self.volume.call(move |volume, _| volume.submit(clock, request)) {
                 Ok(id) => drop(self.in_flight.insert(id, in_flight)),
-                Err(failure) => history.answer(turn, &Err(failure))?,
+                Err(failure) => self.record(history, turn, &Err(failure))?,
             }
         }
-        self.volume.step(clock, &mut self.net);
+        self.volume.call(move |volume, net| volume.step(clock, net));
         match self.volume.state() {
             State::Ready => history.owned(self.epoch),
+            State::Restored { .. } if self.is_restored => _ = self.noticed_restore_at.get_or_insert(now),
             State::Restored { chunk } => panic!("chunk {chunk} has commands that its owner did not send"),
             State::Broken { chunk } => panic!("a node refused a command for chunk {chunk} as invalid"),
             State::Attaching | State::Fenced { .. } => {}
         }
-        while let Some(completion) = self.volume.poll() {
+        while let Some(completion) = self.volume.call(|volume, _| volume.poll()) {
             let InFlight { turn, range, is_write, is_read } =
                 self.in_flight.remove(&completion.id).expect("a request ends once");
             if !is_write && !is_read && completion.result == Err(Failure::TimedOut { certain: false }) {
@@ -294,13 +357,28 @@ impl Gateway {
             self.stalled = self.stalled.min(self.in_flight.len());
             tracing::trace!(%turn, outcome = outcome(&completion.result), "answered");
             count(outcome(&completion.result), 1);
-            history.answer(turn, &completion.result)?;
+            self.record(history, turn, &completion.result)?;
         }
         if self.volume.is_idle() {
             self.overdue_trims.clear();
         }
+        self.has_exited |=
+            self.noticed_restore_at.is_some_and(|at| self.volume.is_idle() || now - at >= DRAIN);
         self.process.stepped(now, self.volume.deadline());
         if self.process.is_spinning() { Err(Violation::Spinning(self.describe(now))) } else { Ok(()) }
+    }
+
+    /// A gateway that has noticed its restore fails every request, and promises nothing about any of them.
+    fn record(
+        &self,
+        history: &mut History,
+        turn: Turn,
+        answer: &Result<Reply, Failure>,
+    ) -> Result<(), Violation> {
+        match answer {
+            Err(Failure::Refused) if self.is_restored && self.volume.standing_failure().is_some() => Ok(()),
+            _ => history.answer(turn, answer),
+        }
     }
 
     pub fn is_hungry(&self) -> bool {

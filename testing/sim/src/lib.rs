@@ -39,6 +39,7 @@ mod violation;
 mod workload;
 
 pub use capacity::Capacity;
+pub use control::Backup;
 pub use fault::Fault;
 pub use history::{History, Turn};
 pub use metadata::MetadataMistake;

@@ -36,10 +36,10 @@ pub(crate) struct Machine {
     pub is_restoring: bool,
     /// Cut off from the manager.
     pub is_isolated: bool,
-    /// Whether damage has kept its store from opening since the last audit.
-    pub has_lost_its_store: bool,
     /// Whether its disk has ever been damaged, which may keep it from opening.
     pub is_damaged: bool,
+    /// Whether release 0.1.0 would take its disk for current, by a file in its memory or the mark of a clean shutdown.
+    pub has_witness: bool,
 }
 
 /// One run of a node's process.
@@ -101,8 +101,8 @@ impl Machine {
             snapshot: None,
             is_restoring: false,
             is_isolated: false,
-            has_lost_its_store: false,
             is_damaged: false,
+            has_witness: true,
         }
     }
 
@@ -118,7 +118,9 @@ impl Machine {
             index_memory_bytes: [0, 64 * KIB, GIB][(plan.seed + u64::from(self.id.0)) as usize % 3],
             ..StoreOptions::new(self.capacity.store_bytes, rng.random())
         };
-        let config = Config { id: self.id, ..plan.node };
+        let was_witnessed = std::mem::replace(&mut self.has_witness, true);
+        let group = plan.witnessed_settings.filter(|_| was_witnessed).unwrap_or(plan.node.group);
+        let config = Config { id: self.id, group, ..plan.node };
         let errors = self.drive.counts().errors;
         let (inputs, clock) = (Inputs::new(plan.restores_memory()), process.clock(now));
         let opened = Node::open(config, inputs.disk(self.drive.open()), options, clock);
@@ -152,7 +154,6 @@ impl Machine {
             {
                 tracing::warn!(%error, "a store was too damaged to open");
                 self.drive.restore(&Image::default());
-                self.has_lost_its_store = true;
             }
             Err(error) => return Err(Violation::Unstartable(self.id, error.to_string())),
         }
@@ -165,6 +166,7 @@ impl Machine {
     }
 
     pub fn lose_power(&mut self) {
+        self.has_witness = false;
         self.host.lose_power();
         self.drive.lose_power();
         self.kill();

@@ -46,11 +46,29 @@ pub enum MetadataMistake {
     UnconfirmedGrowth,
     /// The manager lets an owner vouch although it knows of a later one.
     AnyOwnerConfirmed,
-    /// An owner's session survives a restore of the metadata.
-    AnySessionContinued,
 }
 
 impl Simulation {
+    /// The metadata as it is now.
+    pub fn back_up_metadata(&self) -> Backup {
+        self.control.backup()
+    }
+
+    /// Restarts the manager on a backup.
+    pub fn restore_metadata(&mut self, backup: Backup) {
+        self.control.restore(self.now(), Some(backup));
+    }
+
+    /// Cuts these nodes, and no others, off from the manager alone.
+    pub fn hide_from_manager(&mut self, nodes: &[NodeId]) {
+        self.control.hidden = nodes.iter().copied().collect();
+    }
+
+    /// Keeps gateways from hearing of changes to their layouts, or ends that.
+    pub fn withhold_layouts(&mut self, withholds: bool) {
+        self.control.withholds_layouts = withholds;
+    }
+
     /// Sets the metadata back in a healed cluster, recovers it, and audits. `backup` is from before a storm.
     pub(crate) fn set_metadata_back(&mut self, mut backup: Backup) -> Result<(), Violation> {
         self.create_a_volume_if_none()?;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use parvol_consensus::Settings;
 use parvol_io::virt::{DriveConfig, Latency, NetConfig};
 use parvol_manager::cluster::Policy;
 use parvol_node::{Config, Ordering};
@@ -62,6 +63,11 @@ pub struct Plan {
     pub sets_metadata_back: bool,
     /// Planted by a test.
     pub metadata_mistake: Option<MetadataMistake>,
+    /// Planted by a test, in every gateway.
+    #[cfg(feature = "planted-faults")]
+    pub owner_mistake: Option<parvol_client::Fault>,
+    /// Planted by a test: the groups' settings in each run of a node whose disk release 0.1.0 would have trusted.
+    pub witnessed_settings: Option<Settings>,
 }
 
 impl Plan {
@@ -112,6 +118,9 @@ impl Plan {
             fault_gap: Duration::from_millis(one_of(rng, [10, 100, 400, 1500])),
             sets_metadata_back: seed % 4 == 3,
             metadata_mistake: None,
+            #[cfg(feature = "planted-faults")]
+            owner_mistake: None,
+            witnessed_settings: None,
         };
         match rng.random_range(0..3) {
             0 => plan.short_of_space(rng),
@@ -163,7 +172,12 @@ impl Plan {
 
     /// Whether processes must be recorded, so that their memory can be restored.
     pub(crate) fn restores_memory(&self) -> bool {
-        self.rollback == Some(Rollback::Memory) || self.faults.contains(&Fault::RestoreMemory)
+        self.rollback.is_some_and(Rollback::includes_memory) || self.faults.contains(&Fault::RestoreMemory)
+    }
+
+    /// The same for gateways.
+    pub(crate) fn restores_gateways(&self) -> bool {
+        self.rollback == Some(Rollback::MemoryAndGateways) || self.faults.contains(&Fault::RestoreGateways)
     }
 
     /// The settings that ship, on three nodes with one volume of two chunks. Scenarios begin here.
@@ -202,6 +216,9 @@ impl Plan {
             fault_gap: Duration::ZERO,
             sets_metadata_back: false,
             metadata_mistake: None,
+            #[cfg(feature = "planted-faults")]
+            owner_mistake: None,
+            witnessed_settings: None,
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::control::CLUSTER;
 use crate::machine::PORT;
 use crate::{Simulation, Violation};
 
-const CLUSTER_SUMMARY: Duration = Duration::from_millis(2);
+const LOOK_EVERY: Duration = Duration::from_millis(2);
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A caller that speaks to nodes directly.
@@ -56,7 +56,7 @@ impl Probe {
         parvol_wire::send(&mut self.net, conn, &Request::new(self.tag, chunk, ask));
         let start = simulation.now();
         while simulation.now() - start < TIMEOUT {
-            simulation.run_for(CLUSTER_SUMMARY)?;
+            simulation.run_for(LOOK_EVERY)?;
             while let Some(frame) =
                 parvol_wire::receive::<Response>(&mut self.net, conn).expect("a node sends frames")
             {

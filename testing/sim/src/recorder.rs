@@ -32,6 +32,13 @@ pub fn record<T>(prints: bool, run: impl FnOnce() -> T) -> (T, Reached) {
     (run(), REACHED.take())
 }
 
+/// Has this thread print all that is logged if `SIM_TRACE` is set, which tells the story of a scenario.
+pub(crate) fn print_if_asked() {
+    if std::env::var_os("SIM_TRACE").is_some() {
+        record(true, || ());
+    }
+}
+
 /// Runs something that has been counted and printed once already.
 pub(crate) fn silently<T>(run: impl FnOnce() -> T) -> T {
     let (prints, reached) = (PRINTS.replace(false), REACHED.take());

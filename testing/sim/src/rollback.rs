@@ -40,6 +40,8 @@ pub enum Rollback {
     Disk,
     /// Its disk and its memory (bug 47).
     Memory,
+    /// The same, and the gateways that run on its machine (bug 150).
+    MemoryAndGateways,
     /// Its disk, as of a clean shutdown, and the metadata of the same moment (bug 45).
     DiskAndMetadata,
     /// Its store was moved to another machine and trusted there. The first machine starts again (bug 44).
@@ -50,8 +52,18 @@ pub enum Rollback {
 
 impl Rollback {
     /// Every kind.
-    pub const ALL: [Self; 5] =
-        [Self::Disk, Self::Memory, Self::DiskAndMetadata, Self::MovedStore, Self::ReplacedDisk];
+    pub const ALL: [Self; 6] = [
+        Self::Disk,
+        Self::Memory,
+        Self::MemoryAndGateways,
+        Self::DiskAndMetadata,
+        Self::MovedStore,
+        Self::ReplacedDisk,
+    ];
+
+    pub(crate) fn includes_memory(self) -> bool {
+        matches!(self, Self::Memory | Self::MemoryAndGateways)
+    }
 }
 
 impl Simulation {
@@ -78,8 +90,12 @@ impl Simulation {
 
         let last_absence = one_of(&mut self.rng, ABSENCES);
         self.inflict(last_absence, holder);
-        let restore = if rollback == Rollback::Memory { Fault::RestoreMemory } else { Fault::RollBack };
+        let restore = if rollback.includes_memory() { Fault::RestoreMemory } else { Fault::RollBack };
         self.inflict(restore, restored);
+        self.machine(restored).has_witness = rollback != Rollback::Disk;
+        if rollback == Rollback::MemoryAndGateways {
+            self.inflict(Fault::RestoreGateways, restored);
+        }
         if rollback == Rollback::DiskAndMetadata {
             self.control.restore(self.now(), Some(metadata));
             // A new manager says little until it has had time to hear from the nodes.
@@ -121,6 +137,7 @@ impl Simulation {
         let faults: &[Fault] = match rollback {
             Rollback::Disk => &[Fault::BackUp],
             Rollback::Memory => &[Fault::SaveMemory],
+            Rollback::MemoryAndGateways => &[Fault::SaveMemory, Fault::SaveGateways],
             Rollback::DiskAndMetadata => &[Fault::Shutdown, Fault::BackUp],
             Rollback::MovedStore => &[Fault::Kill, Fault::BackUp],
             Rollback::ReplacedDisk => &[],

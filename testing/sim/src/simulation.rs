@@ -14,7 +14,7 @@ use rand::{Rng as _, SeedableRng};
 use crate::control::Control;
 use crate::gateway::Gateway;
 use crate::machine::Machine;
-use crate::recorder::set_time;
+use crate::recorder::{count, print_if_asked, set_time};
 use crate::verification::Verification;
 use crate::{History, Plan, Rng, Violation, fill};
 
@@ -42,6 +42,7 @@ pub struct Simulation {
 impl Simulation {
     /// Starts the nodes, makes the volumes and attaches them. Nothing waits for the first elections.
     pub fn start(plan: Plan) -> Result<Self, Violation> {
+        print_if_asked();
         let mut rng = Rng::seed_from_u64(!plan.seed);
         let world = World::new(rng.random());
         world.configure_net(plan.net);
@@ -109,6 +110,7 @@ impl Simulation {
             self.next_control =
                 now + self.rng.random_range(Duration::from_millis(1)..=self.plan.control_pause);
             self.gateways.retain(|gateway| !(gateway.is_fenced() && gateway.is_idle()));
+            self.replace_a_restored_gateway();
         }
         for machine in &mut self.machines {
             if machine.next_step().is_some_and(|due| due <= now) {
@@ -126,6 +128,19 @@ impl Simulation {
             }
         }
         self.verification.as_mut().map_or(Ok(()), |verification| verification.step_if_due(now))
+    }
+
+    /// A gateway exits once it has noticed its restore, and the operator attaches the volume again.
+    fn replace_a_restored_gateway(&mut self) {
+        let Some(at) = self.gateways.iter().position(|it| it.has_exited) else {
+            return;
+        };
+        let volume = self.gateways[at].id;
+        let has_successor = self.gateways[at + 1..].iter().any(|gateway| gateway.id == volume);
+        if has_successor || self.attach(volume, None).is_some() {
+            count("restored gateways that stopped", 1);
+            self.gateways.remove(at);
+        }
     }
 
     /// Gives every gateway, fenced or not, about this many small requests' worth of work.
@@ -165,6 +180,18 @@ impl Simulation {
     /// A node's place on the network.
     pub fn host(&self, node: NodeId) -> Host {
         self.machines[node.0 as usize - 1].host.clone()
+    }
+
+    /// The place of a volume's latest gateway on the network.
+    pub fn owner_host(&mut self, volume: VolumeId) -> Host {
+        self.owner(volume).host.clone()
+    }
+
+    /// Has a node go on from its snapshot at once, whether or not its peers can notice that.
+    pub fn resume(&mut self, node: NodeId, sets_clock_back: bool) {
+        let now = self.now();
+        self.machine(node).lose_power();
+        self.machine(node).resume(now, sets_clock_back);
     }
 
     /// A node's part in a group, if it runs and has one.

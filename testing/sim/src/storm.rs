@@ -68,6 +68,7 @@ impl Simulation {
             self.inflict(Fault::BackUp, victim);
             self.machine(victim).snapshot = None;
             self.inflict(Fault::SaveMemory, victim);
+            self.inflict(Fault::SaveGateways, victim);
             let metadata = self.control.backup();
             if self.plan.is_short_of_space() && self.rng.random() {
                 self.fill_volumes()?;
@@ -100,6 +101,9 @@ impl Simulation {
         for number in 0..self.plan.faults_per_round {
             let fault = *self.plan.faults.choose(&mut self.rng).expect("some fault is on");
             let node = if fault.loses_data() { storm.victim } else { self.any_node() };
+            if self.plan.restores_gateways() && self.rng.random_ratio(1, 3) {
+                self.inflict(Fault::SaveGateways, node);
+            }
             // What is late on one connection and not on another is what leaves holes.
             if self.rng.random_bool(self.plan.hold_up_chance) {
                 self.inflict(Fault::HoldUp, node);
@@ -181,15 +185,18 @@ impl Simulation {
             self.heal_machine(victim);
             let outage = one_of(&mut self.rng, OUTAGES);
             self.run_for(Duration::ZERO)?;
-            // Replicas that the storm has made untrusted replicas may first regain their votes, though not catch up.
+            // Replicas that the storm has made untrusted may first regain their votes, though not catch up.
             let most = one_of(&mut self.rng, [Duration::ZERO, Duration::from_secs(5)]);
-            self.run_until(most, |simulation| simulation.untrusted_replicas_beside(victim).is_empty())?;
+            self.run_until(most, |simulation| simulation.untrusted_replicas_beside(Some(victim)).is_empty())?;
             self.inflict(outage, victim);
         }
         self.demand_answers_to("answers with one node broken")?;
         if self.rng.random() {
             self.demand_node_spec_reconciled(victim)?;
-            self.inflict(Fault::StopManager, victim);
+            // A restored gateway may have been replaced meanwhile, and a takeover needs the manager.
+            if !self.gateways.iter().any(|gateway| gateway.is_attaching()) {
+                self.inflict(Fault::StopManager, victim);
+            }
         }
         self.burst(100);
         if self.plan.is_short_of_space() {

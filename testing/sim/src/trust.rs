@@ -8,13 +8,16 @@ use std::time::Duration;
 
 use parvol_consensus::Group;
 use parvol_types::control::ReplicaReport;
-use parvol_types::{ChunkId, NodeId};
+use parvol_types::{ChunkId, NodeId, ReplicaId};
 
+use crate::audit::TIMEOUT;
 use crate::recorder::count;
 use crate::{Fault, Simulation, Violation};
 
 /// How long the operator waits before trusting a disk.
 const TRUST_AFTER: Duration = Duration::from_secs(15);
+/// A manager that returns may make further replicas, which are untrusted too.
+const MOST_VISITS: usize = 2;
 
 impl Simulation {
     /// Every chunk has been serving for some seconds, with the manager up.
@@ -41,11 +44,27 @@ impl Simulation {
         Ok(())
     }
 
-    /// Returns whether there were any. Only `missing` can have lost data, so it is right to trust the others.
+    /// Like [`Self::demand_within`], but the time starts again whenever it ends in a wait that C9 permits.
+    pub(crate) fn demand_with_operator(
+        &mut self,
+        timeout: Duration,
+        awaited: &'static str,
+        mut holds: impl FnMut(&mut Self) -> bool,
+    ) -> Result<(), Violation> {
+        for _ in 0..MOST_VISITS {
+            match self.demand_within(timeout, awaited, &mut holds) {
+                Err(Violation::Stuck { .. }) if self.end_permitted_waits(self.broken)? => {}
+                outcome => return outcome,
+            }
+        }
+        self.demand_within(timeout, awaited, holds)
+    }
+
+    /// Returns whether there were any. It is right to trust every node that has lost no data.
     pub(crate) fn end_permitted_waits(&mut self, missing: Option<NodeId>) -> Result<bool, Violation> {
-        let mut untrusted_replicas =
-            missing.map(|node| self.untrusted_replicas_beside(node)).unwrap_or_default();
-        untrusted_replicas.retain(|untrusted| !self.must_owner_vouch(untrusted.chunk));
+        let mut untrusted_replicas = self.untrusted_replicas_beside(missing);
+        untrusted_replicas
+            .retain(|it| Some(it.replica.node) != self.victim && !self.must_owner_vouch(it.chunk));
         if untrusted_replicas.is_empty() {
             return Ok(false);
         }
@@ -56,19 +75,21 @@ impl Simulation {
     /// Runs `parvol node trust` on the nodes of these replicas, which needs a manager.
     pub(crate) fn trust(&mut self, untrusted_replicas: Vec<ReplicaReport>) -> Result<(), Violation> {
         self.cure(Fault::StopManager, NodeId(1));
-        for node in untrusted_replicas.iter().map(|untrusted| untrusted.replica.node).collect::<BTreeSet<_>>()
-        {
-            count("disks that the operator trusted", 1);
-            self.demand("`node trust` to work", |simulation| {
-                let now = simulation.now();
-                simulation.control.decide(|cluster| cluster.trust(now, node)).is_some()
-            })?;
-        }
-        Ok(())
+        let nodes = BTreeSet::from_iter(untrusted_replicas.iter().map(|untrusted| untrusted.replica.node));
+        nodes.into_iter().try_for_each(|node| self.trust_node(node))
     }
 
-    /// The voters on other nodes that are untrusted replicas, in the chunks that have a voter on this node.
-    pub(crate) fn untrusted_replicas_beside(&self, node: NodeId) -> Vec<ReplicaReport> {
+    /// Runs `parvol node trust` until the manager takes it.
+    pub fn trust_node(&mut self, node: NodeId) -> Result<(), Violation> {
+        count("disks that the operator trusted", 1);
+        self.demand_within(TIMEOUT, "`node trust` to work", |simulation| {
+            let now = simulation.now();
+            simulation.control.decide(|cluster| cluster.trust(now, node)).is_some()
+        })
+    }
+
+    /// The untrusted voters of the chunks that lack another voter: one on `missing`, or one that its node does not hold.
+    pub(crate) fn untrusted_replicas_beside(&self, missing: Option<NodeId>) -> Vec<ReplicaReport> {
         let mut untrusted_replicas = Vec::new();
         for (chunk, replicas) in self.groups() {
             // Replicas may disagree on the members, and each counts by its own.
@@ -79,9 +100,13 @@ impl Simulation {
                 })
             };
             let is_untrusted_voter = |it: &&ReplicaReport| {
-                it.untrusted && it.replica.node != node && voters().any(|&id| id == it.replica)
+                it.untrusted && Some(it.replica.node) != missing && voters().any(|&id| id == it.replica)
             };
-            if voters().any(|voter| voter.node == node) {
+            let is_gone = |voter: &ReplicaId| {
+                self.machines[voter.node.0 as usize - 1].running.is_some()
+                    && replicas.iter().all(|it| it.replica != *voter)
+            };
+            if voters().any(|voter| Some(voter.node) == missing || is_gone(voter)) {
                 untrusted_replicas.extend(replicas.iter().filter(is_untrusted_voter).cloned());
             }
         }
@@ -90,7 +115,6 @@ impl Simulation {
 
     fn must_owner_vouch(&self, chunk: ChunkId) -> bool {
         let owner = self.gateways.iter().rfind(|gateway| gateway.id == chunk.volume);
-        self.control.cluster.is_some()
-            && owner.is_some_and(|owner| (chunk.index as usize) < owner.vouches_for_chunks)
+        self.control.cluster.is_some() && owner.is_some_and(|owner| owner.must_vouch_for(chunk))
     }
 }

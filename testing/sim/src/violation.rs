@@ -33,3 +33,17 @@ pub enum Violation {
     #[error("a process crashed: {0}")]
     Panic(String),
 }
+
+impl Violation {
+    /// Whether a client was told something false, or would be by another replica.
+    pub fn is_wrong_answer(&self) -> bool {
+        !matches!(
+            self,
+            Self::Refused(_)
+                | Self::Stuck { .. }
+                | Self::Unstartable(..)
+                | Self::Spinning(_)
+                | Self::Panic(_)
+        )
+    }
+}

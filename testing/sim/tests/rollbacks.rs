@@ -1,17 +1,450 @@
-//! Restores of a disk, of a disk with its memory, and of a disk with the metadata.
+//! Restores (C8, C9). Each scenario must pass as it is, and must give a wrong answer once its condition is removed.
+//!
+//! In all of them A leads at first, and C misses what B is about to forget.
+#![cfg(feature = "planted-faults")]
 
-use parvol_sim::{Plan, Rollback, Violation, soak};
+mod common;
 
-/// Bugs 44, 45, 47 and 65.
+use std::time::Duration;
+
+use parvol_client::{Fault as OwnerFault, Request};
+use parvol_consensus::{Fault as NodeFault, Settings};
+use parvol_sim::{Fault, MetadataMistake, Plan, Probe, Rollback, Simulation, Soak, Violation, soak};
+use parvol_types::limits::KIB;
+use parvol_types::{NodeId, Range};
+use parvol_wire::RequestBody;
+
+use self::common::{CHUNK, LONG, Outcome, PAGE, VOLUME, cut, start, write};
+
+/// Long enough for a restore to be noticed, and for a vouch and an election after it.
+const A_WHILE: Duration = Duration::from_secs(10);
+const SEEDS: u64 = 4;
+
+/// Bugs 47, 45, 44 and 65.
 #[test]
-fn known_issue_all_rollbacks_but_that_of_a_disk_alone_give_wrong_answers() {
-    for rollback in Rollback::ALL {
-        let plans = (0..).map(Plan::draw).filter(|plan| plan.rollback == Some(rollback)).take(100);
-        let soak = soak(plans.map(|plan| Plan { rounds: 0, ..plan }), 6, |_| true);
-        let is_wrong = |violation: &Violation| {
-            matches!(violation, Violation::Missed { .. } | Violation::Flipped { .. } | Violation::Unfenced(_))
-        };
-        soak.failed.iter().for_each(|failed| println!("{rollback:?}: {failed}"));
-        assert_eq!(soak.failed.iter().any(|failed| is_wrong(&failed.1)), rollback != Rollback::Disk);
+fn the_rule_that_trusts_a_witness_is_caught() {
+    for rollback in
+        [Rollback::Memory, Rollback::DiskAndMetadata, Rollback::MovedStore, Rollback::ReplacedDisk]
+    {
+        let plans =
+            (0..).map(Plan::draw).filter(|plan| plan.rollback == Some(rollback)).take(300).map(|plan| {
+                let trusting = Settings { planted: Some(NodeFault::UntrustedVotes), ..plan.node.group };
+                Plan { rounds: 0, witnessed_settings: Some(trusting), ..plan }
+            });
+        let wrong =
+            |soak: &Soak| soak.failed.iter().find(|it| it.1.is_wrong_answer()).map(ToString::to_string);
+        let soak = soak(plans, 4, |soak| wrong(soak).is_none());
+        let found = wrong(&soak).unwrap_or_else(|| panic!("{rollback:?} was missed"));
+        println!("{rollback:?}, after {} seeds: {found}", soak.passed.len());
     }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Mistake {
+    Node(NodeFault),
+    Owner(OwnerFault),
+    Manager(MetadataMistake),
+}
+
+fn guards<const NODES: usize>(
+    mistakes: &[Mistake],
+    scenario: impl Fn(&mut Simulation, [NodeId; NODES]) -> Outcome,
+) {
+    let run = |seed, mistakes: &[Mistake]| {
+        let mut plan =
+            Plan { faults: vec![Fault::RestoreMemory, Fault::RestoreGateways], ..Plan::plain(seed) };
+        // Only a drain moves a replica.
+        plan.policy.repair_wait = 100 * LONG;
+        for &mistake in mistakes {
+            match mistake {
+                Mistake::Node(fault) => plan.node.group.planted = Some(fault),
+                Mistake::Owner(fault) => plan.owner_mistake = Some(fault),
+                Mistake::Manager(mistake) => plan.metadata_mistake = Some(mistake),
+            }
+        }
+        let (mut cluster, nodes) = start(plan)?;
+        // This opens the connections that later writes take.
+        (0..4).try_for_each(|_| write(&mut cluster, PAGE))?;
+        cluster.run_for(A_WHILE)?;
+        scenario(&mut cluster, nodes)
+    };
+    (0..SEEDS).for_each(|seed| run(seed, &[]).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    let mut violations =
+        (0..SEEDS).filter_map(|seed| run(seed, mistakes).err()).inspect(|it| println!("{it}"));
+    assert!(violations.any(|violation| violation.is_wrong_answer()), "{mistakes:?} was missed");
+}
+
+fn restore_disk(cluster: &mut Simulation, node: NodeId) {
+    cluster.inflict(Fault::RollBack, node);
+    cluster.cure(Fault::RollBack, node);
+}
+
+/// B forgets all that `forgotten` does while C is down. Then A is down, and C is back.
+fn forget(
+    cluster: &mut Simulation,
+    [a, b, c]: [NodeId; 3],
+    forgotten: impl FnOnce(&mut Simulation) -> Outcome,
+) -> Outcome {
+    cluster.inflict(Fault::Kill, c);
+    cluster.inflict(Fault::BackUp, b);
+    forgotten(cluster)?;
+    cluster.inflict(Fault::Kill, a);
+    restore_disk(cluster, b);
+    cluster.cure(Fault::Kill, c);
+    Ok(())
+}
+
+/// The latest owner reads, if it can.
+fn read(cluster: &mut Simulation) -> Outcome {
+    cluster.submit(VOLUME, Request::Read(PAGE))?;
+    cluster.run_for(A_WHILE)
+}
+
+/// A new owner, who knows of no write, reads if it can.
+fn take_over(cluster: &mut Simulation) -> Outcome {
+    cluster.detach(VOLUME);
+    cluster.demand("an attachment", |cluster| cluster.attach(VOLUME, None).is_some())?;
+    read(cluster)
+}
+
+fn heal_and_audit(cluster: &mut Simulation) -> Outcome {
+    cluster.heal()?;
+    cluster.audit()
+}
+
+fn serves(cluster: &Simulation, node: NodeId) -> bool {
+    cluster.group(node, CHUNK).is_some_and(|group| group.is_serving())
+}
+
+#[test]
+fn a_node_that_starts_is_untrusted() {
+    guards(&[Mistake::Node(NodeFault::TrustAfterRestart)], |cluster, nodes| {
+        forget(cluster, nodes, |cluster| write(cluster, PAGE))?;
+        take_over(cluster)?;
+        heal_and_audit(cluster)
+    });
+}
+
+/// B is restored with its memory, and finds C again before it has given up on A.
+fn restore_memory(cluster: &mut Simulation, [a, b, c, _]: [NodeId; 4]) -> Outcome {
+    cut(cluster, a, c);
+    cluster.inflict(Fault::SaveMemory, b);
+    write(cluster, PAGE)?;
+    [a, b].into_iter().for_each(|node| cluster.inflict(Fault::PowerLoss, node));
+    cluster.run_for(A_WHILE)?;
+    cluster.resume(b, true);
+    take_over(cluster)?;
+    heal_and_audit(cluster)
+}
+
+#[test]
+fn a_new_connection_proves_nothing() {
+    guards(&[Mistake::Node(NodeFault::NewConnectionProves)], restore_memory);
+}
+
+#[test]
+fn a_node_that_has_lost_every_proved_connection_is_untrusted() {
+    guards(&[Mistake::Node(NodeFault::TrustAfterIsolation)], restore_memory);
+}
+
+/// No byte passes between B and C from B's snapshot until it may go on from there, and A is lost meanwhile.
+fn forget_unseen(cluster: &mut Simulation, [a, b, c]: [NodeId; 3]) -> Outcome {
+    [a, b].into_iter().for_each(|node| cut(cluster, node, c));
+    cluster.inflict(Fault::SaveMemory, b);
+    write(cluster, PAGE)?;
+    [a, b].into_iter().for_each(|node| cluster.inflict(Fault::PowerLoss, node));
+    cluster.run_for(LONG)
+}
+
+fn reconnect(cluster: &Simulation, one: NodeId, other: NodeId) {
+    cluster.host(one).reconnect_to(&cluster.host(other));
+    cluster.host(other).reconnect_to(&cluster.host(one));
+}
+
+#[test]
+fn a_silent_peers_connections_are_closed() {
+    guards(&[Mistake::Node(NodeFault::KeepSilentConnections)], |cluster, [a, b, c, _]| {
+        forget_unseen(cluster, [a, b, c])?;
+        cluster.resume(b, true);
+        reconnect(cluster, b, c);
+        take_over(cluster)?;
+        heal_and_audit(cluster)
+    });
+}
+
+/// C and D are frozen with their clocks, so only B's own clock can tell.
+#[test]
+fn a_node_that_was_held_up_hangs_up_on_every_peer() {
+    guards(&[Mistake::Node(NodeFault::ForgiveHoldUp)], |cluster, [a, b, c, d]| {
+        for node in [c, d] {
+            cluster.inflict(Fault::Pause, node);
+            cluster.inflict(Fault::SaveMemory, node);
+        }
+        forget_unseen(cluster, [a, b, c])?;
+        [b, c, d].into_iter().for_each(|node| cluster.resume(node, node != b));
+        reconnect(cluster, b, c);
+        take_over(cluster)?;
+        heal_and_audit(cluster)
+    });
+}
+
+/// This restore is the one that C8 excepts, so only the owner that lives on is protected.
+#[test]
+fn a_leader_that_no_peer_saw_restored_does_not_serve_its_owner() {
+    guards(&[Mistake::Node(NodeFault::ServeWithoutAcked)], |cluster, [a, b, c]| {
+        cut(cluster, a, c);
+        cluster.inflict(Fault::SaveMemory, a);
+        write(cluster, PAGE)?;
+        cluster.inflict(Fault::Kill, b);
+        cluster.resume(a, true);
+        reconnect(cluster, a, c);
+        read(cluster)
+    });
+}
+
+#[test]
+fn a_pair_that_lacks_an_acknowledged_write_waits() {
+    guards(&[Mistake::Node(NodeFault::VouchWithoutAcked)], |cluster, nodes| {
+        forget(cluster, nodes, |cluster| write(cluster, PAGE))?;
+        read(cluster)?;
+        take_over(cluster)?;
+        heal_and_audit(cluster)
+    });
+}
+
+#[test]
+fn a_pair_on_an_earlier_term_history_waits() {
+    guards(&[Mistake::Node(NodeFault::VouchWithoutHeard)], |cluster, [a, b, c]| {
+        // C alone stores a write and the second owner's fence.
+        cluster.inflict(Fault::BackUp, a);
+        cluster.inflict(Fault::StallDisk, a);
+        cluster.inflict(Fault::Kill, b);
+        cluster.write(VOLUME, PAGE)?;
+        cluster.run_for(Duration::from_millis(20))?;
+        cluster.detach(VOLUME);
+        cluster.attach(VOLUME, None);
+        cluster.run_for(Duration::from_millis(100))?;
+        forget(cluster, [a, b, c], |cluster| {
+            // A has synced neither, so the operator is right. The second owner finds the write absent.
+            restore_disk(cluster, a);
+            cluster.cure(Fault::StallDisk, a);
+            cluster.cure(Fault::Kill, b);
+            cluster.run_for(A_WHILE)?;
+            [a, b].into_iter().try_for_each(|node| cluster.trust_node(node))?;
+            read(cluster)?;
+            cluster.demand_answers()
+        })?;
+        read(cluster)?;
+        heal_and_audit(cluster)
+    });
+}
+
+/// The owner and C hear nothing of some elections.
+fn elect_unheard(cluster: &mut Simulation, [a, b]: [NodeId; 2]) -> Outcome {
+    cluster.owner_host(VOLUME).isolate(true);
+    let mut probe = Probe::new(cluster, VOLUME);
+    for node in [b, a].repeat(3) {
+        probe.ask(cluster, node, CHUNK, RequestBody::Lead)?;
+        cluster.run_for(Duration::from_secs(1))?;
+    }
+    cluster.inflict(Fault::Kill, a);
+    cluster.owner_host(VOLUME).isolate(false);
+    Ok(())
+}
+
+#[test]
+fn a_vouched_leader_outranks_one_that_a_forgotten_vote_elected() {
+    guards(
+        &[Mistake::Node(NodeFault::VouchWithoutJump), Mistake::Owner(OwnerFault::VouchWithoutFloor)],
+        |cluster, nodes @ [a, b, _]| {
+            forget(cluster, nodes, |cluster| elect_unheard(cluster, [a, b]))?;
+            write(cluster, PAGE)?;
+            nodes.into_iter().for_each(|node| cluster.inflict(Fault::Kill, node));
+            cluster.heal()?;
+            take_over(cluster)?;
+            cluster.audit()
+        },
+    );
+}
+
+/// A applies a write with B's help, and its answer is held up. B forgets, and elects a leader with C.
+fn drop_an_applied_write(cluster: &mut Simulation, [a, b, c, _]: [NodeId; 4]) -> Outcome {
+    let owner = cluster.owner_host(VOLUME);
+    cut(cluster, a, c);
+    cluster.host(a).cut_to(&owner);
+    [b, c].into_iter().for_each(|node| owner.cut_large_packets_to(&cluster.host(node)));
+    cluster.inflict(Fault::BackUp, b);
+    cluster.write(VOLUME, PAGE)?;
+    cluster.run_for(Duration::from_millis(20))?;
+    cut(cluster, a, b);
+    restore_disk(cluster, b);
+    cluster.demand("a vouched election", |cluster| serves(cluster, b) || serves(cluster, c))
+}
+
+#[test]
+fn an_answer_that_comes_after_the_vouch_does_not_count() {
+    guards(&[Mistake::Owner(OwnerFault::VouchWithoutFloor)], |cluster, nodes @ [a, _, _, _]| {
+        drop_an_applied_write(cluster, nodes)?;
+        cluster.host(a).reconnect_to(&cluster.owner_host(VOLUME));
+        cluster.run_for(A_WHILE)?;
+        take_over(cluster)?;
+        heal_and_audit(cluster)
+    });
+}
+
+#[test]
+fn a_replica_that_applied_a_dropped_write_is_reset() {
+    guards(&[Mistake::Node(NodeFault::JoinDespiteDivergence)], |cluster, nodes| {
+        drop_an_applied_write(cluster, nodes)?;
+        take_over(cluster)?;
+        heal_and_audit(cluster)
+    });
+}
+
+/// The first owner reaches no node while a second one attaches and writes, and B forgets that.
+fn forget_a_takeover(cluster: &mut Simulation, nodes: [NodeId; 3]) -> Outcome {
+    forget(cluster, nodes, |cluster| {
+        cluster.inflict(Fault::TakeOverFromPaused, nodes[0]);
+        write(cluster, PAGE)
+    })
+}
+
+fn wake_the_first_owner(cluster: &mut Simulation) -> Outcome {
+    cluster.cure(Fault::TakeOverFromPaused, NodeId(1));
+    cluster.burst(10);
+    cluster.run_for(LONG)
+}
+
+#[test]
+fn a_fenced_owner_cannot_vouch() {
+    guards(&[Mistake::Manager(MetadataMistake::AnyOwnerConfirmed)], |cluster, nodes| {
+        forget_a_takeover(cluster, nodes)?;
+        wake_the_first_owner(cluster)?;
+        heal_and_audit(cluster)
+    });
+}
+
+#[test]
+fn nor_can_it_with_a_manager_that_has_forgotten_the_takeover() {
+    guards(&[Mistake::Owner(OwnerFault::VouchUnarmed)], |cluster, nodes| {
+        let metadata = cluster.back_up_metadata();
+        forget_a_takeover(cluster, nodes)?;
+        cluster.restore_metadata(metadata);
+        wake_the_first_owner(cluster)
+    });
+}
+
+/// D takes the place of C, which is down.
+fn replace_c(cluster: &mut Simulation, [a, _, c, _]: [NodeId; 4]) -> Outcome {
+    cluster.inflict(Fault::Drain, c);
+    cluster.demand("the move", |cluster| {
+        cluster.group(a, CHUNK).unwrap().chunk_state().members.all().all(|member| member.node != c)
+    })?;
+    cluster.run_for(A_WHILE)
+}
+
+/// If B and C served a write now, A and D would miss it. They have forgotten nothing, so the operator is right.
+fn write_to_the_old_members(cluster: &mut Simulation, [a, b, c, d]: [NodeId; 4]) -> Outcome {
+    cluster.write(VOLUME, PAGE)?;
+    cluster.run_for(LONG)?;
+    [b, c].into_iter().for_each(|node| cluster.inflict(Fault::Kill, node));
+    [a, d].into_iter().for_each(|node| cluster.cure(Fault::Kill, node));
+    cluster.detach(VOLUME);
+    cluster.hide_from_manager(&[]);
+    Ok(())
+}
+
+fn read_from_the_new_members(cluster: &mut Simulation, [a, _, _, d]: [NodeId; 4]) -> Outcome {
+    cluster.run_for(A_WHILE)?;
+    [a, d].into_iter().try_for_each(|node| cluster.trust_node(node))?;
+    take_over(cluster)?;
+    cluster.demand_answers()
+}
+
+#[test]
+fn a_voter_that_may_have_been_removed_does_not_count() {
+    guards(&[Mistake::Node(NodeFault::VouchOutsideTarget)], |cluster, nodes @ [a, b, c, d]| {
+        forget(cluster, [a, b, c], |cluster| {
+            // The owner's layout stays the one that lists all four.
+            cluster.inflict(Fault::Pause, d);
+            cluster.inflict(Fault::Drain, c);
+            cluster.run_for(Duration::from_secs(1))?;
+            cluster.withhold_layouts(true);
+            cluster.cure(Fault::Pause, d);
+            replace_c(cluster, nodes)
+        })?;
+        cluster.hide_from_manager(&[b, c]);
+        [b, c].into_iter().for_each(|node| cut(cluster, node, d));
+        write_to_the_old_members(cluster, nodes)?;
+        read_from_the_new_members(cluster, nodes)
+    });
+}
+
+#[test]
+fn nor_does_one_in_the_target_of_restored_metadata() {
+    guards(&[Mistake::Node(NodeFault::VouchForAnyGeneration)], |cluster, nodes @ [a, b, c, d]| {
+        let (old, mut current) = (cluster.back_up_metadata(), None);
+        forget(cluster, [a, b, c], |cluster| {
+            replace_c(cluster, nodes)?;
+            current = Some(cluster.back_up_metadata());
+            cluster.hide_from_manager(&nodes);
+            cluster.restore_metadata(old);
+            cluster.run_for(LONG)
+        })?;
+        cluster.inflict(Fault::Kill, d);
+        cluster.hide_from_manager(&[]);
+        write_to_the_old_members(cluster, nodes)?;
+        cluster.restore_metadata(current.unwrap());
+        read_from_the_new_members(cluster, nodes)
+    });
+}
+
+/// It writes as often as it has forgotten, so the numbers alone do not tell.
+#[test]
+fn a_restored_gateway_is_not_told_that_another_write_was_its_own() {
+    guards(&[Mistake::Owner(OwnerFault::IgnoreFingerprints)], |cluster, [a, _, _]| {
+        cluster.inflict(Fault::SaveGateways, a);
+        write(cluster, PAGE)?;
+        cluster.inflict(Fault::RestoreGateways, a);
+        write(cluster, Range::new(64 * KIB, PAGE.len))?;
+        cluster.read_everything()?;
+        cluster.audit()
+    });
+}
+
+/// Bug 150. The machine of B and the gateway is lost between two queries of the manager, and restored much later.
+#[test]
+fn a_restored_gateway_cannot_vouch_although_its_session_token_is_unused() -> Result<(), Violation> {
+    for seed in 0..SEEDS {
+        let (mut cluster, nodes @ [_, b, _]) =
+            start(Plan { faults: vec![Fault::RestoreGateways], ..Plan::plain(seed) })?;
+        cluster.inflict(Fault::SaveGateways, b);
+        forget(&mut cluster, nodes, |cluster| write(cluster, PAGE))?;
+        cluster.inflict(Fault::RestoreGateways, b);
+        cluster.run_for(A_WHILE)?;
+        read(&mut cluster)?;
+        heal_and_audit(&mut cluster)?;
+    }
+    Ok(())
+}
+
+/// Bug 151. The chunk has a forgotten command under the second of three numbers, and none under the first.
+#[test]
+fn a_restored_gateways_writes_keep_their_order_around_a_forgotten_number() -> Outcome {
+    let (mut cluster, [leader, _, _]) =
+        start(Plan { faults: vec![Fault::RestoreGateways], ..Plan::plain(1) })?;
+    let (owner, leaders_host) = (cluster.owner_host(VOLUME), cluster.host(leader));
+    let (large, small) = (Range::new(0, 256 * KIB), Range::new(0, 512));
+    cluster.inflict(Fault::SaveGateways, leader);
+    owner.cut_large_packets_to(&leaders_host);
+    cluster.write(VOLUME, large)?;
+    cluster.write(VOLUME, Range::new(large.end(), small.len))?;
+    cluster.run_for(Duration::from_millis(20))?;
+
+    cluster.inflict(Fault::RestoreGateways, leader);
+    [large, small, small].into_iter().try_for_each(|range| cluster.write(VOLUME, range))?;
+    cluster.run_for(Duration::from_secs(1))?;
+    owner.reconnect_to(&leaders_host);
+    cluster.run_for(A_WHILE)?;
+    cluster.read_everything()
 }

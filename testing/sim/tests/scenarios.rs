@@ -1,46 +1,25 @@
 //! Promises that chance would seldom test, and bugs that seeds have found, played by hand.
 
+mod common;
+
 use std::time::Duration;
 
 use parvol_client::Request;
 use parvol_io::virt::Latency;
 use parvol_sim::{Capacity, Fault, Plan, Simulation, Violation};
 use parvol_types::limits::{KIB, MIB, MIN_STORE_BYTES};
-use parvol_types::{ChunkId, NodeId, Range, VolumeId};
+use parvol_types::{ChunkId, NodeId, Range};
 
-type Outcome = Result<(), Violation>;
+use self::common::{CHUNK, LONG, Outcome, PAGE, VOLUME, cut, write};
 
-const VOLUME: VolumeId = VolumeId(1);
-const CHUNK: ChunkId = ChunkId { volume: VOLUME, index: 0 };
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
-const PAGE: Range = Range::new(0, 16 * KIB);
-const LONG: Duration = Duration::from_secs(30);
 
-/// A quiet cluster with one chunk, and that chunk's leader and followers.
 fn start(plan: Plan) -> Result<(Simulation, [NodeId; 3]), Violation> {
-    let mut cluster = Simulation::start(Plan { volumes: vec![1], ..plan })?;
-    cluster.demand_answers()?;
-    cluster.run_for(LONG)?;
-    let mut nodes = NODES;
-    nodes.sort_by_key(|&node| !cluster.group(node, CHUNK).unwrap().is_serving());
-    Ok((cluster, nodes))
-}
-
-fn write(cluster: &mut Simulation, range: Range) -> Outcome {
-    cluster.write(VOLUME, range)?;
-    while !cluster.is_idle() {
-        cluster.run_for(Duration::from_micros(100))?;
-    }
-    Ok(())
+    common::start(plan)
 }
 
 fn write_pages(cluster: &mut Simulation, pages: u64) -> Outcome {
     (0..pages).try_for_each(|page| write(cluster, Range::new(page * PAGE.len, PAGE.len)))
-}
-
-fn cut(cluster: &Simulation, one: NodeId, other: NodeId) {
-    cluster.host(one).cut_to(&cluster.host(other));
-    cluster.host(other).cut_to(&cluster.host(one));
 }
 
 #[test]
@@ -76,7 +55,9 @@ fn three_old_disks_fail_the_audit() -> Outcome {
     write(&mut cluster, PAGE)?;
     NODES.into_iter().for_each(|node| cluster.inflict(Fault::RollBack, node));
     cluster.heal()?;
-    assert!(matches!(cluster.audit(), Err(Violation::Missed { .. })));
+    // The owner that was promised the write would get no answer at all.
+    cluster.detach(VOLUME);
+    assert!(matches!(cluster.read_everything(), Err(Violation::Missed { .. })));
     Ok(())
 }
 
@@ -317,6 +298,9 @@ fn a_leader_that_can_read_nothing_gives_way() -> Outcome {
 #[test]
 fn a_leader_that_cannot_read_its_entries_lets_the_others_stand_first() -> Outcome {
     let (mut cluster, [leader, holder, absent]) = start(Plan::plain(1))?;
+    // No new connection could be proved behind the cut.
+    write(&mut cluster, PAGE)?;
+    cluster.run_for(Duration::from_secs(1))?;
     cluster.inflict(Fault::Kill, absent);
     cluster.host(holder).cut_to(&cluster.host(leader));
     cluster.write(VOLUME, PAGE)?;
@@ -357,7 +341,7 @@ fn a_damaged_leader_that_reaches_only_a_laggard_gives_way() -> Outcome {
 fn a_repair_does_not_undo_what_a_copy_has_brought() -> Outcome {
     let mut plan = Plan::plain(1);
     (plan.node.group.retain_entries, plan.node.copy_bytes_per_second) = (0, MIB);
-    let (mut cluster, [receiver, leader, laggard]) = start(plan)?;
+    let (mut cluster, [receiver, leader, laggard, _]) = common::start(plan)?;
     cluster.inflict(Fault::Kill, receiver);
     cluster.run_for(Duration::from_secs(1))?;
     assert!(cluster.group(leader, CHUNK).unwrap().is_serving());
@@ -370,11 +354,11 @@ fn a_repair_does_not_undo_what_a_copy_has_brought() -> Outcome {
 
     // The leader has callers, so the copy is slow. Its first piece is found damaged meanwhile.
     for tenth in 0..30 {
-        cluster.inflict(Fault::Inspect, leader);
+        cluster.inspect_chunk(leader, CHUNK);
         if tenth == 8 {
             assert!(cluster.group(receiver, CHUNK).unwrap().is_receiving_resync());
             cluster.inflict(Fault::FailReads, receiver);
-            cluster.inflict(Fault::Inspect, receiver);
+            cluster.inspect_chunk(receiver, CHUNK);
         }
         cluster.run_for(Duration::from_millis(100))?;
         cluster.cure(Fault::FailReads, receiver);
@@ -512,6 +496,9 @@ fn a_leader_without_descriptors_loses_its_chunk_beside_a_log_only_follower() {
     cluster.inflict(Fault::ExhaustDescriptors, leader);
     cluster.cure(Fault::Kill, other);
     cluster.detach(VOLUME);
+    // No owner is left to vouch for the restarted node (C9).
+    cluster.run_for(Duration::from_millis(200)).unwrap();
+    cluster.trust_node(other).unwrap();
     cluster.attach(VOLUME, None);
     let is_attached = cluster.run_until(2 * LONG, |cluster| cluster.is_idle()).unwrap();
     assert!(is_attached, "the leader without descriptors kept its chunk");
@@ -609,7 +596,7 @@ fn a_node_regains_its_capacity_when_its_file_system_has_room_again() -> Outcome 
 #[test]
 fn a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries() -> Outcome {
     for seed in 0..8 {
-        let (mut cluster, [leader, other, hung]) = start(Plan::plain(seed))?;
+        let (mut cluster, [leader, other, hung, _]) = common::start(Plan::plain(seed))?;
         write(&mut cluster, PAGE)?;
         cluster.run_for(Duration::from_secs(1))?;
         cluster.inflict(Fault::Kill, other);
@@ -623,7 +610,7 @@ fn a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries() 
         cluster.cure(Fault::StallDisk, leader);
         cluster.host(leader).reconnect_to(&cluster.host(hung));
         cluster.inflict(Fault::HangReads, hung);
-        cluster.inflict(Fault::Inspect, hung);
+        cluster.inspect_chunk(hung, CHUNK);
         cluster.run_for(Duration::from_secs(3))?;
 
         for node in [leader, other] {

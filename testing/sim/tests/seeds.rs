@@ -38,6 +38,15 @@ const MUST_REACH: &[&str] = &[
     "logged: cutting a resync short, since the chunk cannot wait for it",
     "power was lost during a start",
     "outages that were outlasted",
+    "rollbacks: Disk",
+    "rollbacks: Memory",
+    "rollbacks: MemoryAndGateways",
+    "rollbacks: DiskAndMetadata",
+    "rollbacks: MovedStore",
+    "rollbacks: ReplacedDisk",
+    "restored gateways that stopped",
+    "returns beside a dead node: PowerLoss",
+    "logged: vouching for the replicas that answer",
     "metadata lost",
     "metadata restored from a backup",
     "metadata that fell back a commit",
@@ -104,7 +113,9 @@ fn mistakes_planted_in_the_protocol_are_caught() {
     }
 }
 
-/// Each must end in a wrong answer, and not merely in a stall.
+/// Each must end in a wrong answer, and not merely in a stall. An owner whose epoch is repeated would stop by
+/// itself, so that defence is removed too.
+#[cfg(feature = "planted-faults")]
 #[test]
 fn missing_defences_against_old_metadata_are_caught() {
     use parvol_sim::MetadataMistake::{CountersOnly, NoComparison, UnconfirmedGrowth};
@@ -119,6 +130,7 @@ fn missing_defences_against_old_metadata_are_caught() {
         let plan = |seed| Plan {
             sets_metadata_back: true,
             metadata_mistake,
+            owner_mistake: Some(parvol_client::Fault::IgnoreForeignCommands),
             rounds: 1,
             faults_per_round: 2,
             ..Plan::draw(seed)

@@ -98,7 +98,7 @@ pub const SESSION_COMMANDS: u64 = MAX_INDEX_SET_SPAN / 2;
 /// How far it may number writes, so that one stalled write leaves numbers for trims.
 pub const SESSION_WRITES: u64 = SESSION_COMMANDS / 4 * 3;
 /// The most predecessors that one command may name.
-pub const MAX_PREDECESSORS: usize = 16;
+pub const MAX_PREDECESSORS: usize = 64;
 
 // Nodes
 

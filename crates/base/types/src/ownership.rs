@@ -4,10 +4,16 @@
 //! next query must show. So a session ends if either side restarts or is restored from a snapshot, or if another
 //! manager answers, whatever connections and proxies lie between the two.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
 use crate::control::Target;
+
+/// Either side ends a session if two exchanges in a row span this long by its own clock. The other side could have been
+/// snapshotted and restored in between, together with its clock.
+pub const SESSION_LAPSE: Duration = Duration::from_secs(5);
 
 /// Continues a session once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

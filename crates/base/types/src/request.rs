@@ -16,7 +16,7 @@ pub struct Command {
     /// With the epoch, the command's identity.
     pub seq: Seq,
     /// Earlier overlapping commands that were unanswered when this one was issued. It takes effect
-    /// after them or not at all. One that another of them already follows may be left out.
+    /// after them or not at all. A trim may leave out a trim that another of them already follows.
     pub after: SmallVec<[Seq; 2]>,
     /// What to do.
     pub op: Op,

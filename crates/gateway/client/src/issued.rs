@@ -63,10 +63,15 @@ impl Issued {
         self.recent.truncate(if self.unanswered.is_empty() { 0 } else { RECENT_ANSWERS });
     }
 
+    /// Whether the chunk has applied a number that is yet to be issued.
+    pub fn is_outnumbered_by(&self, applied: &Applied) -> bool {
+        applied.done.last() > self.last
+    }
+
     /// `command` is the one that `applied` came with the answer to, if any.
     pub fn origin(&self, applied: &Applied, command: Option<&Command>) -> Origin {
         let is_cancelled_here = command.is_some_and(|it| matches!(it.op, Op::Cancel(_)));
-        if applied.done.last() > self.last || applied.is_cancelled && !is_cancelled_here {
+        if self.is_outnumbered_by(applied) || applied.is_cancelled && !is_cancelled_here {
             return Origin::Foreign;
         }
         let mut theirs = applied.sum;

@@ -93,7 +93,7 @@ impl Job {
         let (kind, access, data) = match request {
             Request::Read(_) => (Kind::Read, Access::Read, None),
             Request::Extents(_) => (Kind::Extents, Access::Read, None),
-            Request::Zero(_) => (Kind::Zero, Access::Change, None),
+            Request::Zero(_) => (Kind::Zero, Access::Trim, None),
             Request::Write { data, .. } if crosses => (Kind::CrossChunkWrite, Access::Exclusive, Some(data)),
             Request::Write { data, .. } => (Kind::Write, Access::Change, Some(data)),
         };

@@ -18,6 +18,9 @@
 //! A write that a chunk keeps refusing is cancelled if nobody waits for it or a trim covers it (`cover`).
 //! A chunk whose replicas cannot prove their disks current is helped by `vouching`, with the `manager_session`.
 
+#[macro_use]
+mod planted;
+
 mod classifier;
 mod cover;
 mod issued;
@@ -35,6 +38,8 @@ mod volume;
 mod vouching;
 
 pub use layout::LayoutError;
+#[cfg(feature = "planted-faults")]
+pub use planted::Fault;
 pub use request::{Completion, Failure, Reply, Request, RequestId};
 pub use verify::{Finding, Progress, Verifier};
 pub use volume::{Options, State, Volume};

@@ -4,16 +4,13 @@
 
 use std::time::Duration;
 
-use parvol_types::ownership::{OwnerQuery, OwnerReply, SessionToken};
+use parvol_types::ownership::{OwnerQuery, OwnerReply, SESSION_LAPSE, SessionToken};
 use parvol_types::{Epoch, Time};
 
 /// A restore of either side goes unnoticed only if no query has passed since its snapshot.
 const QUERY_EVERY: Duration = Duration::from_secs(1);
 /// The pause after a query that failed, or whose reply named another owner.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-/// A session ends if two exchanges in a row span this long, as when the owner was paused. The manager could
-/// have been snapshotted and restored in between.
-const LAPSE_AFTER: Duration = Duration::from_secs(5);
 
 /// How a reply leaves the session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +61,7 @@ impl ManagerSession {
         };
         (self.urgent_at, self.routine_at) = (now, asked_at + QUERY_EVERY);
         self.token = Some((reply.token, asked_at));
-        if reply.is_continued && shown.is_some_and(|(_, since)| now - since < LAPSE_AFTER) {
+        if reply.is_continued && shown.is_some_and(|(_, since)| now - since < SESSION_LAPSE) {
             Continuity::Continued
         } else {
             Continuity::Begun

@@ -31,6 +31,8 @@ pub(crate) enum Access {
     Read,
     /// A command that the chunk's leader can order by itself.
     Change,
+    /// A `Change` that writes zeroes.
+    Trim,
     /// Half of a cross-chunk write, or a command whose caller has given up on it.
     Exclusive,
 }
@@ -164,9 +166,12 @@ impl Overlaps {
             }
             match (claim.access, earlier.access, earlier.stage) {
                 (Access::Read, Access::Read, _) => {}
-                (Access::Change, Access::Change, Stage::Numbered(seq)) => {
-                    // A named command that overlaps this one is later, so it already follows it.
-                    if named.iter().any(|(_, range)| range.overlaps(earlier.range)) {
+                (Access::Change | Access::Trim, Access::Change | Access::Trim, Stage::Numbered(seq)) => {
+                    // A named command that overlaps this one follows it, unless this gateway was restored and the
+                    // chunk has another command under that number. Only between two trims does that do no harm.
+                    if (claim.access, earlier.access) == (Access::Trim, Access::Trim)
+                        && named.iter().any(|(_, range)| range.overlaps(earlier.range))
+                    {
                         continue;
                     }
                     if named.len() == MAX_PREDECESSORS {

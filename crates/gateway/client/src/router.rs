@@ -60,6 +60,8 @@ pub(crate) struct Answered {
 #[derive(Debug)]
 pub(crate) struct Router {
     pub vouching: Vouching,
+    #[cfg(feature = "planted-faults")]
+    pub planted: Option<crate::Fault>,
     /// What leaves with the next `advance`: for which chunk, and to whom.
     vouches: Vec<(usize, NodeId, Vouch)>,
     volume: VolumeId,
@@ -85,6 +87,8 @@ impl Router {
         let first = CallId(IGNORED_TAG + 1);
         let mut router = Self {
             vouching: Vouching::new(epoch),
+            #[cfg(feature = "planted-faults")]
+            planted: None,
             vouches: Vec::new(),
             volume: layout.volume,
             epoch,
@@ -205,6 +209,7 @@ impl Router {
     /// Takes the manager's reply, which is absent if the session has ended.
     pub fn manager_answered(&mut self, continuity: Continuity, reply: Option<&OwnerReply>) {
         match continuity {
+            _ if planted!(self, VouchUnarmed) && self.vouching.is_armed(0) => {}
             Continuity::Ended => self.vouching.end_session(),
             Continuity::Begun => self.vouching.begin_session(),
             Continuity::Continued => {}
@@ -282,13 +287,19 @@ impl Router {
         let Some(call) = self.calls.get_mut(&CallId(tag)) else { return };
         let route = &mut self.routes[call.chunk()];
         self.vouching.note_response(call.chunk(), is_untrusted);
-        let origin = applied.map_or(Origin::Ours, |it| self.issued[call.chunk()].origin(&it, call.command()));
+        let issued = &self.issued[call.chunk()];
+        let applied =
+            applied.filter(|it| !planted!(self, IgnoreFingerprints) || issued.is_outnumbered_by(it));
+        let applied = applied.filter(|_| !planted!(self, IgnoreForeignCommands));
+        let origin = applied.map_or(Origin::Ours, |it| issued.origin(&it, call.command()));
         let answer = match answer {
             _ if origin == Origin::Foreign => Err(RequestError::Invalid),
             // A read is right whoever wrote its data, and asking again could starve it.
             Ok(_) if origin == Origin::Unknown && call.command().is_some() => Err(RequestError::Busy),
             // We have vouched for a later term, whose leader may drop whatever this one says.
-            Ok(_) if !self.vouching.accepts(call.chunk(), term) => Err(RequestError::Busy),
+            Ok(_) if !self.vouching.accepts(call.chunk(), term) && !planted!(self, VouchWithoutFloor) => {
+                Err(RequestError::Busy)
+            }
             Err(RequestError::Fenced { by, certain }) => Err(RequestError::Fenced {
                 by,
                 certain: certain && self.vouching.accepts(call.chunk(), term),

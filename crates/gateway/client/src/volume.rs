@@ -140,6 +140,19 @@ impl Volume {
         })
     }
 
+    /// Makes a mistake from now on.
+    #[cfg(feature = "planted-faults")]
+    pub fn plant(&mut self, fault: crate::Fault) {
+        self.sessions.router.planted = Some(fault);
+    }
+
+    /// Whether the chunk has answered in the present session with the manager, as vouching requires (C9).
+    pub fn can_vouch_for(&self, chunk: u32) -> bool {
+        self.stopped.is_none()
+            && (chunk as usize) < self.layout.chunks.len()
+            && self.sessions.router.vouching.is_armed(chunk as usize)
+    }
+
     /// Where the attachment stands.
     pub fn state(&self) -> State {
         self.stopped.unwrap_or(if self.takeover.is_complete() { State::Ready } else { State::Attaching })

@@ -229,7 +229,7 @@ impl Vouching {
         vouches
     }
 
-    fn is_armed(&self, chunk: usize) -> bool {
+    pub fn is_armed(&self, chunk: usize) -> bool {
         self.chunks[chunk].is_armed_in(self.session)
     }
 

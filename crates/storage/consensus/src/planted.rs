@@ -69,16 +69,30 @@ pub enum Fault {
     VouchUnarmed,
     /// A leader that was set back with its memory keeps the entries that it has made since.
     KeepUnwitnessedEntries,
+    /// A node that starts trusts the replicas that were trusted when it stopped.
+    TrustAfterRestart,
+    /// A pong proves its own connection, however new that is.
+    NewConnectionProves,
+    /// A node that has lost touch with all its peers still trusts its replicas when it reaches one.
+    TrustAfterIsolation,
+    /// A connection that a peer has dialled stays open however long that peer is silent.
+    KeepSilentConnections,
+    /// A node keeps its connections although it was held up for longer than its peers wait.
+    ForgiveHoldUp,
 }
 
+/// Whether the settings have this [`Fault`] switched on.
 #[cfg(feature = "planted-faults")]
+#[macro_export]
 macro_rules! planted {
     ($settings:expr, $fault:ident) => {
         $settings.planted == Some($crate::Fault::$fault)
     };
 }
 
+/// Always false, since this build has no planted faults.
 #[cfg(not(feature = "planted-faults"))]
+#[macro_export]
 macro_rules! planted {
     ($settings:expr, $fault:ident) => {{
         let _ = &$settings;

@@ -29,6 +29,8 @@ pub(crate) struct NodeContext {
     pub store: Store,
     pub disk: DiskId,
     pub trust: TrustId,
+    /// Whether this process has stopped its replicas before. Only planted faults tell a start from a reopening.
+    pub has_run_replicas: bool,
     pub stale_disk_detector: StaleDiskDetector,
     pub peers: Peers,
     pub health: NodeHealth,

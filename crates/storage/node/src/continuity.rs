@@ -14,12 +14,13 @@ mod leases;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use parvol_consensus::{Settings, planted};
 use parvol_io::Conn;
 use parvol_types::{NodeId, ServerId, Time};
 use parvol_wire::{Payload, Transport};
 
 use self::leases::Leases;
-use crate::{HostId, PeerMessage};
+use crate::{Config, HostId, PeerMessage};
 
 /// About what a waiting message takes beside its payload.
 const MESSAGE_BYTES: u64 = 256;
@@ -61,6 +62,8 @@ struct Unopened {
 
 pub(crate) struct Continuity {
     state: State,
+    /// Read only for its planted fault.
+    settings: Settings,
     host: Option<HostId>,
     server: Option<ServerId>,
     hang_up_after: Duration,
@@ -77,16 +80,12 @@ pub(crate) struct Continuity {
 
 impl Continuity {
     /// Peers ping at least every `ping_every`, and give up on an answer after `hang_up_after`.
-    pub fn new(
-        host: Option<HostId>,
-        server: Option<ServerId>,
-        ping_every: Duration,
-        hang_up_after: Duration,
-    ) -> Self {
+    pub fn new(config: &Config, ping_every: Duration, hang_up_after: Duration) -> Self {
         Self {
             state: State::Isolated,
-            host,
-            server,
+            settings: config.group,
+            host: config.host,
+            server: config.server,
             hang_up_after,
             latest: 0,
             proved_through: 0,
@@ -117,6 +116,10 @@ impl Continuity {
             self.state = State::Isolated;
         }
         let was_held_up = self.step_due.is_some_and(|due| now >= due + self.hang_up_after);
+        if was_held_up && planted!(self.settings, ForgiveHoldUp) {
+            self.leases = Leases::new(self.leases.length());
+            return false;
+        }
         if was_held_up {
             self.state = State::Isolated;
             self.leases.end_all();
@@ -221,7 +224,9 @@ impl Continuity {
     /// A peer has called.
     pub fn on_hello(&mut self, conn: Conn, from: NodeId, now: Time) {
         self.on_client_hello(conn);
-        self.leases.begin(from, conn, now);
+        if !planted!(self.settings, KeepSilentConnections) {
+            self.leases.begin(from, conn, now);
+        }
     }
 
     pub fn on_client_hello(&mut self, conn: Conn) {
@@ -288,7 +293,9 @@ impl Continuity {
     }
 
     fn is_proved(&self, link: &PingLink) -> bool {
-        link.serial.is_some_and(|serial| serial <= self.proved_through)
+        link.serial.is_some_and(|serial| {
+            serial <= self.proved_through || planted!(self.settings, NewConnectionProves)
+        })
     }
 
     /// A peer on this host would be restored together with this node. It counts only until the node has had

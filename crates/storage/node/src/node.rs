@@ -98,6 +98,7 @@ impl Node {
                 store,
                 disk: found.disk,
                 trust: found.trust,
+                has_run_replicas: false,
                 stale_disk_detector: StaleDiskDetector::new(disks, config.id, found.disk, found.trust),
                 peers: Peers::new(&config),
                 health: NodeHealth::new(config.disk_timeout),

@@ -71,12 +71,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(config: &Config) -> Self {
         Self {
-            continuity: Continuity::new(
-                config.host,
-                config.server,
-                IDLE_PING,
-                hang_up_after(config.peer_timeout),
-            ),
+            continuity: Continuity::new(config, IDLE_PING, hang_up_after(config.peer_timeout)),
             hello: None,
             peers: BTreeMap::new(),
             unknown: PeerHealth::unknown(),

@@ -19,7 +19,7 @@ mod timer;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use parvol_consensus::{Body, Effect, Group, Links, Message, Recovered, Settings};
+use parvol_consensus::{Body, Effect, Group, Links, Message, Recovered, Settings, planted};
 use parvol_store::{Damage, ReadId, Ticket};
 use parvol_types::control::{ReplicaInventory, ReplicaReport, Target};
 use parvol_types::limits::space_for_entry;
@@ -71,7 +71,12 @@ impl Replica {
         entries: Vec<Recovered>,
     ) -> Self {
         let SavedReplica { id, chunk_bytes, trust, mut state, metadata } = saved;
-        state.untrusted |= trust != context.trust;
+        let is_forgiven = if context.has_run_replicas {
+            planted!(context.config.group, TrustAfterIsolation)
+        } else {
+            planted!(context.config.group, TrustAfterRestart)
+        };
+        state.untrusted |= trust != context.trust && !is_forgiven;
         let retain_bytes = context.config.group.retain_bytes.min(context.store.capacity_bytes() / 8);
         let settings = Settings { chunk_bytes, retain_bytes, ..context.config.group };
         let mut group = Group::open(settings, id, Incarnation(context.rng.random()), state, entries);

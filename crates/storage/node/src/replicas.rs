@@ -13,6 +13,7 @@ struct Slot {
     replica: Replica,
     is_touched: bool,
     is_unreviewed: bool,
+    advanced_at: Time,
     /// As of its last review.
     retained_bytes: u64,
     /// Its place in `wakeups`. It may be earlier than need be, which saves moving it at every step.
@@ -39,6 +40,7 @@ impl Replicas {
                 replica,
                 is_touched: false,
                 is_unreviewed: false,
+                advanced_at: Time::default(),
                 retained_bytes: 0,
                 wakeup: None,
             }),
@@ -144,7 +146,7 @@ impl Replicas {
             && let Some(chunk) = self.touched.pop_front()
         {
             let Some(slot) = self.slots.get_mut(&chunk) else { continue };
-            slot.is_touched = false;
+            (slot.is_touched, slot.advanced_at) = (false, turn.context.now);
             if !std::mem::replace(&mut slot.is_unreviewed, true) {
                 self.unreviewed.push(chunk);
             }
@@ -180,6 +182,10 @@ impl Replicas {
                 "{chunk} will not be woken"
             );
             slot.replica.check_invariants(context);
+            // No other group has changed in this step.
+            if slot.is_touched || slot.advanced_at == context.now {
+                slot.replica.group().check_invariants();
+            }
             if !slot.is_touched {
                 slot.replica.check_advanced(context, slot.wakeup);
             }

@@ -7,15 +7,15 @@ use std::collections::BTreeMap;
 
 use parvol_api::Rejection;
 use parvol_types::limits::OWNER_QUERY_CHUNKS;
-use parvol_types::ownership::{OwnerQuery, OwnerReply, SessionToken};
+use parvol_types::ownership::{OwnerQuery, OwnerReply, SESSION_LAPSE, SessionToken};
 use parvol_types::{ChunkId, Time, VolumeId};
 
 use super::{ChunkRecord, Cluster};
 
-/// The last token that each volume's owner was given.
+/// The last token that each volume's owner was given, and when.
 #[derive(Debug, Default)]
 pub(super) struct OwnerSessions {
-    tokens: BTreeMap<VolumeId, SessionToken>,
+    tokens: BTreeMap<VolumeId, (SessionToken, Time)>,
     issued: u64,
 }
 
@@ -43,8 +43,9 @@ impl Cluster {
         // The timeline is random, so no other manager has given out this token.
         self.owner_sessions.issued += 1;
         let token = SessionToken(self.timelines.current().0.wrapping_add(self.owner_sessions.issued));
-        let last = self.owner_sessions.tokens.insert(volume, token);
-        let is_continued = last.is_some() && last == query.token;
+        let last = self.owner_sessions.tokens.insert(volume, (token, now));
+        let is_continued =
+            last.is_some_and(|(last, given_at)| Some(last) == query.token && now - given_at < SESSION_LAPSE);
         let mut reply = OwnerReply { epoch, token, is_continued, ..OwnerReply::default() };
         // Until the nodes have reported, they have had no chance to show that the metadata is old.
         if !self.is_warming_up(now) {

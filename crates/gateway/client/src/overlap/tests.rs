@@ -33,7 +33,7 @@ impl Twin {
         let mut needs = BTreeSet::new();
         for (other, &(other_range, other_access, gone)) in self.claims.range(..id) {
             if range.overlaps(other_range) && (access, other_access) != (Access::Read, Access::Read) {
-                if (access, other_access, gone) != (Access::Change, Access::Change, true) {
+                if !(is_change(access) && is_change(other_access) && gone) {
                     return None;
                 }
                 needs.insert(other.0);
@@ -51,12 +51,18 @@ impl Twin {
             follows.extend(&self.follows[&seq.0]);
         }
         assert!(follows.is_superset(&needs), "it does not follow {needs:?}");
+        let is_trim = |seq| self.claims[&RequestId(seq)].1 == Access::Trim;
+        assert!(needs.iter().all(|&seq| after.contains(&Seq(seq)) || is_trim(seq) && is_trim(id.0)));
         assert!(after.len() <= MAX_PREDECESSORS);
         self.most_named = self.most_named.max(after.len());
         self.follows.insert(id.0, follows);
         let gone = &mut self.claims.get_mut(&id).unwrap().2;
         assert!(!std::mem::replace(gone, true), "it went ahead twice");
     }
+}
+
+fn is_change(access: Access) -> bool {
+    matches!(access, Access::Change | Access::Trim)
 }
 
 fn run(steps: Vec<Step>) -> Twin {
@@ -75,7 +81,9 @@ fn run(steps: Vec<Step>) -> Twin {
                 twin.claims.remove(pick.get(&ids));
             }
             Step::GiveUp(pick) if !ids.is_empty() => {
-                if let (_, access @ Access::Change, true) = twin.claims.get_mut(pick.get(&ids)).unwrap() {
+                if let (_, access @ (Access::Change | Access::Trim), true) =
+                    twin.claims.get_mut(pick.get(&ids)).unwrap()
+                {
                     *access = Access::Exclusive;
                     tracker.make_exclusive(*pick.get(&ids));
                 }
@@ -84,7 +92,7 @@ fn run(steps: Vec<Step>) -> Twin {
         }
         while let Some((id, after)) = tracker.next_clear() {
             twin.go(id, &after);
-            if twin.claims[&id].1 == Access::Change {
+            if is_change(twin.claims[&id].1) {
                 tracker.numbered(id, Seq(id.0));
             }
         }
@@ -102,8 +110,7 @@ fn run(steps: Vec<Step>) -> Twin {
 fn steps() -> impl Strategy<Value = Vec<Step>> {
     let range =
         (0..48u64, prop_oneof![8 => 1..3u64, 1 => 1..48u64]).prop_map(|(at, len)| Range::new(at, len));
-    let access =
-        prop_oneof![12 => Just(Access::Change), 2 => Just(Access::Read), 1 => Just(Access::Exclusive)];
+    let access = prop_oneof![8 => Just(Access::Change), 4 => Just(Access::Trim), 2 => Just(Access::Read), 1 => Just(Access::Exclusive)];
     let step = prop_oneof![
         12 => (range, access).prop_map(|(range, access)| Step::Add(range, access)),
         7 => any::<Index>().prop_map(Step::Remove),
@@ -122,9 +129,11 @@ proptest! {
 }
 
 #[test]
-fn a_hot_page_is_pipelined_with_one_name_each() {
-    let twin = run(vec![Step::Add(Range::new(0, 32), Access::Change); 64]);
-    assert_eq!((twin.follows.len(), twin.most_named), (64, 1));
+fn a_hot_page_is_pipelined() {
+    for (access, most_named) in [(Access::Change, 63), (Access::Trim, 1)] {
+        let twin = run(vec![Step::Add(Range::new(0, 32), access); 64]);
+        assert_eq!((twin.follows.len(), twin.most_named), (64, most_named));
+    }
 }
 
 #[test]

@@ -1,0 +1,32 @@
+//! Known mistakes that a test can switch on, to show that the checks can fail.
+
+#[cfg(all(feature = "planted-faults", not(debug_assertions)))]
+compile_error!("planted faults must never be part of a release build");
+
+/// One mistake.
+#[cfg(feature = "planted-faults")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// An owner takes answers from terms before the one that it has vouched for.
+    VouchWithoutFloor,
+    /// A chunk stays armed when the session with the manager breaks.
+    VouchUnarmed,
+    /// A duplicate's answer counts unless the chunk has applied a number that the owner has yet to issue.
+    IgnoreFingerprints,
+    /// An owner never compares the chunk's commands with its own.
+    IgnoreForeignCommands,
+}
+
+#[cfg(feature = "planted-faults")]
+macro_rules! planted {
+    ($router:expr, $fault:ident) => {
+        $router.planted == Some($crate::Fault::$fault)
+    };
+}
+
+#[cfg(not(feature = "planted-faults"))]
+macro_rules! planted {
+    ($router:expr, $fault:ident) => {
+        false
+    };
+}
