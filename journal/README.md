@@ -11,6 +11,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [recovery.md](recovery.md): a new leader chooses a lineage, not a value for each hole.
 - [space-in-the-protocol.md](space-in-the-protocol.md): a write gets a slot only when a majority has room, and what a full replica can still do.
 - [restored-disks.md](restored-disks.md): only a process that has run without a break counts, unless the owner vouches for it.
+- [restore-review.md](restore-review.md): an independent review of the rule for restored disks, and why a manager stores each vouch's term.
 - [look-behind.md](look-behind.md): how an entry says which earlier ones it must wait for.
 
 ## The store
@@ -233,6 +234,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [149](bugs/149-throttle-ends-before-a-promotion.md): Writes stopped being slowed just before a learner could be promoted.
 - [150](bugs/150-restored-gateway-vouches.md): A restored gateway vouched for replicas that had forgotten a write.
 - [151](bugs/151-order-around-a-forgotten-number.md): A restored gateway's overlapping writes were applied in the wrong order.
+- [134](bugs/134-restored-leader-names-two-entries-alike.md): A leader that is restored with its memory gives two entries one name. **Open.**
+- [135](bugs/135-clone-beside-its-original.md): An owner could vouch for a clone whose original still ran.
+- [136](bugs/136-trust-that-never-ends.md): One `node trust` went on trusting the node's replicas for the rest of its run.
+- [137](bugs/137-no-vouch-during-a-move.md): A vouch was void during most of a move.
 - [160](bugs/160-late-write-of-a-replaced-client.md): A replaced client's late write undid its successor's.
 - [161](bugs/161-order-after-many-segments.md): After 4,096 TCP segments, an earlier write won.
 - [165](bugs/165-delete-without-a-terminal.md): `volume delete` asked nothing when there was no terminal.

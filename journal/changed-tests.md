@@ -598,3 +598,11 @@ No check of an answer has changed, except that a gateway which was restored and 
 | The operator in seeds | It trusted an untrusted voter beside a broken node, unless an audit had seen the owner's session. | It excused too much after a takeover, and too little beside a replica that its running node does not hold. | It acts only if a voter is on the broken node or is gone from its own, another is untrusted and has lost no data, and the owner has not armed the chunk or no manager is up. It may do so in any demand that has the usual limit, which then starts again, at most twice. |
 | An outage without a manager | The manager was stopped in half of all outages. | A restored gateway's successor needs it to attach. | It stays up if a takeover is under way. |
 | `a_hot_page_is_pipelined_with_one_name_each`, and the twin in `client/src/overlap/tests.rs` | 64 writes to a page are in flight, and a chain of names is enough. | [Bug 151](bugs/151-order-around-a-forgotten-number.md). | `a_hot_page_is_pipelined`: still 64, with 63 names. The twin also demands a direct name, except between trims. |
+## The floor of a vouch
+
+| Test | It asserted | Why that is now wrong | It now asserts |
+|---|---|---|---|
+| `model`: `known_issue_a_clone_that_runs_beside_its_original_...` | Bug 135 gives a stale read | It is fixed | `scenarios/clones.rs`: no stale read, and one when any of the five rules is removed |
+| `model`, `restores.rs`: `a_fence_beyond_a_hole_voids_a_vouch`, the three runs of `vouch_for_the_old_members`, `an_owner_whose_epoch_repeats_a_number_cannot_vouch` | The run passes, and breaks a promise without its condition | The stored floor now also stops the next owner, so the planted faults did no harm | The same, with metadata that forgets the floor. In the last, the first vouch also reaches A and B, which need it to elect in its era |
+| `model`: healing's `trust` | The operator trusts each current disk once | That word now holds for one era | It trusts them in the era of the last vouch |
+| `manager`: golden bytes of nodes and chunks | Versions 3 and 4 are alike | Version 4 has `trusted_at` and `floor` | The same bytes for version 3, and new ones for 4 |

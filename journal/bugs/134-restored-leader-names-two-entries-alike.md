@@ -1,6 +1,6 @@
 # 134. A leader that is restored with its memory gives two entries one name
 
-**Part of this bug is open.**
+**This bug is open.** Most of it is fixed.
 
 ## How it showed
 In the model's first walks with restores of memory, at least 3 of 3,000 ended with two replicas that had applied the same slots and held

@@ -148,7 +148,7 @@ pub struct Host {
     pub chunk: usize,
     pub disk: Disk,
     pub process: Option<Process>,
-    starts: u64,
+    pub starts: u64,
     /// Whether its peers have yet to notice that it restarted.
     pub unannounced: bool,
     pub backup: Option<Shared<Image>>,
@@ -217,6 +217,13 @@ impl Host {
         backup.state.untrusted = true;
         self.note_loss(&backup, out);
         self.disk = Disk::holding(backup, self.disk.capacity);
+    }
+
+    /// Makes it a copy of its disk, which has yet to start.
+    pub fn become_clone(&mut self, out: &mut Outbox) {
+        self.crash(out);
+        self.forgetful = true;
+        self.disk.durable.state.untrusted = true;
     }
 
     /// Puts the snapshot in the place of a stopped host.

@@ -42,6 +42,8 @@ pub struct Budget {
     pub setbacks: u8,
     /// The same for the manager's metadata.
     pub metadata_rollbacks: u8,
+    /// Of a host and its clone, everyone now reaches the other.
+    pub switches: u8,
     /// Any owner that may vouches for any two hosts. Either may then stand with that vouch, as one of the elections.
     pub vouches: u8,
     /// An entry rots.

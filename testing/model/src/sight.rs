@@ -62,6 +62,7 @@ sights! {
     Limit: "a group stalls at a limit of C11 until it is given room",
     NoRoom: "a write is refused for lack of room",
     Resumed: "a host is set back with its memory",
+    Cloned: "a host and its clone are reached in turn",
     Vouched: "an owner is answered in a term that it has vouched for",
     BelowFloor: "an owner ignores an answer from below its floor",
     Reset: "a replica that has diverged is reset",

@@ -80,7 +80,12 @@ const TROUBLE: &[(u32, Act)] = &[
 ];
 
 /// What is added to the work where owners vouch.
-const VOUCHING_WORK: &[(u32, Act)] = &[(500, Walk::check), (300, Walk::vouch), (300, Walk::deliver_vouch)];
+const VOUCHING_WORK: &[(u32, Act)] = &[
+    (500, Walk::check),
+    (300, Walk::vouch),
+    (300, Walk::deliver_vouch),
+    (100, |walk, at| walk.step(Step::TellFloor(at))),
+];
 
 /// What is added to the trouble.
 const RESTORES: &[(u32, Act)] = &[
@@ -90,6 +95,8 @@ const RESTORES: &[(u32, Act)] = &[
     (10, Walk::roll_back_metadata),
     (60, Walk::lose_a_commit),
     (500, Walk::submit_late),
+    (30, Walk::start_clone),
+    (100, |walk, _| walk.step(Step::SwitchCopies)),
 ];
 
 /// A seed below [`VOUCHING`] with the same kind of space.
@@ -488,6 +495,19 @@ impl Walk {
             }
             Some(_) => Ok(()),
         }
+    }
+
+    /// Half the time the owner vouches for the clone and one peer, which are cut off from the rest.
+    fn start_clone(&mut self, at: HostId) -> Result<(), Violation> {
+        let peer = self.peers(at).choose(&mut self.random).copied();
+        let Some(peer) = peer.filter(|_| self.world.may_lose_data(at)) else { return Ok(()) };
+        if self.random.random() {
+            return self.step(Step::StartClone(at, None));
+        }
+        let rest = self.peers(peer).into_iter().filter(|&other| other != at);
+        self.cut = rest.flat_map(|other| [(peer, other), (other, peer), (at, other)]).collect();
+        self.step(Step::StartClone(at, Some(peer)))?;
+        self.vouch_among(vec![at, peer])
     }
 
     fn roll_back_metadata(&mut self, _: HostId) -> Result<(), Violation> {

@@ -1,5 +1,6 @@
 //! Hosts, the network between them, the owners, and every step that can happen to them.
 
+mod clones;
 mod copies;
 mod full;
 mod heal;
@@ -17,6 +18,7 @@ use parvol_types::control::{InitialConfig, Target};
 use parvol_types::limits::{REPLICAS, SECTOR_BYTES};
 use parvol_types::{EntryId, Epoch, NodeId, Range, ReplicaId, Term};
 
+use self::clones::Cloned;
 use self::vouching::Vouching;
 use self::watch::History;
 use crate::host::{Host, Outbox, Process};
@@ -123,6 +125,12 @@ pub enum Step {
     Resume(HostId),
     /// The same, but no peer notices.
     ResumeUnnoticed(HostId),
+    /// A copy of its disk starts while it runs, and meets this peer. From then on the others reach the clone.
+    StartClone(HostId, Option<HostId>),
+    /// They reach the other of those two instead.
+    SwitchCopies,
+    /// The manager tells a host the term of its chunk's last vouch.
+    TellFloor(HostId),
     /// An image is taken of the manager's metadata.
     BackUpMetadata,
     /// The metadata goes back to the image.
@@ -172,6 +180,7 @@ pub struct World {
     pub(crate) owners: Shared<Owners>,
     pub(crate) targets: Shared<Vec<Target>>,
     pub(crate) vouching: Option<Shared<Vouching>>,
+    pub(crate) cloned: Option<Cloned>,
     oracle: Shared<Oracle>,
     histories: Shared<Vec<History>>,
     /// Whether events wait for a [`Step::Poll`], and so share one.
@@ -210,6 +219,7 @@ impl World {
             oracle: Shared::new(Oracle::new(chunks, settings.chunk_bytes, Epoch::new(1))),
             histories: Shared::new((0..chunks).map(History::new).collect()),
             vouching: None,
+            cloned: None,
             batching: false,
             sights: Sights::default(),
         };
@@ -265,9 +275,26 @@ impl World {
         if let Step::Crash(at) | Step::Backup(at) | Step::SwapDisks(at) | Step::Snapshot(at) = step {
             self.notice_setback(at)?;
         }
+        if let Step::Crash(at) | Step::Restore(at) | Step::SwapDisks(at) | Step::Resume(at) = step
+            && self.cloned.as_ref().is_some_and(|cloned| cloned.at == at)
+        {
+            return self.erase_original();
+        }
+        // Metadata that forgets a vouch for a clone is a limit of C9.
+        if let Step::RestoreMetadata | Step::TakeOverFromBackup(1..) = step {
+            self.erase_original()?;
+        }
+        self.carry_out(step)
+    }
+
+    fn carry_out(&mut self, step: Step) -> Result<(), Violation> {
         match step {
             Step::Deliver(n) => {
-                let Envelope { from, to, packet } = (*self.network.remove(n)).clone();
+                let envelope = (*self.network.remove(n)).clone();
+                if !self.passes_disk_history(&envelope) {
+                    return Ok(());
+                }
+                let Envelope { from, to, packet } = envelope;
                 let from = self.hosts[from].id;
                 return self.on_host(to, |host, out| host.receive(from, packet, out));
             }
@@ -315,7 +342,10 @@ impl World {
                     host.is_unproved &= is_noticed;
                 });
             }
-            Step::BackUpMetadata
+            Step::StartClone(at, known_to) => return self.start_clone(at, known_to),
+            Step::SwitchCopies => self.switch_copies(),
+            Step::TellFloor(_)
+            | Step::BackUpMetadata
             | Step::RestoreMetadata
             | Step::Identify(..)
             | Step::AskManager(..)
@@ -467,8 +497,10 @@ impl World {
 
     /// Whether a host may lose synced data now. The promises cover one such loss at a time.
     pub(crate) fn may_lose_data(&self, at: HostId) -> bool {
-        self.hosts_of(self.hosts[at].chunk)
-            .into_iter()
-            .all(|other| other == at || self.hosts[other].is_whole())
+        self.cloned.is_none()
+            && self
+                .hosts_of(self.hosts[at].chunk)
+                .into_iter()
+                .all(|other| other == at || self.hosts[other].is_whole())
     }
 }

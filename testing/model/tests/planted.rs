@@ -98,6 +98,11 @@ fn a_replica_that_counts_although_it_was_restored_with_its_memory_or_the_metadat
 }
 
 #[test]
+fn an_original_that_serves_after_a_vouch_for_its_clone() {
+    search(Fault::TakeOverWithoutFloor, "clone", Promise::Fresh);
+}
+
+#[test]
 fn a_cross_chunk_write_aborted_without_an_entry() {
     search(Fault::AbortWithoutEntry, "border", Promise::Atomic);
 }

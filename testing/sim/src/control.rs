@@ -228,6 +228,7 @@ impl Control {
     }
 
     fn answer_owner(&mut self, now: Time, volume: VolumeId, query: &OwnerQuery) -> Option<OwnerReply> {
+        self.decide(|cluster| Ok(cluster.raise_floors(volume, query)))?;
         let cluster = self.cluster.as_mut()?;
         let reply = cluster.answer_owner(now, volume, query).ok()?;
         Some(match self.mistake {
@@ -236,6 +237,7 @@ impl Control {
                 OwnerReply {
                     epoch: query.epoch,
                     is_continued: true,
+                    floors: query.floors.clone(),
                     ..cluster.answer_owner(now, volume, &latest).ok()?
                 }
             }

@@ -37,6 +37,9 @@ pub struct Layout {
     pub chunks: Vec<Vec<NodeId>>,
     /// Every node named above.
     pub nodes: Vec<NodeAddress>,
+    /// Each chunk that an owner has vouched for, and the term of the last vouch. No answer from a lower term counts.
+    #[cfg_attr(feature = "schema", schema(value_type = Vec<Vec<u64>>))]
+    pub floors: Vec<(u32, Term)>,
 }
 
 /// What the manager wants of one node. Obeying the same orders twice changes nothing.
@@ -66,6 +69,8 @@ pub struct NodeSpec {
     pub is_first: bool,
     /// The operator vouches that the disk was current when it drew this.
     pub trusted: Option<TrustId>,
+    /// The revision at which the operator last did so. A replica takes each such word once.
+    pub trusted_at: u64,
     /// Whether clients' writes may use the reserve: the part of the capacity that the node otherwise
     /// keeps from them, so that an operator can end a stall in a full cluster.
     pub reserve_released: bool,
@@ -87,6 +92,8 @@ pub struct Assignment {
     pub initial_config: InitialConfig,
     /// The three voters that the group should have. Its leader gets there one step at a time.
     pub target: Target,
+    /// The term of the last vouch of any owner. No leader of a lower term may act on `target`.
+    pub floor: Term,
     /// Members that the target leaves out and that are not yet retired. The group may need their votes.
     pub leaving: Vec<ReplicaId>,
     /// The voter that should lead when it can.

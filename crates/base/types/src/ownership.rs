@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Epoch;
 use crate::control::Target;
+use crate::{Epoch, Term};
 
 /// Either side ends a session if two exchanges in a row span this long by its own clock. The other side could have been
 /// snapshotted and restored in between, together with its clock.
@@ -30,6 +30,8 @@ pub struct OwnerQuery {
     pub wants_confirmation: bool,
     /// The chunks whose targets are wanted, at most `OWNER_QUERY_CHUNKS`.
     pub chunks: Vec<u32>,
+    /// The term of each vouch that is about to be sent, for the manager to store. At most `TRANSACTION_OPS`.
+    pub floors: Vec<(u32, Term)>,
 }
 
 /// From the manager to an owner.
@@ -43,13 +45,20 @@ pub struct OwnerReply {
     pub is_continued: bool,
     /// The target of each chunk that was asked about, unless the manager cannot be sure of it.
     pub targets: Vec<(u32, Target)>,
+    /// The stored floor of each chunk that the query gave one for.
+    pub floors: Vec<(u32, Term)>,
     /// The chunks that seem to have no leader with a majority. The owner checks them even if it is idle.
     pub leaderless: Vec<u32>,
 }
 
 impl OwnerReply {
-    /// Names the caller as the owner and says nothing else, for tests that have no manager.
+    /// Names the caller as the owner and agrees to its floors, for tests that have no manager.
     pub fn confirming(query: &OwnerQuery) -> Self {
-        Self { epoch: query.epoch, is_continued: query.token.is_some(), ..Self::default() }
+        Self {
+            epoch: query.epoch,
+            is_continued: query.token.is_some(),
+            floors: query.floors.clone(),
+            ..Self::default()
+        }
     }
 }

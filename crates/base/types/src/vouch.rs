@@ -56,10 +56,12 @@ pub struct Vouch {
     pub acked: IndexSet<Seq>,
     /// The highest term in which it was answered.
     pub heard: Term,
-    /// The vouch holds for elections in this term and later ones.
+    /// The vouch holds for elections in the era that begins with this term.
     pub term: Term,
     /// The replicas that it is for.
     pub replicas: Vec<(ReplicaId, Incarnation)>,
+    /// Those of them that were trusted in the era before. Any other replica is untrusted when it enters this one.
+    pub trusted: Vec<(ReplicaId, Incarnation)>,
     /// The voters that the same manager wanted the chunk to have.
     pub target: Target,
     /// The latest generation of targets that the chunk itself has told the owner of.
@@ -71,7 +73,7 @@ impl Vouch {
     pub fn is_well_formed(&self) -> bool {
         let voters = &self.target.voters;
         terms_of(self.epoch).contains(&self.term)
-            && self.replicas.len() <= MAX_NAMED
+            && self.replicas.len().max(self.trusted.len()) <= MAX_NAMED
             && voters.len() == REPLICAS
             && (1..REPLICAS).all(|at| !voters[..at].contains(&voters[at]))
     }
@@ -101,11 +103,17 @@ pub struct Receipts {
     expected: Expected,
     heard: Term,
     generation: u64,
-    /// The replicas of the vouch that set the floor.
+    /// The replicas of the vouch that set the floor, and those of them that were [trusted](Vouch::trusted).
     named: Vec<(ReplicaId, Incarnation)>,
+    trusted: Vec<(ReplicaId, Incarnation)>,
 }
 
 impl Receipts {
+    /// `floor` is the term of the last vouch that the manager has stored for the chunk, by any earlier owner.
+    pub fn new(floor: Term) -> Self {
+        Self { expected: Expected { floor, acked: IndexSet::default() }, ..Self::default() }
+    }
+
     /// What to send with a request.
     pub fn expected(&self) -> Expected {
         self.expected.clone()
@@ -141,7 +149,8 @@ impl Receipts {
     /// answered, if a vouch would not help, or if the epoch's terms are used up.
     ///
     /// The caller has collected the identities, and *then* had a manager confirm the epoch and name the target, on a
-    /// connection that was already open when the chunk last gave its [status](ChunkStatus).
+    /// connection that was already open when the chunk last gave its [status](ChunkStatus). It sends the vouch only
+    /// once the manager has stored its term, and has confirmed the epoch and the target again.
     pub fn vouch(&mut self, epoch: Epoch, identities: &[Identity], target: &Target) -> Option<Vouch> {
         let mut identities = identities.to_vec();
         identities.sort_by_key(|it| (!target.voters.contains(&it.replica), it.replica));
@@ -152,10 +161,16 @@ impl Receipts {
             return None;
         }
         let replicas: Vec<_> = identities.iter().map(|it| (it.replica, it.incarnation)).collect();
-        // Those that have run since the last vouch have forgotten no later term.
-        let is_repeat = replicas.iter().all(|it| self.named.contains(it));
         let Expected { floor, acked } = self.expected();
         let highest = identities.iter().map(|it| it.term).fold(self.heard.max(floor), Term::max);
+        // Those that have run since the last vouch have forgotten no later term.
+        let is_repeat = replicas.iter().all(|it| self.named.contains(it)) && era(highest) == era(floor);
+        let trusted = identities.iter().filter(|it| !it.untrusted && it.term >= floor);
+        let trusted = if is_repeat {
+            self.trusted.clone()
+        } else {
+            trusted.map(|it| (it.replica, it.incarnation)).collect()
+        };
         let unheard = highest.max(terms_of(epoch).start).0.checked_add(UNHEARD_TERMS)?;
         let term = if is_repeat { floor } else { Term(unheard.checked_next_multiple_of(ERA_TERMS)?) };
         let vouch = Vouch {
@@ -164,6 +179,7 @@ impl Receipts {
             heard: self.heard,
             term,
             replicas,
+            trusted,
             target: target.clone(),
             generation: self.generation,
         };
@@ -171,7 +187,8 @@ impl Receipts {
             return None;
         }
         if !is_repeat {
-            (self.expected.floor, self.named) = (term, vouch.replicas.clone());
+            self.expected.floor = term;
+            (self.named, self.trusted) = (vouch.replicas.clone(), vouch.trusted.clone());
         }
         Some(vouch)
     }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use parvol_types::ownership::{OwnerQuery, OwnerReply, SESSION_LAPSE, SessionToken};
-use parvol_types::{Epoch, Time};
+use parvol_types::{Epoch, Term, Time};
 
 /// A restore of either side goes unnoticed only if no query has passed since its snapshot.
 const QUERY_EVERY: Duration = Duration::from_secs(1);
@@ -42,13 +42,20 @@ impl ManagerSession {
         self.asked_at.is_none().then_some(if wants_confirmation { self.urgent_at } else { self.routine_at })
     }
 
-    pub fn query(&mut self, now: Time, wants_confirmation: bool, chunks: Vec<u32>) -> OwnerQuery {
+    pub fn query(
+        &mut self,
+        now: Time,
+        wants_confirmation: bool,
+        chunks: Vec<u32>,
+        floors: Vec<(u32, Term)>,
+    ) -> OwnerQuery {
         self.asked_at = Some(now);
         OwnerQuery {
             epoch: self.epoch,
             token: self.token.map(|(token, _)| token),
             wants_confirmation,
             chunks,
+            floors,
         }
     }
 

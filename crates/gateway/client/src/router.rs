@@ -110,13 +110,14 @@ impl Router {
 
     pub fn set_layout(&mut self, layout: &Layout) {
         self.links.set_layout(layout);
+        let floors = BTreeMap::from_iter(layout.floors.iter().copied());
         for (chunk, replicas) in layout.chunks.iter().enumerate() {
             match self.routes.get_mut(chunk) {
                 Some(route) => route.set_replicas(replicas),
                 None => {
                     self.routes.push(Route::new(replicas));
                     self.issued.push(Issued::default());
-                    self.vouching.add_chunk();
+                    self.vouching.add_chunk(floors.get(&(chunk as u32)).copied().unwrap_or_default());
                 }
             }
         }
@@ -214,7 +215,7 @@ impl Router {
             Continuity::Begun => self.vouching.begin_session(),
             Continuity::Continued => {}
         }
-        self.vouches.extend(self.vouching.end_confirmation(reply.map_or(&[], |reply| &reply.targets)));
+        self.vouches.extend(self.vouching.end_confirmation(reply));
         reply
             .iter()
             .flat_map(|reply| &reply.leaderless)

@@ -217,7 +217,8 @@ impl Volume {
         self.manager_deadline().filter(|&due| due <= now)?;
         let wants_confirmation = self.wants_confirmation();
         self.is_confirming_takeover = self.takeover_awaits_manager();
-        Some(self.manager.query(now, wants_confirmation, self.sessions.router.vouching.begin_confirmation()))
+        let (chunks, floors) = self.sessions.router.vouching.begin_confirmation();
+        Some(self.manager.query(now, wants_confirmation, chunks, floors))
     }
 
     /// Takes the reply to the last query, or `None` if the call failed. The volume then needs a step.

@@ -9,15 +9,16 @@
 //!    then *armed* until the session ends, because the manager would know of any takeover since.
 //! 3. The chunk stalls, and its replicas identify their present incarnations.
 //! 4. In the same session, the manager confirms the epoch and names the chunk's target.
-//! 5. The replicas are sent a [`Vouch`](parvol_types::vouch::Vouch), which is void for later incarnations.
+//! 5. The manager stores the vouch's term, below which no later owner takes an answer.
+//! 6. The replicas are sent the [`Vouch`], which is void for later incarnations.
 //!
 //! `docs/protocol.md` says what the replicas do with it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use parvol_types::control::Target;
-use parvol_types::limits::OWNER_QUERY_CHUNKS;
+use parvol_types::limits::{OWNER_QUERY_CHUNKS, TRANSACTION_OPS};
+use parvol_types::ownership::OwnerReply;
 use parvol_types::vouch::{Expected, Identity, Receipts, Vouch};
 use parvol_types::{Epoch, NodeId, Term, Time};
 use parvol_wire::{RequestBody, ResponseBody};
@@ -39,7 +40,7 @@ struct Chunk {
     has_untrusted: bool,
 }
 
-/// Steps 3 and 4 for one chunk.
+/// Steps 3 to 5 for one chunk.
 #[derive(Debug)]
 struct Attempt {
     began: Time,
@@ -55,6 +56,9 @@ enum Stage {
     Identified,
     /// It is part of the unanswered query.
     Confirming,
+    /// The same two for the query that has the vouch's term stored.
+    Confirmed(Box<Vouch>),
+    Storing(Box<Vouch>),
     Ended,
 }
 
@@ -85,8 +89,9 @@ impl Vouching {
         }
     }
 
-    pub fn add_chunk(&mut self) {
-        self.chunks.push(Chunk::default());
+    /// `floor` is the term of any earlier owner's last vouch.
+    pub fn add_chunk(&mut self, floor: Term) {
+        self.chunks.push(Chunk { receipts: Receipts::new(floor), ..Chunk::default() });
     }
 
     /// What a leader must hold to serve this owner.
@@ -196,35 +201,59 @@ impl Vouching {
 
     /// Whether some chunk waits for the next query of the manager.
     pub fn wants_confirmation(&self) -> bool {
-        self.attempts.values().any(|attempt| attempt.stage == Stage::Identified)
+        self.attempts.values().any(|attempt| matches!(attempt.stage, Stage::Identified | Stage::Confirmed(_)))
     }
 
-    /// The manager is about to be asked. Returns the chunks to ask about.
-    pub fn begin_confirmation(&mut self) -> Vec<u32> {
-        let identified = self.attempts.iter_mut().filter(|(_, attempt)| attempt.stage == Stage::Identified);
-        let confirm = |(&chunk, attempt): (&usize, &mut Attempt)| {
-            attempt.stage = Stage::Confirming;
-            chunk as u32
-        };
-        identified.take(OWNER_QUERY_CHUNKS).map(confirm).collect()
+    /// The manager is about to be asked. Returns the chunks whose targets are wanted, and the floors to store.
+    pub fn begin_confirmation(&mut self) -> (Vec<u32>, Vec<(u32, Term)>) {
+        let (mut chunks, mut floors) = (Vec::new(), Vec::new());
+        for (&chunk, attempt) in &mut self.attempts {
+            attempt.stage = match std::mem::replace(&mut attempt.stage, Stage::Ended) {
+                Stage::Identified if chunks.len() < OWNER_QUERY_CHUNKS => {
+                    chunks.push(chunk as u32);
+                    Stage::Confirming
+                }
+                Stage::Confirmed(vouch)
+                    if floors.len() < TRANSACTION_OPS && chunks.len() < OWNER_QUERY_CHUNKS =>
+                {
+                    chunks.push(chunk as u32);
+                    floors.push((chunk as u32, vouch.term));
+                    Stage::Storing(vouch)
+                }
+                stage => stage,
+            };
+        }
+        (chunks, floors)
     }
 
-    /// The manager has named these targets, and the session has been updated from the same reply. Returns what
+    /// Takes the manager's reply if it names this owner. The session has been updated from it. Returns what
     /// to send, for which chunk and to whom.
-    pub fn end_confirmation(&mut self, targets: &[(u32, Target)]) -> Vec<(usize, NodeId, Vouch)> {
+    pub fn end_confirmation(&mut self, reply: Option<&OwnerReply>) -> Vec<(usize, NodeId, Vouch)> {
         let targets: BTreeMap<_, _> =
-            targets.iter().map(|(chunk, target)| (*chunk as usize, target)).collect();
+            reply.iter().flat_map(|it| &it.targets).map(|(chunk, target)| (*chunk, target)).collect();
+        let floors: BTreeMap<_, _> = reply.iter().flat_map(|it| &it.floors).copied().collect();
         let mut vouches = Vec::new();
-        for (&chunk, attempt) in self.attempts.iter_mut().filter(|(_, it)| it.stage == Stage::Confirming) {
-            attempt.stage = Stage::Ended;
-            let state = &mut self.chunks[chunk];
-            if state.is_armed_in(self.session)
-                && let Some(target) = targets.get(&chunk)
-                && let Some(vouch) = state.receipts.vouch(self.epoch, &attempt.identities, target)
-            {
-                debug!(chunk, term = %vouch.term, "vouching for the replicas that answer");
-                vouches.extend(attempt.identities.iter().map(|it| (chunk, it.replica.node, vouch.clone())));
-            }
+        for (&chunk, attempt) in &mut self.attempts {
+            let (state, index) = (&mut self.chunks[chunk], chunk as u32);
+            attempt.stage = match std::mem::replace(&mut attempt.stage, Stage::Ended) {
+                Stage::Confirming => targets
+                    .get(&index)
+                    .filter(|_| state.is_armed_in(self.session))
+                    .and_then(|target| state.receipts.vouch(self.epoch, &attempt.identities, target))
+                    .map_or(Stage::Ended, |vouch| Stage::Confirmed(Box::new(vouch))),
+                Stage::Storing(vouch) => {
+                    // A target that was made between the two queries may have reached the nodes without the floor.
+                    if floors.get(&index) >= Some(&vouch.term) && targets.get(&index) == Some(&&vouch.target)
+                    {
+                        debug!(chunk, term = %vouch.term, "vouching for the replicas that answer");
+                        vouches.extend(
+                            attempt.identities.iter().map(|it| (chunk, it.replica.node, (*vouch).clone())),
+                        );
+                    }
+                    Stage::Ended
+                }
+                stage => stage,
+            };
         }
         vouches
     }

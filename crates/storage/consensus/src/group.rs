@@ -302,6 +302,7 @@ impl Group {
     /// Learning of a term is no promise, so it need not be saved before it is acted on.
     fn enter_term(&mut self, term: Term) {
         assert!(term > self.term, "a term is entered once, so that it gets one vote");
+        self.prepare_for_era_of(term);
         self.term = term;
         self.log.offered = None;
         self.step_down();

@@ -79,6 +79,18 @@ pub enum Fault {
     KeepSilentConnections,
     /// A node keeps its connections although it was held up for longer than its peers wait.
     ForgiveHoldUp,
+    /// A replica stays trusted in the era of a vouch that may have named its clone.
+    TrustedInEveryEra,
+    /// A vouch holds in the era of a later one.
+    VouchInLaterEra,
+    /// A new owner is not told the term of the last vouch.
+    TakeOverWithoutFloor,
+    /// Nor is a replica that gets a new target.
+    TargetWithoutFloor,
+    /// An owner vouches for a clone that no other voter has heard of.
+    VouchForUnknownClone,
+    /// A newcomer's answer counts although the vouch names a voter with which it could elect another leader.
+    VouchForTwoPairs,
 }
 
 /// Whether the settings have this [`Fault`] switched on.

@@ -79,7 +79,8 @@ impl Node {
             self.assign(assignment);
         }
         if node_spec.trusted == Some(self.context.trust) {
-            self.replicas.touch_where(Replica::is_untrusted, Replica::trust);
+            let revision = node_spec.trusted_at;
+            self.replicas.touch_where(|it| !it.was_trusted_at(revision), |it| it.trust(revision));
         }
         Ok(())
     }
@@ -150,6 +151,9 @@ impl Node {
         let (is_steered, is_stored) =
             (replica.is_steered(&target, preferred_leader), *replica.metadata() == metadata);
         self.has_grown |= replica.metadata().volume_bytes < metadata.volume_bytes;
+        if replica.group().term() < assignment.floor {
+            self.replicas.touch(chunk).expect("it was just seen").raise_term(assignment.floor);
+        }
         if !is_steered {
             self.replicas.touch(chunk).expect("it was just seen").steer(target, preferred_leader);
         }

@@ -43,10 +43,10 @@ struct Peer {
     credit: Credit,
     /// Whether its last pong said that it has durably stored this disk's trust id.
     has_stored_trust_id: bool,
-    /// Whether the unanswered ping left before this node drew that id.
-    was_asked_under_old_id: bool,
     /// Whether the next pong was asked for early, to prove a connection.
     is_asked_for_proof: bool,
+    /// Whether the unanswered ping left before this node drew that id, or had it rechecked.
+    was_asked_too_early: bool,
     may_reconnect_at: Time,
 }
 
@@ -104,8 +104,7 @@ impl Peers {
             *disk = identity;
         }
         for peer in self.peers.values_mut() {
-            (peer.has_stored_trust_id, peer.was_asked_under_old_id) =
-                (false, peer.pings.unanswered_since().is_some());
+            peer.forget_recognition();
             if let Some(conn) = peer.channels.conn(Channel::Control) {
                 parvol_wire::send(net, conn, &PeerMessage::Reopened(Box::new(identity)));
                 peer.pings.hurry(now);
@@ -194,6 +193,12 @@ impl Peers {
 
     pub fn has_stored_trust_id(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.has_stored_trust_id)
+    }
+
+    /// Makes that false until the peer has answered a new ping.
+    pub fn recheck_trust_id(&mut self, node: NodeId, now: Time) {
+        self.peers.get_mut(&node).into_iter().for_each(Peer::forget_recognition);
+        self.ping_now(node, now);
     }
 
     /// Whether a peer was refusing writes when it last answered a ping.
@@ -354,7 +359,7 @@ impl Peers {
                 return self.hang_up(net, now, from);
             }
             peer.credit.on_grant(grant);
-            if !peer.was_asked_under_old_id {
+            if !peer.was_asked_too_early {
                 peer.has_stored_trust_id = recognition == Recognition::Stored;
                 self.is_superseded |= recognition == Recognition::Superseded;
             }
@@ -458,7 +463,7 @@ impl Peers {
         {
             parvol_wire::send(net, conn, &PeerMessage::Ping(peer.credit.claim(reserved_bytes)));
             peer.pings.on_ping_sent(now);
-            peer.was_asked_under_old_id = false;
+            peer.was_asked_too_early = false;
             self.continuity.on_ping_sent(node);
         }
     }
@@ -570,10 +575,15 @@ impl Peer {
             health: PeerHealth::new(node),
             credit: Credit::default(),
             has_stored_trust_id: false,
-            was_asked_under_old_id: false,
             is_asked_for_proof: false,
+            was_asked_too_early: false,
             may_reconnect_at: now,
         }
+    }
+
+    fn forget_recognition(&mut self) {
+        self.has_stored_trust_id = false;
+        self.was_asked_too_early = self.pings.unanswered_since().is_some();
     }
 
     fn due(&self, timeout: Duration) -> Time {

@@ -23,7 +23,8 @@ use parvol_consensus::{Body, Effect, Group, Links, Message, Recovered, Settings,
 use parvol_store::{Damage, ReadId, Ticket};
 use parvol_types::control::{ReplicaInventory, ReplicaReport, Target};
 use parvol_types::limits::space_for_entry;
-use parvol_types::{ChunkId, EntryId, Incarnation, NodeId, Range, ReplicaId, Time};
+use parvol_types::vouch::era;
+use parvol_types::{ChunkId, EntryId, Incarnation, NodeId, Range, ReplicaId, Term, Time};
 use parvol_wire::Payload;
 use rand::Rng;
 
@@ -46,6 +47,8 @@ pub(crate) struct Replica {
     chunk: ChunkId,
     chunk_bytes: u64,
     group: Group,
+    /// The era of the group's term when the replica was last advanced.
+    era: u64,
     timer: timer::GroupTimer,
     /// The payloads of the entries made in this step. Any other is read back from the store.
     fresh: Vec<(EntryId, Payload)>,
@@ -86,6 +89,7 @@ impl Replica {
         Self {
             chunk,
             chunk_bytes,
+            era: era(group.term()),
             group,
             timer: Default::default(),
             fresh: Vec::new(),
@@ -155,6 +159,12 @@ impl Replica {
 
     /// Does what the events of this step have made possible. Returns when it next needs a turn.
     pub fn advance(&mut self, turn: &mut Turn) -> Option<Time> {
+        if std::mem::replace(&mut self.era, era(self.group.term())) < self.era {
+            // The era's vouch may have named a clone of this disk, which a peer has met since it last answered.
+            self.group
+                .peers()
+                .for_each(|peer| turn.context.peers.recheck_trust_id(peer.node, turn.context.now));
+        }
         self.quorum.update(turn.context, self.chunk, &self.group);
         self.quorum.announce_trust(turn, &self.info(), &self.group);
         self.watchdog.advance(turn, self.chunk, &mut self.group, &self.resync_sender);
@@ -591,10 +601,6 @@ impl Replica {
         self.repair.is_active()
     }
 
-    pub fn is_untrusted(&self) -> bool {
-        self.group.is_untrusted()
-    }
-
     pub fn wake(&mut self) {
         self.group.wake();
     }
@@ -607,8 +613,18 @@ impl Replica {
         self.group.compact();
     }
 
-    pub fn trust(&mut self) {
+    /// Takes the word that the operator gave at this revision of the metadata. It says nothing of a later reset or vouch.
+    pub fn trust(&mut self, revision: u64) {
+        self.spec.trusted_at = Some(revision);
         self.quorum.trust(&mut self.group);
+    }
+
+    pub fn was_trusted_at(&self, revision: u64) -> bool {
+        self.spec.trusted_at == Some(revision)
+    }
+
+    pub fn raise_term(&mut self, floor: Term) {
+        self.group.raise_term(floor);
     }
 
     pub fn is_steered(&self, target: &Target, preferred_leader: Option<ReplicaId>) -> bool {

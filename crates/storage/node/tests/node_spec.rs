@@ -19,6 +19,7 @@ fn node_spec(node: &Node, version: (u64, u64), ancestor: (u64, u64)) -> NodeSpec
         removals: Vec::new(),
         peers: Vec::new(),
         trusted: None,
+        trusted_at: 0,
         reserve_released: false,
         keep_peers: false,
         is_first: false,

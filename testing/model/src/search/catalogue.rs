@@ -17,6 +17,7 @@ const NONE: Budget = Budget {
     rollbacks: 0,
     setbacks: 0,
     metadata_rollbacks: 0,
+    switches: 0,
     vouches: 0,
     damages: 0,
     timeouts: 0,
@@ -58,6 +59,7 @@ pub fn quick() -> Vec<Search> {
             "vouching-owners",
             Budget { cuts: 2, rollbacks: 1, metadata_rollbacks: 1, reads: 1, ..VOUCH },
         ),
+        clone("clone", Budget { cuts: ANY, switches: 1, reads: 1, ..NONE }),
         promotion("promotion", Budget { elections: 1, cuts: 1, losses: 1, delays: 1, ..NONE }),
         damage("damage", Budget { elections: 2, cuts: 2, damages: 1, ..NONE }),
         border("border", Budget { elections: 1, cuts: 2, ..NONE }),
@@ -105,6 +107,7 @@ pub fn large() -> Vec<Search> {
         ),
         vouching_copies("vouching-copies", Budget { cuts: 2, losses: 1, rollbacks: 1, ..VOUCH }),
         setback("setback-large", &WRITES[..2], Budget { cuts: 2, setbacks: 1, ..VOUCH }),
+        clone("clone-large", Budget { cuts: ANY, switches: 1, reads: 1, ..VOUCH }),
         promotion("promotion-large", Budget { elections: 2, cuts: 1, losses: 1, delays: 1, ..NONE }),
         border("border-large", Budget { elections: 2, cuts: 2, reads: 1, ..NONE }),
         border("border-crash", Budget { elections: 1, cuts: 2, crashes: 1, ..NONE }),
@@ -214,6 +217,15 @@ fn setback(name: &'static str, script: &[Deed], budget: Budget) -> Search {
     }
 }
 
+/// A host and its clone both run, through a write and a takeover.
+fn clone(name: &'static str, budget: Budget) -> Search {
+    Search {
+        opening: vouch_for_a_clone,
+        sights: vec![Sight::Cloned, Sight::Vouched, Sight::TakenOver],
+        ..vouching(name, &[WRITES[0], Deed::TakeOver], budget)
+    }
+}
+
 /// Either of two owners vouches, and the disk and the metadata may forget the second.
 fn vouching_owners(name: &'static str, budget: Budget) -> Search {
     Search {
@@ -281,6 +293,15 @@ fn arm_the_owner(world: &mut World) -> Result<(), Violation> {
     world.distrust_every_start();
     world.step(Step::Check(Epoch::new(1), 0))?;
     world.drain()
+}
+
+/// Host 2 leads with a clone of host 1. Host 0 and the original have heard nothing of that.
+fn vouch_for_a_clone(world: &mut World) -> Result<(), Violation> {
+    arm_the_owner(world)?;
+    world.step(Step::StartClone(1, Some(2)))?;
+    world.vouch_for(&[1, 2])?;
+    world.run_among(&[])?;
+    world.elect(2, world.vouches()[0].1.term.0 + 1, &[1, 2])
 }
 
 /// Leaves the first write on no follower, the second on host 1 and the third on host 2. Then their

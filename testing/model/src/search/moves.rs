@@ -58,6 +58,7 @@ pub enum Prod {
     Snapshot(HostId),
     SetBack(HostId),
     Reopen(HostId),
+    SwitchCopies,
     BackUpMetadata,
     RestoreMetadata,
     Vouch(Epoch, HostId, HostId),
@@ -204,6 +205,7 @@ impl Game {
         let (world, left, mut prods) = (&self.world, self.left, Vec::new());
         let Some(vouching) = &world.vouching else { return prods };
         let hosts = world.hosts_of(0);
+        prods.extend((left.switches > 0).then_some((Prod::SwitchCopies, None)));
         if vouching.has_backup() {
             prods.push((Prod::RestoreMetadata, None));
         } else if left.metadata_rollbacks > 0 {
@@ -366,6 +368,7 @@ impl Turn<'_> {
             Prod::Snapshot(at) => (Some(&mut left.setbacks), vec![Step::Snapshot(at)]),
             Prod::SetBack(at) => (None, vec![Step::Resume(at)]),
             Prod::Reopen(at) => (None, vec![Step::Start(at), Step::Announce(at)]),
+            Prod::SwitchCopies => (Some(&mut left.switches), vec![Step::SwitchCopies]),
             Prod::BackUpMetadata => (Some(&mut left.metadata_rollbacks), vec![Step::BackUpMetadata]),
             Prod::RestoreMetadata => (None, vec![Step::RestoreMetadata]),
             Prod::Vouch(epoch, first, second) => {

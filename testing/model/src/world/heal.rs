@@ -43,6 +43,7 @@ impl World {
 
     pub(super) fn end_faults(&mut self) -> Result<(), Violation> {
         self.batching = false;
+        self.erase_original()?;
         self.name_owner(self.owners.latest(), false);
         self.recover_targets();
         for at in 0..self.hosts.len() {
@@ -68,7 +69,16 @@ impl World {
     }
 
     fn trust_if_current(&mut self, at: HostId) -> Result<(), Violation> {
-        if self.hosts[at].forgetful { Ok(()) } else { self.on_process(at, |process| process.group.trust()) }
+        if self.hosts[at].forgetful {
+            return Ok(());
+        }
+        // The operator's word holds for one era, so it follows the last vouch, or is repeated after it.
+        let vouches = self.vouches().iter().filter(|(chunk, _)| *chunk == self.hosts[at].chunk);
+        let floor = vouches.map(|(_, vouch)| vouch.term).max().unwrap_or_default();
+        self.on_process(at, |process| {
+            process.group.raise_term(floor);
+            process.group.trust();
+        })
     }
 
     /// A new owner must be able to attach, and to read everything.

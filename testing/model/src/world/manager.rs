@@ -61,7 +61,12 @@ impl World {
 
     pub(super) fn tell_target(&mut self, at: HostId) -> Result<(), Violation> {
         let target = self.targets[self.hosts[at].chunk].clone();
-        self.on_process(at, |process| process.group.set_target(target))
+        let has_floor = target.generation > 0 && !planted!(self.setup, TargetWithoutFloor);
+        let floor = if has_floor { self.stored_floor(self.hosts[at].chunk) } else { Default::default() };
+        self.on_process(at, |process| {
+            process.group.raise_term(floor);
+            process.group.set_target(target);
+        })
     }
 
     pub(super) fn retire(&mut self) -> Result<(), Violation> {

@@ -35,21 +35,23 @@ impl World {
         let is_sound = |at: HostId| {
             let (host, image) = (&self.hosts[at], &self.hosts[at].disk.durable);
             let members = &image.state.checkpoint.chunk_state.members;
-            let is_far_behind = |id: &ReplicaId| {
+            let may_answer = |id: &ReplicaId| {
                 let group = self.group(id.serial as usize).filter(|_| id.serial as usize != dead);
                 group.is_some_and(|group| {
-                    group.held_slots().end.0 + self.setup.settings.window / 4 <= members.index.0
+                    self.hosts_of(chunk).len() <= REPLICAS + 1
+                        || group.held_slots().end.0 + self.setup.settings.window / 4 <= members.index.0
                 })
             };
             let is_following = members.generation == target.generation
                 && target.voters.iter().all(|&id| members.all().any(|member| member == id))
-                && members.learners.iter().all(is_far_behind)
+                && members.learners.iter().all(may_answer)
                 && (members.voters.len() == REPLICAS || members.learners.is_empty());
             let is_mid_resync = [image, &host.disk.live].iter().any(|image| image.state.foreign.is_some());
             let is_newcomer = at != dead && members.all().all(|id| id != host.id) && host.is_whole();
             is_newcomer && !is_mid_resync || is_following && (at == dead || host.is_whole() && !is_mid_resync)
         };
         self.may_vouch(owner, chunk)
+            && self.cloned.is_none()
             && self.owners.epochs().all(|other| other == owner || other.number < owner.number)
             && !self.setup.is_short_of_space()
             && self.hosts_of(chunk).into_iter().all(is_sound)

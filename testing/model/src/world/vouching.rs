@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use parvol_consensus::{Asked, ChunkStatus, Expected, Identity, Receipts, Vouch};
 use parvol_types::control::Target;
 use parvol_types::request::{Outcome, RequestError};
+use parvol_types::vouch::terms_of;
 use parvol_types::{Epoch, Term};
 
 use super::{HostId, Step, World};
@@ -31,6 +32,8 @@ struct Metadata {
     owner: Epoch,
     /// Present if they may be older than those that the groups were given.
     targets: Option<Vec<Target>>,
+    /// The term of each chunk's last vouch.
+    floors: [Term; 2],
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -64,7 +67,7 @@ impl World {
             knowledge: BTreeMap::new(),
             vouches: Vec::new(),
             after_rollback: BTreeMap::new(),
-            metadata: Metadata { owner: self.owners.latest(), targets: None },
+            metadata: Metadata { owner: self.owners.latest(), targets: None, floors: Default::default() },
             backup: None,
             session: 0,
         }));
@@ -76,8 +79,15 @@ impl World {
     }
 
     pub(super) fn take_vouching_step(&mut self, step: Step) -> Result<(), Violation> {
+        if matches!(step, Step::Identify(_, at) if !self.may_identify(at)) {
+            return Ok(());
+        }
         let Some(vouching) = &mut self.vouching else { return Ok(()) };
         match step {
+            Step::TellFloor(at) => {
+                let floor = self.stored_floor(self.hosts[at].chunk);
+                return self.on_process(at, |process| process.group.raise_term(floor));
+            }
             Step::Identify(epoch, at) => {
                 let identity = self.hosts[at].group().map(|group| (at, group.identity()));
                 vouching.of(epoch, self.hosts[at].chunk).identities.extend(identity);
@@ -112,6 +122,9 @@ impl World {
                 identities.iter().map(|it| it.term).fold(knowledge.highest_named, Term::max);
             let term = vouch.term;
             vouching.vouches.push((chunk, vouch));
+            if !planted!(self.setup, VouchWithoutJump) && vouching.metadata.owner == epoch {
+                vouching.metadata.floors[chunk] = term.max(vouching.metadata.floors[chunk]);
+            }
             // An applied slot may now change, as long as no owner can tell.
             if self.hosts.iter().any(|host| host.chunk == chunk && host.forgetful) {
                 self.setup.black_box = true;
@@ -141,7 +154,22 @@ impl World {
         if let Some(vouching) = &mut self.vouching {
             vouching.metadata.owner = epoch;
             vouching.session += u64::from(was_restored);
+            for chunk in 0..self.setup.chunks {
+                // Metadata that has forgotten an owner has forgotten its vouches.
+                let floor = &mut vouching.metadata.floors[chunk];
+                if was_restored && *floor >= terms_of(epoch).start
+                    || planted!(self.setup, TakeOverWithoutFloor)
+                {
+                    *floor = Term(0);
+                }
+                let knowledge = Knowledge { receipts: Receipts::new(*floor), ..Knowledge::default() };
+                vouching.knowledge.entry((epoch, chunk)).or_insert(knowledge);
+            }
         }
+    }
+
+    pub(super) fn stored_floor(&self, chunk: usize) -> Term {
+        self.vouching.as_ref().map_or(Term(0), |vouching| vouching.metadata.floors[chunk])
     }
 
     /// The manager learns the latest targets from the nodes.

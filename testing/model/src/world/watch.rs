@@ -39,7 +39,8 @@ impl World {
         let chunk = self.hosts[at].chunk;
         for event in out.events {
             match event {
-                Event::Send(..) if self.hosts[at].is_unproved => {}
+                Event::Send(to, _)
+                    if self.hosts[at].is_unproved || self.is_superseded(at, to.serial as usize) => {}
                 Event::Send(to, packet) => {
                     self.network.push(Shared::new(Envelope { from: at, to: to.serial as usize, packet }));
                 }

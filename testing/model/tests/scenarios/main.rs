@@ -2,6 +2,7 @@
 //!
 //! Every step is checked against the promises, so each `?` is an assertion.
 
+mod clones;
 mod demotion;
 mod full;
 mod known_issues;

@@ -34,6 +34,7 @@ macro_rules! guards {
         }
     };
 }
+pub(super) use guards;
 
 /// A leads term 1, and has given the first owner its status.
 pub(super) fn attached(adjust: impl Fn(&mut Setup)) -> Result<World, Violation> {
@@ -67,18 +68,18 @@ fn restore(world: &mut World, at: usize) -> Run {
     then(world, &[Step::Restore(at), Step::Start(at)], &[])
 }
 
-fn restart(world: &mut World, at: usize) -> Run {
+pub(super) fn restart(world: &mut World, at: usize) -> Run {
     then(world, &[Step::Crash(at), Step::Start(at)], &[])
 }
 
 /// An owner makes a vouch for these hosts if it may, and does not send it yet.
-fn prepare_vouch(world: &mut World, owner: Epoch, hosts: &[usize]) -> Run {
+pub(super) fn prepare_vouch(world: &mut World, owner: Epoch, hosts: &[usize]) -> Run {
     hosts.iter().try_for_each(|&at| world.step(Step::Identify(owner, at)))?;
     world.step(Step::AskManager(owner, 0))
 }
 
 /// The latest vouch, if there is one, reaches these hosts. They elect a leader if they can.
-fn elect_among(world: &mut World, hosts: &[usize]) -> Run {
+pub(super) fn elect_among(world: &mut World, hosts: &[usize]) -> Run {
     for &at in hosts {
         world.vouches().len().checked_sub(1).map_or(Ok(()), |n| world.step(Step::Vouch(n, at)))?;
         world.step(Step::Wake(at))?;
@@ -90,6 +91,13 @@ fn elect_among(world: &mut World, hosts: &[usize]) -> Run {
 pub(super) fn vouch(world: &mut World, owner: Epoch, hosts: &[usize]) -> Run {
     prepare_vouch(world, owner, hosts)?;
     elect_among(world, hosts)
+}
+
+/// The metadata forgets the floor of a vouch, which would protect the next owner even if the vouch were wrong.
+fn forget_floor(world: &mut World, vouch: impl FnOnce(&mut World) -> Run) -> Run {
+    world.step(Step::BackUpMetadata)?;
+    vouch(world)?;
+    world.step(Step::RestoreMetadata)
 }
 
 /// An owner reads everything from whichever of these hosts will answer.
@@ -148,6 +156,22 @@ fn a_leaving_voter_counts_while_its_successor_is_far_behind() -> Run {
     settle(&mut world, &[A, B, C])?;
     world.try_two_faults(A, &[B])?;
     assert!(world.sights().contains(Sight::OutlastedTwoFaults));
+    Ok(())
+}
+
+/// Bug 137.
+#[test]
+fn two_serve_at_any_stage_of_a_move() -> Run {
+    for last_slot in 0..3 {
+        let mut world = attached(|_| {})?;
+        world.step(Step::Replace(C))?;
+        world.run_if(|envelope| envelope.slot().is_none_or(|slot| slot.0 <= last_slot))?;
+        world.step(Step::Crash(A))?;
+        [B, C, D].into_iter().try_for_each(|at| restart(&mut world, at))?;
+        vouch(&mut world, FIRST, &[B, C, D])?;
+        assert!([B, C, D].iter().any(|&at| serves(&world, at)), "stalled after slot {last_slot}");
+        world.heal()?;
+    }
     Ok(())
 }
 
@@ -249,7 +273,7 @@ guards!(VouchDespiteLaterFence, OneWriter, fn a_fence_beyond_a_hole_voids_a_vouc
     world.step(Step::Backup(B))?;
     write_unheard(&mut world, 0, P, &[A, B])?;
     restore(&mut world, B)?;
-    prepare_vouch(&mut world, FIRST, &[B, C])?;
+    forget_floor(&mut world, |world| prepare_vouch(world, FIRST, &[B, C]))?;
     then(&mut world, &[Step::TakeOver, Step::Submit(1, A)], &[A, C])?;
     assert!(world.is_answered(1));
     elect_among(&mut world, &[B, C])?;
@@ -304,7 +328,7 @@ guards!(VouchUnarmed, OneWriter, fn nor_can_it_with_a_manager_that_has_forgotten
 /// B has forgotten that C was replaced, and C never heard. If they served, A and D would miss their write.
 fn vouch_for_the_old_members(world: &mut World) -> Run {
     restore(world, B)?;
-    vouch(world, FIRST, &[B, C])?;
+    forget_floor(world, |world| vouch(world, FIRST, &[B, C]))?;
     write_at_either(world, 0, &[B, C])?;
     take_over(world, 1, &[A, D])
 }
@@ -317,6 +341,23 @@ guards!(VouchOutsideTarget, Fresh, fn a_voter_that_may_have_been_removed_does_no
     // The owner reaches D too, and the other two do not.
     world.step(Step::Identify(FIRST, D))?;
     vouch_for_the_old_members(&mut world)?;
+});
+
+guards!(VouchForTwoPairs, Fresh, fn one_vouch_does_not_let_two_pairs_elect(world) {
+    // A and B finish the move while D is a little behind, and B forgets it.
+    then(&mut world, &[Step::Replace(C)], &[A, B, C])?;
+    settle(&mut world, &[A, B, C])?;
+    [Step::Backup(B), Step::Timeout(A)].into_iter().try_for_each(|step| world.step(step))?;
+    world.run_if(|it| it.to != C && (it.to != D || it.slot().is_none_or(|slot| slot.0 == 1)))?;
+    assert_eq!(voters(&world, A), [0, 1, 3]);
+    restore(&mut world, B)?;
+    prepare_vouch(&mut world, FIRST, &[A, B, C, D])?;
+    then(&mut world, &[Step::Vouch(0, C)], &[])?;
+    world.step(Step::Stand(C, world.vouches()[0].1.term.next()))?;
+    world.run_if(|it| it.to != A && !(it.to == D && matches!(it.body(), Some(parvol_consensus::Body::NewTerm(_)))))?;
+    write_at_either(&mut world, 0, &[B, C])?;
+    elect_among(&mut world, &[A, D])?;
+    take_over(&mut world, 1, &[A, D])?;
 });
 
 guards!(VouchForAnyGeneration, Fresh, fn nor_does_one_that_the_manager_took_back_too_late(world) {
@@ -337,13 +378,15 @@ guards!(VouchInSharedTerms, Final, fn an_owner_whose_epoch_repeats_a_number_cann
     let repeated = Epoch { number: 1, timeline: TimelineId(1) };
     // A vouch of the first owner takes the group into its terms only after the next has attached.
     restart(&mut world, C)?;
-    prepare_vouch(&mut world, FIRST, &[B, C])?;
+    prepare_vouch(&mut world, FIRST, &[A, B, C])?;
+    then(&mut world, &[Step::Vouch(0, A), Step::Vouch(0, B)], &[])?;
+    world.elect(A, 2, &[A, B, C])?;
     then(&mut world, &[Step::Announce(C), Step::TakeOverFromBackup(1), Step::Submit(0, A)], &[A, B, C])?;
     then(&mut world, &[Step::Check(repeated, A)], &[A, B, C])?;
     then(&mut world, &[Step::Backup(B), Step::Withdraw(A)], &[])?;
     world.elect(A, world.vouches()[0].1.term.0 + 9, &[A, B])?;
     restore(&mut world, B)?;
-    vouch(&mut world, repeated, &[B, C])?;
+    forget_floor(&mut world, |world| vouch(world, repeated, &[B, C]))?;
     write_at_either(&mut world, 1, &[B, C])?;
     then(&mut world, &[Step::Announce(C)], &[A, C])?;
     take_over(&mut world, 2, &[A, C])?;
@@ -419,22 +462,4 @@ fn known_issue_a_leader_that_is_set_back_and_crashes_before_it_notices_keeps_a_f
     admit_twice(&mut world).unwrap();
     world.step(Step::CrashUnaware(A)).unwrap();
     world.heal().unwrap();
-}
-
-/// Bug 135. A reaches only the original B, and C and the owner only its clone. Each pair sees a failure
-/// that it must outlast.
-#[test]
-#[should_panic(expected = "read as nothing")]
-fn known_issue_a_clone_that_runs_beside_its_original_across_a_partition_can_be_vouched_for() {
-    let run = || {
-        let mut world = attached(|_| {})?;
-        then(&mut world, &[Step::Backup(B), Step::Snapshot(B)], &[])?;
-        restore(&mut world, B)?;
-        vouch(&mut world, FIRST, &[B, C])?;
-        write_at_either(&mut world, 0, &[B, C])?;
-        // The original has been idle all the while.
-        world.step(Step::ResumeUnnoticed(B))?;
-        take_over(&mut world, 1, &[A, B])
-    };
-    run().unwrap();
 }

@@ -1,6 +1,6 @@
 //! The layout of the manager's records, in the metadata and in the copies that nodes keep for a recovery.
 //!
-//! It is frozen: see [`parvol_types::format`]. The versions differ only in [`VolumeRecord`].
+//! It is frozen: see [`parvol_types::format`]. The versions differ in the records of volumes, nodes and chunks.
 
 use std::net::SocketAddr;
 
@@ -8,7 +8,8 @@ use parvol_api::{AdminState, Location, Owner, Reserve};
 use parvol_types::control::InitialConfig;
 use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::{
-    ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, TimelineId, TrustId, VolumeId, layout,
+    ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, Term, TimelineId, TrustId, VolumeId,
+    layout,
 };
 
 use super::records::{ChunkCopy, Member, NodeCopy};
@@ -55,6 +56,27 @@ layout!([V3] {
         token: u64,
         created: u64,
     } without { grown_from_bytes: None };
+    struct NodeRecord {
+        location: Location,
+        cell: u32,
+        admin_state: AdminState,
+        reserve: Reserve,
+        capacity_bytes: u64,
+        disk: DiskId,
+        trust: TrustId,
+        trusted: Option<TrustId>; unused (Option<ShutdownMark>, (Vec<Incarnation>, Option<ShutdownMark>)),
+        revision: u64,
+        earlier: Vec<(DiskId, TrustId)>,
+    } without { trusted_at: 0 };
+    struct ChunkRecord {
+        initial_config: InitialConfig,
+        generation: u64,
+        target: Vec<Member>,
+        leaving: Vec<Member>,
+        preferred_leader: ReplicaId,
+        vouched_successor: Option<ReplicaId>,
+        unverified: bool,
+    } without { floor: Term(0) };
 });
 
 layout!([V4] {
@@ -68,6 +90,29 @@ layout!([V4] {
         token: u64,
         created: u64,
         grown_from_bytes: Option<u64>,
+    };
+    struct NodeRecord {
+        location: Location,
+        cell: u32,
+        admin_state: AdminState,
+        reserve: Reserve,
+        capacity_bytes: u64,
+        disk: DiskId,
+        trust: TrustId,
+        trusted: Option<TrustId>,
+        revision: u64,
+        earlier: Vec<(DiskId, TrustId)>,
+        trusted_at: u64,
+    };
+    struct ChunkRecord {
+        initial_config: InitialConfig,
+        generation: u64,
+        target: Vec<Member>,
+        leaving: Vec<Member>,
+        preferred_leader: ReplicaId,
+        vouched_successor: Option<ReplicaId>,
+        unverified: bool,
+        floor: Term,
     };
 });
 
@@ -90,31 +135,10 @@ layout!([V3, V4] {
     struct Timeline { id: TimelineId, first_revision: u64, is_recovery: bool };
     struct Owner { name: String, token: u64 };
 
-    struct NodeRecord {
-        location: Location,
-        cell: u32,
-        admin_state: AdminState,
-        reserve: Reserve,
-        capacity_bytes: u64,
-        disk: DiskId,
-        trust: TrustId,
-        trusted: Option<TrustId>; unused (Option<ShutdownMark>, (Vec<Incarnation>, Option<ShutdownMark>)),
-        revision: u64,
-        earlier: Vec<(DiskId, TrustId)>,
-    };
     struct Location { address: SocketAddr, host: String, rack: Option<String> };
     enum AdminState { 0 => Serve, 1 => Drain, 2 => Leave };
     enum Reserve { 0 => Held, 1 => Released };
 
-    struct ChunkRecord {
-        initial_config: InitialConfig,
-        generation: u64,
-        target: Vec<Member>,
-        leaving: Vec<Member>,
-        preferred_leader: ReplicaId,
-        vouched_successor: Option<ReplicaId>,
-        unverified: bool,
-    };
     struct InitialConfig { voters: Vec<ReplicaId>, epoch: Epoch };
     struct Member { replica: ReplicaId, disk: DiskId, trust: TrustId };
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use parvol_api::{Attachment, Rejection, Reserve};
 use parvol_types::control::{Assignment, Layout, NodeAddress, NodeSpec};
-use parvol_types::{ChunkId, NodeId, ReplicaId, Time, VolumeId};
+use parvol_types::{ChunkId, NodeId, ReplicaId, Term, Time, VolumeId};
 
 use super::nodes::{DOWN_AFTER, Node};
 use super::records::{ChunkCopy, NodeCopy};
@@ -40,6 +40,7 @@ impl Cluster {
                 trust: member.trust,
                 initial_config: record.initial_config.clone(),
                 target: record.target(),
+                floor: record.floor,
                 leaving: record.leaving.iter().map(|member| member.replica).collect(),
                 preferred_leader: Some(record.preferred_leader),
                 vouched_successor: record.vouched_successor,
@@ -60,6 +61,7 @@ impl Cluster {
                 && node.heard.as_ref().is_none_or(|heard| self.holds_unknown_volume(heard)),
             is_first: self.has_first_replicas(node),
             trusted: node.record.trusted,
+            trusted_at: node.record.trusted_at,
             reserve_released: node.record.reserve == Reserve::Released,
         })
     }
@@ -82,6 +84,7 @@ impl Cluster {
                 nodes
             })
             .collect();
+        let floors = self.chunks_of(id).map(|(chunk, record)| (chunk.index, record.floor));
         let layout = Layout {
             cluster: self.id,
             volume: id,
@@ -89,6 +92,7 @@ impl Cluster {
             chunk_bytes: volume.chunk_bytes,
             nodes: self.addresses(chunks.iter().flatten().copied().collect::<BTreeSet<_>>()),
             chunks,
+            floors: floors.filter(|&(_, floor)| floor > Term(0)).collect(),
         };
         Ok(Attachment {
             epoch: volume.epoch,

@@ -154,6 +154,7 @@ impl Cluster {
         let is_same = (old.disk, old.trust) == (report.disk, report.trust);
         record.revision = if is_same { old.revision } else { self.revision + 1 };
         if old.disk == report.disk {
+            record.trusted_at = old.trusted_at;
             record.trusted = old.trusted.filter(|&trusted| trusted == report.trust);
         } else if old.admin_state == AdminState::Leave {
             return Ok(self.enrol(id, record));
@@ -271,7 +272,7 @@ impl Cluster {
             return Err(Rejection::NodeIsolated(id));
         }
         let trusted = Some(report.trust);
-        let mut record = NodeRecord { trusted, ..node.record.clone() };
+        let mut record = NodeRecord { trusted, trusted_at: self.revision + 1, ..node.record.clone() };
         let mut changes = self.vouch_for_successors(now, id, &mut record);
         changes.push(Change::Node(id, record));
         Ok(changes)

@@ -1,16 +1,17 @@
 //! The manager's side of each owner's session, and what it confirms to the owner (C6, C9).
 //!
-//! [`parvol_types::ownership`] describes the exchange. Nothing here is stored: a session must not outlive the
+//! [`parvol_types::ownership`] describes the exchange. Only floors are stored: a session must not outlive the
 //! memory of the manager that began it.
 
 use std::collections::BTreeMap;
 
 use parvol_api::Rejection;
-use parvol_types::limits::OWNER_QUERY_CHUNKS;
+use parvol_types::limits::{OWNER_QUERY_CHUNKS, TRANSACTION_OPS};
 use parvol_types::ownership::{OwnerQuery, OwnerReply, SESSION_LAPSE, SessionToken};
+use parvol_types::vouch::terms_of;
 use parvol_types::{ChunkId, Time, VolumeId};
 
-use super::{ChunkRecord, Cluster};
+use super::{Change, ChunkRecord, Cluster};
 
 /// The last token that each volume's owner was given, and when.
 #[derive(Debug, Default)]
@@ -26,6 +27,24 @@ impl OwnerSessions {
 }
 
 impl Cluster {
+    /// Stores the terms of the vouches that the latest owner is about to send. [`Self::answer_owner`] follows.
+    ///
+    /// The voters that a vouch leaves out may still serve, if it names a clone of one. So every later owner, and every
+    /// later target, comes with that term.
+    pub fn raise_floors(&self, volume: VolumeId, query: &OwnerQuery) -> Vec<Change> {
+        if self.latest_epoch(volume) != Some(query.epoch) {
+            return Vec::new();
+        }
+        let raise = |(index, floor)| {
+            let record = self.volumes[&volume].chunks.get(index as usize)?;
+            (record.floor < floor && terms_of(query.epoch).contains(&floor))
+                .then(|| Change::Chunk(ChunkId { volume, index }, ChunkRecord { floor, ..record.clone() }))
+        };
+        // A transaction may not name a record twice.
+        let floors = BTreeMap::from_iter(query.floors.iter().copied().take(TRANSACTION_OPS));
+        floors.into_iter().filter_map(raise).collect()
+    }
+
     /// Answers a volume's owner. If the query wants confirmation, the caller has proved since its arrival that this
     /// manager is still active.
     pub fn answer_owner(
@@ -46,10 +65,13 @@ impl Cluster {
         let last = self.owner_sessions.tokens.insert(volume, (token, now));
         let is_continued =
             last.is_some_and(|(last, given_at)| Some(last) == query.token && now - given_at < SESSION_LAPSE);
-        let mut reply = OwnerReply { epoch, token, is_continued, ..OwnerReply::default() };
+        let records = &self.volumes[&volume].chunks;
+        let floors = query.floors.iter().take(TRANSACTION_OPS);
+        let floors =
+            floors.filter_map(|&(index, _)| Some((index, records.get(index as usize)?.floor))).collect();
+        let mut reply = OwnerReply { epoch, token, is_continued, floors, ..OwnerReply::default() };
         // Until the nodes have reported, they have had no chance to show that the metadata is old.
         if !self.is_warming_up(now) {
-            let records = &self.volumes[&volume].chunks;
             let target = |&index: &u32| {
                 let record = records.get(index as usize).filter(|it| !it.unverified)?;
                 Some((index, record.target()))

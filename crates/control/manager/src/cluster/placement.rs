@@ -222,6 +222,7 @@ impl Placer {
             target,
             leaving: Vec::new(),
             unverified: false,
+            floor: Default::default(),
         })
     }
 

@@ -4,7 +4,7 @@ use parvol_api::{AdminState, Location, Owner, Reserve};
 use parvol_types::control::{InitialConfig, NodeReport, Target};
 use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
 use parvol_types::text::escape;
-use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, TrustId, VolumeId};
+use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Term, TrustId, VolumeId};
 
 use super::format;
 use super::recovery::NO_TRUST;
@@ -43,6 +43,8 @@ pub struct NodeRecord {
     pub(super) trust: TrustId,
     /// What the operator last vouched for.
     pub(super) trusted: Option<TrustId>,
+    /// The metadata's revision then.
+    pub(super) trusted_at: u64,
     /// The metadata's revision at the last command to it, or the last change of its disk or trust id.
     pub(super) revision: u64,
     /// The disks and trust ids that it reported before the present ones, oldest first.
@@ -84,6 +86,7 @@ impl NodeRecord {
             disk: report.disk,
             trust: report.trust,
             trusted: None,
+            trusted_at: 0,
             revision: 0,
             earlier: Vec::new(),
         }
@@ -150,6 +153,8 @@ pub struct ChunkRecord {
     /// Whether it was rebuilt from the nodes and no leader has agreed with it yet. It may be old, so no
     /// replica is made, steered or destroyed because of it.
     pub(super) unverified: bool,
+    /// The term of the last vouch of any owner.
+    pub(super) floor: Term,
 }
 
 /// What a node stores of its own record, for a recovery.
@@ -284,6 +289,7 @@ mod tests {
             preferred_leader: replica(2),
             vouched_successor: None,
             unverified: true,
+            floor: Term(0),
         };
         assert!(
             record.explains(1, &[1, 2, 3, 4].map(replica)) && record.explains(1, &[2, 3, 4].map(replica))

@@ -298,6 +298,7 @@ fn chunk_records(
         target,
         leaving: Vec::new(),
         unverified: true,
+        floor: Default::default(),
     };
     let record = |index| {
         let record = known.remove(&index).unwrap_or_else(|| missing.clone());
@@ -316,6 +317,7 @@ fn chunk_record(found: &[Found], nodes: &BTreeMap<NodeId, NodeRecord>) -> ChunkR
     let latest = copies()
         .max_by_key(|it| (it.generation, it.explains(generation, members), Reverse(it.leaving.len())));
     let mut record = latest.expect("a chunk has a replica").clone();
+    record.floor = copies().map(|copy| copy.floor).fold(record.floor, Ord::max);
     let member = |&replica: &ReplicaId| {
         let held = found.iter().find(|found| found.report.replica == replica).map(|found| found.disk);
         let recorded =

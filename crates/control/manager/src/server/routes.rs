@@ -101,6 +101,7 @@ fn describe_failures(description: &mut openapi::OpenApi) {
 }
 
 /// The tenure, for a request that only the active manager can serve, and the caller if its share is limited.
+#[derive(Clone)]
 struct Active(Arc<ActiveManager>, Option<Arc<Holder>>);
 
 impl FromRequestParts<Arc<Manager>> for Active {

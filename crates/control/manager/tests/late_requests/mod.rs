@@ -12,6 +12,8 @@ use parvol_manager::metadata::Embedded;
 use parvol_manager::server::Server;
 use parvol_types::control::NodeSpec;
 use parvol_types::limits::GIB;
+use parvol_types::ownership::OwnerQuery;
+use parvol_types::vouch::terms_of;
 use parvol_types::{Incarnation, NodeId, TrustId};
 use tempfile::TempDir;
 
@@ -148,4 +150,34 @@ fn a_bit_that_flips_in_the_path_does_not_make_a_volume_seem_deleted() {
     *rig.relay.damage.lock().unwrap() = Some(("layouts", "layoutr"));
     assert!(rig.relayed.layout(volume, WatchCursor::default()).unwrap().is_some());
     assert!(rig.relay.damage.lock().unwrap().is_none());
+}
+
+#[test]
+fn each_trust_reaches_the_node_as_a_new_word_and_no_other_command_does() {
+    let rig = Rig::new();
+    rig.relayed.trust(NODE).unwrap();
+    let first = rig.node_spec().trusted_at;
+    rig.direct.set_reserve(NODE, Reserve::Held).unwrap();
+    rig.deliver_late();
+    assert_eq!(rig.node_spec().trusted_at, first);
+    rig.direct.trust(NODE).unwrap();
+    assert!(rig.node_spec().trusted_at > first);
+}
+
+#[test]
+fn only_the_latest_owner_raises_a_floor_and_the_next_owner_and_the_nodes_are_told() {
+    let rig = Rig::new();
+    create(&rig.direct, "db", 1).unwrap();
+    let first = rig.direct.attach("db", &takeover(1)).unwrap();
+    let raise = |floors: &[_]| {
+        let query = OwnerQuery { epoch: first.epoch, floors: floors.to_vec(), ..OwnerQuery::default() };
+        rig.direct.query_as_owner(first.layout.volume, &query).unwrap().floors
+    };
+    let terms = terms_of(first.epoch);
+    let floor = (0, terms.start.next());
+    assert_eq!(raise(&[floor, floor, (u32::MAX, terms.start)]), [floor, floor]);
+    assert_eq!([raise(&[(0, terms.start)]), raise(&[(0, terms.end)])], [[floor], [floor]]);
+    assert_eq!(rig.direct.attach("db", &takeover(2)).unwrap().layout.floors, [floor]);
+    assert_eq!(raise(&[(0, floor.1.next())]), []);
+    assert_eq!(rig.node_spec().assignments[0].floor, floor.1);
 }

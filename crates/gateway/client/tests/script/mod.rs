@@ -79,6 +79,7 @@ impl Script {
 
     pub fn layout(&self, chunks: usize) -> Layout {
         Layout {
+            floors: Vec::new(),
             cluster: ClusterId(1),
             volume: VolumeId(1),
             size_bytes: chunks as u64 * CHUNK,

@@ -144,8 +144,9 @@ impl Group {
 
     pub(super) fn on_pre_vote_reply(&mut self, from: ReplicaId, term: Term, voter: Voter) {
         let members = self.log_position().1.clone();
+        let is_asked = self.electorate(&members).contains(&from);
         let Role::Follower(follower) = &mut self.role else { return };
-        let Some(poll) = follower.poll.as_mut().filter(|_| members.all().any(|id| id == from)) else {
+        let Some(poll) = follower.poll.as_mut().filter(|_| is_asked) else {
             return;
         };
         poll.pre_voters.retain(|&(id, _)| id != from);
@@ -154,7 +155,8 @@ impl Group {
         poll.highest_term = poll.highest_term.max(term);
         let (term, pre_voters) = (poll.highest_term.next(), poll.pre_voters.clone());
         if let Some((vouched, _)) = self.vouched_quorum(&members, &pre_voters) {
-            self.campaign(term.max(vouched));
+            // A voter that the manager has just told of the vouch has entered its term, and cannot vote in it.
+            self.campaign(term.max(vouched.next()));
         } else if is_enough(&members, |id| pre_voters.iter().find(|it| it.0 == id).map(|it| it.1.untrusted)) {
             self.campaign(term);
         }

@@ -16,7 +16,7 @@ pub(super) struct Candidate {
     members: Members,
     asked_to_vote: bool,
     votes: BTreeMap<ReplicaId, Vote>,
-    /// What learners have answered, which counts for a vouch alone.
+    /// What learners and other newcomers have answered, which counts for a vouch alone.
     learners: BTreeMap<ReplicaId, Voter>,
     filled: u64,
 }
@@ -79,7 +79,9 @@ impl Group {
         {
             if candidate.members.has_voter(from) {
                 candidate.votes.insert(from, vote);
-            } else if candidate.members.learners.contains(&from) {
+            } else if candidate.members.learners.contains(&from)
+                || self.vouch.as_ref().is_some_and(|vouch| vouch.target.voters.contains(&from))
+            {
                 candidate.learners.insert(from, vote.voter);
             }
         }

@@ -1,12 +1,16 @@
 //! The replicas' side of an owner's [`Vouch`]: untrusted replicas that it names count in an election, if the merged log
 //! holds all that the owner was promised. The winner clears itself, and each of the others as it joins.
+//!
+//! A named replica may be a clone whose original still runs, beside the voter that seems to be dead. So a replica is
+//! untrusted when it enters a new era, unless that era's vouch says otherwise. Those two can then serve only below
+//! the floor, where no owner listens.
 
-use parvol_types::limits::REPLICAS;
+use parvol_types::limits::{MAX_COUNTER, REPLICAS};
 use parvol_types::request::RequestError;
 use parvol_types::{Epoch, ReplicaId, Term};
 
 use super::{Group, Role};
-use crate::vouch::{covers, terms_of};
+use crate::vouch::{covers, era, terms_of};
 use crate::{ChunkStatus, Expected, Identity, Members, TermHistory, Voter, Vouch};
 
 impl Group {
@@ -36,8 +40,14 @@ impl Group {
         }
         let is_superseded =
             self.vouch.as_ref().is_some_and(|held| held.epoch == vouch.epoch && held.term > vouch.term);
-        if is_superseded || !self.is_vouched_for(&vouch, self.me, self.as_voter()) {
+        if is_superseded
+            || self.has_expired(&vouch, self.term)
+            || !self.is_vouched_for(&vouch, self.me, self.as_voter())
+        {
             return Ok(());
+        }
+        if self.stays_trusted(&vouch, self.term) {
+            self.trust();
         }
         if self.term < vouch.term && !matches!(self.role, Role::Follower(_)) {
             self.step_down();
@@ -64,21 +74,50 @@ impl Group {
         if self.fenced_read(epoch).is_some() && self.term < expected.floor {
             return Err(RequestError::Fenced { by: self.chunk_state.epoch, certain: false });
         }
-        if epoch != self.chunk_state.epoch || !self.is_serving() {
+        if epoch < self.chunk_state.epoch || !self.is_serving() {
             return Ok(());
         }
-        if self.term < expected.floor && !planted!(self.settings, VouchWithoutJump) {
-            if !terms_of(epoch).contains(&expected.floor) {
-                return Err(RequestError::Invalid);
-            }
-            self.campaign(expected.floor);
+        let is_below_floor = self.term < expected.floor && !planted!(self.settings, VouchWithoutJump);
+        if is_below_floor && expected.floor < terms_of(self.chunk_state.epoch).end {
+            self.raise_term(expected.floor);
             return Err(RequestError::Busy);
+        }
+        if epoch > self.chunk_state.epoch {
+            return Ok(());
+        }
+        if is_below_floor {
+            return Err(RequestError::Invalid);
         }
         // It was deposed without hearing of it, or it was restored with its memory.
         if !self.chunk_state.done.includes(&expected.acked) && !planted!(self.settings, ServeWithoutAcked) {
             return Err(RequestError::NotLeader { leader: None });
         }
         Ok(())
+    }
+
+    /// Leaves every term below that of a vouch, which the owner or the manager has named.
+    pub fn raise_term(&mut self, floor: Term) {
+        if self.term < floor && floor.0 <= MAX_COUNTER && !planted!(self.settings, VouchWithoutJump) {
+            self.enter_term(floor);
+            self.start_pre_vote();
+        }
+    }
+
+    /// The replica is about to enter this term.
+    pub(super) fn prepare_for_era_of(&mut self, term: Term) {
+        self.vouch = self.vouch.take().filter(|vouch| !self.has_expired(vouch, term));
+        self.untrusted |= era(term) > era(self.term)
+            && !self.vouch.as_ref().is_some_and(|vouch| self.stays_trusted(vouch, term))
+            && !planted!(self.settings, TrustedInEveryEra);
+    }
+
+    /// A later vouch may have named another copy of one of its replicas.
+    fn has_expired(&self, vouch: &Vouch, term: Term) -> bool {
+        era(vouch.term) < era(term) && !planted!(self.settings, VouchInLaterEra)
+    }
+
+    fn stays_trusted(&self, vouch: &Vouch, term: Term) -> bool {
+        era(vouch.term) == era(term) && vouch.trusted.contains(&(self.me, self.incarnation))
     }
 
     pub(super) fn as_voter(&self) -> Voter {
@@ -111,15 +150,24 @@ impl Group {
         // A voter may have forgotten a change of members, after which two others would be a majority.
         let is_unchanged =
             vouch.target.generation == members.generation && self.has_promoted_nobody(members, answers);
-        let meets_every_majority = (covers(&vouch.target, is_named) || is_unchanged)
+        // Only named replicas count in this era, and any two pairs among three of them meet.
+        let named_peers =
+            self.electorate(members).into_iter().filter(|id| vouch.replicas.iter().any(|it| it.0 == *id));
+        let has_no_rival = covers(&vouch.target, |id| named.contains(&id))
+            && (named_peers.count() < REPLICAS || planted!(self.settings, VouchForTwoPairs));
+        let meets_every_majority = (covers(&vouch.target, is_named) || is_unchanged || has_no_rival)
             && self.has_no_other_target(vouch, members)
             || planted!(self.settings, VouchOutsideTarget);
         (is_owner_known && members.majority(is_named) && meets_every_majority).then_some((vouch.term, named))
     }
 
-    /// Whom a candidate asks. With a vouch that includes the learners, who may show that they were never promoted.
+    /// Whom a candidate asks. With a vouch that includes every replica that a forgotten entry may have promoted.
     pub(super) fn electorate(&self, members: &Members) -> Vec<ReplicaId> {
-        members.all().filter(|&id| id != self.me && (members.has_voter(id) || self.vouch.is_some())).collect()
+        let newcomers = self.vouch.iter().flat_map(|vouch| {
+            let unknown = vouch.target.voters.iter().filter(|&&id| members.all().all(|member| member != id));
+            members.learners.iter().chain(unknown)
+        });
+        members.voters.iter().chain(newcomers).copied().filter(|&id| id != self.me).collect()
     }
 
     /// Whether these are still the voters, whatever one of them has forgotten: a learner is promoted only

@@ -9,6 +9,7 @@ use parvol_store::ReadId;
 use parvol_types::access::Principal;
 use parvol_types::limits::REPLICA_REQUESTS;
 use parvol_types::request::{Command, Outcome, RequestError};
+use parvol_types::vouch::era;
 use parvol_types::{Epoch, Incarnation, NodeId, Time};
 use parvol_wire::{Payload, RequestBody, ResponseBody};
 
@@ -17,6 +18,7 @@ use super::client::{Client, Request};
 use super::parked::ParkedRequests;
 use super::reads::ClientReads;
 use crate::context::{NodeContext, Turn};
+use crate::disk_history;
 use crate::peers::Channel;
 use crate::schedule::Scheduler;
 use crate::space::allowance;
@@ -31,8 +33,8 @@ const TERMS_PER_DOUBLING: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Requests {
-    /// The last incarnation of this replica that an owner vouched for.
-    vouched_as: Option<Incarnation>,
+    /// The last incarnation of this replica that an owner vouched for, and the era of that vouch.
+    vouched_as: Option<(Incarnation, u64)>,
     parked: ParkedRequests,
     /// Who waits for each entry, and whether an earlier request made it.
     admitted: BTreeMap<Asked, (Client, bool)>,
@@ -138,9 +140,9 @@ impl Replica {
         }
     }
 
-    /// Whether an owner has vouched for the group's present incarnation.
+    /// Whether an owner has vouched for the group's present incarnation, in its present era.
     pub fn is_vouched_for(&self) -> bool {
-        self.requests.vouched_as == Some(self.group.identity().incarnation)
+        self.requests.vouched_as == Some((self.group.identity().incarnation, era(self.group.term())))
     }
 
     /// These requests need no leader, and never wait.
@@ -156,11 +158,14 @@ impl Replica {
                 self.group.vouch((**vouch).clone())?;
                 let me = self.group.identity();
                 if vouch.replicas.contains(&(me.replica, me.incarnation)) {
-                    self.requests.vouched_as = Some(me.incarnation);
+                    self.requests.vouched_as = Some((me.incarnation, era(vouch.term)));
                 }
                 // The pre-votes that failed for want of this have backed off to seconds.
                 self.timer.forget_failures();
                 Ok(ResponseBody::Identity(self.group.identity()))
+            }
+            RequestBody::Identify if !disk_history::may_be_vouched_for(turn, &self.group) => {
+                Err(RequestError::Busy)
             }
             RequestBody::Identify => Ok(ResponseBody::Identity(self.group.identity())),
             _ => Ok(ResponseBody::Pong),

@@ -11,11 +11,13 @@ pub(super) struct ReplicaSpec {
     metadata: MetadataCopy,
     /// Whether that has changed since the replica was last advanced. Any number of changes share one save.
     has_new_metadata: bool,
+    /// The revision of the operator's last word that the replica has taken.
+    pub trusted_at: Option<u64>,
 }
 
 impl ReplicaSpec {
     pub fn new(metadata: MetadataCopy) -> Self {
-        Self { target: None, metadata, has_new_metadata: false }
+        Self { target: None, metadata, has_new_metadata: false, trusted_at: None }
     }
 
     pub fn target(&self) -> Option<&Target> {

@@ -13,7 +13,7 @@ use parvol_types::control::{
 use parvol_types::limits::{INDEX_MEMORY_BYTES, MIB, MIN_CHUNK_BYTES};
 use parvol_types::ownership::{OwnerQuery, OwnerReply, SessionToken};
 use parvol_types::{
-    ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, Time, TrustId, VolumeId,
+    ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, Term, Time, TrustId, VolumeId,
 };
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -33,8 +33,11 @@ pub struct Machine {
     /// How far its clock is behind the world's.
     pub clock_lag: Duration,
     pub is_paused: bool,
+    pub gets_node_spec: bool,
     pub index_memory_bytes: u64,
     trusted: Option<TrustId>,
+    /// How often the operator has trusted it.
+    trusted_at: u64,
     awaits_trust: bool,
     /// Whether its disk has yet to get orders.
     is_new: bool,
@@ -64,7 +67,9 @@ impl Machine {
             opened_with: None,
             clock_lag: Duration::ZERO,
             is_paused: false,
+            gets_node_spec: true,
             trusted: None,
+            trusted_at: 0,
             awaits_trust: false,
             is_new: true,
             index_memory_bytes: INDEX_MEMORY_BYTES,
@@ -98,6 +103,8 @@ pub struct Cluster {
     /// What the manager last gave the owner.
     token: SessionToken,
     takes_snapshots: bool,
+    /// The term of each chunk's last vouch.
+    floors: BTreeMap<u32, Term>,
     pub volume: Volume,
     net: VirtNet,
     rng: ChaCha8Rng,
@@ -190,6 +197,7 @@ impl Cluster {
             owners: 1,
             token: SessionToken::default(),
             takes_snapshots: false,
+            floors: BTreeMap::new(),
             rng: ChaCha8Rng::seed_from_u64(2),
             pages: BTreeMap::new(),
         };
@@ -282,6 +290,7 @@ impl Cluster {
         let report = self.report(at);
         self.machines[at].awaits_trust = report.is_isolated;
         self.machines[at].trusted = Some(report.trust);
+        self.machines[at].trusted_at += 1;
         self.give_node_spec();
     }
 
@@ -297,9 +306,38 @@ impl Cluster {
         self.give_node_spec();
     }
 
-    fn give_node_spec(&mut self) {
+    /// Starts a copy of a machine's disk on a new host, which takes its place. Returns where the original now is.
+    pub fn start_clone(&mut self, at: usize) -> usize {
+        let Machine { member, trust, capacity_bytes, ref drive, .. } = self.machines[at];
+        let new = Machine::new(&self.world, self.machines.len(), capacity_bytes);
+        new.drive.restore(&drive.snapshot());
+        let original =
+            std::mem::replace(&mut self.machines[at], Machine { member, trust, is_new: false, ..new });
+        self.machines.push(Machine { chunks: 0..0, gets_node_spec: false, ..original });
+        self.boot(at);
+        self.volume.set_layout(self.layout()).unwrap();
+        self.machines.len() - 1
+    }
+
+    /// Gives the original its place back.
+    pub fn erase_clone(&mut self, at: usize) {
+        self.machines[at].chunks = self.machines.swap_remove(at).chunks;
+    }
+
+    /// Does what a manager does before an owner sends vouches of these terms.
+    pub fn store_floors(&mut self, floors: &[(u32, Term)]) {
+        if floors.iter().any(|(chunk, floor)| self.floors.get(chunk) < Some(floor)) {
+            self.floors.extend(floors.iter().copied());
+            self.give_node_spec();
+        }
+    }
+
+    pub fn give_node_spec(&mut self) {
         for at in 0..self.machines.len() {
-            if let Some(node_spec) = self.node_spec(at, &self.layout()).filter(|_| self.has_manager) {
+            if let Some(node_spec) = self
+                .node_spec(at, &self.layout())
+                .filter(|_| self.has_manager && self.machines[at].gets_node_spec)
+            {
                 self.reconcile(at, node_spec);
                 self.machines[at].is_new = false;
             }
@@ -307,7 +345,7 @@ impl Cluster {
     }
 
     pub fn layout(&self) -> Layout {
-        layout(&self.machines, self.chunks)
+        Layout { floors: Vec::from_iter(self.floors.clone()), ..layout(&self.machines, self.chunks) }
     }
 
     /// The orders that make a machine hold a volume, if it runs.
@@ -330,6 +368,7 @@ impl Cluster {
             trust: machine.trust.unwrap(),
             initial_config: InitialConfig { voters: founders(index), epoch: Epoch::new(0) },
             target: Target { generation: self.generation, voters: members(index, AdminState::Wanted) },
+            floor: volume.floors.iter().find(|it| it.0 == index).map_or(Term(0), |it| it.1),
             leaving: members(index, AdminState::Leaving),
             preferred_leader: Some(
                 members(index, AdminState::Wanted)[self.preferred.get(&index).copied().unwrap_or(0)],
@@ -351,6 +390,7 @@ impl Cluster {
             removals: Vec::new(),
             peers: volume.nodes.clone(),
             trusted: machine.trusted,
+            trusted_at: machine.trusted_at,
             reserve_released: false,
             keep_peers: false,
             is_first: machine.is_new,
@@ -404,6 +444,7 @@ impl Cluster {
             let reply = is_heard.then(|| {
                 let is_continued = query.token == Some(self.token);
                 self.token.0 += 1;
+                self.store_floors(&query.floors);
                 OwnerReply { is_continued, token: self.token, ..self.answer_owner(&query) }
             });
             self.volume.handle_manager_reply(self.world.now(), reply);
@@ -510,7 +551,7 @@ impl Cluster {
     /// Drops the gateway with whatever it waits for, and attaches another.
     pub fn take_over(&mut self) {
         self.owners += 1;
-        let (layout, epoch) = (layout(&self.machines, self.chunks), Epoch::new(self.owners));
+        let (layout, epoch) = (self.layout(), Epoch::new(self.owners));
         self.volume = Volume::attach(layout, epoch, Default::default()).unwrap();
         self.net = self.world.host([10, 0, 2, self.owners as u8]).start();
     }
@@ -565,6 +606,8 @@ fn holders(machines: &[Machine], index: u32) -> impl Iterator<Item = &Machine> {
 fn layout(machines: &[Machine], chunks: u32) -> Layout {
     let address =
         |machine: &Machine| NodeAddress { node: machine.member.node, address: machine.host.address(PORT) };
+    // A clone comes before its original, and hides it.
+    let nodes: BTreeMap<_, _> = machines.iter().rev().map(|it| (it.member.node, address(it))).collect();
     Layout {
         cluster: ClusterId(1),
         volume: VolumeId(1),
@@ -573,6 +616,7 @@ fn layout(machines: &[Machine], chunks: u32) -> Layout {
         chunks: (0..chunks)
             .map(|index| holders(machines, index).map(|it| it.member.node).collect())
             .collect(),
-        nodes: machines.iter().map(address).collect(),
+        nodes: nodes.into_values().collect(),
+        floors: Vec::new(),
     }
 }

@@ -39,6 +39,7 @@ fn chunk() -> ChunkRecord {
         preferred_leader: replica(2),
         vouched_successor: Some(replica(4)),
         unverified: true,
+        floor: Term(0),
     }
 }
 
@@ -72,10 +73,17 @@ fn records_of_a_node() {
         disk: DiskId(315),
         trust: TrustId(316),
         trusted: Some(TrustId(317)),
+        trusted_at: 0,
         revision: 318,
         earlier: vec![(DiskId(319), TrustId(320))],
     };
-    assert_golden_in_both(
+    assert_golden(
+        V4,
+        Change::Node(NodeId(321), NodeRecord { trusted_at: 322, ..node.clone() }),
+        "00c102007f000001d9360168010172ba02020180808080808001bb02bc0201bd02be0201bf02c002c202",
+    );
+    assert_golden(
+        V3,
         Change::Node(NodeId(321), node),
         "00c102007f000001d9360168010172ba02020180808080808001bb02bc0201bd02000000be0201bf02c002",
     );
@@ -104,15 +112,30 @@ fn records_of_a_volume() {
         "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf02b002b102018080808080\
          20",
     );
-    assert_golden_in_both(
+    assert_golden(
+        V3,
         Change::Founded(CHUNK, vec![chunk()]),
         "028080808080808002ac020103c90101ca0102cb0103ad02ae02b40203ca0102b202b302cb0103b202b302cc0104\
          b202b30201c90101b202b302ca010201cc010401",
     );
-    assert_golden_in_both(
+    assert_golden(
+        V3,
         Change::Chunk(CHUNK, chunk()),
         "038080808080808002ac0203c90101ca0102cb0103ad02ae02b40203ca0102b202b302cb0103b202b302cc0104b2\
          02b30201c90101b202b302ca010201cc010401",
+    );
+    let vouched = ChunkRecord { floor: Term(323), ..chunk() };
+    assert_golden(
+        V4,
+        Change::Founded(CHUNK, vec![vouched.clone()]),
+        "028080808080808002ac020103c90101ca0102cb0103ad02ae02b40203ca0102b202b302cb0103b202b302cc0104\
+         b202b30201c90101b202b302ca010201cc010401c302",
+    );
+    assert_golden(
+        V4,
+        Change::Chunk(CHUNK, vouched),
+        "038080808080808002ac0203c90101ca0102cb0103ad02ae02b40203ca0102b202b302cb0103b202b302cc0104b2\
+         02b30201c90101b202b302ca010201cc010401c302",
     );
     assert_golden_in_both(Change::Deleted(VOLUME, 304), "048080808080808002b002");
 }

@@ -250,7 +250,11 @@ async fn session(
     if let Some(reason) = lock(&manager.cut_off).clone() {
         return Err(Denial::Unavailable(reason));
     }
-    if query.wants_confirmation {
+    if !query.floors.is_empty() {
+        // A decision also proves that this manager is active.
+        let query = query.clone();
+        active.clone().decide(move |cluster, _| Ok(cluster.raise_floors(volume, &query))).await?;
+    } else if query.wants_confirmation {
         active.block(ActiveManager::confirm).await?;
     }
     pack(active.0.update(|cluster, now| cluster.answer_owner(now, volume, &query))?)

@@ -1,0 +1,99 @@
+//! What follows a vouch: the voters that it left out, and the operator's earlier word for them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_client::{Reply, Request, State};
+use parvol_consensus::Group;
+use parvol_types::vouch::terms_of;
+use parvol_types::{ChunkId, Epoch, Range, VolumeId};
+
+use crate::cluster::{Cluster, PAGE};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn group(cluster: &Cluster, at: usize) -> &Group {
+    cluster.node(at).group(ChunkId { volume: VolumeId(1), index: 0 }).unwrap()
+}
+
+fn written() -> Cluster {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write(0..4);
+    cluster.settle();
+    cluster
+}
+
+/// Bug 135.
+#[test]
+fn the_next_owner_reads_nothing_from_the_original_of_a_clone_that_was_vouched_for() {
+    let mut cluster = written();
+    cluster.machines[0].gets_node_spec = false;
+    let original = cluster.start_clone(1);
+    let hosts = |cluster: &Cluster, side: [usize; 2]| side.map(|at| cluster.machines[at].host.clone());
+    for old in hosts(&cluster, [0, original]) {
+        for new in hosts(&cluster, [1, 2]).iter().chain([&cluster.gateway()]) {
+            old.cut_to(new);
+            new.cut_to(&old);
+        }
+    }
+    cluster.write([0]);
+    assert!(group(&cluster, 0).is_serving(), "the original's side has noticed");
+
+    (1..3).for_each(|at| cluster.kill(at));
+    cluster.erase_clone(1);
+    cluster.take_over();
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(20 * SECOND).is_none(), "the read missed a write");
+
+    cluster.world.heal_net();
+    cluster.kill(1);
+    (0..2).for_each(|at| cluster.machines[at].gets_node_spec = true);
+    (1..3).for_each(|at| cluster.boot(at));
+    assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(cluster.page(0))));
+    cluster.check();
+}
+
+#[test]
+fn a_takeover_outlasts_one_failure_after_a_vouch_that_was_stored_and_never_sent() {
+    for dead in 0..3 {
+        let mut cluster = written();
+        cluster.gateway().isolate(true);
+        cluster.store_floors(&[(0, terms_of(Epoch::new(1)).start)]);
+        cluster.run_within(SECOND, |_| false);
+        cluster.kill(dead);
+        cluster.take_over();
+        assert!(cluster.run_within(5 * SECOND, |cluster| cluster.volume.state() == State::Ready));
+        cluster.read_back();
+    }
+}
+
+/// Machine 0 applies a write with machine 1's help, and its answer is lost. That one is restored, and serves with
+/// machine 2. Machine 0 is still running when it is reset, and the operator once trusted it.
+#[test]
+fn a_replica_that_is_reset_is_not_trusted_on_an_earlier_word_and_is_resynced() {
+    let mut cluster = written();
+    cluster.add_bystander();
+    cluster.trust(0);
+    let image = cluster.machines[1].drive.snapshot();
+    cluster.kill(2);
+    let leader = cluster.machines[0].host.clone();
+    leader.cut_to(&cluster.gateway());
+    cluster.submit(Request::Write { offset: 8 * PAGE, data: Bytes::from(vec![1; PAGE as usize]) });
+    cluster.run_within(SECOND / 10, |_| false);
+    cluster.kill(1);
+    cluster.machines[1].drive.restore(&image);
+    for at in 1..3 {
+        leader.cut_to(&cluster.machines[at].host);
+        cluster.boot(at);
+    }
+    assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Done));
+    cluster.write([0, 5]);
+    cluster.trim(1..3);
+
+    cluster.world.heal_net();
+    cluster.run_until(|cluster| group(cluster, 0).is_log_only());
+    cluster.give_node_spec();
+    assert!(group(&cluster, 0).is_untrusted(), "a replica that has dropped its log may vote");
+    cluster.run_until(|cluster| !group(cluster, 0).is_log_only());
+    cluster.check();
+}

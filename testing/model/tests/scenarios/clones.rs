@@ -1,0 +1,86 @@
+//! Bug 135: B's disk is copied and started while B runs. A reaches the original, and C the clone.
+
+use parvol_model::{Step, World};
+use parvol_types::Term;
+
+use super::restores::{
+    FIRST, Run, attached, elect_among, guards, prepare_vouch, restart, take_over, then, vouch,
+    write_at_either,
+};
+use super::{A, B, C, D, serves};
+
+/// The owner vouches for the clone and C, and writes. From then on only the original is in reach.
+fn write_beside_the_original(world: &mut World) -> Result<Term, parvol_model::Violation> {
+    world.step(Step::StartClone(B, Some(C)))?;
+    vouch(world, FIRST, &[B, C])?;
+    write_at_either(world, 0, &[B, C])?;
+    assert!(world.is_answered(0));
+    world.step(Step::SwitchCopies)?;
+    Ok(world.group(C).unwrap().term())
+}
+
+guards!(TakeOverWithoutFloor, Fresh, fn the_next_owner_takes_no_answer_from_the_originals_side(world) {
+    write_beside_the_original(&mut world)?;
+    take_over(&mut world, 1, &[A, B])?;
+});
+
+guards!(TrustedInEveryEra, Fresh, fn that_side_cannot_elect_above_the_floor(world) {
+    let term = write_beside_the_original(&mut world)?;
+    then(&mut world, &[Step::Withdraw(A)], &[])?;
+    world.elect(A, term.0 + 1, &[A, B])?;
+    take_over(&mut world, 1, &[A, B])?;
+});
+
+guards!(VouchInLaterEra, Fresh, fn nor_can_it_with_an_earlier_vouch(world) {
+    restart(&mut world, A)?;
+    prepare_vouch(&mut world, FIRST, &[A, B])?;
+    let term = write_beside_the_original(&mut world)?;
+    then(&mut world, &[Step::Vouch(0, A), Step::Vouch(0, B)], &[])?;
+    world.elect(B, term.0 + 1, &[A, B])?;
+    take_over(&mut world, 1, &[A, B])?;
+});
+
+guards!(TargetWithoutFloor, Fresh, fn nor_can_it_replace_the_voter_that_knows_better(world) {
+    let term = write_beside_the_original(&mut world)?;
+    then(&mut world, &[Step::Replace(C)], &[A, B, D])?;
+    then(&mut world, &[Step::Withdraw(A)], &[])?;
+    world.elect(A, term.0 + 1, &[A, B, D])?;
+    take_over(&mut world, 1, &[A, B, D])?;
+});
+
+guards!(VouchForUnknownClone, Fresh, fn the_original_is_not_readmitted_in_the_era_of_a_vouch_for_the_clone(world) {
+    world.step(Step::StartClone(B, None))?;
+    prepare_vouch(&mut world, FIRST, &[B, C])?;
+    // The floor makes all three elect, and the vouch arrives only after a write.
+    then(&mut world, &[Step::SwitchCopies, Step::Check(FIRST, A)], &[A, B, C])?;
+    write_at_either(&mut world, 0, &[A, B])?;
+    assert!(world.is_answered(0));
+    world.step(Step::SwitchCopies)?;
+    elect_among(&mut world, &[B, C])?;
+    take_over(&mut world, 1, &[B, C])?;
+});
+
+#[test]
+fn a_vouch_that_was_stored_and_never_sent_does_not_make_a_later_failure_need_an_operator() -> Run {
+    let mut world = attached(|_| {})?;
+    restart(&mut world, B)?;
+    prepare_vouch(&mut world, FIRST, &[B, C])?;
+    then(&mut world, &[A, B, C].map(Step::TellFloor), &[A, B, C])?;
+    then(&mut world, &[Step::Crash(C)], &[A, B])?;
+    take_over(&mut world, 0, &[A, B])?;
+    assert!(world.is_answered(0));
+    world.heal()
+}
+
+#[test]
+fn two_trusted_voters_go_on_although_a_vouch_for_the_third_is_void() -> Run {
+    let mut world = attached(|_| {})?;
+    // D is close to its promotion, so the vouch does not hold for A and C.
+    then(&mut world, &[Step::Replace(C)], &[A, B, C])?;
+    restart(&mut world, B)?;
+    prepare_vouch(&mut world, FIRST, &[A, B, C])?;
+    then(&mut world, &[A, C].map(Step::TellFloor), &[])?;
+    elect_among(&mut world, &[A, C])?;
+    assert!(!world.vouches().is_empty() && (serves(&world, A) || serves(&world, C)));
+    world.heal()
+}
