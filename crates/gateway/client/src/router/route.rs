@@ -18,6 +18,8 @@ const LONGEST_ROUND: Duration = Duration::from_millis(400);
 const DOUBT_AFTER: Duration = Duration::from_millis(200);
 /// How long the followers must stand by a leader that we cannot reach before one is asked to lead.
 const LEAD_AFTER: Duration = Duration::from_millis(300);
+/// That wait starts again if none has named such a leader for this long.
+const HINT_LASTS: Duration = Duration::from_secs(2);
 
 const SHORTEST_REST: Duration = Duration::from_millis(1);
 const LONGEST_REST: Duration = Duration::from_millis(400);
@@ -36,8 +38,9 @@ pub(super) struct Route {
     hint: Option<NodeId>,
     last_answer: Time,
     next_round: Time,
-    /// Since when replicas have named a leader that we cannot reach.
+    /// Since when replicas have named a leader that we cannot reach, and when one last did.
     cut_off_since: Option<Time>,
+    last_cut_off: Time,
     /// Whether a call is overdue at a leader whose path has failed its check.
     is_stuck: bool,
     /// Calls that were refused as busy wait until then, and go together so that they keep their order.
@@ -58,6 +61,7 @@ impl Route {
             last_answer: Time::default(),
             next_round: Time::default(),
             cut_off_since: None,
+            last_cut_off: Time::default(),
             is_stuck: false,
             resume_at: Time::default(),
             resume_without_payload_at: Time::default(),
@@ -132,6 +136,9 @@ impl Route {
         };
         match hint {
             Some(leader) if leader != node && (is_better(leader) || !links.is_reachable(now, leader)) => {
+                if now - std::mem::replace(&mut self.last_cut_off, now) > HINT_LASTS {
+                    self.cut_off_since = None;
+                }
                 self.cut_off_since.get_or_insert(now);
                 self.cut_off_since.take_if(|since| now - *since >= LEAD_AFTER).is_some()
             }
