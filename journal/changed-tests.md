@@ -571,9 +571,7 @@ See [restored-disks.md](restored-disks.md). No limit and no seed changed. A *bys
 | Both in `missed_moves.rs` | The same | The same | The takeover gets no answer for 10 s. It serves once the two are trusted, by a spec that names no members. This found bug 145 |
 | `followers_replace_a_hung_leader_...` and `an_election_beside_a_hung_voter_ends_...`, which now end in `is_trusted`; the three users of `elect_an_untrusted_replica`; the three `..._ends_the_stall` | What happens while a replica stays untrusted | The owner vouched, so it did not stay so | The same, with an owner that reaches no manager |
 | The `known_issue_` test of bug 125 | A read stalls | The owner vouches | It stalls with no manager. `the_owner_ends_the_stall_...` reads within 5 s, and checks all data |
-| The four users of `with_a_log_only_follower` | A restarted full follower's resync is cut short at once | It is untrusted, and so refused | The same, with that follower trusted |
 | The three users of `start_needed_copies` | How many operations a resync takes, with one node dead and one restarted | The time now included a vouch and its election | The same limits, with a bystander and the restarted node trusted. This found bug 147 |
-| `a_copy_goes_on_after_either_disk_has_become_very_slow` | A running pass adapts to a slow disk | A vouch ended that pass, and held its election behind the disk's queue | The same limits, with the follower trusted. It still failed, on bug 148 |
 | The three in `slow_links.rs` | A resync with an intent ends, or never does (bug 130) | The leader was isolated and reopened, and the known issue no longer showed | The same, with a bystander |
 | The four users of `assert_the_old_copy_does_not_vote` | A node that starts on an old copy is refused as superseded | It starts under a new trust id | The old copy is a suspended process that resumes, and no assertion changed. `an_old_copy_does_not_vote_although_nobody_knows_of_the_later_one` covers a start |
 | `a_node_that_starts_on_a_restored_machine_does_not_vote`; the test of bug 65 | The owner's read gets no answer, or not the old one | The owner's own check made them pass without the rule | A new owner gets no answer either. The first moved to `restored_machines.rs`, and then reads the right data |

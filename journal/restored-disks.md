@@ -85,7 +85,7 @@ The first write on a new connection also waits for a round of pings.
 The design did not model two copies of a node that run at once, and that turned out to be a wrong answer of its own ([135](bugs/135-clone-beside-its-original.md)).
 
 ## What failed on the way
-When both steps were first put together, 34 node scenarios failed. The guess was that nearly all merely expected the old availability. Ten of them found faults of the product instead,
+When both steps were first put together, 34 node scenarios failed. The guess was that nearly all merely expected the old availability. Twelve of them found faults of the product instead,
 and mending the tests found more (bugs [141](bugs/141-parked-request-starts-an-election.md) to [149](bugs/149-throttle-ends-before-a-promotion.md)). None gave a wrong answer.
 Most came from code that took an untrusted replica for a rare thing that can only wait, or a new term for the end of a resync.
 

@@ -328,7 +328,6 @@ fn a_copy_goes_on_after_either_disk_has_become_very_slow() {
         let mut cluster = start_copy_beside_a_very_slow_disk(slow);
         cluster.machines[slow].drive.set_bytes_per_second(Some(20 * MIB));
         cluster.run_until(|cluster| cluster.counters(0).copy_bytes > 8 * MIB);
-        cluster.trust(2);
         cluster.machines[slow].drive.set_bytes_per_second(Some(128 * KIB));
         cluster.kill(1);
         let mut load = occasional_writes();

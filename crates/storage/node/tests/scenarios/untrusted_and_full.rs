@@ -96,7 +96,7 @@ fn with_a_log_only_follower(trimmed_mib: std::ops::Range<u64>) -> Cluster {
     idle(&mut cluster, 5);
     answers(&mut cluster, write(WRITE_MIB, WRITE_BYTES), "the write");
     cluster.kill(UNTRUSTED);
-    cluster.boot_trusted(FULL);
+    cluster.boot(FULL);
     cluster.run_until(|cluster| group(cluster, FULL, 0).is_log_only());
     assert!(!group(&cluster, 1, 0).is_serving());
     cluster
