@@ -255,4 +255,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [171](bugs/171-takeover-before-the-checks.md): `mount --force` stopped the owner and then failed.
 - [172](bugs/172-subvolume-taken-for-a-mount.md): A btrfs subvolume was refused as a mount point.
 - [174](bugs/174-reads-put-off-the-idle-checkpoint.md): Regular reads kept followers from applying the last writes.
+- [215](bugs/215-successor-of-a-restored-gateway.md): A mount that was restored with its memory went on if its gateway then died.
 - [173](bugs/173-blocked-log-freezes-a-role.md): A log that nobody read froze the process.

@@ -35,8 +35,7 @@ Either the next gateway repeats the request and gets the same, unused epoch, or 
 
 The request names only an epoch's number, so the successor first compares the cluster and the timeline as well.
 
-A successor does not inherit its predecessor's count of commands. So a host that is restored from a snapshot *with its memory*, and whose gateway then dies before it has
-reached any chunk, is not noticed as restored.
+It also checks that the host has not been [restored from a snapshot](bugs/215-successor-of-a-restored-gateway.md), which the first version did not.
 
 ## Reloading
 

@@ -216,6 +216,8 @@ pub const NBD_REQUESTS: usize = 1024;
 pub const NBD_REPLY_BYTES: u64 = 64 * MIB;
 /// The longest option in an NBD handshake.
 pub const NBD_OPTION_BYTES: u64 = 16 * KIB;
+/// The most commands that a mount records for its next gateway: each chunk's last, and the unanswered ones.
+pub const RECORDED_COMMANDS: usize = 1 << 18;
 /// The most requests in progress through FUSE.
 pub const FUSE_REQUESTS: usize = 512;
 /// The longest read or write among them. Each request has a buffer of this size.

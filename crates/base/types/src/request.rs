@@ -28,6 +28,8 @@ pub struct Command {
 /// it does not know.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Applied {
+    /// Their owner.
+    pub epoch: Epoch,
     /// Their numbers.
     pub done: IndexSet<Seq>,
     /// The sum of their fingerprints.

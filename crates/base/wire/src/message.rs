@@ -136,7 +136,8 @@ pub struct Response {
     pub term: Term,
     /// Whether that replica was untrusted, which the owner may be able to vouch for.
     pub is_untrusted: bool,
-    /// Comes with the answer to a read, and to a command whose number the leader already knew.
+    /// Comes with the answer to a read, and to a command whose number the leader already knew. With the answer to a
+    /// fence, it is about the previous owner.
     pub applied: Option<Applied>,
     /// What became of it.
     pub answer: Result<ResponseBody, RequestError>,

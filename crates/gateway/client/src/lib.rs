@@ -13,6 +13,7 @@
 //! | `session` | numbers it as a command of this owner |
 //! | `router` | repeats it until the chunk's leader has answered |
 //! | `issued` | checks that the answer is to this command, and not to one that a restored gateway has forgotten |
+//! | `command_record` | notes the command, so that the next gateway of a mount can make that check too |
 //! | `links` | picks a connection, and notices nodes that fall silent |
 //!
 //! A write that a chunk keeps refusing is cancelled if nobody waits for it or a trim covers it (`cover`).
@@ -22,6 +23,7 @@
 mod planted;
 
 mod classifier;
+mod command_record;
 mod cover;
 mod issued;
 mod job;
@@ -37,6 +39,7 @@ mod verify;
 mod volume;
 mod vouching;
 
+pub use command_record::COMMAND_RECORD_BYTES;
 pub use layout::LayoutError;
 #[cfg(feature = "planted-faults")]
 pub use planted::Fault;

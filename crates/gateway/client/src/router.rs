@@ -23,6 +23,7 @@ use tracing::warn;
 use self::call::Call;
 use self::route::Route;
 use crate::RequestId;
+use crate::command_record::CommandRecord;
 use crate::issued::{Issued, Origin};
 use crate::links::{Channel, IGNORED_TAG, Links, WATCH_EVERY};
 use crate::manager_session::Continuity;
@@ -60,6 +61,7 @@ pub(crate) struct Answered {
 #[derive(Debug)]
 pub(crate) struct Router {
     pub vouching: Vouching,
+    pub record: Option<CommandRecord>,
     #[cfg(feature = "planted-faults")]
     pub planted: Option<crate::Fault>,
     /// What leaves with the next `advance`: for which chunk, and to whom.
@@ -87,6 +89,7 @@ impl Router {
         let first = CallId(IGNORED_TAG + 1);
         let mut router = Self {
             vouching: Vouching::new(epoch),
+            record: None,
             #[cfg(feature = "planted-faults")]
             planted: None,
             vouches: Vec::new(),
@@ -137,6 +140,7 @@ impl Router {
         self.next_call.0 += 1;
         if let RequestBody::Command(command) = &ask {
             self.issued[chunk].add(command);
+            self.record.iter_mut().for_each(|record| record.add(chunk, command));
         }
         let message = Request::new(id.0, self.chunk_id(chunk), ask);
         self.calls.insert(id, Call::new(request, message, payload));
@@ -292,7 +296,11 @@ impl Router {
         let applied =
             applied.filter(|it| !planted!(self, IgnoreFingerprints) || issued.is_outnumbered_by(it));
         let applied = applied.filter(|_| !planted!(self, IgnoreForeignCommands));
-        let origin = applied.map_or(Origin::Ours, |it| issued.origin(&it, call.command()));
+        let origin = match (applied, &self.record) {
+            (Some(applied), _) if applied.epoch == self.epoch => issued.origin(&applied, call.command()),
+            (Some(earlier), Some(record)) if !record.explains(call.chunk(), &earlier) => Origin::Foreign,
+            _ => Origin::Ours,
+        };
         let answer = match answer {
             _ if origin == Origin::Foreign => Err(RequestError::Invalid),
             // A read is right whoever wrote its data, and asking again could starve it.
@@ -334,6 +342,7 @@ impl Router {
                 self.make_checks();
                 if let (Some(command), Ok(_)) = (call.command(), &result) {
                     self.issued[chunk].answered(command);
+                    self.record.iter_mut().for_each(|record| record.answered(chunk, command.seq));
                 }
                 let (ask, shows_restore) = (call.message.ask, origin == Origin::Foreign);
                 self.answers.push_back(Answered { request, chunk, ask, result, shows_restore, payload });

@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use parvol_io::NetEvent;
+use parvol_io::{NetEvent, SharedMemory};
 use parvol_types::control::Layout;
 use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES, MAX_REQUEST_BYTES};
 use parvol_types::meters::VolumeMeters;
@@ -16,6 +16,7 @@ use smallvec::{SmallVec, smallvec};
 use tracing::debug;
 
 use crate::classifier::Classifier;
+use crate::command_record::CommandRecord;
 use crate::cover::Covers;
 use crate::job::Job;
 use crate::manager_session::{Continuity, ManagerSession};
@@ -151,6 +152,13 @@ impl Volume {
         self.stopped.is_none()
             && (chunk as usize) < self.layout.chunks.len()
             && self.sessions.router.vouching.is_armed(chunk as usize)
+    }
+
+    /// For attachments that serve the same clients one after another, and pass this memory on. The takeover ends in
+    /// [`State::Restored`] if the volume has been changed, since the first of them, by commands that none has recorded.
+    /// The memory starts as zeroes. Call this before the first step.
+    pub fn record_commands(&mut self, memory: SharedMemory) {
+        self.sessions.router.record = Some(CommandRecord::open(memory, self.sessions.epoch()));
     }
 
     /// Where the attachment stands.

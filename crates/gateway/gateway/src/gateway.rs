@@ -6,8 +6,8 @@ use std::time::Duration;
 use parvol_api::remote::Managers;
 use parvol_api::{Attachment, GatewayReport, Owner, VolumeIdentity};
 use parvol_client::{Options, Volume};
-use parvol_io::Reactor;
 use parvol_io::mailbox::{self, Mailbox};
+use parvol_io::{Reactor, SharedMemory};
 use parvol_tls::{Callers, TlsTransport};
 use parvol_types::access::VolumeKey;
 use parvol_types::ownership::OwnerQuery;
@@ -74,6 +74,7 @@ pub struct Gateway {
     reactor: Reactor,
     mailbox: Mailbox<Message>,
     messages: Receiver<Message>,
+    command_record: Option<SharedMemory>,
 }
 
 /// Reaches a [`Gateway`] from another thread. Its calls may wait for the gateway's own.
@@ -97,7 +98,12 @@ impl Gateway {
     pub fn new(managers: Managers, config: Config) -> Result<Self, Error> {
         let reactor = Reactor::new().map_err(Error::Start)?;
         let (mailbox, messages) = Mailbox::of(&reactor);
-        Ok(Self { managers, config, reactor, mailbox, messages })
+        Ok(Self { managers, config, reactor, mailbox, messages, command_record: None })
+    }
+
+    /// See [`Volume::record_commands`]. Every gateway that [succeeds](Config::succeeds) another, or may be succeeded, needs it.
+    pub fn record_commands(&mut self, memory: SharedMemory) {
+        self.command_record = Some(memory);
     }
 
     /// For other threads.
@@ -107,7 +113,7 @@ impl Gateway {
 
     /// Attaches the volume and serves it until it is [stopped](Handle::stop) or lost. `tell` must not block.
     pub fn serve(self, front_end: impl FrontEnd, tell: &dyn Fn(Event)) -> Result<(), Error> {
-        let Self { managers, config, reactor, mailbox, messages } = self;
+        let Self { managers, config, reactor, mailbox, messages, command_record } = self;
         // Without a credential, TLS would be off and every client would be admitted.
         assert!(!front_end.requires_tls() || managers.credential().is_some(), "TLS needs a credential");
         if config.force {
@@ -127,7 +133,10 @@ impl Gateway {
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
         let mut may_release = !config.takes_over();
         let served = start_threads(&managers, config.name.clone(), key, owner, mailbox).and_then(|queries| {
-            let volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
+            let mut volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
+            if let Some(memory) = command_record {
+                volume.record_commands(memory);
+            }
             let data_path = DataPath { volume, front_end };
             let mut event_loop =
                 EventLoop::new(&config, epoch, reserve_bytes, reactor, tls_transport, data_path);

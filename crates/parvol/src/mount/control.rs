@@ -1,7 +1,7 @@
 //! What a mount and its gateway say to each other: one JSON value in each packet of a Unix socket.
 //!
 //! After a reload the gateway is a newer program than the mount. A field may be added if it has a default. Any other
-//! change here, to the gateway's arguments or to the FUSE front end's shared memory needs a new [`PROTOCOL`].
+//! change here, to the gateway's arguments or to the memory that gateways share needs a new [`PROTOCOL`].
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -19,12 +19,13 @@ use serde::{Deserialize, Serialize};
 
 pub const PROTOCOL: u32 = 1;
 const PACKET_BYTES: usize = 64 << 10;
-const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(2));
+const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(4));
 
 /// From the mount.
 #[derive(Serialize, Deserialize)]
 pub enum Command {
-    /// Follows [`Report::Prepared`], once the last gateway's process has ended.
+    /// Follows [`Report::Prepared`], once the last gateway's process has ended. Its first descriptor is the memory
+    /// for [`parvol_gateway::Gateway::record_commands`].
     Start(Start),
     /// End the requests in progress, release the volume and exit. A second one does not wait for the requests.
     Stop,
@@ -38,7 +39,7 @@ pub struct Start {
     pub force: bool,
     pub succeeds: Option<AttachmentId>,
     pub checks_blank: bool,
-    /// Where to serve NBD. Without it, the packet carries the descriptors of a FUSE connection.
+    /// Where to serve NBD. Without it, the packet also carries the descriptors of a FUSE connection.
     pub socket: Option<PathBuf>,
 }
 

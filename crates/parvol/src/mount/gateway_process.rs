@@ -3,8 +3,10 @@
 use std::io::stdin;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use parvol_client::COMMAND_RECORD_BYTES;
 use parvol_fuse::Connection;
 use parvol_gateway::{Config, Error, Event};
+use parvol_io::SharedMemory;
 use parvol_nbd::{Endpoint, Writers};
 
 use super::control::{self, Command, PROTOCOL, Ready, Report, Start};
@@ -36,7 +38,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         managers.identify(&options.name)?;
     }
     report(&Report::Prepared);
-    let Some((Command::Start(start), descriptors)) = control::receive(stdin()) else { return Ok(()) };
+    let Some((Command::Start(start), mut descriptors)) = control::receive(stdin()) else { return Ok(()) };
     let Start { owner, token, force, succeeds, checks_blank, socket } = start;
     let name = options.name.clone();
     let config =
@@ -47,7 +49,9 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
             std::process::exit(1);
         }
     });
-    let gateway = gateway::prepare(global, managers, config, options.metrics, stops)?;
+    let mut gateway = gateway::prepare(global, managers, config, options.metrics, stops)?;
+    ensure!(!descriptors.is_empty(), "the record of commands did not arrive");
+    gateway.record_commands(SharedMemory::map(descriptors.remove(0), COMMAND_RECORD_BYTES)?);
     if let Some(socket) = socket {
         let server = parvol_nbd::Server::new(&options.name, Endpoint::Unix(socket), Writers::Newest);
         return Ok(gateway.serve(server, &tell)?);

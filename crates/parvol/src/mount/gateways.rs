@@ -6,13 +6,16 @@
 //! - It reports that epoch before it uses it. If it dies before that, the next one repeats its request with the same
 //!   token, and the manager gives it the same, unused epoch.
 
+use std::fs::File;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
+use parvol_client::COMMAND_RECORD_BYTES;
 use parvol_mount::Message;
+use rustix::fs::{MemfdFlags, memfd_create};
 use tracing::{info, warn};
 
 use super::control::{Command, Ready, Report, Start};
@@ -69,6 +72,7 @@ pub struct Gateways {
     inputs: Receiver<Input>,
     /// `None` once no further gateway may start.
     kernel_end: Option<KernelEnd>,
+    command_record: File,
     /// What the next gateway is told.
     start: Start,
     /// The one that has been told to start.
@@ -90,12 +94,15 @@ impl Gateways {
             checks_blank: options.format,
             socket: None,
         };
+        let command_record = File::from(memfd_create("parvol-commands", MemfdFlags::CLOEXEC)?);
+        command_record.set_len(COMMAND_RECORD_BYTES as u64)?;
         let (sender, inputs) = mpsc::channel();
         Ok(Self {
             launcher: Launcher::new(global, options)?,
             handle: Handle(sender),
             inputs,
             kernel_end: Some(kernel_end),
+            command_record,
             start,
             active: None,
             successor: None,
@@ -151,6 +158,7 @@ impl Gateways {
             }
             KernelEnd::Nbd(socket) => (Some(socket.clone()), Vec::new()),
         };
+        let descriptors = [vec![self.command_record.as_fd()], descriptors].concat();
         successor.send(&Command::Start(Start { socket, ..self.start.clone() }), &descriptors);
         self.active = self.successor.take();
     }

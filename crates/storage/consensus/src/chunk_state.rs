@@ -183,10 +183,16 @@ impl ChunkState {
             _ => return None,
         };
         Some(Applied {
+            epoch,
             done: done.clone(),
             sum: digest.sum,
             is_cancelled: command.is_some_and(|seq| digest.is_cancelled(seq)),
         })
+    }
+
+    /// What the present owner is told with the answer to its fence: the same for the last one before it that did anything.
+    pub fn applied_before(&self, epoch: Epoch) -> Option<Applied> {
+        self.applied(self.previous.as_ref().filter(|_| epoch == self.epoch)?.0, None)
     }
 
     /// The answer to a command whose fate is already final.

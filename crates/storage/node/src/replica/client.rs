@@ -40,7 +40,9 @@ impl Client {
         is_repeat: bool,
     ) {
         let mut response = self.response(Ok(ResponseBody::Outcome(outcome)));
-        if let (Asked::Command(epoch, seq), true) = (asked, is_repeat) {
+        if let Asked::Fence(epoch) = asked {
+            response.applied = chunk_state.applied_before(epoch);
+        } else if let (Asked::Command(epoch, seq), true) = (asked, is_repeat) {
             response.applied = chunk_state.applied(epoch, Some(seq));
             if response.applied.is_none() {
                 response.answer = Err(RequestError::Fenced { by: chunk_state.epoch, certain: false });

@@ -1,11 +1,17 @@
 //! A gateway is restored with its memory, and gives new commands the numbers of some that it has forgotten (C1).
 
+use std::fs::File;
+
 use parvol_client::{Failure, Reply, Request, State};
+use parvol_io::SharedMemory;
 use parvol_types::Range;
 use parvol_types::limits::{MIB, MIN_CHUNK_BYTES};
 
 use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::{answers, idle};
+
+/// Small, so that a leak would fill it.
+const RECORD_BYTES: usize = 4096;
 
 fn write(offset: u64, fill: u8) -> Request {
     Request::Write { offset, data: vec![fill; PAGE as usize].into() }
@@ -123,4 +129,58 @@ fn a_gateway_that_has_forgotten_only_an_answer_goes_on() {
     assert_eq!(next_result(&mut cluster), Ok(Reply::Done));
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     assert!(next_result(&mut cluster) == Ok(Reply::Data(vec![2; PAGE as usize].into())));
+}
+
+/// Starts a mount's next gateway, and gives how its takeover ends.
+fn succeed(cluster: &mut Cluster, record: &File) -> State {
+    cluster.take_over();
+    cluster.volume.record_commands(SharedMemory::map(record, RECORD_BYTES).unwrap());
+    cluster.run_until(|cluster| cluster.volume.state() != State::Attaching);
+    cluster.volume.state()
+}
+
+/// Its volume has had an earlier owner.
+fn mounted() -> (Cluster, File) {
+    let (mut cluster, record) = (Cluster::start(2, |_| {}), tempfile::tempfile().unwrap());
+    record.set_len(RECORD_BYTES as u64).unwrap();
+    answers(&mut cluster, write(MIN_CHUNK_BYTES, 1), "the earlier owner's write");
+    assert_eq!(succeed(&mut cluster, &record), State::Ready);
+    answers(&mut cluster, write(0, 1), "the mount's first write");
+    (cluster, record)
+}
+
+#[test]
+fn the_successor_of_a_gateway_that_dies_before_it_notices_its_restore_stops() {
+    for (chunk, reuses_the_number) in [(0, false), (0, true), (1, false), (1, true)] {
+        let ((mut cluster, _), (mut snapshot, record)) = (mounted(), mounted());
+        let offset = u64::from(chunk) * MIN_CHUNK_BYTES;
+        answers(&mut cluster, write(offset, 2), "the forgotten write");
+        if reuses_the_number {
+            (0..3).for_each(|at| snapshot.kill(at));
+            snapshot.submit(write(offset, 3));
+            idle(&mut snapshot, 1);
+        }
+        drop(snapshot);
+        assert_eq!(succeed(&mut cluster, &record), State::Restored { chunk });
+    }
+}
+
+#[test]
+fn no_successor_takes_the_crash_of_a_gateway_for_a_restore() {
+    let (mut cluster, record) = mounted();
+    for steps in 0..60 {
+        for offset in [0, PAGE, 0, MIN_CHUNK_BYTES - 512, MIN_CHUNK_BYTES + MIB] {
+            cluster.submit(write(offset, steps));
+        }
+        let run = |cluster: &mut Cluster, steps| {
+            let mut left = 0..steps;
+            cluster.run_until(|_| left.next().is_none());
+        };
+        run(&mut cluster, steps / 2);
+        // This one dies during its takeover.
+        cluster.take_over();
+        cluster.volume.record_commands(SharedMemory::map(&record, RECORD_BYTES).unwrap());
+        run(&mut cluster, steps * 3 % 20);
+        assert_eq!(succeed(&mut cluster, &record), State::Ready, "after {steps} steps");
+    }
 }
