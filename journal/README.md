@@ -39,6 +39,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [one-writer.md](one-writer.md): one NBD connection writes at a time, since the kernel keeps no order across sockets.
 - [gateway-library.md](gateway-library.md): the gateway owns the volume and the loop, and lends the volume to a front end.
 - [mounting-a-volume.md](mounting-a-volume.md): from an NBD export to a file system, and databases on it.
+- [resume.md](resume.md): how a host recognises its own dead attachment.
 - [fuse-front-end.md](fuse-front-end.md): the gateway serves FUSE itself, and what a database gains from each setting of its device.
 - [outliving-the-gateway.md](outliving-the-gateway.md): a mount restarts its gateway, and unanswered requests wait in shared memory.
 - [losing-a-mount.md](losing-a-mount.md): a fenced mount shuts its file system down and kills its writers; a takeover begins with a trial mount.

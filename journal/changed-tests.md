@@ -604,3 +604,5 @@ No check of an answer has changed, except that a gateway which was restored and 
 | `model`, `restores.rs`: `a_fence_beyond_a_hole_voids_a_vouch`, the three runs of `vouch_for_the_old_members`, `an_owner_whose_epoch_repeats_a_number_cannot_vouch` | The run passes, and breaks a promise without its condition | The stored floor now also stops the next owner, so the planted faults did no harm | The same, with metadata that forgets the floor. In the last, the first vouch also reaches A and B, which need it to elect in its era |
 | `model`: healing's `trust` | The operator trusts each current disk once | That word now holds for one era | It trusts them in the era of the last vouch |
 | `manager`: golden bytes of nodes and chunks | Versions 3 and 4 are alike | Version 4 has `trusted_at` and `floor` | The same bytes for version 3, and new ones for 4 |
+| `exercise` in `guest/units.rs` | After a killed mount, the database starts once `volume detach --force` has run. | The units resume. | It starts without that command. |
+| `records_of_a_volume` in `format/tests.rs` | The bytes of an owner in metadata 4. | That version, which is not released, now stores the owner's process. | The new bytes. Those of version 3 are unchanged. |

@@ -169,6 +169,9 @@ pub struct Attach {
     /// Take the volume from its present owner, whose reads and writes are refused from then on
     #[arg(long)]
     pub force: bool,
+    /// Take the volume back if its owner was a process of this host and is dead, as after a power cut
+    #[arg(long, conflicts_with = "force")]
+    pub resume: bool,
     /// Let several connections write at once, as fio's jobs do [default: a newer writer disconnects the older]
     #[arg(long)]
     pub shared: bool,
@@ -198,6 +201,9 @@ pub struct Mount {
     /// Take the volume from its present owner, whose reads and writes are refused from then on
     #[arg(long)]
     pub force: bool,
+    /// Take the volume back if its owner was a process of this host and is dead, as after a power cut
+    #[arg(long, conflicts_with = "force")]
+    pub resume: bool,
     /// Options for the file system, as for `mount -o`
     #[arg(long, short, value_name = "LIST")]
     pub options: Option<String>,

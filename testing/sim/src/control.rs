@@ -187,8 +187,10 @@ impl Control {
 
     pub fn attach(&mut self, now: Time, volume: VolumeId) -> Option<Attachment> {
         self.attachments += 1;
-        let request =
-            Attach { owner: Owner { name: "gateway".into(), token: self.attachments }, force: true };
+        let request = Attach {
+            owner: Owner { name: "gateway".into(), token: self.attachments, process: None },
+            force: true,
+        };
         let attachment =
             self.decide(|cluster| cluster.attach(&volume.to_string(), &request))?.attachment(now, volume);
         attachment.ok().map(|attachment| self.tell(attachment))

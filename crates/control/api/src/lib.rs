@@ -189,6 +189,21 @@ pub struct Owner {
     /// Drawn at random, so that a repeat of its request is recognised. While it owns a volume, it is refused
     /// with any other name or volume.
     pub token: u64,
+    /// Without this, its host cannot resume the attachment.
+    #[serde(default)]
+    pub process: Option<OwnerProcess>,
+}
+
+/// The process that holds an attachment. The managers only store it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OwnerProcess {
+    /// A digest of what identifies its host across reboots.
+    pub host: u64,
+    /// Its id there.
+    pub pid: u32,
+    /// A digest of the host's boot and the process's start time, which no later process with this id has.
+    pub start: u64,
 }
 
 /// A volume's layout and its latest epoch, read at one moment.
@@ -407,6 +422,10 @@ pub struct VolumeView {
     pub summary: VolumeSummary,
     /// The process that carries its I/O, on the owner's host, once that has reported.
     pub gateway_pid: Option<u32>,
+    /// What its owner said of itself when it attached.
+    pub owner_process: Option<OwnerProcess>,
+    /// For how many seconds this manager has not heard from its owner, if that is silent.
+    pub owner_silent_seconds: Option<u64>,
     /// Its chunks.
     pub chunks: Vec<ChunkView>,
 }

@@ -25,7 +25,7 @@ fn with_volume(nodes: u32, chunks: u64) -> World {
 
 fn attached(nodes: u32, chunks: u64) -> World {
     let mut world = with_volume(nodes, chunks);
-    let request = Attach { owner: Owner { name: "sql-1".into(), token: 1 }, force: false };
+    let request = Attach { owner: Owner { name: "sql-1".into(), token: 1, process: None }, force: false };
     world.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
     report_for(&mut world, 1, |_| VolumeMeters::default());
     world
@@ -102,7 +102,7 @@ fn an_earlier_owner_does_not_speak_for_a_silent_one() {
     let id = world.cluster.lookup("db").unwrap();
     let earlier =
         GatewayReport { epoch: world.cluster.latest_epoch(id).unwrap(), ..GatewayReport::default() };
-    let request = Attach { owner: Owner { name: "sql-2".into(), token: 2 }, force: true };
+    let request = Attach { owner: Owner { name: "sql-2".into(), token: 2, process: None }, force: true };
     world.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
     assert!(!world.cluster.hear_gateway(world.now, id, &earlier));
     assert_health(&world, Health::Unknown, "The owner of volume db (sql-2) has not reported");

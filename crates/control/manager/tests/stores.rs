@@ -107,7 +107,7 @@ fn create(managers: &Managers, name: &str, chunks: u64) -> Result<(), CallError>
 }
 
 fn takeover(token: u64) -> Attach {
-    Attach { owner: Owner { name: "test".into(), token }, force: true }
+    Attach { owner: Owner { name: "test".into(), token, process: None }, force: true }
 }
 
 /// The way to a store, which can fail.

@@ -13,7 +13,7 @@ use world::World;
 
 fn attach(world: &mut World, owner: &str, force: bool) -> Result<Epoch, Rejection> {
     let token = owner.bytes().map(u64::from).sum();
-    let request = Attach { owner: Owner { name: owner.into(), token }, force };
+    let request = Attach { owner: Owner { name: owner.into(), token, process: None }, force };
     world.decide(|cluster, _| cluster.attach("db", &request))?;
     Ok(world.cluster.attachment(world.now, world.cluster.lookup("db")?)?.epoch)
 }

@@ -7,6 +7,8 @@ use parvol_api::remote::CallError;
 use parvol_client::LayoutError;
 use parvol_types::Epoch;
 
+use crate::ResumeError;
+
 /// Why a gateway could not attach its volume, or could not go on serving it.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -19,6 +21,18 @@ pub enum Error {
     /// The managers refused the attachment.
     #[error(transparent)]
     Refused(#[from] CallError),
+    /// The volume's owner is not a dead attachment of this host.
+    #[error(
+        "{name} was not resumed: it is attached by {owner}, {reason}; stop that, or take it over with --force"
+    )]
+    NotResumed {
+        /// The volume's name.
+        name: String,
+        /// Its owner's.
+        owner: String,
+        /// What is known of that owner.
+        reason: ResumeError,
+    },
     /// A takeover waited this long for a manager.
     #[error(
         "no manager has answered for {0:?}, and the volume may have a new owner by now; when one answers, check who \

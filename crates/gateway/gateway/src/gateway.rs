@@ -4,7 +4,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use parvol_api::remote::Managers;
-use parvol_api::{Attachment, GatewayReport, Owner, VolumeIdentity};
+use parvol_api::{Attachment, GatewayReport, Owner, OwnerProcess, VolumeIdentity};
 use parvol_client::{Options, Volume};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, SharedMemory};
@@ -15,7 +15,7 @@ use tracing::warn;
 
 use crate::event_loop::{EventLoop, Message};
 use crate::layout_watcher::LayoutWatcher;
-use crate::ownership::{self, TAKEOVER_TIMEOUT};
+use crate::ownership::{self, TAKEOVER_TIMEOUT, Taken};
 use crate::{AttachmentId, DataPath, Error, FrontEnd, Loss, manager_session, reporter, wait_log};
 
 /// Which volume to attach, and how.
@@ -25,10 +25,14 @@ pub struct Config {
     pub name: String,
     /// How the managers describe this owner to whoever else wants the volume.
     pub owner: String,
+    /// The process whose end shows that this attachment is dead.
+    pub process: Option<OwnerProcess>,
     /// See [`Owner::token`]. `None` draws one. One may be used again only if it has led to no [`Event::Attached`].
     pub token: Option<u64>,
     /// Whether to take the volume from its present owner.
     pub force: bool,
+    /// Whether to take it from an owner that was a process of this host, and is dead.
+    pub resume: bool,
     /// The only attachment that this one may replace.
     pub replaces: Option<VolumeIdentity>,
     /// The attachment whose clients this one goes on serving. It needs no `force`, and is fenced from the start if the
@@ -38,13 +42,6 @@ pub struct Config {
     pub checks_blank: bool,
     /// How long a request may take before it fails. `None` waits for ever (C7).
     pub io_timeout: Option<Duration>,
-}
-
-impl Config {
-    /// Whether the volume may have an owner.
-    pub(crate) fn takes_over(&self) -> bool {
-        self.force || self.succeeds.is_some()
-    }
 }
 
 /// What becomes of an attachment.
@@ -119,9 +116,10 @@ impl Gateway {
         if config.force {
             front_end.check().map_err(Error::FrontEnd)?;
         }
-        let owner = Owner { name: config.owner.clone(), token: config.token.unwrap_or_else(rand::random) };
+        let token = config.token.unwrap_or_else(rand::random);
+        let owner = Owner { name: config.owner.clone(), token, process: config.process };
         let is_stopped = || messages.try_iter().any(|message| matches!(message, Message::Stop));
-        let Some(Attachment { epoch, layout, grant, reserve_bytes, .. }) =
+        let Some(Taken { attachment: Attachment { epoch, layout, grant, reserve_bytes, .. }, is_takeover }) =
             ownership::take(&managers, &config, &owner, is_stopped, TAKEOVER_TIMEOUT)?
         else {
             return Ok(());
@@ -131,7 +129,7 @@ impl Gateway {
         let callers = if front_end.requires_tls() { Callers::UsersOf(key) } else { Callers::Anyone };
         let tls_transport = TlsTransport::new(managers.credential().cloned(), grant, callers);
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
-        let mut may_release = !config.takes_over();
+        let mut may_release = !is_takeover;
         let served = start_threads(&managers, config.name.clone(), key, owner, mailbox).and_then(|queries| {
             let mut volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
             if let Some(memory) = command_record {

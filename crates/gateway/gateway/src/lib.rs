@@ -4,6 +4,8 @@
 //! |---|---|
 //! | `gateway` | [`Gateway`]: one attachment from start to end, and the [`Handle`] that other threads use |
 //! | `ownership` | takes an epoch from the managers, and releases it |
+//! | `resume` | decides whether the volume's owner is a dead attachment of this host |
+//! | `identity` | names this host and its processes |
 //! | `event_loop` | runs the data path on real sockets, between the messages of the other threads |
 //! | `data_path` | [`DataPath`]: a volume and its front end as one state machine, which is told the time |
 //! | `blank_check` | finds out whether the volume may be formatted |
@@ -19,10 +21,12 @@ mod error;
 mod event_loop;
 mod front_end;
 mod gateway;
+mod identity;
 mod layout_watcher;
 mod manager_session;
 mod ownership;
 mod reporter;
+mod resume;
 mod stall_log;
 mod wait_log;
 
@@ -30,4 +34,6 @@ pub use data_path::DataPath;
 pub use error::{Error, Loss};
 pub use front_end::FrontEnd;
 pub use gateway::{Config, Event, Gateway, Handle};
+pub use identity::this_process;
 pub use ownership::AttachmentId;
+pub use resume::ResumeError;

@@ -1,6 +1,7 @@
 //! Taking a volume's next epoch from the managers, and giving it back.
 
 use std::mem::discriminant;
+use std::thread;
 use std::time::Duration;
 
 use parvol_api::remote::{CallError, Managers};
@@ -9,8 +10,9 @@ use parvol_io::now;
 use parvol_tls::Credential;
 use parvol_types::{ClusterId, Epoch, VolumeId};
 use serde::{Deserialize, Serialize};
-use tracing::warn;
+use tracing::{info, warn};
 
+use crate::resume::{OwnerWatch, Verdict};
 use crate::{Config, Error, Loss};
 
 /// Names one attachment of one volume.
@@ -28,6 +30,14 @@ pub struct AttachmentId {
 pub(crate) const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(60);
 /// It covers an election in etcd and then a change of manager, and is well within systemd's 90 s for a stop.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
+const OWNER_POLL: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub(crate) struct Taken {
+    pub attachment: Attachment,
+    /// Whether the volume may have had an owner.
+    pub is_takeover: bool,
+}
 
 /// Waits for a manager, and for as long as that waits for the volume's nodes. Gives `None` if told to stop first.
 pub(crate) fn take(
@@ -36,17 +46,31 @@ pub(crate) fn take(
     owner: &Owner,
     is_stopped: impl Fn() -> bool,
     takeover_timeout: Duration,
-) -> Result<Option<Attachment>, Error> {
-    let request = Attach { owner: owner.clone(), force: config.takes_over() };
+) -> Result<Option<Taken>, Error> {
+    let mut request = Attach { owner: owner.clone(), force: config.force || config.succeeds.is_some() };
+    let (mut replaces, mut watch) = (config.replaces, OwnerWatch::default());
     let (mut warned_of, mut last_heard) = (None, now());
     let may_fence_anyone = config.force && config.replaces.is_none();
     while !is_stopped() {
         if may_fence_anyone && now() - last_heard >= takeover_timeout {
             return Err(Error::TakeoverExpired(takeover_timeout));
         }
-        let answer = match (config.succeeds, config.replaces) {
+        let answer = match (config.succeeds, replaces) {
             (Some(last), _) => succeed(managers, &config.name, last, &request)?,
             (None, Some(seen)) => managers.attach_exactly(&config.name, seen, &request),
+            (None, None) if config.resume => match look_at_owner(managers, config, &mut watch)? {
+                Ok(Verdict::Free) => managers.attach(&config.name, &request),
+                Ok(Verdict::Unsure) => {
+                    thread::sleep(OWNER_POLL);
+                    continue;
+                }
+                Ok(Verdict::Dead(seen)) => {
+                    info!("resuming {}, whose owner was a process of this host and is dead", config.name);
+                    (replaces, request.force) = (Some(seen), true);
+                    continue;
+                }
+                Err(error) => Err(error),
+            },
             (None, None) => managers.attach(&config.name, &request),
         };
         if let Err(CallError::TooEarly(_)) = answer {
@@ -58,10 +82,25 @@ pub(crate) fn take(
                     warn!("the attachment waits: {reason}");
                 }
             }
-            attachment => return Ok(Some(attachment?)),
+            attachment => return Ok(Some(Taken { attachment: attachment?, is_takeover: request.force })),
         }
     }
     Ok(None)
+}
+
+/// Gives the verdict, or the managers' error. Fails if the owner must be left alone.
+fn look_at_owner(
+    managers: &Managers,
+    config: &Config,
+    watch: &mut OwnerWatch,
+) -> Result<Result<Verdict, CallError>, Error> {
+    let volume = match managers.volume(&config.name) {
+        Ok(volume) => volume,
+        Err(error) => return Ok(Err(error)),
+    };
+    let verdict = watch.look(now(), config.process, &volume);
+    let (name, owner) = (volume.summary.name, volume.summary.owner.unwrap_or_default());
+    verdict.map(Ok).map_err(|reason| Error::NotResumed { name, owner, reason })
 }
 
 /// Asks for the epoch after `last`, and gives the managers' answer. Fails if the volume has gone to someone else.
@@ -133,7 +172,7 @@ mod tests {
     #[test]
     fn a_takeover_gives_up_when_no_manager_answers() {
         let config = Config { name: "db".into(), force: true, ..Config::default() };
-        let owner = Owner { name: "test".into(), token: 1 };
+        let owner = Owner { name: "test".into(), token: 1, process: None };
         let stop_at = now() + Duration::from_secs(30);
         let managers = Managers::new(vec!["127.0.0.1:1".into()]);
         let error = take(&managers, &config, &owner, || now() >= stop_at, Duration::from_millis(250))

@@ -8,6 +8,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 
+use parvol_api::OwnerProcess;
 use parvol_gateway::AttachmentId;
 use rustix::io::retry_on_intr;
 use rustix::net::{
@@ -36,7 +37,9 @@ pub enum Command {
 pub struct Start {
     pub owner: String,
     pub token: u64,
+    pub process: Option<OwnerProcess>,
     pub force: bool,
+    pub resume: bool,
     pub succeeds: Option<AttachmentId>,
     pub checks_blank: bool,
     /// Where to serve NBD. Without it, the packet also carries the descriptors of a FUSE connection.

@@ -39,10 +39,19 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
     }
     report(&Report::Prepared);
     let Some((Command::Start(start), mut descriptors)) = control::receive(stdin()) else { return Ok(()) };
-    let Start { owner, token, force, succeeds, checks_blank, socket } = start;
+    let Start { owner, token, process, force, resume, succeeds, checks_blank, socket } = start;
     let name = options.name.clone();
-    let config =
-        Config { name, owner, token: Some(token), force, succeeds, checks_blank, ..Config::default() };
+    let config = Config {
+        name,
+        owner,
+        token: Some(token),
+        process,
+        force,
+        resume,
+        succeeds,
+        checks_blank,
+        ..Config::default()
+    };
     let stops = std::iter::repeat_with(|| {
         // Nobody would stop the file system's users at a takeover. The volume is not released, since they still run.
         if control::receive::<Command>(stdin()).is_none() {

@@ -89,7 +89,9 @@ impl Gateways {
         let start = Start {
             owner: gateway::owner_name(),
             token: rand::random(),
+            process: parvol_gateway::this_process(),
             force: options.force,
+            resume: options.resume,
             succeeds: None,
             checks_blank: options.format,
             socket: None,

@@ -46,7 +46,9 @@ pub fn serve(
     let config = Config {
         name: options.name.clone(),
         owner: owner_name(),
+        process: parvol_gateway::this_process(),
         force: options.force,
+        resume: options.resume,
         replaces: options.replaces,
         io_timeout: options.io_timeout,
         ..Config::default()

@@ -59,7 +59,6 @@ fn exercise(cluster: &Cluster, mut guest: Guest, database: &Database) {
     guest.await_that(&has_stopped);
     guest.fail(&find_process);
     guest.run(&format!("umount /srv/{volume}"));
-    cluster.run(&format!("volume detach {volume} --force"));
 
     assert_eq!(guest.run(&format!("systemctl start {unit} && {balance}")), "100");
     guest.power_off();

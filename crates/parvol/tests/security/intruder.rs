@@ -72,7 +72,7 @@ impl Cluster {
 
     /// Takes a volume's next epoch as a gateway would.
     pub fn take(&self, credential: &Path, volume: &str) -> Result<Attachment, CallError> {
-        let owner = Owner { name: "an intruder".into(), token: rand::random() };
+        let owner = Owner { name: "an intruder".into(), token: rand::random(), process: None };
         self.managers(credential).attach(volume, &Attach { owner, force: true })
     }
 

@@ -218,7 +218,7 @@ fn a_manager_keeps_each_role_to_its_own_business() {
         assert_forbidden(cluster.take(credential, "nothing"));
     }
     let (managers, theirs) = (|| cluster.managers(&client), cluster.key("theirs").volume);
-    let nobody = Owner { name: "an intruder".into(), token: 0 };
+    let nobody = Owner { name: "an intruder".into(), token: 0, process: None };
     assert_forbidden(managers().volume("theirs"));
     assert_forbidden(managers().layout(theirs, WatchCursor::default()));
     assert_forbidden(managers().release(theirs, Epoch::new(0)));

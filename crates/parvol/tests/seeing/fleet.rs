@@ -94,7 +94,7 @@ impl Fleet {
         let volume = Create { name: name.clone(), size: 2000 * GIB, chunk_size: 10 * GIB, token: number };
         self.managers.create(&volume).unwrap();
         let owner = if number == 123 { MARKUP.into() } else { format!("process 812 on sql-{number:03}") };
-        let request = Attach { owner: Owner { name: owner, token: number }, force: false };
+        let request = Attach { owner: Owner { name: owner, token: number, process: None }, force: false };
         let attachment = self.managers.attach(&name, &request).unwrap();
         let report = GatewayReport { epoch: attachment.epoch, ..GatewayReport::default() };
         (attachment.layout.volume, report)

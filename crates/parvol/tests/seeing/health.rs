@@ -142,7 +142,7 @@ fn no_name_reaches_a_terminal_unescaped() {
     cluster.restart("node-1");
     wait_until("it has its new names", || cluster.run("node list").contains("[2Jrack"));
     let managers = Managers::new(vec![dashboard(&cluster).split('/').nth(2).unwrap().into()]);
-    let owner = Owner { name: "\x1b[2Jowner\nhealth ok".into(), token: 1 };
+    let owner = Owner { name: "\x1b[2Jowner\nhealth ok".into(), token: 1, process: None };
     managers.attach("db", &Attach { owner, force: false }).unwrap();
 
     let mut shown = vec![cluster.fail("volume delete db --yes"), cluster.fail("attach db --socket never")];

@@ -4,7 +4,7 @@
 
 use std::net::SocketAddr;
 
-use parvol_api::{AdminState, Location, Owner, Reserve};
+use parvol_api::{AdminState, Location, Owner, OwnerProcess, Reserve};
 use parvol_types::control::InitialConfig;
 use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::{
@@ -46,6 +46,7 @@ pub fn decode<T: Record>(version: u8, bytes: &[u8]) -> Option<T> {
 }
 
 layout!([V3] {
+    struct Owner { name: String, token: u64 } without { process: None };
     struct VolumeRecord {
         name: String,
         size_bytes: u64,
@@ -80,6 +81,8 @@ layout!([V3] {
 });
 
 layout!([V4] {
+    struct Owner { name: String, token: u64, process: Option<OwnerProcess> };
+    struct OwnerProcess { host: u64, pid: u32, start: u64 };
     struct VolumeRecord {
         name: String,
         size_bytes: u64,
@@ -133,7 +136,6 @@ layout!([V3, V4] {
         6 => Outdated(node: NodeId),
     };
     struct Timeline { id: TimelineId, first_revision: u64, is_recovery: bool };
-    struct Owner { name: String, token: u64 };
 
     struct Location { address: SocketAddr, host: String, rack: Option<String> };
     enum AdminState { 0 => Serve, 1 => Drain, 2 => Leave };

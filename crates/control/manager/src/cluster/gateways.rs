@@ -117,6 +117,11 @@ impl Cluster {
         self.gateways.0.get(&volume).filter(|last| record.owner.is_some() && last.epoch == record.epoch)?.pid
     }
 
+    /// For how long the volume's owner has been silent, if it is.
+    pub(super) fn owner_silence(&self, now: Time, volume: VolumeId) -> Option<Duration> {
+        self.gateway(now, volume).and_then(|(state, time)| (state == GatewayState::Silent).then_some(time))
+    }
+
     /// The state of the volume's owner, if it has one, and for how long it has been silent or its oldest
     /// request has waited.
     pub(super) fn gateway(&self, now: Time, volume: VolumeId) -> Option<(GatewayState, Duration)> {

@@ -124,7 +124,8 @@ impl VolumeRecord {
         let Some(epoch) = epochs.filter(|it| *it > self.epoch && it.number <= MAX_COUNTER).max() else {
             return self;
         };
-        let owner = Owner { name: "a gateway that the metadata has no record of".into(), token: 0 };
+        let owner =
+            Owner { name: "a gateway that the metadata has no record of".into(), token: 0, process: None };
         Self { epoch, owner: Some(owner), ..self }
     }
 }

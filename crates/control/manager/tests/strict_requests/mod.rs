@@ -131,7 +131,7 @@ fn an_owners_token_is_refused_with_another_name_or_volume() {
     let rig = Rig::new();
     ["db", "other"].into_iter().for_each(|name| create(&rig.direct, name, 1).unwrap());
     let first = rig.direct.attach("db", &takeover(1)).unwrap();
-    let renamed = Owner { name: "someone else".into(), token: 1 };
+    let renamed = Owner { name: "someone else".into(), token: 1, process: None };
     for error in [
         rig.direct.renew_grant(first.layout.volume, &renamed).err(),
         rig.direct.attach("db", &Attach { owner: renamed, force: true }).err(),

@@ -21,7 +21,7 @@ fn volume() -> VolumeRecord {
         chunk_bytes: 10 << 30,
         assigned_chunks: 205,
         epoch: EPOCH,
-        owner: Some(Owner { name: "sql".into(), token: 303 }),
+        owner: Some(Owner { name: "sql".into(), token: 303, process: None }),
         token: 304,
         created: 305,
         grown_from_bytes: None,
@@ -106,11 +106,13 @@ fn records_of_a_volume() {
          0203ca0102b202b302cb0103b202b302cc0104b202b30201c90101b202b302ca010201cc010401",
     );
     let grown = VolumeRecord { grown_from_bytes: Some(1 << 40), ..volume() };
+    let process = Some(OwnerProcess { host: 5, pid: 6, start: 7 });
+    assert_golden(V4, Owner { name: "sql".into(), token: 303, process }, "0373716caf0201050607");
     assert_golden(
         V4,
         Change::Volume(VOLUME, grown),
-        "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf02b002b102018080808080\
-         20",
+        "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf0200b002b1020180808080\
+         8020",
     );
     assert_golden(
         V3,

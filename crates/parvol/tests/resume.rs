@@ -1,0 +1,98 @@
+//! `--resume` takes a volume from a dead attachment of this host, and from nobody else.
+
+mod harness;
+
+use std::fs;
+use std::path::PathBuf;
+
+use harness::{Cluster, PARVOL, Process, Signal, as_root, qemu_io, wait_until};
+
+fn cluster() -> Cluster {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 64M");
+    cluster
+}
+
+/// An attachment in namespaces of its own, whose process id means nothing here. Dropping it kills it.
+struct Elsewhere {
+    /// It runs while this file exists.
+    power: PathBuf,
+    process: Process,
+}
+
+impl Elsewhere {
+    /// Unless the shell command `prepare` changes what identifies the host, it is a clone of this one.
+    fn attach(cluster: &Cluster, prepare: &str) -> Self {
+        fs::write(cluster.path("power"), "").unwrap();
+        let script = format!(
+            r#"{prepare}; "$0" attach db --force --config client.toml --listen 127.0.0.1:0 &
+            while [ -e power ]; do sleep 0.05; done"#
+        );
+        let mut unshare = as_root("unshare");
+        unshare.args(["--uts", "--pid", "--fork", "--mount-proc", "sh", "-ec", &script, PARVOL]);
+        let process = Process::spawn(unshare.current_dir(cluster.path("")), cluster.path("elsewhere.log"));
+        wait_until("it is attached", || process.log().contains("is ready at"));
+        Self { power: cluster.path("power"), process }
+    }
+}
+
+impl Drop for Elsewhere {
+    fn drop(&mut self) {
+        fs::remove_file(&self.power).unwrap();
+        self.process.wait();
+    }
+}
+
+#[track_caller]
+fn assert_is_refused(cluster: &Cluster, reason: &str) {
+    let epoch = || cluster.json("volume show db")["epoch"].clone();
+    let (before, mut attachment) = (epoch(), cluster.begin_attach("db", "--resume"));
+    assert!(!attachment.process.wait().success());
+    assert!(attachment.process.log().contains(reason), "{}", attachment.process.log());
+    assert_eq!(epoch(), before);
+}
+
+#[test]
+fn a_dead_attachment_is_resumed_and_a_paused_one_is_not() {
+    let mut cluster = cluster();
+    let mut first = cluster.attach("db", "--resume");
+    qemu_io(&first.uri, &["write -P 1 0 4k"]);
+    first.process.signal(Signal::STOP);
+    assert_is_refused(&cluster, "still runs on this host");
+
+    // Nobody has waited for it, so it is still listed in /proc.
+    first.process.signal(Signal::KILL);
+    let second = cluster.attach("db", "--resume");
+    qemu_io(&second.uri, &["read -P 1 0 4k", "write -P 2 0 4k"]);
+
+    cluster.kill_all();
+    drop(second);
+    let mut third = cluster.begin_attach("db", "--resume");
+    wait_until("it waits for a manager", || third.process.log().contains("the attachment waits"));
+    cluster.start_again("");
+    third.wait_ready();
+    qemu_io(&third.uri, &["read -P 2 0 4k"]);
+}
+
+#[test]
+fn a_volume_that_another_host_took_is_left_alone_even_after_that_has_died() {
+    let cluster = cluster();
+    drop(cluster.attach("db", "--resume"));
+    let successor = Elsewhere::attach(&cluster, "hostname another-host");
+    assert_is_refused(&cluster, "on another-host, which is not an attachment of this host");
+    drop(successor);
+    wait_until("it is silent", || cluster.json("volume show db")["gateway"] == "silent");
+    assert_is_refused(&cluster, "not an attachment of this host");
+}
+
+#[test]
+fn an_owner_on_a_clone_of_this_host_is_left_alone_while_it_runs() {
+    let mut cluster = cluster();
+    let clone = Elsewhere::attach(&cluster, "true");
+    // To a new manager, every owner is silent at first.
+    cluster.signal("manager", Signal::KILL);
+    cluster.restart("manager");
+    assert_is_refused(&cluster, "a clone of this host");
+    drop(clone);
+    cluster.attach("db", "--resume").process.stop();
+}
