@@ -19,8 +19,3 @@ pub use linux::{
     Waker, Watched, block_stop_signals, now, shut_down_file_system, volatile_backing,
 };
 pub use net::{Conn, Framing, Net, NetEvent, Remote, Scan};
-
-/// How many frames this process has queued.
-pub static FRAMES: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-/// How many system calls have sent them.
-pub static SENDS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);

@@ -15,11 +15,3 @@ pub use message::{Caller, DiskIdentity, Hello, Request, RequestBody, Response, R
 pub use path_check::PathCheck;
 pub use payload::Payload;
 pub use transport::{Transport, receive, receive_hello, send, send_with};
-
-/// Verifies bytes that are exactly one frame.
-pub fn whole_frame(mut bytes: bytes::BytesMut) -> Result<RawFrame, FrameError> {
-    match frame::verify(&bytes)? {
-        parvol_io::Scan::Whole(_) => Ok(RawFrame::take_verified(&mut bytes)),
-        parvol_io::Scan::Needs(_) => Err(FrameError::Malformed),
-    }
-}

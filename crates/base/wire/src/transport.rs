@@ -116,7 +116,6 @@ pub fn send_with<H: Serialize>(
     header: &H,
     payload: &Payload,
 ) {
-    parvol_io::FRAMES.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
     net.send_frame(conn, &encode_head(header, payload), payload);
 }
 

@@ -80,7 +80,6 @@ impl Outbox {
         while self.len > rest {
             let mut slices = [IoSlice::new(&[]); PIECES];
             let (count, offered) = self.gather(&mut slices, SOCKET_TURN_BYTES.min(self.len - rest));
-            crate::SENDS.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             let sent = match &slices[..count] {
                 [one] => rustix::net::send(socket, one, SendFlags::NOSIGNAL),
                 all => rustix::net::sendmsg(

@@ -57,11 +57,7 @@ impl Poller {
         // The first figure takes a cgroup's quota into account, and the second does not.
         let usable = std::thread::available_parallelism().map_or(1, usize::from);
         let allowed = rustix::thread::sched_getaffinity(None).map_or(usable, |cores| cores.count() as usize);
-        Self {
-            budgeted: std::env::var_os("PARVOL_NO_POLLING").is_some()
-                || usable < allowed.min(LEAST_QUOTA_CORES),
-            ..Self::default()
-        }
+        Self { budgeted: usable < allowed.min(LEAST_QUOTA_CORES), ..Self::default() }
     }
 
     pub fn note_event(&mut self, now: Time) {

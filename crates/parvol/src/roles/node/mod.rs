@@ -10,7 +10,6 @@ mod handle;
 mod plan;
 mod retirement;
 mod server;
-mod shared_connections;
 mod start;
 
 use std::hash::{BuildHasher, RandomState};
@@ -113,9 +112,6 @@ fn serve(
 ) -> io::Result<End> {
     let mut announced = node.report_version();
     let mut pending_node_spec = None;
-    let is_plain = handle.plan.credential.is_none();
-    let mut shard =
-        is_plain.then(|| shared_connections::Shard::join(handle.plan.disk.id, handle.waker())).flatten();
     while !handle.is_stopping() {
         while let Ok(request) = requests.try_recv() {
             match request {
@@ -133,14 +129,7 @@ fn serve(
                 Err(spec_error) => error!("{spec_error}"),
             }
         }
-        let net = &mut tls_transport.over(reactor.net());
-        if let Some(shard) = &mut shard {
-            let net = &mut shared_connections::SharedTransport(shard, net);
-            node.step(now(), net, fresh_seed)?;
-            parvol_wire::Transport::flush(net);
-        } else {
-            node.step(now(), net, fresh_seed)?;
-        }
+        node.step(now(), &mut tls_transport.over(reactor.net()), fresh_seed)?;
         if node.is_superseded() {
             return Ok(End::Replaced);
         }

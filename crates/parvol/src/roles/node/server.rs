@@ -90,9 +90,6 @@ fn reload(global: &Global, shared: &Arc<Shared>) -> Result<Vec<NodePlan>> {
     if config.fixed_keys() != shared.config {
         warn!("a reload changes only the disks; the other changes to the configuration wait for a restart");
     }
-    let [frames, sends] =
-        [&parvol_io::FRAMES, &parvol_io::SENDS].map(|it| it.load(std::sync::atomic::Ordering::Relaxed));
-    info!("counted {frames} {sends}");
     info!("reloaded: this server runs node {}", output::list(plans.iter().map(|plan| plan.disk.id)));
     Ok(plans)
 }
