@@ -20,7 +20,7 @@ That is from its source. We did not time it, since the first row rules it out. O
 
 [We had refused](mounting-a-volume.md) to declare the loop device write-through, because its next user would lose its flushes. Now the shell that holds
 the device undoes the setting, and only then detaches it. So the device no longer frees itself at its last close. If the mount and that shell are both killed,
-the device stays attached and nobody is given it: a leak that an operator can see, in place of a silent loss for a stranger.
+the device stays attached and nobody is given it. The next mount frees it, knowing it by its file's inode number and by the lock that the shell no longer holds.
 
 ## What the kernel's queues do not allow
 

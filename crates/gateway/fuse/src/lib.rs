@@ -22,3 +22,4 @@ mod slots;
 pub use connection::Connection;
 pub use scratch::serve_scratch_disk;
 pub use server::Server;
+pub use session::INODE;

@@ -17,6 +17,8 @@ use crate::Connection;
 use crate::abi::{self, AttrOut, FallocateIn, InitOut, OpenOut, OutHeader, StatfsOut, TransferIn, WriteOut};
 use crate::slots::{Slot, Slots, split};
 
+/// The inode number of every served file, by which a loop device on one can be recognised.
+pub const INODE: u64 = u64::from_be_bytes(*b"\0\0parvol");
 const BLOCK_BYTES: u32 = 4096;
 /// The kernel's limit. Each page of a request may hold as little as one sector.
 const REQUEST_PAGES: u16 = 256;
@@ -107,7 +109,7 @@ impl Session {
             abi::GETATTR => answer(
                 AttrOut {
                     valid_seconds: u32::MAX.into(),
-                    inode: 1,
+                    inode: INODE,
                     size,
                     mode: FileType::RegularFile.as_raw_mode() | 0o600,
                     links: 1,

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use parvol_fuse::Connection;
 use rustix::mount::UnmountFlags;
-use tracing::warn;
+use tracing::{info, warn};
 
 use crate::Device;
 use crate::guard::Reservation;
@@ -39,6 +39,7 @@ pub struct Loop(Reservation);
 
 impl Loop {
     pub fn connect(file: &Path) -> Result<Self> {
+        free_abandoned_devices();
         let mut detach = LOSETUP.command()?;
         let path =
             PathBuf::from(run(LOSETUP.command()?.args(["--find", "--show", "--direct-io=on"]).arg(file))?);
@@ -54,6 +55,30 @@ impl Loop {
         );
         Ok(device)
     }
+}
+
+/// Frees the loop devices of mounts that were killed together with their guards.
+fn free_abandoned_devices() {
+    let names = fs::read_dir("/sys/block").into_iter().flatten().flatten().map(|entry| entry.file_name());
+    for path in names.map(|name| Path::new("/dev").join(name)) {
+        // Most are in use, or are no loop devices.
+        if free_if_abandoned(&path).is_ok() {
+            info!("freed {}, which a killed mount had left", path.display());
+        }
+    }
+}
+
+fn free_if_abandoned(path: &Path) -> Result<()> {
+    let sysfs = queue::sysfs(path);
+    let is = |file, value| fs::read_to_string(sysfs.join(file)).is_ok_and(|it| it.trim() == value);
+    let is_reserved = || is("loop/autoclear", "0") && is("queue/write_cache", "write through");
+    ensure!(is_reserved());
+    // While it is open, it cannot get another user.
+    let device = File::open(path)?;
+    let inode = run(LOSETUP.command()?.args(["--noheadings", "--output", "BACK-INO"]).arg(path))?;
+    ensure!(inode.parse() == Ok(parvol_fuse::INODE) && device.try_lock().is_ok() && is_reserved());
+    fs::write(sysfs.join("queue/write_cache"), "write back")?;
+    run(LOSETUP.command()?.arg("--detach").arg(path)).map(drop)
 }
 
 impl Device for Loop {

@@ -84,7 +84,10 @@ impl Reservation {
             shell.arg(&setting.file).arg(&setting.before);
         }
         shell.arg("--").arg(release.get_program()).args(release.get_args());
-        let guard = Guard::start(shell.stdout(File::open(path)?))?;
+        let device = File::open(path)?;
+        // The lock lasts as long as the guard, and shows other mounts that the device is not abandoned.
+        device.lock_shared()?;
+        let guard = Guard::start(shell.stdout(device))?;
         // The command would keep the device open.
         shell.stdout(Stdio::null());
         settings.iter().for_each(Setting::apply);

@@ -130,3 +130,19 @@ fn the_device_is_write_through_only_until_the_mount_ends_however_it_does() {
         wait_until("the setting is undone", || device.read("queue/write_cache") == "write back");
     }
 }
+
+#[test]
+fn a_mount_frees_the_device_of_one_that_was_killed_with_its_guard_and_no_other() {
+    let (cluster, neighbour) = (cluster(), cluster());
+    let (mut killed, alive) = (Mount::start(&cluster, "--format"), Mount::start(&neighbour, "--format"));
+    let (device, guard) = (killed.device(), killed.child("sh").unwrap());
+    killed.signal("STOP");
+    kill(&guard);
+    await_end(&guard);
+    killed.signal("KILL");
+    killed.process.wait();
+    drop(killed);
+    let _next = Mount::start(&cluster, "--force");
+    device.await_release();
+    assert_eq!(alive.device().read("queue/write_cache"), "write through");
+}
