@@ -163,8 +163,11 @@ impl Receipts {
         let replicas: Vec<_> = identities.iter().map(|it| (it.replica, it.incarnation)).collect();
         let Expected { floor, acked } = self.expected();
         let highest = identities.iter().map(|it| it.term).fold(self.heard.max(floor), Term::max);
-        // Those that have run since the last vouch have forgotten no later term.
-        let is_repeat = replicas.iter().all(|it| self.named.contains(it)) && era(highest) == era(floor);
+        // Those that have run since the last vouch have forgotten no later term. A vouch that names no fourth
+        // replica promises that none counts in its era.
+        let is_repeat = replicas.iter().all(|it| self.named.contains(it))
+            && (replicas.len() == MAX_NAMED || self.named.len() < MAX_NAMED)
+            && era(highest) == era(floor);
         let trusted = identities.iter().filter(|it| !it.untrusted && it.term >= floor);
         let trusted = if is_repeat {
             self.trusted.clone()

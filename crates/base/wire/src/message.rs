@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use parvol_types::limits::HELLO_TRUST_IDS;
+use parvol_types::limits::{DISPLACED_TRUST_IDS, HELLO_TRUST_IDS};
 use parvol_types::request::{Applied, Command, Outcome, RequestError};
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
 use parvol_types::{
@@ -45,6 +45,8 @@ pub struct DiskIdentity {
     pub trust: TrustId,
     /// Those under which this copy ran before, newest first.
     pub earlier: [Option<TrustId>; HELLO_TRUST_IDS - 1],
+    /// Those of other copies, whose place it has taken at some peer.
+    pub displaced: [Option<TrustId>; DISPLACED_TRUST_IDS],
     /// The address at which this copy is called, as it tells the managers.
     pub address: Option<SocketAddr>,
 }

@@ -4,6 +4,9 @@
 //! runs on an old copy of its disk, and nothing that it says is heard. The later copy regains its vote in
 //! a group only once every other voter has durably stored its trust id. Each of them can therefore refuse
 //! the old copy, which then has no majority in that group.
+//!
+//! A copy that an owner has vouched for votes although only one other voter may know it. So that voter tells the next
+//! copy, which passes the *displaced* trust id on to the others before it votes.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -27,7 +30,8 @@ impl DiskHistory {
     pub fn identity(&self, node: NodeId, disk: DiskId, address: Option<SocketAddr>) -> DiskIdentity {
         let mut newest_first = self.trust_ids(node, disk).rev();
         let trust = newest_first.next().expect("a node adds its own trust id first");
-        DiskIdentity { disk, trust, earlier: std::array::from_fn(|_| newest_first.next()), address }
+        let earlier = std::array::from_fn(|_| newest_first.next());
+        DiskIdentity { disk, trust, earlier, displaced: Default::default(), address }
     }
 
     /// Whether the caller runs under an unknown trust id, on a copy that has missed the disk's latest run.
@@ -42,7 +46,7 @@ impl DiskHistory {
     /// restored image would displace the runs that followed the image.
     fn add(&mut self, node: NodeId, identity: &DiskIdentity) {
         let seen = self.0.entry(node).or_default();
-        for &trust in identity.earlier.iter().rev().flatten() {
+        for trust in past_of(identity) {
             if !seen.contains(&(identity.disk, trust)) {
                 seen.push((identity.disk, trust));
             }
@@ -50,6 +54,17 @@ impl DiskHistory {
         seen.retain(|&pair| pair != (identity.disk, identity.trust));
         seen.push((identity.disk, identity.trust));
         seen.drain(..seen.len().saturating_sub(PEER_TRUST_IDS));
+    }
+
+    /// Whether [`Self::add`] would change nothing.
+    fn has_added(&self, node: NodeId, identity: &DiskIdentity) -> bool {
+        self.is_latest(node, identity.disk, identity.trust)
+            && identity.displaced.iter().flatten().all(|&it| self.is_superseded(node, identity.disk, it))
+    }
+
+    fn latest_unnamed(&self, node: NodeId, identity: &DiskIdentity) -> Option<TrustId> {
+        let is_named = |trust| trust == identity.trust || past_of(identity).any(|it| it == trust);
+        self.trust_ids(node, identity.disk).rfind(|&trust| !is_named(trust))
     }
 
     fn is_too_long(&self) -> bool {
@@ -69,6 +84,11 @@ impl DiskHistory {
     }
 }
 
+/// The trust ids that a caller's own has followed, oldest first.
+fn past_of(identity: &DiskIdentity) -> impl Iterator<Item = TrustId> {
+    identity.displaced.into_iter().chain(identity.earlier).rev().flatten()
+}
+
 /// Checks callers' disks against the [`DiskHistory`], and delays this node's votes until its peers can do the same.
 #[derive(Default)]
 pub(crate) struct StaleDiskDetector {
@@ -80,6 +100,8 @@ pub(crate) struct StaleDiskDetector {
     pub is_saving: bool,
     /// The last connection on which each disk was named.
     latest_calls: BTreeMap<NodeId, (DiskId, Conn)>,
+    /// For each caller, the latest trust id of its disk that it did not name.
+    unnamed: BTreeMap<NodeId, Option<TrustId>>,
     /// Leaders' permissions to vote again, each with its sender and its receiver.
     delayed: BTreeMap<ChunkId, (ReplicaId, ReplicaId, Message)>,
 }
@@ -114,13 +136,15 @@ impl StaleDiskDetector {
             return true;
         }
         let later_call = self.latest_calls.get(&node).filter(|call| call.0 == disk && call.1 > conn).copied();
-        if !self.history.is_latest(node, disk, trust) {
-            if later_call.is_some() && !replaces.is_some_and(|it| self.history.is_latest(node, disk, it)) {
-                return false;
-            }
+        let is_latest = |trust| self.history.is_latest(node, disk, trust);
+        if later_call.is_some() && !is_latest(trust) && !replaces.is_some_and(is_latest) {
+            return false;
+        }
+        if !self.history.has_added(node, identity) {
             self.history.add(node, identity);
             self.is_unsaved = true;
         }
+        self.unnamed.insert(node, self.history.latest_unnamed(node, identity));
         self.latest_calls.insert(node, later_call.unwrap_or((disk, conn)));
         true
     }
@@ -135,6 +159,16 @@ impl StaleDiskDetector {
             others.map(|(_, seen)| seen).max_by_key(|seen| seen.len()).expect("it is too long").remove(0);
         }
         self.latest_calls.retain(|node, _| self.history.0.contains_key(node));
+        self.unnamed.retain(|node, _| self.history.0.contains_key(node));
+    }
+
+    /// Unless the caller has run under this trust id itself, it is another copy's.
+    pub fn unnamed(&self, node: NodeId) -> Option<TrustId> {
+        *self.unnamed.get(&node)?
+    }
+
+    pub fn is_own(&self, trust: TrustId) -> bool {
+        self.history.0[&self.me].iter().any(|pair| pair.1 == trust)
     }
 
     pub fn recognise(&self, node: NodeId, disk: DiskId, trust: TrustId) -> Recognition {

@@ -347,6 +347,7 @@ fn from_peer(
                 condition: context.condition(node),
                 grant,
                 recognition,
+                unnamed: context.stale_disk_detector.unnamed(node),
             };
             parvol_wire::send(turn.net, conn, &pong);
         }
@@ -356,7 +357,9 @@ fn from_peer(
             if !is_old_copy || turn.context.stale_disk_detector.history.is_latest(node, disk, identity.trust)
             {
                 *caller = admit(turn, conn, node, &identity, Some(trust))?;
-                turn.context.peers.note_lost_messages(node);
+                if identity.trust != trust {
+                    turn.context.peers.note_lost_messages(node);
+                }
             }
         }
         PeerMessage::Pong { .. } | PeerMessage::Proved | PeerMessage::Echo => {

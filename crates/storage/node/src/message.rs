@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parvol_consensus::{Body, Checkpoint, Message, Provenance};
-use parvol_types::{ChunkId, Index, NodeId, Range, ReplicaId, ServerId, Term};
+use parvol_types::{ChunkId, Index, NodeId, Range, ReplicaId, ServerId, Term, TrustId};
 use parvol_wire::DiskIdentity;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ pub enum PeerMessage {
         grant: CreditGrant,
         /// What it knows of the disk that the caller's hello named.
         recognition: Recognition,
+        /// The latest of that disk's trust ids that it knows and the caller has not named.
+        unnamed: Option<TrustId>,
     },
     /// You have more credit than I can spare: ping me now.
     RecallCredit,
@@ -48,7 +50,7 @@ pub enum PeerMessage {
     Prove,
     /// I have, so it may carry group messages.
     Proved,
-    /// I have reopened my replicas under a new trust id. This replaces what my hello said.
+    /// I have reopened my replicas under a new trust id, or learnt of another copy's. This replaces what my hello said.
     Reopened(Box<DiskIdentity>),
 }
 

@@ -381,7 +381,8 @@ fn on_net_event(
         NetEvent::Accepted(conn) => inbound.on_accepted(turn, conn),
         NetEvent::Received(conn) if turn.context.peers.has_dialled(conn) => {
             let own_wait = turn.context.disk_wait();
-            turn.context.peers.on_received(turn.net, now, conn, own_wait);
+            let NodeContext { peers, stale_disk_detector, .. } = &mut *turn.context;
+            peers.on_received(turn.net, now, conn, own_wait, |trust| stale_disk_detector.is_own(trust));
             disk_history::deliver_delayed(turn, replicas);
         }
         NetEvent::Received(conn) | NetEvent::Drained(conn) => {

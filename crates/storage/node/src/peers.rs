@@ -17,7 +17,7 @@ use parvol_consensus::{Body, Message};
 use parvol_io::Conn;
 use parvol_types::control::NodeAddress;
 use parvol_types::limits::PEER_BACKLOG_BYTES;
-use parvol_types::{ChunkId, NodeId, Time, TrafficClass};
+use parvol_types::{ChunkId, NodeId, Time, TrafficClass, TrustId};
 use parvol_wire::{Caller, DiskIdentity, Hello, Payload, Transport};
 
 pub(crate) use self::channels::Channel;
@@ -100,9 +100,34 @@ impl Peers {
 
     /// Ends the node's isolation, and tells its peers of its new trust id.
     pub fn rejoin(&mut self, net: &mut dyn Transport, now: Time, identity: DiskIdentity) {
-        if let Some(Hello { from: Caller::Node { disk, .. }, .. }) = &mut self.hello {
-            *disk = identity;
+        if let Some(disk) = self.identity() {
+            // Peers name again whatever is dropped here to make room.
+            let displaced = Some(disk.displaced).filter(|ids| ids.contains(&None)).unwrap_or_default();
+            *disk = DiskIdentity { displaced, ..identity };
         }
+        self.announce_identity(net, now);
+        self.continuity.rejoin(net);
+    }
+
+    fn identity(&mut self) -> Option<&mut DiskIdentity> {
+        match &mut self.hello.as_mut()?.from {
+            Caller::Node { disk, .. } => Some(disk),
+            Caller::Client { .. } => None,
+        }
+    }
+
+    /// Tells every peer of a trust id under which another copy of this disk has run.
+    fn displace(&mut self, net: &mut dyn Transport, now: Time, other: TrustId) {
+        if let Some(disk) = self.identity().filter(|disk| !disk.displaced.contains(&Some(other)))
+            && let Some(free) = disk.displaced.iter_mut().find(|place| place.is_none())
+        {
+            *free = Some(other);
+            self.announce_identity(net, now);
+        }
+    }
+
+    fn announce_identity(&mut self, net: &mut dyn Transport, now: Time) {
+        let Some(&mut identity) = self.identity() else { return };
         for peer in self.peers.values_mut() {
             peer.forget_recognition();
             if let Some(conn) = peer.channels.conn(Channel::Control) {
@@ -111,7 +136,6 @@ impl Peers {
             }
         }
         self.next_due = Some(now);
-        self.continuity.rejoin(net);
     }
 
     /// Messages to or from a peer may have been dropped.
@@ -122,7 +146,9 @@ impl Peers {
     }
 
     pub fn configure(&mut self, hello: Hello, addresses: &[NodeAddress], now: Time) {
+        let displaced = self.identity().map(|disk| disk.displaced).unwrap_or_default();
         self.hello = Some(hello);
+        self.identity().expect("a node calls as a node").displaced = displaced;
         let mut before = std::mem::take(&mut self.peers);
         for &NodeAddress { node, address } in addresses {
             let peer = if before.get(&node).is_some_and(|peer| peer.address == address) {
@@ -334,8 +360,16 @@ impl Peers {
         self.dialled.contains_key(&conn) || self.checked.contains(&conn)
     }
 
-    /// Reads the answers on a connection that this node dialled. `own_wait` is how long its own disk takes.
-    pub fn on_received(&mut self, net: &mut dyn Transport, now: Time, conn: Conn, own_wait: Duration) {
+    /// Reads the answers on a connection that this node dialled. `own_wait` is how long its own disk takes, and
+    /// `is_own` says whether this copy of the disk has run under a trust id.
+    pub fn on_received(
+        &mut self,
+        net: &mut dyn Transport,
+        now: Time,
+        conn: Conn,
+        own_wait: Duration,
+        is_own: impl Fn(TrustId) -> bool,
+    ) {
         let Some(&from) = self.dialled.get(&conn) else {
             if let Some(peer) = self.checked_on(conn)
                 && let Ok(Some(echo)) = parvol_wire::receive::<PeerMessage>(net, conn)
@@ -350,8 +384,10 @@ impl Peers {
                 self.continuity.on_proved_by_peer(conn);
                 continue;
             }
-            let (Ok(PeerMessage::Pong { node, host, server, condition, grant, recognition }), Some(peer)) =
-                (message, self.peers.get_mut(&from))
+            let (
+                Ok(PeerMessage::Pong { node, host, server, condition, grant, recognition, unnamed }),
+                Some(peer),
+            ) = (message, self.peers.get_mut(&from))
             else {
                 return self.hang_up(net, now, from);
             };
@@ -379,6 +415,9 @@ impl Peers {
             }
             self.changed.extend(change.map(|change| (from, change)));
             self.next_due = Some(now);
+            if let Some(other) = unnamed.filter(|&it| recognition != Recognition::Superseded && !is_own(it)) {
+                self.displace(net, now, other);
+            }
         }
     }
 

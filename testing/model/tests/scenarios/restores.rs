@@ -80,8 +80,12 @@ pub(super) fn prepare_vouch(world: &mut World, owner: Epoch, hosts: &[usize]) ->
 
 /// The latest vouch, if there is one, reaches these hosts. They elect a leader if they can.
 pub(super) fn elect_among(world: &mut World, hosts: &[usize]) -> Run {
+    elect_with(world, world.vouches().len().checked_sub(1), hosts)
+}
+
+fn elect_with(world: &mut World, vouch: Option<usize>, hosts: &[usize]) -> Run {
     for &at in hosts {
-        world.vouches().len().checked_sub(1).map_or(Ok(()), |n| world.step(Step::Vouch(n, at)))?;
+        vouch.map_or(Ok(()), |n| world.step(Step::Vouch(n, at)))?;
         world.step(Step::Wake(at))?;
     }
     world.run_among(hosts)?;
@@ -343,22 +347,38 @@ guards!(VouchOutsideTarget, Fresh, fn a_voter_that_may_have_been_removed_does_no
     vouch_for_the_old_members(&mut world)?;
 });
 
-guards!(VouchForTwoPairs, Fresh, fn one_vouch_does_not_let_two_pairs_elect(world) {
-    // A and B finish the move while D is a little behind, and B forgets it.
-    then(&mut world, &[Step::Replace(C)], &[A, B, C])?;
-    settle(&mut world, &[A, B, C])?;
+/// A and B finish a move while D is a little behind, and B forgets it. The owner vouches for each of these sets in
+/// turn. B and C try to elect with the last vouch, and A and D with the first.
+fn elect_two_pairs(world: &mut World, vouches: &[&[usize]]) -> Run {
+    then(world, &[Step::Replace(C)], &[A, B, C])?;
+    settle(world, &[A, B, C])?;
     [Step::Backup(B), Step::Timeout(A)].into_iter().try_for_each(|step| world.step(step))?;
     world.run_if(|it| it.to != C && (it.to != D || it.slot().is_none_or(|slot| slot.0 == 1)))?;
-    assert_eq!(voters(&world, A), [0, 1, 3]);
-    restore(&mut world, B)?;
-    prepare_vouch(&mut world, FIRST, &[A, B, C, D])?;
-    then(&mut world, &[Step::Vouch(0, C)], &[])?;
-    world.step(Step::Stand(C, world.vouches()[0].1.term.next()))?;
-    world.run_if(|it| it.to != A && !(it.to == D && matches!(it.body(), Some(parvol_consensus::Body::NewTerm(_)))))?;
-    write_at_either(&mut world, 0, &[B, C])?;
-    elect_among(&mut world, &[A, D])?;
-    take_over(&mut world, 1, &[A, D])?;
+    assert_eq!(voters(world, A), [0, 1, 3]);
+    restore(world, B)?;
+    vouches.iter().try_for_each(|hosts| prepare_vouch(world, FIRST, hosts))?;
+    let last = vouches.len() - 1;
+    then(world, &[Step::Vouch(last, C)], &[])?;
+    world.step(Step::Stand(C, world.vouches()[last].1.term.next()))?;
+    let is_offer = |it: &Envelope| matches!(it.body(), Some(parvol_consensus::Body::NewTerm(_)));
+    world.run_if(|it| it.to != A && !(it.to == D && is_offer(it)))?;
+    write_at_either(world, 0, &[B, C])?;
+    elect_with(world, Some(0), &[A, D])?;
+    take_over(world, 1, &[A, D])
+}
+
+guards!(VouchForTwoPairs, Fresh, fn one_vouch_does_not_let_two_pairs_elect(world) {
+    elect_two_pairs(&mut world, &[&[A, B, C, D]])?;
 });
+
+/// Bug 240.
+#[test]
+fn nor_does_a_vouch_for_four_that_is_repeated_for_three() -> Run {
+    let mut world = attached(|_| {})?;
+    elect_two_pairs(&mut world, &[&[A, B, C, D], &[B, C, D]])?;
+    assert!(world.is_answered(0));
+    world.heal()
+}
 
 guards!(VouchForAnyGeneration, Fresh, fn nor_does_one_that_the_manager_took_back_too_late(world) {
     world.step(Step::Backup(B))?;

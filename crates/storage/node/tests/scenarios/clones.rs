@@ -23,6 +23,16 @@ fn written() -> Cluster {
     cluster
 }
 
+fn cut(cluster: &Cluster, side: &[usize], other_side: &[usize]) {
+    let host = |&at: &usize| &cluster.machines[at].host;
+    for one in side.iter().map(host) {
+        for other in other_side.iter().map(host) {
+            one.cut_to(other);
+            other.cut_to(one);
+        }
+    }
+}
+
 /// Bug 135.
 #[test]
 fn the_next_owner_reads_nothing_from_the_original_of_a_clone_that_was_vouched_for() {
@@ -51,6 +61,40 @@ fn the_next_owner_reads_nothing_from_the_original_of_a_clone_that_was_vouched_fo
     (1..3).for_each(|at| cluster.boot(at));
     assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(cluster.page(0))));
     cluster.check();
+}
+
+/// Bug 241. Machine 0 meets the clone only after it has helped to readmit a later run of the original.
+#[test]
+fn a_clone_that_was_vouched_for_does_not_vote_once_its_original_has_been_readmitted() {
+    let mut cluster = written();
+    // Each bystander keeps one side from being isolated.
+    let (of_clone, of_others) = (3, 4);
+    (0..2).for_each(|_| cluster.add_bystander());
+    [0, 1].into_iter().for_each(|at| cluster.kill(at));
+    let aside = cluster.start_clone(1);
+    cut(&cluster, &[1, of_clone], &[0, of_others, aside]);
+    cluster.write([0]);
+    cluster.run_until(|cluster| !group(cluster, 1).is_untrusted());
+
+    cut(&cluster, &[1], &[2]);
+    [1, of_clone].into_iter().for_each(|at| cluster.machines[at].gets_node_spec = false);
+    cluster.switch_copies(1, aside);
+    cluster.machines[1].gets_node_spec = true;
+    [0, 1].into_iter().for_each(|at| cluster.boot(at));
+    cluster.run_until(|cluster| (0..3).all(|at| !group(cluster, at).is_untrusted()) && cluster.is_whole());
+    cut(&cluster, &[0], &[1, 2]);
+    cluster.write([0]);
+
+    (1..3).for_each(|at| cluster.kill(at));
+    cluster.switch_copies(1, aside);
+    assert!([0, 1].iter().all(|&at| !group(&cluster, at).is_untrusted() && !cluster.report(at).is_isolated));
+    let [first, clone] = [0, 1].map(|at| cluster.machines[at].host.clone());
+    first.reconnect_to(&clone);
+    clone.reconnect_to(&first);
+    cluster.take_over();
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(20 * SECOND).is_none(), "the read missed a write");
+    assert!(cluster.node(1).is_superseded());
 }
 
 #[test]

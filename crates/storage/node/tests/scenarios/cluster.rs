@@ -319,6 +319,14 @@ impl Cluster {
         self.machines.len() - 1
     }
 
+    /// Of a machine and its clone, the one that is `aside` takes the other's place.
+    pub fn switch_copies(&mut self, at: usize, aside: usize) {
+        self.machines[aside].chunks = std::mem::take(&mut self.machines[at].chunks);
+        self.machines.swap(at, aside);
+        self.give_node_spec();
+        self.volume.set_layout(self.layout()).unwrap();
+    }
+
     /// Gives the original its place back.
     pub fn erase_clone(&mut self, at: usize) {
         self.machines[at].chunks = self.machines.swap_remove(at).chunks;
