@@ -606,3 +606,28 @@ No check of an answer has changed, except that a gateway which was restored and 
 | `manager`: golden bytes of nodes and chunks | Versions 3 and 4 are alike | Version 4 has `trusted_at` and `floor` | The same bytes for version 3, and new ones for 4 |
 | `exercise` in `guest/units.rs` | After a killed mount, the database starts once `volume detach --force` has run. | The units resume. | It starts without that command. |
 | `records_of_a_volume` in `format/tests.rs` | The bytes of an owner in metadata 4. | That version, which is not released, now stores the owner's process. | The new bytes. Those of version 3 are unchanged. |
+
+## An independent review of the changes since 0.1.0
+
+It compared the lists of tests, and read the diffs of the crates' tests, the model, the simulator, the fault tests, the audit and the Makefile. No change hides a wrong answer.
+
+| Section | Verdict |
+|---|---|
+| Deleting a volume; three log lines; tokens and stores in memory; a mount that is taken over; the manager without clean marks; no nbdfuse | The old tests required a bug or used something that is gone. The new ones are as strict. |
+| One NBD connection writes at a time | The old tests demanded an order that C3 no longer gives. The new ones check the bytes under both rules. **Tightened:** mangled streams were no longer sent to a default export, and now are. `faults` and the audit's load run only shared, so `crashes.rs` is what puts the default export through node failures. |
+| Every start is untrusted: real processes, and the node's scenarios | The old expectations contradict C9. The new tests are stricter about answers: they demand silence where any error passed, try a new owner too, and read the right data in the end. The excepted first append of `a_log_append_goes_round_...` is a real cost, which [restored-disks.md](restored-disks.md) states. |
+| The fault tests and the audit | The same. The checker's new `EPERM` needs a newer connection's change, and a refused write still may not be read. **Tightened:** the random rounds also excused a second fault of the *same* node, which is one failure. |
+| The simulator | Stricter. It used to demand no service at all beside a node that had lost power. The operator now acts only without an armed owner, and after each audit every owner must be armed. A voter counts as gone by any replica's members, even a stale one's, which can excuse a stall of an unarmed chunk but no answer. |
+| The floor of a vouch | The old runs no longer reached their conditions. Each new one still fails with its fault planted. |
+
+These changes had no row.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `store`: nine tests in `trust.rs`, the planted `WitnessIgnoresBatches`; `io`: four tests of the witness; `manager`: four more of marks, and the checks of marks in `metadata.rs`, `roles.rs` and `openapi.py` | Deleted with the code. One test demands a new trust id at every open. | Right. |
+| `store`: the model, and two tests in `writes.rs` | An unchanged trust id stood for "nothing is lost". They now look for the data. The model's excuse for a half-written batch is gone. | Stricter. |
+| `store`: `a_bad_payload_is_damaged_if_...` | A bad payload that the journal has not reached is taken for torn after a crash too. | A wider limit of C10, which format.md states. The replica is then untrusted, and a vouch demands every acknowledged write. |
+| `node`: `restart` and two elections in `slow_disks.rs` | The operator trusts the nodes that the witness used to. | It keeps the case that each is about, and its limit. |
+| `model`: reads, the leader's blocks, and trial losses | Where owners vouch, a read of an unanswered write is dropped, a leader that was set back is not watched, and no disk is lost beside one that may have diverged. | The client orders such reads too, every answer is still checked, and the earlier worlds keep all three checks. |
+| `model`: `lies_crash_nothing` | Twice the seeds and the lies, and the invariants too. | Stricter. |
+| `make test` under nextest | One build, with planted faults compiled in. | Every test and doctest still runs, with no retries. The build without that feature is now only linted there; `make faults` and `make audit` run it. |

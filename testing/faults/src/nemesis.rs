@@ -98,8 +98,13 @@ fn partners(first: Fault) -> Vec<Fault> {
 }
 
 /// Inflicts the faults, lets them last, and cures them. Now and then the next fault finds the cluster still
-/// catching up, and `unsettled` keeps the faults since it was last known to be whole.
-fn endure(rig: &mut Rig, episode: &[Fault], unsettled: &mut Vec<Fault>, rng: &mut impl Rng) -> Result<()> {
+/// catching up, and `unsettled` keeps the faults and their victims since it was last known to be whole.
+fn endure(
+    rig: &mut Rig,
+    episode: &[Fault],
+    unsettled: &mut Vec<(Fault, u32)>,
+    rng: &mut impl Rng,
+) -> Result<()> {
     let is_light =
         |fault: &Fault| OUTAGES.contains(fault) || NEW_OWNERS.contains(fault) || *fault == KillManager;
     if !unsettled.is_empty() && !episode.iter().all(is_light) {
@@ -108,6 +113,7 @@ fn endure(rig: &mut Rig, episode: &[Fault], unsettled: &mut Vec<Fault>, rng: &mu
     }
     let mut nodes = rig.cluster.ids();
     nodes.shuffle(rng);
+    let aimed = Vec::from_iter(episode.iter().copied().zip(nodes.iter().copied()));
     let (before, failed) = (admin::nodes()?, rig.load.totals().failed);
 
     let mut cures = Vec::new();
@@ -124,7 +130,7 @@ fn endure(rig: &mut Rig, episode: &[Fault], unsettled: &mut Vec<Fault>, rng: &mu
     pass(Duration::from_millis(*[20, 200, 500, 1000, 2000, 5000].choose(rng).expect("there are some")))?;
     if episode.iter().map(|&fault| nodes_struck(fault)).sum::<u32>() <= 1
         && rng.random_bool(0.8)
-        && !may_lack_a_vouch(episode, unsettled)
+        && !may_lack_a_vouch(&aimed, unsettled)
     {
         rig.note("expecting service");
         expect_service(rig, episode, "during").context("while a majority of every chunk was well")?;
@@ -145,7 +151,7 @@ fn endure(rig: &mut Rig, episode: &[Fault], unsettled: &mut Vec<Fault>, rng: &mu
         || episode.iter().any(|fault| NEW_OWNERS.contains(fault) || *fault == FullDisk);
     ensure!(may_fail || rig.load.totals().failed == failed, "C7: requests failed instead of waiting");
     let hurried = episode.iter().all(is_light) && rng.random_bool(0.4);
-    unsettled.extend(episode);
+    unsettled.extend(aimed);
     if !hurried {
         rig.note("settling");
         rig.settle()?;
@@ -154,13 +160,16 @@ fn endure(rig: &mut Rig, episode: &[Fault], unsettled: &mut Vec<Fault>, rng: &mu
     Ok(())
 }
 
-/// Whether a node fails while an earlier victim may still be untrusted, and the owner or its session with the
+/// Whether a node fails while another, earlier victim may still be untrusted, and the owner or its session with the
 /// manager is lost too. C9 then lets the chunks wait for the cure.
-fn may_lack_a_vouch(episode: &[Fault], unsettled: &[Fault]) -> bool {
-    let strikes_a_node = |faults: &[Fault]| faults.iter().any(|&fault| nodes_struck(fault) > 0);
-    let loses_owner = episode.iter().any(|fault| NEW_OWNERS.contains(fault));
-    let loses_session = episode.contains(&KillManager) || unsettled.contains(&KillManager);
-    strikes_a_node(episode) && strikes_a_node(unsettled) && (loses_owner || loses_session)
+fn may_lack_a_vouch(episode: &[(Fault, u32)], unsettled: &[(Fault, u32)]) -> bool {
+    let has_struck_another =
+        |node| unsettled.iter().any(|&(fault, victim)| nodes_struck(fault) > u32::from(victim == node));
+    let is_second_failure =
+        episode.iter().any(|&(fault, node)| nodes_struck(fault) > 0 && has_struck_another(node));
+    let loses_owner = episode.iter().any(|(fault, _)| NEW_OWNERS.contains(fault));
+    let loses_session = episode.iter().chain(unsettled).any(|&(fault, _)| fault == KillManager);
+    is_second_failure && (loses_owner || loses_session)
 }
 
 /// A slow recovery breaks no promise, but deserves a look.

@@ -121,5 +121,16 @@ proptest! {
         rig.prove_alive(bystander, 2 * CHUNK);
         rig.clients.close(vandal);
         rig.until(|rig| rig.connections() == 1 && rig.gateway.is_idle(&rig.gateway_net));
+
+        // With one writer, a valid change in the stream may rightly replace it. So this bystander only reads.
+        let mut rig = Rig::new(seed);
+        let (reader, vandal) = (rig.connect(), rig.dial());
+        rig.send(vandal, &bytes);
+        rig.pass(Duration::from_secs(1));
+        let successor = rig.connect();
+        rig.prove_alive(successor, 2 * CHUNK);
+        rig.clients.close(vandal);
+        rig.until(|rig| rig.connections() == 2 && rig.gateway.is_idle(&rig.gateway_net));
+        rig.assert_holds(reader, 2 * CHUNK, 0xA5);
     }
 }
