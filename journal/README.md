@@ -39,6 +39,8 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [one-writer.md](one-writer.md): one NBD connection writes at a time, since the kernel keeps no order across sockets.
 - [gateway-library.md](gateway-library.md): the gateway owns the volume and the loop, and lends the volume to a front end.
 - [mounting-a-volume.md](mounting-a-volume.md): from an NBD export to a file system, and databases on it.
+- [kernel-nbd-socket.md](kernel-nbd-socket.md): a mount through the NBD driver outlives its gateway, without a reconnection.
+- [online-growth.md](online-growth.md): how a device and its file system follow their volume's size.
 - [resume.md](resume.md): how a host recognises its own dead attachment.
 - [fuse-front-end.md](fuse-front-end.md): the gateway serves FUSE itself, and what a database gains from each setting of its device.
 - [outliving-the-gateway.md](outliving-the-gateway.md): a mount restarts its gateway, and unanswered requests wait in shared memory.
@@ -259,4 +261,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [172](bugs/172-subvolume-taken-for-a-mount.md): A btrfs subvolume was refused as a mount point.
 - [174](bugs/174-reads-put-off-the-idle-checkpoint.md): Regular reads kept followers from applying the last writes.
 - [215](bugs/215-successor-of-a-restored-gateway.md): A mount that was restored with its memory went on if its gateway then died.
+- [230](bugs/230-restart-gives-qemu-an-error.md): A proper restart of a gateway gave QEMU an I/O error.
 - [173](bugs/173-blocked-log-freezes-a-role.md): A log that nobody read froze the process.

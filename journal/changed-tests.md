@@ -631,3 +631,4 @@ These changes had no row.
 | `model`: reads, the leader's blocks, and trial losses | Where owners vouch, a read of an unanswered write is dropped, a leader that was set back is not watched, and no disk is lost beside one that may have diverged. | The client orders such reads too, every answer is still checked, and the earlier worlds keep all three checks. |
 | `model`: `lies_crash_nothing` | Twice the seeds and the lies, and the invariants too. | Stricter. |
 | `make test` under nextest | One build, with planted faults compiled in. | Every test and doctest still runs, with no retries. The build without that feature is now only linted there; `make faults` and `make audit` run it. |
+| `shutting_down_answers_what_has_begun_and_refuses_the_rest` | A command after the stop gets `ESHUTDOWN`. | [Bug 230](bugs/230-restart-gives-qemu-an-error.md). | `..._and_leaves_the_rest_to_be_repeated`: it gets no reply, and the gateway still becomes idle. |

@@ -204,6 +204,9 @@ pub struct Mount {
     /// Take the volume back if its owner was a process of this host and is dead, as after a power cut
     #[arg(long, conflicts_with = "force")]
     pub resume: bool,
+    /// Leave the file system's size alone [default: it grows with the volume]
+    #[arg(long)]
+    pub no_grow: bool,
     /// Options for the file system, as for `mount -o`
     #[arg(long, short, value_name = "LIST")]
     pub options: Option<String>,

@@ -195,3 +195,26 @@ fn ten_times_a_nodes_capacity_fits_through_a_smaller_volume() {
     }
     cluster.run("volume verify disk");
 }
+
+/// Bug 230.
+#[test]
+fn qemu_gets_no_error_when_its_gateway_is_restarted() {
+    let (cluster, mut disk) = three_chunks("");
+    let drive = format!(
+        "driver=nbd,server.type=unix,server.path={},open-timeout=90,reconnect-delay=90",
+        disk.socket.display()
+    );
+    let mut bench = std::process::Command::new("qemu-img");
+    bench.args("bench -w -d 16 -s 4096 -c 1000000000 --image-opts".split(' ')).arg(drive);
+    let mut qemu = Process::spawn(&mut bench, cluster.path("qemu.log"));
+    for restart in 0..12 {
+        disk.process.stop();
+        let mut attach = cluster.command("attach disk --log trace --socket");
+        disk.process =
+            Process::spawn(attach.arg(&disk.socket), cluster.path(&format!("attach-{restart}.log")));
+        wait_until("QEMU writes again", || {
+            assert!(qemu.is_running(), "{}", qemu.log());
+            disk.process.log().matches("write offset").count() > 100
+        });
+    }
+}

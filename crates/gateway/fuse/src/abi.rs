@@ -17,6 +17,11 @@ pub const INTERRUPT: u32 = 36;
 pub const BATCH_FORGET: u32 = 42;
 pub const FALLOCATE: u32 = 43;
 
+/// In place of a reply's error.
+pub const NOTIFY_STORE: i32 = 4;
+/// The number of the only file.
+pub const ROOT: u64 = 1;
+
 pub const ASYNC_READ: u32 = 1;
 pub const BIG_WRITES: u32 = 1 << 5;
 pub const ASYNC_DIO: u32 = 1 << 15;
@@ -44,6 +49,16 @@ pub struct OutHeader {
     /// Zero, or a negated error number.
     pub error: i32,
     pub unique: u64,
+}
+
+#[derive(IntoBytes, Immutable)]
+#[repr(C)]
+pub struct NotifyStore {
+    pub header: OutHeader,
+    pub node: u64,
+    pub offset: u64,
+    pub size: u32,
+    pub padding: u32,
 }
 
 /// `fuse_read_in` and `fuse_write_in`. A write's data follows it.

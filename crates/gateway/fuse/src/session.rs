@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use parvol_client::{Reply, Request};
+use parvol_gateway::kernel::{self, Connection};
 use parvol_types::Range;
 use parvol_types::limits::{FUSE_REQUEST_BYTES, FUSE_REQUESTS};
 use rustix::fs::{FallocateFlags, FileType};
@@ -13,7 +14,6 @@ use rustix::io::Errno;
 use tracing::warn;
 use zerocopy::IntoBytes;
 
-use crate::Connection;
 use crate::abi::{self, AttrOut, FallocateIn, InitOut, OpenOut, OutHeader, StatfsOut, TransferIn, WriteOut};
 use crate::slots::{Slot, Slots, split};
 
@@ -23,14 +23,16 @@ const BLOCK_BYTES: u32 = 4096;
 /// The kernel's limit. Each page of a request may hold as little as one sector.
 const REQUEST_PAGES: u16 = 256;
 
+/// Serves a volume as the file that [`mount`](crate::mount) made.
 pub struct Session {
-    pub device: Rc<OwnedFd>,
+    device: Rc<OwnedFd>,
     slots: Slots,
 }
 
-impl Session {
-    /// Also gives the requests that the last server left unanswered, oldest first.
-    pub fn open(connection: Connection) -> io::Result<(Self, Vec<Slot>)> {
+impl kernel::Session for Session {
+    type Slot = Slot;
+
+    fn open(connection: Connection) -> io::Result<(Self, Vec<Slot>)> {
         let (slots, left) = Slots::open(&connection.requests)?;
         let mut session = Self { device: Rc::new(connection.device), slots };
         let (awaited, ended): (Vec<_>, Vec<_>) = left.into_iter().partition(|slot| session.is_awaited(slot));
@@ -38,19 +40,20 @@ impl Session {
         Ok((session, awaited))
     }
 
-    /// Whether it can [receive](Self::receive) another request.
-    pub fn has_room(&self) -> bool {
+    fn device(&self) -> Rc<OwnedFd> {
+        self.device.clone()
+    }
+
+    fn has_room(&self) -> bool {
         self.slots.has_room()
     }
 
-    /// Takes the next request. Any error but `WouldBlock` means that the connection has ended.
-    pub fn receive(&mut self) -> io::Result<Slot> {
+    fn receive(&mut self) -> io::Result<Slot> {
         self.slots
             .fill(|buffer| Ok(rustix::io::retry_on_intr(|| rustix::io::read(&*self.device, &mut *buffer))?))
     }
 
-    /// Gives what a request asks of a disk of this size. One that asks nothing of it is answered here.
-    pub fn decode(&mut self, slot: Slot, size_bytes: u64) -> Option<(Slot, Request)> {
+    fn decode(&mut self, slot: Slot, size_bytes: u64) -> Option<(Slot, Request)> {
         let (header, body) = self.slots.request(&slot);
         let ((transfer, data), (allocation, _)) = (split::<TransferIn>(body), split::<FallocateIn>(body));
         let zeroing = FallocateFlags::PUNCH_HOLE | FallocateFlags::ZERO_RANGE;
@@ -72,8 +75,7 @@ impl Session {
         Some((slot, request))
     }
 
-    /// Answers a request that was [decoded](Self::decode).
-    pub fn answer(&mut self, slot: Slot, result: Result<Reply, Errno>) {
+    fn answer(&mut self, slot: Slot, result: Result<Reply, Errno>) {
         let (header, body) = self.slots.request(&slot);
         let written = WriteOut { size: split::<TransferIn>(body).0.size, padding: 0 };
         let body = result.map(|reply| match reply {
@@ -89,7 +91,9 @@ impl Session {
         reply(&self.device, header.unique, body);
         self.slots.release(slot);
     }
+}
 
+impl Session {
     fn answer_about_file(&self, opcode: u32, unique: u64, size: u64) {
         let answer = |body: &[u8]| reply(&self.device, unique, Ok(body));
         match opcode {

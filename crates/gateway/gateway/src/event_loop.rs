@@ -96,7 +96,7 @@ impl<F: FrontEnd> EventLoop<F> {
         loop {
             let now = now();
             while let Ok(message) = messages.try_recv() {
-                self.take(now, message)?;
+                self.take(now, message, tell)?;
             }
             self.check_next_chunk_if_due(now);
             let had_clients = self.data_path.front_end.clients() > 0;
@@ -149,13 +149,16 @@ impl<F: FrontEnd> EventLoop<F> {
         Ok(())
     }
 
-    fn take(&mut self, now: Time, message: Message) -> Result<(), Error> {
+    fn take(&mut self, now: Time, message: Message, tell: &dyn Fn(Event)) -> Result<(), Error> {
         let volume = &mut self.data_path.volume;
         match message {
             Message::Layout(attachment) => {
                 volume.set_owner(attachment.epoch);
+                let size_before = volume.layout().size_bytes;
                 if let Err(error) = volume.set_layout(attachment.layout) {
                     warn!("ignoring a layout from the manager: {error}");
+                } else if self.was_ready && volume.layout().size_bytes > size_before {
+                    tell(Event::Grown(volume.layout().size_bytes));
                 }
             }
             Message::Renewed(credential, grant) => self.tls_transport.renew(credential, *grant),
@@ -202,7 +205,8 @@ impl<F: FrontEnd> EventLoop<F> {
     fn open_if_ready(&mut self, is_blank: bool, tell: &dyn Fn(Event)) -> Result<(), Error> {
         if self.state == State::Ready && self.blank_check.is_none() && self.stop_by.is_none() {
             let uri = self.data_path.front_end.open(&mut self.reactor).map_err(Error::FrontEnd)?;
-            tell(Event::Ready { uri, reserve_bytes: self.reserve_bytes, is_blank });
+            let size_bytes = self.data_path.volume.layout().size_bytes;
+            tell(Event::Ready { uri, size_bytes, reserve_bytes: self.reserve_bytes, is_blank });
         }
         Ok(())
     }

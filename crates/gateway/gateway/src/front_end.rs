@@ -51,7 +51,7 @@ pub trait FrontEnd {
     /// How many clients it has. A gateway that has lost its volume gives them errors until the last has left.
     fn clients(&self) -> usize;
 
-    /// Refuses all further requests. Those in progress are still answered.
+    /// Takes no further requests. Those in progress are still answered.
     fn shut_down(&mut self);
 
     /// Whether exiting now would lose a reply that is queued.

@@ -53,11 +53,15 @@ pub enum Event {
     Ready {
         /// What [`FrontEnd::open`] returned.
         uri: String,
+        /// The volume's size.
+        size_bytes: u64,
         /// See [`Attachment::reserve_bytes`].
         reserve_bytes: u64,
         /// Whether every byte is known to be zero. That needs [`Config::checks_blank`].
         is_blank: bool,
     },
+    /// The volume has grown to this size since it was ready, and the new part can be used.
+    Grown(u64),
     /// The volume can no longer be used, and clients are still connected.
     Lost(Loss),
     /// The front end had clients, and now has none.

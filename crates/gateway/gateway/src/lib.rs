@@ -8,6 +8,7 @@
 //! | `identity` | names this host and its processes |
 //! | `event_loop` | runs the data path on real sockets, between the messages of the other threads |
 //! | `data_path` | [`DataPath`]: a volume and its front end as one state machine, which is told the time |
+//! | [`kernel`] | the front end of a mount, whose unanswered requests outlive the gateway |
 //! | `blank_check` | finds out whether the volume may be formatted |
 //! | `layout_watcher` | the thread that follows the layout and the owner, and renews the credential |
 //! | `manager_session` | the thread that has the managers confirm the epoch, for the takeover and for vouching |
@@ -22,6 +23,7 @@ mod event_loop;
 mod front_end;
 mod gateway;
 mod identity;
+pub mod kernel;
 mod layout_watcher;
 mod manager_session;
 mod ownership;

@@ -1,16 +1,19 @@
 //! A block device that is backed by a gateway.
 
-use std::path::Path;
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use parvol_gateway::kernel::Connection;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
 use crate::tool::{BLKID, DD, MOUNT, SH, UMOUNT};
 use crate::{fuse, kernel};
 
 /// How the kernel reaches the gateway.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Driver {
     /// Its own NBD driver.
     Nbd,
@@ -34,12 +37,39 @@ impl Driver {
         }
     }
 
-    /// Makes a device of an NBD socket's default export, or of a [FUSE file](crate::mount_fuse_file). Afterwards
-    /// the path is not needed.
-    pub fn connect(self, export: &Path) -> Result<Box<dyn Device>> {
+    /// Makes a connection for a gateway to serve, and its other end. That may be a file, which is put at `path`.
+    pub fn open(self, path: &Path) -> Result<(Connection, Export)> {
         Ok(match self {
-            Self::Nbd => Box::new(kernel::Nbd::connect(export)?),
-            Self::Fuse => Box::new(fuse::Loop::connect(export)?),
+            Self::Nbd => {
+                parvol_nbd::kernel::socket_pair().map(|(ours, theirs)| (ours, Export::Nbd(theirs)))?
+            }
+            Self::Fuse => (fuse::mount_fuse_file(path)?, Export::Fuse(path.to_owned())),
+        })
+    }
+
+    /// Whoever keeps the connection calls this before it sends [`Message::Grown`](crate::Message::Grown). It never waits.
+    pub fn grow_export(self, connection: &Connection, size_bytes: u64) {
+        if self == Self::Fuse {
+            // The kernel may refuse before it has asked for a size at all. Any other failure shows in the device's size.
+            parvol_fuse::grow(connection, size_bytes).ok();
+        }
+    }
+}
+
+/// The kernel's end of a connection, before it is a device.
+pub enum Export {
+    /// A socket.
+    Nbd(OwnedFd),
+    /// A mounted file.
+    Fuse(PathBuf),
+}
+
+impl Export {
+    /// It may wait for the connection's server. Afterwards no path is needed.
+    pub fn connect(self, size_bytes: u64) -> Result<Box<dyn Device>> {
+        Ok(match self {
+            Self::Nbd(socket) => Box::new(kernel::Nbd::connect(socket, size_bytes)?),
+            Self::Fuse(file) => Box::new(fuse::Loop::connect(&file)?),
         })
     }
 }

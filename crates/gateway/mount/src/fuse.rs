@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use parvol_fuse::Connection;
+use parvol_gateway::kernel::Connection;
 use rustix::mount::UnmountFlags;
 use tracing::{info, warn};
 
@@ -32,7 +32,12 @@ pub fn check() -> Result<()> {
 /// Makes a file for [`Driver::Fuse`](crate::Driver::Fuse) to connect to. Opening it waits for the connection's server.
 pub fn mount_fuse_file(file: &Path) -> Result<Connection> {
     File::create(file)?;
-    Connection::mount(file).context("cannot mount a file through /dev/fuse")
+    parvol_fuse::mount(file).context("cannot mount a file through /dev/fuse")
+}
+
+/// Gives a loop device the size of its file.
+pub fn resize(device: &Path) -> Result<()> {
+    run(LOSETUP.command()?.arg("--set-capacity").arg(device)).map(drop)
 }
 
 pub struct Loop(Reservation);

@@ -1,14 +1,32 @@
-//! The kernel's NBD driver, set up by nbd-client.
+//! The kernel's NBD driver, set up through netlink. nbd-client disconnects it, also after this process has gone.
 
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use parvol_nbd::kernel::TRANSMISSION_FLAGS;
 use tracing::warn;
 
 use crate::Device;
 use crate::guard::Reservation;
+use crate::netlink::{self, Attributes};
 use crate::tool::{MODPROBE, NBD_CLIENT, run};
+
+const PATH_PREFIX: &str = "/dev/nbd";
+
+// From `linux/nbd-netlink.h`.
+const FAMILY: &str = "nbd";
+const CMD_CONNECT: u8 = 1;
+const CMD_RECONFIGURE: u8 = 3;
+const ATTR_INDEX: u16 = 1;
+const ATTR_SIZE_BYTES: u16 = 2;
+const ATTR_BLOCK_SIZE_BYTES: u16 = 3;
+const ATTR_TIMEOUT: u16 = 4;
+const ATTR_SERVER_FLAGS: u16 = 5;
+const ATTR_SOCKETS: u16 = 7;
+const SOCK_ITEM: u16 = 1;
+const SOCK_FD: u16 = 1;
 
 pub fn is_present() -> bool {
     Path::new("/sys/module/nbd").exists() || MODPROBE.command().and_then(|mut it| run(it.arg("nbd"))).is_ok()
@@ -19,6 +37,14 @@ pub fn check() -> Result<()> {
     NBD_CLIENT.find().map(drop)
 }
 
+pub fn resize(device: &Path, size_bytes: u64) -> Result<()> {
+    let index: u32 = device.to_string_lossy().trim_start_matches(PATH_PREFIX).parse()?;
+    let request = Attributes::default()
+        .with(ATTR_INDEX, index.to_ne_bytes())
+        .with(ATTR_SIZE_BYTES, size_bytes.to_ne_bytes());
+    netlink::call(FAMILY, CMD_RECONFIGURE, request).map(drop).context("the NBD driver refused the new size")
+}
+
 pub struct Nbd {
     /// It also disconnects the device if this process is killed, since the requests in progress would otherwise wait
     /// for ever.
@@ -27,13 +53,20 @@ pub struct Nbd {
 }
 
 impl Nbd {
-    pub fn connect(socket: &Path) -> Result<Self> {
+    pub fn connect(socket: OwnedFd, size_bytes: u64) -> Result<Self> {
         // Only with one connection and no timeout does the driver wait for a late answer. With a second
         // connection it gives up after 30 s, whatever timeout was asked for.
-        let patient = ["-connections", "1", "-timeout", "0"];
-        let said = run(NBD_CLIENT.command()?.arg("-unix").arg(socket).args(patient).args(["-b", "512"]))?;
-        let path = said.split_whitespace().find(|word| word.starts_with("/dev/nbd"));
-        let path = PathBuf::from(path.context("nbd-client named no device; install version 3.18 or later")?);
+        let item = Attributes::default().with(SOCK_FD, socket.as_raw_fd().to_ne_bytes());
+        let request = Attributes::default()
+            .with_nested(ATTR_SOCKETS, Attributes::default().with_nested(SOCK_ITEM, item))
+            .with(ATTR_TIMEOUT, 0_u64.to_ne_bytes())
+            .with(ATTR_SIZE_BYTES, size_bytes.to_ne_bytes())
+            .with(ATTR_BLOCK_SIZE_BYTES, 512_u64.to_ne_bytes())
+            .with(ATTR_SERVER_FLAGS, u64::from(TRANSMISSION_FLAGS).to_ne_bytes());
+        let index = netlink::call(FAMILY, CMD_CONNECT, request).and_then(|reply| reply.get(ATTR_INDEX));
+        let index =
+            index.context("the NBD driver gave no device (`dmesg` may say why; --driver fuse needs none)")?;
+        let path = PathBuf::from(format!("{PATH_PREFIX}{}", u32::from_ne_bytes(index)));
         let disconnect = disconnect_command(&path)?;
         Ok(Self { reservation: Reservation::new(path, disconnect)?, is_connected: true })
     }

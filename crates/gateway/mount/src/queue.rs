@@ -19,13 +19,14 @@ pub struct Setting {
 }
 
 impl Setting {
-    /// Those that this kernel has.
+    /// Those that this kernel has, and that must change. Writing "write through" back to a device that its driver had
+    /// made so would keep it so for its next user.
     pub fn all(device: &Path) -> Vec<Self> {
         let read = |(name, wanted)| {
             let file = sysfs(device).join("queue").join(name);
             Some(Self { before: fs::read_to_string(&file).ok()?.trim().to_owned(), file, wanted })
         };
-        SETTINGS.into_iter().filter_map(read).collect()
+        SETTINGS.into_iter().filter_map(read).filter(|it| it.before != it.wanted).collect()
     }
 
     /// A refusal, as in a container whose `/sys` is read-only, costs only speed.

@@ -7,7 +7,7 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use tracing::{error, warn};
 
 use crate::eviction::Eviction;
-use crate::{Device, DirtyLimit, Mount, MountPoint, check_readable};
+use crate::{Device, DirtyLimit, Growth, Mount, MountPoint, check_readable};
 
 /// How often the mount is looked at.
 const POLL: Duration = Duration::from_millis(200);
@@ -24,6 +24,8 @@ pub enum Message {
     Lost(Error),
     /// The gateway has no client any more.
     Disconnected,
+    /// The volume has this larger size now.
+    Grown(u64),
 }
 
 /// A mounted file system, and what to do when it loses its volume.
@@ -36,6 +38,8 @@ pub struct Supervisor<'a> {
     pub point: &'a MountPoint,
     /// Renewed while all is well.
     pub limit: Option<&'a DirtyLimit>,
+    /// Makes both follow the size of the volume.
+    pub growth: Growth,
     /// Whether a loss kills the processes that have files open for writing.
     pub kills_writers: bool,
     /// Called once, at a loss. It must close the kernel's connection.
@@ -60,6 +64,10 @@ impl Supervisor<'_> {
                     stopping = true;
                     None
                 }
+                Ok(Message::Grown(size_bytes)) => {
+                    self.growth.request(size_bytes);
+                    self.device.check().err()
+                }
                 Err(_) => self.device.check().err(),
             };
             if let Some(trouble) = trouble.filter(|_| loss.is_none()) {
@@ -71,9 +79,10 @@ impl Supervisor<'_> {
                 self.evict(&mut eviction, self.kills_writers);
             } else if !stopping && self.mount.is_mounted() {
                 self.limit.inspect(|limit| limit.renew());
+                self.growth.advance();
                 continue;
             }
-            if self.try_unmount() {
+            if !self.growth.is_running() && self.try_unmount() {
                 // An unmount succeeds even if its writes fail.
                 loss = loss.or_else(|| check_readable(self.device).err());
                 let is_cut_off = messages.try_iter().any(|message| matches!(message, Message::CutOff));

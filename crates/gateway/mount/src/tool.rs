@@ -15,6 +15,7 @@ pub struct Tool {
 
 pub const BLKID: Tool = Tool { name: "blkid", package: "util-linux" };
 pub const BLOCKDEV: Tool = Tool { name: "blockdev", package: "util-linux" };
+pub const BTRFS: Tool = Tool { name: "btrfs", package: "btrfs-progs" };
 pub const DD: Tool = Tool { name: "dd", package: "coreutils" };
 pub const LOSETUP: Tool = Tool { name: "losetup", package: "mount" };
 pub const MKFS: Tool = Tool { name: "mkfs.ext4", package: "e2fsprogs" };
@@ -23,10 +24,12 @@ pub const MKFS_XFS: Tool = Tool { name: "mkfs.xfs", package: "xfsprogs" };
 pub const MODPROBE: Tool = Tool { name: "modprobe", package: "kmod" };
 pub const MOUNT: Tool = Tool { name: "mount", package: "mount" };
 pub const NBD_CLIENT: Tool = Tool { name: "nbd-client", package: "nbd-client" };
+pub const RESIZE2FS: Tool = Tool { name: "resize2fs", package: "e2fsprogs" };
 pub const SH: Tool = Tool { name: "sh", package: "dash" };
 pub const UMOUNT: Tool = Tool { name: "umount", package: "mount" };
 pub const UNSHARE: Tool = Tool { name: "unshare", package: "util-linux" };
 pub const WIPEFS: Tool = Tool { name: "wipefs", package: "util-linux" };
+pub const XFS_GROWFS: Tool = Tool { name: "xfs_growfs", package: "xfsprogs" };
 
 impl Tool {
     /// Looks in `PATH`, and where `su` leaves out of it.

@@ -2,19 +2,17 @@
 //!
 //! It takes every step of a real mount, with the same driver, tools, options and mount point.
 
-mod export;
-
 use std::fs::File;
-use std::os::unix::net::UnixListener;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use parvol_gateway::kernel::{Connection, serve_scratch_disk};
 use parvol_io::mailbox;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::filesystem::mount_command;
 use crate::tool::{MKFS, MKFS_BTRFS, MKFS_XFS, SH, Tool, UMOUNT, UNSHARE, run};
-use crate::{Device, Driver, MountPoint, check_readable, mount_fuse_file, probe, table};
+use crate::{Device, Driver, MountPoint, check_readable, probe, table};
 
 /// XFS needs 300 MiB. Only what is written takes memory.
 const DISK_BYTES: u64 = 320 << 20;
@@ -24,9 +22,10 @@ const DISK_BYTES: u64 = 320 << 20;
 /// Only a volume's owner can read which file system it holds. So options that ext4 refuses pass if XFS or btrfs takes them.
 pub fn try_mount(driver: Driver, point: &MountPoint, options: Option<&str>, private: &Path) -> Result<()> {
     let attempt = |kind: &str, mkfs: Tool| {
-        let (mut mkfs, export) = (mkfs.command()?, private.join(kind));
-        serve_blank_disk(driver, &export)?;
-        let mut device = driver.connect(&export)?;
+        let mut mkfs = mkfs.command()?;
+        let (connection, export) = driver.open(&private.join(kind))?;
+        serve_blank_disk(driver, connection)?;
+        let mut device = export.connect(DISK_BYTES)?;
         run(mkfs.arg("-q").arg(device.path()))?;
         ensure!(probe(&mut *device)?.is_some(), "blkid does not recognise {kind}");
         mount_unseen(&*device, kind, point.path(), options)?;
@@ -37,19 +36,14 @@ pub fn try_mount(driver: Driver, point: &MountPoint, options: Option<&str>, priv
 }
 
 /// Serves a disk in memory on a thread, until the driver lets go of it.
-fn serve_blank_disk(driver: Driver, export: &Path) -> Result<()> {
+fn serve_blank_disk(driver: Driver, connection: Connection) -> Result<()> {
     let disk = File::from(memfd_create("trial", MemfdFlags::CLOEXEC)?);
     disk.set_len(DISK_BYTES)?;
-    match driver {
-        Driver::Nbd => {
-            let listener = UnixListener::bind(export)?;
-            Ok(mailbox::spawn("trial", move || _ = export::serve(&listener, &disk))?)
-        }
-        Driver::Fuse => {
-            let connection = mount_fuse_file(export)?;
-            Ok(mailbox::spawn("trial", move || _ = parvol_fuse::serve_scratch_disk(connection, &disk))?)
-        }
-    }
+    let serve = match driver {
+        Driver::Nbd => serve_scratch_disk::<parvol_nbd::kernel::Session>,
+        Driver::Fuse => serve_scratch_disk::<parvol_fuse::Session>,
+    };
+    Ok(mailbox::spawn("trial", move || _ = serve(connection, &disk))?)
 }
 
 /// Mounts and unmounts in a mount namespace of its own, so that no database can take the scratch disk for the volume.

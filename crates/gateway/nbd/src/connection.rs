@@ -63,7 +63,7 @@ enum Phase {
 pub(crate) enum Pause {
     /// The next one has not arrived.
     Input,
-    /// Replies must leave or requests must end first.
+    /// Replies must leave or requests must end first, or the gateway is stopping.
     Room,
     /// Another connection's input comes first.
     Turn,
@@ -264,6 +264,10 @@ impl Connection {
     ) -> Result<Option<Pause>, Violation> {
         let inbox = net.inbox(self.conn).expect("it is open");
         let Some(command) = parse::command(inbox)? else { return Ok(Some(Pause::Input)) };
+        // A client that reconnects repeats what was not answered. QEMU would pass `ESHUTDOWN` on to its guest.
+        if service.shutting_down && command.verb != Some(Verb::Disconnect) {
+            return Ok(Some(Pause::Room));
+        }
         if u64::from(command.data_bytes) > MAX_REQUEST_BYTES {
             inbox.advance(COMMAND_BYTES);
             self.phase = Phase::LongWrite { command, bytes_left: command.data_bytes };
@@ -298,9 +302,7 @@ impl Connection {
         volume: &Volume,
         service: &mut Service,
     ) -> Option<Error> {
-        if service.shutting_down && command.verb != Some(Verb::Disconnect) {
-            Some(Error::ShuttingDown)
-        } else if command.is_change() && volume.check(&Request::Zero(command.range())).is_ok() {
+        if command.is_change() && volume.check(&Request::Zero(command.range())).is_ok() {
             service.access.admit(self.conn, net.remote(self.conn), self.overtaken).err()
         } else {
             None

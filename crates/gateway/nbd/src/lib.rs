@@ -4,10 +4,13 @@
 //! negotiation, simple and structured replies, and read, write, flush, trim, write-zeroes and block
 //! status. Every write is durable when it is answered (C1), so flush and FUA have nothing to do, and
 //! all connections see one disk. [`Writers`] says which of them may change it.
+//!
+//! A mount serves the kernel's NBD driver through [`kernel`] instead.
 
 mod connection;
 mod endpoint;
 mod handshake;
+pub mod kernel;
 pub mod parse;
 mod predecessors;
 mod reply;

@@ -9,6 +9,7 @@ use parvol_types::limits::{MIB, SMALL_WRITE_BYTES};
 use crate::handshake::ALLOCATION_ID;
 use crate::parse::{Command, Verb};
 
+pub(crate) const SIMPLE_HEAD_BYTES: usize = 16;
 const SIMPLE_MAGIC: u32 = 0x6744_6698;
 const STRUCTURED_MAGIC: u32 = 0x668e_33ef;
 const DONE: u16 = 1;
@@ -31,8 +32,6 @@ pub(crate) enum Error {
     Volume(#[from] Failure),
     #[error("the command or one of its flags is unknown, or was not negotiated")]
     Unknown,
-    #[error("the gateway is shutting down")]
-    ShuttingDown,
     #[error("a newer connection has written to this volume; reconnect to write, or attach it with --shared")]
     NewerWriter,
     #[error(
@@ -55,7 +54,7 @@ impl Error {
             Self::Volume(Failure::BeyondEnd | Failure::Malformed) | Self::Unknown => EINVAL,
             Self::Volume(Failure::Fenced { certain: true }) | Self::NewerWriter | Self::Overtaken => EPERM,
             Self::Volume(_) => EIO,
-            Self::ShuttingDown | Self::HungUp => ESHUTDOWN,
+            Self::HungUp => ESHUTDOWN,
         }
     }
 }
@@ -96,12 +95,16 @@ pub(crate) fn send(
 }
 
 fn simple(net: &mut impl Net, conn: Conn, command: &Command, error: u32) {
-    let mut head = [0; 16];
+    net.send_copy(conn, &simple_head(command, error));
+}
+
+pub(crate) fn simple_head(command: &Command, error: u32) -> [u8; SIMPLE_HEAD_BYTES] {
+    let mut head = [0; SIMPLE_HEAD_BYTES];
     let mut rest = &mut head[..];
     rest.put_u32(SIMPLE_MAGIC);
     rest.put_u32(error);
     rest.put_u64(command.cookie);
-    net.send_copy(conn, &head);
+    head
 }
 
 /// `more_bytes` of the chunk's body are left to the caller.

@@ -6,10 +6,10 @@
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::path::PathBuf;
 
 use parvol_api::OwnerProcess;
 use parvol_gateway::AttachmentId;
+use parvol_mount::Driver;
 use rustix::io::retry_on_intr;
 use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -42,8 +42,8 @@ pub struct Start {
     pub resume: bool,
     pub succeeds: Option<AttachmentId>,
     pub checks_blank: bool,
-    /// Where to serve NBD. Without it, the packet also carries the descriptors of a FUSE connection.
-    pub socket: Option<PathBuf>,
+    /// Whose connection the packet's other descriptors are.
+    pub driver: Driver,
 }
 
 /// From the gateway.
@@ -54,6 +54,8 @@ pub enum Report {
     /// It has an epoch, and has not used it yet.
     Attached(AttachmentId),
     Ready(Ready),
+    /// The volume has this size now.
+    Grown(u64),
     /// The kernel has closed its end.
     Disconnected,
     /// No gateway of this mount can use the volume again.
@@ -65,6 +67,7 @@ pub enum Report {
 /// The fields are those of [`parvol_gateway::Event::Ready`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Ready {
+    pub size_bytes: u64,
     pub reserve_bytes: u64,
     pub is_blank: bool,
 }
@@ -75,7 +78,7 @@ pub fn pair() -> io::Result<(OwnedFd, OwnedFd)> {
 
 /// It does nothing if the other process has ended, which [`receive`] shows.
 pub fn send(socket: impl AsFd, message: &impl Serialize, descriptors: &[BorrowedFd]) {
-    let packet = serde_json::to_vec(message).expect("the only path is one that the mount has chosen");
+    let packet = serde_json::to_vec(message).expect("every message has a JSON form");
     let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
     let mut ancillary = SendAncillaryBuffer::new(&mut space);
     assert!(descriptors.is_empty() || ancillary.push(SendAncillaryMessage::ScmRights(descriptors)));

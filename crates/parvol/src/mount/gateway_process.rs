@@ -4,10 +4,10 @@ use std::io::stdin;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parvol_client::COMMAND_RECORD_BYTES;
-use parvol_fuse::Connection;
+use parvol_gateway::kernel::{Connection, Server};
 use parvol_gateway::{Config, Error, Event};
 use parvol_io::SharedMemory;
-use parvol_nbd::{Endpoint, Writers};
+use parvol_mount::Driver;
 
 use super::control::{self, Command, PROTOCOL, Ready, Report, Start};
 use crate::admin::Admin;
@@ -38,8 +38,8 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         managers.identify(&options.name)?;
     }
     report(&Report::Prepared);
-    let Some((Command::Start(start), mut descriptors)) = control::receive(stdin()) else { return Ok(()) };
-    let Start { owner, token, process, force, resume, succeeds, checks_blank, socket } = start;
+    let Some((Command::Start(start), descriptors)) = control::receive(stdin()) else { return Ok(()) };
+    let Start { owner, token, process, force, resume, succeeds, checks_blank, driver } = start;
     let name = options.name.clone();
     let config = Config {
         name,
@@ -59,21 +59,23 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         }
     });
     let mut gateway = gateway::prepare(global, managers, config, options.metrics, stops)?;
-    ensure!(!descriptors.is_empty(), "the record of commands did not arrive");
-    gateway.record_commands(SharedMemory::map(descriptors.remove(0), COMMAND_RECORD_BYTES)?);
-    if let Some(socket) = socket {
-        let server = parvol_nbd::Server::new(&options.name, Endpoint::Unix(socket), Writers::Newest);
-        return Ok(gateway.serve(server, &tell)?);
-    }
-    let [device, requests] =
-        descriptors.try_into().map_err(|_| anyhow!("the FUSE connection did not arrive"))?;
-    Ok(gateway.serve(parvol_fuse::Server::new(Connection { device, requests })?, &tell)?)
+    let [command_record, device, requests] =
+        descriptors.try_into().map_err(|_| anyhow!("the mount's descriptors did not arrive"))?;
+    gateway.record_commands(SharedMemory::map(command_record, COMMAND_RECORD_BYTES)?);
+    let connection = Connection { device, requests };
+    Ok(match driver {
+        Driver::Nbd => gateway.serve(Server::<parvol_nbd::kernel::Session>::new(connection)?, &tell),
+        Driver::Fuse => gateway.serve(Server::<parvol_fuse::Session>::new(connection)?, &tell),
+    }?)
 }
 
 fn tell(event: Event) {
     report(&match event {
         Event::Attached(attachment) => Report::Attached(attachment),
-        Event::Ready { reserve_bytes, is_blank, .. } => Report::Ready(Ready { reserve_bytes, is_blank }),
+        Event::Ready { size_bytes, reserve_bytes, is_blank, .. } => {
+            Report::Ready(Ready { size_bytes, reserve_bytes, is_blank })
+        }
+        Event::Grown(size_bytes) => Report::Grown(size_bytes),
         Event::Lost(loss) => Report::Lost(loss.to_string()),
         Event::LastClientLeft => Report::Disconnected,
     });

@@ -8,13 +8,13 @@
 
 use std::fs::File;
 use std::os::fd::AsFd;
-use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use parvol_client::COMMAND_RECORD_BYTES;
-use parvol_mount::Message;
+use parvol_gateway::kernel::Connection;
+use parvol_mount::{Driver, Message};
 use rustix::fs::{MemfdFlags, memfd_create};
 use tracing::{info, warn};
 
@@ -29,13 +29,6 @@ const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// How long a gateway has to release the volume after an abort. It may be hung, and must not keep the kernel waiting.
 const ABORT_GRACE: Duration = Duration::from_secs(5);
-
-/// What a gateway serves the kernel through.
-pub enum KernelEnd {
-    Fuse(parvol_fuse::Connection),
-    /// The path of the socket.
-    Nbd(PathBuf),
-}
 
 enum Input {
     Stop,
@@ -71,7 +64,7 @@ pub struct Gateways {
     handle: Handle,
     inputs: Receiver<Input>,
     /// `None` once no further gateway may start.
-    kernel_end: Option<KernelEnd>,
+    kernel_end: Option<Connection>,
     command_record: File,
     /// What the next gateway is told.
     start: Start,
@@ -79,13 +72,20 @@ pub struct Gateways {
     active: Option<GatewayProcess>,
     successor: Option<GatewayProcess>,
     has_served: bool,
+    /// The largest that a gateway has reported.
+    size_bytes: u64,
     pause: Duration,
     /// When to kill the active gateway, or to launch one if there is none.
     deadline: Option<Instant>,
 }
 
 impl Gateways {
-    pub fn new(global: &Global, options: &cli::Mount, kernel_end: KernelEnd) -> Result<Self> {
+    pub fn new(
+        global: &Global,
+        options: &cli::Mount,
+        driver: Driver,
+        kernel_end: Connection,
+    ) -> Result<Self> {
         let start = Start {
             owner: gateway::owner_name(),
             token: rand::random(),
@@ -94,7 +94,7 @@ impl Gateways {
             resume: options.resume,
             succeeds: None,
             checks_blank: options.format,
-            socket: None,
+            driver,
         };
         let command_record = File::from(memfd_create("parvol-commands", MemfdFlags::CLOEXEC)?);
         command_record.set_len(COMMAND_RECORD_BYTES as u64)?;
@@ -109,6 +109,7 @@ impl Gateways {
             active: None,
             successor: None,
             has_served: false,
+            size_bytes: 0,
             pause: Duration::ZERO,
             deadline: None,
         })
@@ -137,7 +138,7 @@ impl Gateways {
     }
 
     fn can_replace(&self) -> bool {
-        self.has_served && matches!(self.kernel_end, Some(KernelEnd::Fuse(_)))
+        self.has_served && self.kernel_end.is_some()
     }
 
     fn launch(&mut self, program: Program) -> Result<()> {
@@ -154,14 +155,12 @@ impl Gateways {
         if let Some(active) = &mut self.active {
             return active.kill();
         }
-        let (socket, descriptors) = match self.kernel_end.as_ref().expect("closing it ends the successor") {
-            KernelEnd::Fuse(connection) => {
-                (None, vec![connection.device.as_fd(), connection.requests.as_fd()])
-            }
-            KernelEnd::Nbd(socket) => (Some(socket.clone()), Vec::new()),
-        };
-        let descriptors = [vec![self.command_record.as_fd()], descriptors].concat();
-        successor.send(&Command::Start(Start { socket, ..self.start.clone() }), &descriptors);
+        let Connection { device, requests } =
+            self.kernel_end.as_ref().expect("closing it ends the successor");
+        successor.send(
+            &Command::Start(self.start.clone()),
+            &[self.command_record.as_fd(), device.as_fd(), requests.as_fd()],
+        );
         self.active = self.successor.take();
     }
 
@@ -189,9 +188,7 @@ impl Gateways {
 
     fn reload(&mut self) {
         if !self.can_replace() {
-            warn!(
-                "the gateway was not replaced: that needs a volume that is being served through the fuse driver"
-            );
+            warn!("the gateway was not replaced: that needs a volume that is being served");
         } else if let Err(error) = self.launch(Program::Installed) {
             warn!("the gateway was not replaced: {error:#}");
         }
@@ -211,10 +208,13 @@ impl Gateways {
                 self.launcher.approve(process);
                 if std::mem::replace(&mut self.has_served, true) {
                     info!("process {id} is the gateway now, and I/O goes on");
+                    self.grow(ready.size_bytes, supervisor);
                 } else {
+                    self.size_bytes = ready.size_bytes;
                     on_ready(ready);
                 }
             }
+            Report::Grown(size_bytes) => self.grow(size_bytes, supervisor),
             Report::Disconnected => _ = supervisor.send(Message::Disconnected),
             Report::Failed(reason) => process.failure = Some(reason),
             Report::Lost(reason) => {
@@ -222,6 +222,14 @@ impl Gateways {
                 process.failure = Some(reason);
                 self.close_kernel_end();
             }
+        }
+    }
+
+    fn grow(&mut self, size_bytes: u64, supervisor: &Sender<Message>) {
+        if let Some(connection) = self.kernel_end.as_ref().filter(|_| size_bytes > self.size_bytes) {
+            self.size_bytes = size_bytes;
+            self.start.driver.grow_export(connection, size_bytes);
+            supervisor.send(Message::Grown(size_bytes)).ok();
         }
     }
 

@@ -15,12 +15,14 @@ use std::sync::mpsc;
 use std::thread;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
-use parvol_mount::{Device, DirtyLimit, Driver, Message, Mount, MountPoint, PrivateDirectory, Supervisor};
+use parvol_mount::{
+    Device, DirtyLimit, Driver, Growth, Message, Mount, MountPoint, PrivateDirectory, Supervisor,
+};
 use serde_json::json;
 use tracing::info;
 
 use self::control::Ready;
-use self::gateways::{Gateways, KernelEnd};
+use self::gateways::Gateways;
 use crate::cli::{self, Global, OnFence};
 use crate::process::PidFile;
 use crate::{output, systemd};
@@ -37,12 +39,9 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
         check_takeover(options, driver, &point, directory.path())?;
     }
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
-    let export = directory.path().join("volume");
-    let kernel_end = match driver {
-        Driver::Fuse => KernelEnd::Fuse(parvol_mount::mount_fuse_file(&export)?),
-        Driver::Nbd => KernelEnd::Nbd(export.clone()),
-    };
-    let gateways = Gateways::new(global, options, kernel_end)?;
+    let (connection, export) = driver.open(&directory.path().join("volume"))?;
+    let gateways = Gateways::new(global, options, driver, connection)?;
+    let is_read_only = options.options.as_deref().is_some_and(parvol_mount::is_read_only);
     let handle = gateways.handle();
 
     let (supervisor, messages) = mpsc::channel();
@@ -60,11 +59,11 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
             let served = gateways.run(&|ready| _ = readiness.send(Some(ready)), &supervisor);
             readiness.send(None).ok();
             supervisor.send(Message::Lost(anyhow!("the gateway has stopped"))).ok();
-            let is_read_only = options.options.as_deref().is_some_and(parvol_mount::is_read_only);
             served.map_err(|error| if is_read_only { without_advice_to_force(error) } else { error })
         });
-        let mounted = ready.recv().ok().flatten().map_or(Ok(()), |Ready { reserve_bytes, is_blank }| {
-            let device = &mut *driver.connect(&export)?;
+        let mounted = ready.recv().ok().flatten().map_or(Ok(()), |ready| {
+            let Ready { size_bytes, reserve_bytes, is_blank } = ready;
+            let device = &mut *export.connect(size_bytes)?;
             let kind = file_system(options, device, is_blank)?;
             // The other half is for the journal, and for whatever frees space.
             let limit = DirtyLimit::new(device, reserve_bytes / 2);
@@ -72,9 +71,11 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
             point.check()?;
             let mount = &Mount::new(device, &kind, point.path(), options.options.as_deref())?;
             drop(directory);
+            let may_grow = !options.no_grow && !is_read_only;
+            let growth = Growth::begin(driver, device, point.path(), may_grow.then_some(kind));
             announce(global, options, device, point.path());
             let kills_writers = options.on_fence == OnFence::Stop;
-            Supervisor { mount, device, point: &point, limit: limit.as_ref(), kills_writers, on_loss }
+            Supervisor { mount, device, point: &point, limit: limit.as_ref(), growth, kills_writers, on_loss }
                 .run(&messages)
         });
         handle.stop();

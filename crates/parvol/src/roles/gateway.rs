@@ -29,7 +29,7 @@ pub fn run(global: &Global, options: &Attach) -> Result<()> {
             error!("{reason}");
             systemd::stopping(&reason);
         }
-        Event::Attached(_) | Event::LastClientLeft => {}
+        Event::Attached(_) | Event::Grown(_) | Event::LastClientLeft => {}
     })
 }
 

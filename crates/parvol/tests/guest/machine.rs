@@ -24,11 +24,16 @@ impl Guest {
 
     /// Boots a Debian system with systemd, PostgreSQL, MariaDB and parvol's units. No database is running.
     pub fn boot_systemd(cluster: &Cluster) -> Self {
+        Self::boot_systemd_as(cluster, 1)
+    }
+
+    /// Guests with the same id are boots of one host, although nothing stays on its own disk.
+    pub fn boot_systemd_as(cluster: &Cluster, machine_id: u128) -> Self {
         let image = Path::new(HERE).join("../../target/debian/systemd.img");
         let image = image.canonicalize().expect("`make test` makes the guest's image");
         let drive = format!("file={},snapshot=on", image.display());
         let mut guest = Self::start(cluster, Some(drive), "-m 1536 -smp 2");
-        guest.run("exec sh /start-systemd");
+        guest.run(&format!("exec sh /start-systemd {machine_id:032x}"));
         guest
     }
 

@@ -5,6 +5,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 mod machine;
+mod postgresql;
 mod units;
 
 use harness::{Cluster, Signal, wait_until};
@@ -116,6 +117,102 @@ fn a_mount_through_fuse_outlives_its_gateway() {
     guest.run("echo 3 >/proc/sys/vm/drop_caches; cmp /data /mnt/data && kill $mount && wait $mount");
     guest.fail("dmesg | grep -i 'I/O error'");
     guest.await_that("! ls /sys/block/loop*/loop");
+}
+
+fn kill_gateway(cluster: &Cluster, guest: &mut Guest, volume: &str) {
+    let gateway = || cluster.json(&format!("volume show {volume}"))["gateway_pid"].as_u64();
+    wait_until("the gateway reports", || gateway().is_some());
+    let killed = gateway();
+    guest.run(&format!("kill -KILL {}", killed.unwrap()));
+    wait_until("it has a successor", || gateway() != killed);
+}
+
+#[test]
+fn a_mount_through_nbd_outlives_its_gateway() {
+    let cluster = cluster();
+    let mut guest = Guest::boot(&cluster, None);
+    mount(&mut guest, "--format");
+    let majority = |signal| ["node-1", "node-2"].map(|node| cluster.signal(node, signal));
+    majority(Signal::STOP);
+    guest.run("head -c 2097152 /dev/urandom >/data; dd if=/data of=/mnt/stalled bs=16k conv=fsync 2>/tmp/dd & writer=$!");
+    guest.await_that("grep -q 'I/O is stalled' /tmp/log");
+    kill_gateway(&cluster, &mut guest, "db");
+    majority(Signal::CONT);
+    guest.run("wait $writer && grep 'left unanswered' /tmp/log");
+
+    let round = "(echo $round; cat /data) | head -c 2097152 >/new; \
+                 dd if=/new of=/mnt/busy bs=1M oflag=direct conv=notrunc; \
+                 dd if=/mnt/busy of=/read bs=1M iflag=direct; cmp /new /read";
+    guest.run(&format!(
+        "(set -e; until [ -e /stop ]; do round=$((round + 1)); {round}; : >/done; done) >/tmp/dd 2>&1 & writer=$!"
+    ));
+    for _ in 0..8 {
+        kill_gateway(&cluster, &mut guest, "db");
+        guest.run("rm -f /done");
+        guest.await_that("[ -e /done ]");
+    }
+    guest.run(": >/tmp/log; kill -USR1 $mount");
+    guest.await_that("grep -q 'is the gateway now' /tmp/log");
+    guest.run(": >/stop; wait $writer");
+    guest.run("echo 3 >/proc/sys/vm/drop_caches; cmp /data /mnt/stalled && kill $mount && wait $mount");
+    guest.fail("dmesg | grep -i 'I/O error'");
+    assert_nothing_is_left(&mut guest);
+}
+
+#[test]
+fn the_nbd_device_gets_no_flushes_passes_trims_on_and_serves_beside_a_stalled_chunk() {
+    let cluster = Cluster::start("--nodes 5");
+    cluster.run("volume create db --size 640M --chunk-size 64M");
+    let mut guest = Guest::boot(&cluster, None);
+    mount(&mut guest, "--format");
+    assert_eq!(guest.run("cat /sys/block/nbd0/queue/write_cache"), "write through");
+    let used_mib = || {
+        let nodes = cluster.json("node list");
+        nodes.as_array().unwrap().iter().map(|node| node["used_bytes"].as_u64().unwrap() >> 20).sum::<u64>()
+    };
+    let empty = used_mib();
+    guest.run("dd if=/dev/urandom of=/mnt/large bs=1M count=16 conv=fsync");
+    wait_until("the file takes room", || used_mib() > empty + 40);
+    guest.run("rm /mnt/large && sync && fstrim /mnt");
+    wait_until("its room is free", || used_mib() < empty + 20);
+
+    let volume = cluster.json("volume show db");
+    let replicas = |chunk: usize| volume["chunks"][chunk]["replicas"].as_array().unwrap();
+    let keeps_majority = |&(stalled, other): &(usize, usize)| {
+        !replicas(stalled)[..2].iter().all(|node| replicas(other).contains(node))
+    };
+    let (stalled, other) = (0..100).map(|pair| (pair / 10, pair % 10)).find(keeps_majority).unwrap();
+    let majority =
+        |signal| [0, 1].map(|at| cluster.signal(&format!("node-{}", replicas(stalled)[at]), signal));
+    let read = "dd if=/dev/nbd0 of=/dev/null bs=4k count=1 iflag=direct";
+    majority(Signal::STOP);
+    guest
+        .run(&format!("for n in $(seq 100); do {read} skip=$(({stalled} * 16384 + 2 * n)) 2>/tmp/dd & done"));
+    guest.await_that("[ $(awk '{print $1}' /sys/block/nbd0/inflight) -ge 100 ]");
+    guest.run(&format!("{read} skip=$(({other} * 16384))"));
+    majority(Signal::CONT);
+    guest.run("wait $!");
+}
+
+#[test]
+fn ext4_and_xfs_grow_through_both_drivers() {
+    for kind in ["ext4", "xfs"] {
+        let cluster = Cluster::with_file_system(kind);
+        let mut guest = Guest::boot(&cluster, None);
+        guest.run("modprobe -a fuse loop xfs; head -c 1000000 /dev/urandom >/data");
+        for (driver, size_mib) in [("nbd", 640), ("fuse", 1024)] {
+            guest.run(&format!(
+                ": >/tmp/log; parvol mount db /mnt --driver {driver} >>/tmp/log 2>&1 & mount=$!"
+            ));
+            guest.await_that("grep -q 'is mounted' /tmp/log");
+            guest.run(&format!("cp /data /mnt/{driver}"));
+            cluster.run(&format!("volume resize db --size {size_mib}M"));
+            guest.await_that("grep -q 'with its volume' /tmp/log");
+            guest.run(&format!("[ $(($(stat -fc '%b * %S' /mnt) >> 20)) -gt {} ]", size_mib - 128));
+            guest.run("cmp /data /mnt/nbd && kill $mount && wait $mount");
+        }
+        guest.fail("dmesg | grep -i 'I/O error'");
+    }
 }
 
 /// What docs/databases.md says of direct writes through this driver.

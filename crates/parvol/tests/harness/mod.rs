@@ -172,6 +172,19 @@ impl Cluster {
         cluster
     }
 
+    /// Starts one with the volume `db` of 320 MiB, which holds an empty file system.
+    pub fn with_file_system(kind: &str) -> Self {
+        let cluster = Self::start("");
+        cluster.run("volume create db --size 320M --chunk-size 64M");
+        let (mut attachment, image) = (cluster.attach("db", ""), cluster.path("image"));
+        fs::File::create(&image).unwrap().set_len(320 << 20).unwrap();
+        succeed(Command::new(format!("/sbin/mkfs.{kind}")).arg("-q").arg(&image));
+        let mut copy = Command::new("qemu-img");
+        succeed(copy.args(["convert", "-n", "-f", "raw", "-O", "raw"]).arg(&image).arg(&attachment.uri));
+        attachment.process.stop();
+        cluster
+    }
+
     /// Starts one node of each of these capacities.
     pub fn with_capacities(capacities_mib: &[u64]) -> Self {
         let least = capacities_mib.iter().min().unwrap();

@@ -55,23 +55,10 @@ fn assert_killed(process: &mut Process) {
     assert_eq!(process.wait().signal(), Some(Signal::KILL.as_raw()), "{}", process.log());
 }
 
-/// Puts an empty file system on a new volume.
-fn cluster_with(kind: &str) -> Cluster {
-    let cluster = Cluster::start("");
-    cluster.run("volume create db --size 320M --chunk-size 64M");
-    let (mut attachment, image) = (cluster.attach("db", ""), cluster.path("image"));
-    File::create(&image).unwrap().set_len(320 << 20).unwrap();
-    succeed(Command::new(format!("/sbin/mkfs.{kind}")).arg("-q").arg(&image));
-    let mut copy = Command::new("qemu-img");
-    succeed(copy.args(["convert", "-n", "-f", "raw", "-O", "raw"]).arg(&image).arg(&attachment.uri));
-    attachment.process.stop();
-    cluster
-}
-
 #[test]
 fn a_takeover_kills_every_writer_and_nothing_else() {
     for kind in ["ext4", "xfs", "btrfs"] {
-        let cluster = cluster_with(kind);
+        let cluster = Cluster::with_file_system(kind);
         let mut mount = Mount::start(&cluster, "");
         mount.save("data", &[7; 4096]).unwrap();
         let start = |python, line| user(&cluster, python, &mount.point, line);
@@ -125,7 +112,7 @@ fn a_writer_is_killed_after_the_mount_has_gone_from_this_namespace() {
 #[test]
 fn a_fenced_mount_that_waits_kills_nothing_and_serves_nothing_from_the_page_cache() {
     for kind in ["ext4", "xfs"] {
-        let cluster = cluster_with(kind);
+        let cluster = Cluster::with_file_system(kind);
         let mut mount = Mount::start(&cluster, "--on-fence wait");
         mount.save("data", b"100").unwrap();
         let mut writer = user(&cluster, python(), &mount.point, WRITE);
@@ -157,7 +144,7 @@ fn the_loss_of_the_device_or_of_the_volume_kills_writers_too() {
 
 #[test]
 fn a_takeover_accepts_the_options_of_another_file_system_than_ext4() {
-    let cluster = cluster_with("xfs");
+    let cluster = Cluster::with_file_system("xfs");
     let _owner = cluster.attach("db", "");
     Mount::start(&cluster, "--force -o noatime,logbufs=8");
 }

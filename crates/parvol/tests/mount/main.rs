@@ -3,6 +3,7 @@
 mod conformance;
 mod device;
 mod exerciser;
+mod growth;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod loss;

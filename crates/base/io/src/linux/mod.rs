@@ -1,6 +1,7 @@
 //! The seam's Linux side: sockets under epoll, disks under io_uring, one thread waiting for both.
 
 mod allocation;
+mod byte_count;
 mod connection;
 mod direct;
 mod error;
@@ -21,6 +22,7 @@ mod volatile;
 mod watch;
 
 pub use allocation::AllocationError;
+pub use byte_count::ByteCount;
 pub use direct::DirectDisk;
 pub use error::OpenError;
 pub use outbox::Outbox;

@@ -4,6 +4,7 @@
 mod full;
 mod fuzz;
 mod half_close;
+mod kernel;
 mod misbehaviour;
 mod order;
 mod rig;

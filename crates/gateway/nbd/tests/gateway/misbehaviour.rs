@@ -169,7 +169,7 @@ fn a_fenced_gateway_tells_old_clients_and_new_ones() {
 }
 
 #[test]
-fn shutting_down_answers_what_has_begun_and_refuses_the_rest() {
+fn shutting_down_answers_what_has_begun_and_leaves_the_rest_to_be_repeated() {
     let mut rig = Rig::new(1);
     let conn = rig.connect();
     rig.script.leaders[0] = None;
@@ -177,9 +177,11 @@ fn shutting_down_answers_what_has_begun_and_refuses_the_rest() {
     rig.pass(SECOND);
     rig.gateway.front_end.shut_down();
     rig.send(conn, &write(2, CHUNK, 512, 1));
-    assert_eq!(rig.reply(conn), (2, 108));
+    rig.pass(SECOND);
     assert!(!rig.gateway.is_idle(&rig.gateway_net));
     rig.script.leaders[0] = Some(NODES[0]);
     assert_eq!(rig.reply(conn), (1, 0));
     assert!(rig.gateway.is_idle(&rig.gateway_net));
+    rig.pass(SECOND);
+    assert!(rig.clients.inbox(conn).unwrap().is_empty());
 }

@@ -9,14 +9,15 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{Errno, retry_on_intr};
 use std::os::unix::fs::FileExt;
 
-use crate::Connection;
-use crate::session::Session;
+use super::{Connection, Session};
 
 /// Serves `disk`, and syncs nothing. It returns, with an error, when the connection ends.
-pub fn serve_scratch_disk(connection: Connection, disk: &File) -> io::Result<()> {
-    let ((mut session, _), size_bytes) = (Session::open(connection)?, disk.metadata()?.len());
+pub fn serve_scratch_disk<S: Session>(connection: Connection, disk: &File) -> io::Result<()> {
+    let ((mut session, _), size_bytes) = (S::open(connection)?, disk.metadata()?.len());
     loop {
-        retry_on_intr(|| poll(&mut [PollFd::new(&session.device, PollFlags::IN)], None))?;
+        session.flush();
+        let awaited = if session.has_unsent_replies() { PollFlags::OUT } else { PollFlags::IN };
+        retry_on_intr(|| poll(&mut [PollFd::new(&session.device(), awaited)], None))?;
         let slot = match session.receive() {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
             received => received?,

@@ -8,42 +8,38 @@
 use std::io;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
+use std::time::Duration;
 
 use parvol_client::{Completion, Failure, Reply, Request, RequestId, Volume};
-use parvol_gateway::FrontEnd;
 use parvol_io::{Net, Reactor, Watched};
-use parvol_types::limits::{
-    BULK_TURN_BYTES, FUSE_REQUEST_BYTES, FUSE_REQUESTS, GATEWAY_DATA_BYTES, GATEWAY_WRITES,
-};
+use parvol_types::limits::BULK_TURN_BYTES;
 use parvol_types::{Range, Time};
 use rustix::io::Errno;
 use tracing::{debug, info, trace};
 
-use crate::Connection;
-use crate::session::Session;
-use crate::slots::Slot;
+use super::{Connection, Session};
+use crate::FrontEnd;
 
-// So the volume has room for whatever has a slot.
-const _: () = assert!(
-    FUSE_REQUESTS <= GATEWAY_WRITES && (FUSE_REQUESTS * FUSE_REQUEST_BYTES) as u64 <= GATEWAY_DATA_BYTES
-);
+/// How soon it tries again to send replies that the kernel had no room for.
+const FLUSH_RETRY: Duration = Duration::from_millis(1);
 
-/// Serves a volume as the file of a [`Connection`].
-pub struct Server {
-    session: Session,
+/// Serves a volume through a [`Connection`].
+pub struct Server<S: Session> {
+    session: S,
     /// What the last server left unanswered.
-    inherited: Vec<Slot>,
+    inherited: Vec<S::Slot>,
     /// `None` before the volume is ready, after a shutdown, and once the connection has ended.
     input: Option<Watched<Rc<OwnedFd>>>,
     /// Whether reading stopped before the kernel had run out of requests.
     has_unread_input: bool,
     /// In the order of arrival.
-    pending: Vec<Pending>,
-    /// Whether a request has been answered since the held ones were last looked at.
-    has_answered: bool,
+    pending: Vec<Pending<S::Slot>>,
+    /// Whether a request has been answered since the held ones were last looked at, or one of them lacked only room.
+    must_retry_held: bool,
+    next_flush: Option<Time>,
 }
 
-struct Pending {
+struct Pending<Slot> {
     slot: Slot,
     kind: Kind,
     range: Range,
@@ -60,20 +56,20 @@ enum Kind {
     Trim,
 }
 
-impl Pending {
+impl<Slot> Pending<Slot> {
     fn conflicts_with(&self, other: &Self) -> bool {
         self.range.overlaps(other.range) && (self.kind, other.kind) != (Kind::Read, Kind::Read)
     }
 }
 
-impl FrontEnd for Server {
+impl<S: Session> FrontEnd for Server<S> {
     fn open(&mut self, reactor: &mut Reactor) -> io::Result<String> {
-        self.input = Some(reactor.watch(self.session.device.clone())?);
+        self.input = Some(reactor.watch(self.session.device())?);
         self.has_unread_input = true;
         if !self.inherited.is_empty() {
             info!("repeating {} requests that the last gateway left unanswered", self.inherited.len());
         }
-        Ok("/dev/fuse".into())
+        Ok("the kernel".into())
     }
 
     fn advance(&mut self, now: Time, _: &mut impl Net, volume: &mut Volume) {
@@ -100,11 +96,14 @@ impl FrontEnd for Server {
     }
 
     fn resume(&mut self, now: Time, _: &mut impl Net, volume: &mut Volume) -> bool {
-        std::mem::take(&mut self.has_answered) && self.submit_from(0, now, volume)
+        self.session.flush();
+        self.next_flush = self.session.has_unsent_replies().then(|| now + FLUSH_RETRY);
+        std::mem::take(&mut self.must_retry_held) && self.submit_from(0, now, volume)
     }
 
     fn deadline(&self) -> Option<Time> {
-        (self.input.is_some() && self.has_unread_input && self.session.has_room()).then(Time::default)
+        let can_read = self.input.is_some() && self.has_unread_input && self.session.has_room();
+        can_read.then(Time::default).or(self.next_flush)
     }
 
     fn clients(&self) -> usize {
@@ -116,27 +115,28 @@ impl FrontEnd for Server {
     }
 
     fn has_unsent_replies(&self, _: &impl Net) -> bool {
-        false
+        self.session.has_unsent_replies()
     }
 }
 
-impl Server {
+impl<S: Session> Server<S> {
     /// The process of the connection's last server must have ended.
     pub fn new(connection: Connection) -> io::Result<Self> {
-        let (session, inherited) = Session::open(connection)?;
+        let (session, inherited) = S::open(connection)?;
         Ok(Self {
             session,
             inherited,
             input: None,
             has_unread_input: false,
             pending: Vec::new(),
-            has_answered: false,
+            must_retry_held: false,
+            next_flush: None,
         })
     }
 
-    fn receive(&mut self) -> Option<Slot> {
+    fn receive(&mut self) -> Option<S::Slot> {
         let slot = self.input.as_mut()?.try_read(|_| self.session.receive()).unwrap_or_else(|error| {
-            debug!("the FUSE connection has ended: {error}");
+            debug!("the kernel's connection has ended: {error}");
             self.input = None;
             None
         });
@@ -145,7 +145,7 @@ impl Server {
     }
 
     /// Gives how much data came with the request.
-    fn take(&mut self, now: Time, volume: &mut Volume, slot: Slot) -> u64 {
+    fn take(&mut self, now: Time, volume: &mut Volume, slot: S::Slot) -> u64 {
         let Some((slot, request)) = self.session.decode(slot, volume.layout().size_bytes) else { return 0 };
         let range = request.range();
         let (kind, data_bytes) = match request {
@@ -168,8 +168,12 @@ impl Server {
         while let (earlier, [pending, ..]) = self.pending.split_at_mut(at) {
             let is_free =
                 pending.held.is_some() && !earlier.iter().any(|other| other.conflicts_with(pending));
-            any |= is_free;
-            match pending.held.take_if(|_| is_free).map(|request| volume.submit(now, request)) {
+            let has_room =
+                || volume.has_room(if pending.kind == Kind::Write { pending.range.len } else { 0 });
+            let is_due = is_free && has_room();
+            self.must_retry_held |= is_free && !is_due;
+            any |= is_due;
+            match pending.held.take_if(|_| is_due).map(|request| volume.submit(now, request)) {
                 Some(Ok(id)) => pending.id = Some(id),
                 Some(Err(failure)) => {
                     self.answer(at, Err(failure));
@@ -189,7 +193,7 @@ impl Server {
             _ => Errno::IO,
         });
         self.session.answer(slot, result);
-        self.has_answered = true;
+        self.must_retry_held = true;
         trace!(
             ?kind,
             offset = range.offset,

@@ -1,0 +1,68 @@
+//! Serves this machine's kernel through a connection that outlives the gateway (C23). FUSE and the NBD driver differ
+//! only in their [`Session`].
+
+mod scratch;
+mod server;
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+
+use parvol_client::{Reply, Request};
+use rustix::fs::MemfdFlags;
+use rustix::io::Errno;
+
+pub use self::scratch::serve_scratch_disk;
+pub use self::server::Server;
+
+/// The kernel's requests wait while any process has a copy of `device`.
+///
+/// Only one process at a time may serve it.
+#[derive(Debug)]
+pub struct Connection {
+    /// An open `/dev/fuse` or a socket, which does not block.
+    pub device: OwnedFd,
+    /// A file in memory with the requests that have been read from `device` and not answered.
+    pub requests: OwnedFd,
+}
+
+impl Connection {
+    /// One that nobody has served yet. Only the part of `memory_bytes` that is used takes room.
+    pub fn new(device: OwnedFd, memory_bytes: usize) -> io::Result<Self> {
+        let requests = rustix::fs::memfd_create("parvol-requests", MemfdFlags::CLOEXEC)?;
+        rustix::fs::ftruncate(&requests, memory_bytes as u64)?;
+        Ok(Self { device, requests })
+    }
+}
+
+/// The protocol of a [`Connection`]. All its state is in the connection, so another process can take over at any moment.
+pub trait Session: Sized {
+    /// Stands for a request that has been received and not answered.
+    type Slot;
+
+    /// Also gives the requests that the last server left unanswered, oldest first.
+    fn open(connection: Connection) -> io::Result<(Self, Vec<Self::Slot>)>;
+
+    /// The connection's, to wait for.
+    fn device(&self) -> Rc<OwnedFd>;
+
+    /// Whether it can [receive](Self::receive) another request.
+    fn has_room(&self) -> bool;
+
+    /// Takes the next request. Any error but `WouldBlock` means that the connection has ended.
+    fn receive(&mut self) -> io::Result<Self::Slot>;
+
+    /// Gives what a request asks of a disk of this size. One that asks nothing of it is answered here.
+    fn decode(&mut self, slot: Self::Slot, size_bytes: u64) -> Option<(Self::Slot, Request)>;
+
+    /// Answers a request that was [decoded](Self::decode). No later server repeats it.
+    fn answer(&mut self, slot: Self::Slot, result: Result<Reply, Errno>);
+
+    /// Sends the answers that it has held back, as far as the kernel takes them.
+    fn flush(&mut self) {}
+
+    /// Whether it needs another [flush](Self::flush).
+    fn has_unsent_replies(&self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,99 @@
+//! Grows a device and its mounted file system after their volume.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Result, bail, ensure};
+use tracing::{info, warn};
+
+use crate::tool::{BTRFS, RESIZE2FS, XFS_GROWFS, run};
+use crate::{Device, Driver, fuse, kernel, queue};
+
+/// The work waits for I/O, so it has a thread of its own. Dropping this waits for that, which must happen before
+/// the device is given back.
+pub struct Growth {
+    target: Target,
+    wanted_bytes: Option<u64>,
+    worker: Option<JoinHandle<()>>,
+}
+
+#[derive(Clone)]
+struct Target {
+    driver: Driver,
+    device: PathBuf,
+    point: PathBuf,
+    kind: Option<String>,
+}
+
+impl Growth {
+    /// `kind` is the type of the file system at `point`, or `None` if that must keep its size. The volume may have
+    /// grown while it was not mounted, so the file system is grown once before this returns.
+    pub fn begin(driver: Driver, device: &dyn Device, point: &Path, kind: Option<String>) -> Self {
+        let target = Target { driver, device: device.path().to_owned(), point: point.to_owned(), kind };
+        if let Err(error) = target.grow_file_system() {
+            warn!("{} may be smaller than its volume: {error:#}", point.display());
+        }
+        Self { target, wanted_bytes: None, worker: None }
+    }
+
+    pub(crate) fn request(&mut self, size_bytes: u64) {
+        self.wanted_bytes = Some(size_bytes);
+    }
+
+    /// Starts what has been requested, once the last growth has ended.
+    pub(crate) fn advance(&mut self) {
+        if !self.is_running()
+            && let Some(size_bytes) = self.wanted_bytes.take()
+        {
+            let target = self.target.clone();
+            match thread::Builder::new().name("growth".into()).spawn(move || target.grow(size_bytes)) {
+                Ok(worker) => self.worker = Some(worker),
+                Err(_) => self.request(size_bytes),
+            }
+        }
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.worker.as_ref().is_some_and(|worker| !worker.is_finished())
+    }
+}
+
+impl Drop for Growth {
+    fn drop(&mut self) {
+        self.worker.take().map(JoinHandle::join);
+    }
+}
+
+impl Target {
+    fn grow(&self, size_bytes: u64) {
+        let grown = if self.kind.is_some() { &self.point } else { &self.device }.display();
+        match self.grow_device(size_bytes).and_then(|()| self.grow_file_system()) {
+            Ok(()) => info!("{grown} has grown with its volume, to {size_bytes} bytes"),
+            Err(error) => {
+                warn!("{grown} has not grown with its volume, and the next mount tries again: {error:#}")
+            }
+        }
+    }
+
+    fn grow_device(&self, size_bytes: u64) -> Result<()> {
+        match self.driver {
+            Driver::Nbd => kernel::resize(&self.device, size_bytes)?,
+            Driver::Fuse => fuse::resize(&self.device)?,
+        }
+        let sectors: u64 = fs::read_to_string(queue::sysfs(&self.device).join("size"))?.trim().parse()?;
+        ensure!(sectors >= size_bytes / 512, "this kernel has kept the size of {}", self.device.display());
+        Ok(())
+    }
+
+    fn grow_file_system(&self) -> Result<()> {
+        match self.kind.as_deref() {
+            None => return Ok(()),
+            Some("ext2" | "ext3" | "ext4") => run(RESIZE2FS.command()?.arg(&self.device))?,
+            Some("xfs") => run(XFS_GROWFS.command()?.arg("-d").arg(&self.point))?,
+            Some("btrfs") => run(BTRFS.command()?.args(["filesystem", "resize", "max"]).arg(&self.point))?,
+            Some(other) => bail!("parvol cannot grow {other}; use that file system's own tool"),
+        };
+        Ok(())
+    }
+}
