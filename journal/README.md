@@ -237,13 +237,14 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [149](bugs/149-throttle-ends-before-a-promotion.md): Writes stopped being slowed just before a learner could be promoted.
 - [150](bugs/150-restored-gateway-vouches.md): A restored gateway vouched for replicas that had forgotten a write.
 - [151](bugs/151-order-around-a-forgotten-number.md): A restored gateway's overlapping writes were applied in the wrong order.
-- [134](bugs/134-restored-leader-names-two-entries-alike.md): A leader that is restored with its memory gives two entries one name. **Open.**
+- [134](bugs/134-restored-leader-names-two-entries-alike.md): A leader that is restored with its memory gave two entries one name.
 - [135](bugs/135-clone-beside-its-original.md): An owner could vouch for a clone whose original still ran.
 - [136](bugs/136-trust-that-never-ends.md): One `node trust` went on trusting the node's replicas for the rest of its run.
 - [137](bugs/137-no-vouch-during-a-move.md): A vouch was void during most of a move.
 - [138](bugs/138-leader-replaced-as-it-returns.md): A gateway had a leader replaced just as that leader returned.
 - [240](bugs/240-repeated-vouch-elects-two-pairs.md): A vouch for four replicas, repeated for three, let two pairs elect.
 - [241](bugs/241-vouched-clone-outlives-a-readmission.md): A clone that was vouched for kept its vote after its original had been readmitted.
+- [139](bugs/139-metrics-after-a-pause.md): Just after a pause, a node's metrics said that it could vote.
 - [160](bugs/160-late-write-of-a-replaced-client.md): A replaced client's late write undid its successor's.
 - [161](bugs/161-order-after-many-segments.md): After 4,096 TCP segments, an earlier write won.
 - [165](bugs/165-delete-without-a-terminal.md): `volume delete` asked nothing when there was no terminal.

@@ -632,3 +632,10 @@ These changes had no row.
 | `model`: `lies_crash_nothing` | Twice the seeds and the lies, and the invariants too. | Stricter. |
 | `make test` under nextest | One build, with planted faults compiled in. | Every test and doctest still runs, with no retries. The build without that feature is now only linted there; `make faults` and `make audit` run it. |
 | `shutting_down_answers_what_has_begun_and_refuses_the_rest` | A command after the stop gets `ESHUTDOWN`. | [Bug 230](bugs/230-restart-gives-qemu-an-error.md). | `..._and_leaves_the_rest_to_be_repeated`: it gets no reply, and the gateway still becomes idle. |
+## Confirmed decisions
+
+| Test | It asserted | Why that is now wrong | It now asserts |
+|---|---|---|---|
+| `model`: `a_leader_that_was_set_back_drops_what_it_has_admitted_since`, and the `known_issue_` beside it | A restored leader drops false entries when it notices, and keeps them if it crashes first | It never writes them | One run with the crash: the replicas agree, and differ with the fault `WriteUnconfirmed`. The search `setback` catches that fault as it did `KeepUnwitnessedEntries` |
+| `model`: `a_pair_on_an_earlier_term_history_waits` | Its condition is needed | Its setup used that dropping to make A lose two entries | The same. A loses them by a restore |
+| `Log::check_invariants` | Every known slot has an entry that its view's term history names | An offer may have forgotten the term of an entry that was applied beyond a hole and then rewound. Walk 2000001601 met that | The same for every slot whose term the view recalls |

@@ -28,3 +28,21 @@ A vouch now costs a second query and one write of metadata for each 127 chunks. 
 
 **What remains.** Let the metadata be restored to before the vouch, and let the next owner reach only the original and the voter that was left out. Then all that is in its reach
 is as after the death of one machine with a node and the gateway, which C9 makes us serve.
+
+## A leader that decides twice
+
+[Bug 134](bugs/134-restored-leader-names-two-entries-alike.md) was still open in part. Its page did not use the words that the README's test looks for, so the README did not list it.
+After a crash, a former leader's last entries are either false, or the second copy of answered writes, and its disk cannot tell which.
+
+| Option | Verdict |
+|---|---|
+| Drop them at every start | An answered write would be left on one disk after a plain crash. |
+| Admit commands in the owner's order, so that both lives agree | One stalled write would hold up all the others. |
+| The next leader compares them with its own before the replica joins | Built, in about 100 lines. It is not exact: the former leader can win the election itself, and entries that the leader has released cannot be compared. Counting those as different stalled two of the model's 93 scenarios, beside log-only leaders. |
+| A chain of hashes through the entries, checked in the merge | Holes break the chain. It would also need hashes of each entry's predecessors, a hash in every answer for the vouch, and a second mechanism for term histories. |
+| The leader's copy counts only once a durable mark says that it was witnessed | Exact and short, but a write then waits for both followers or for a second sync. |
+| The leader writes when a follower says that the entry has arrived | Exact, but payloads pile up in memory behind a follower that reads slowly. |
+| The leader writes when any proved peer has echoed a challenge | Chosen. The wait is one small round trip whatever the followers do, one challenge covers all groups, and to a group it is only a slower disk. It covers term histories too. |
+
+We first judged the exact ways too invasive, because we put the wait in the group. In the node it replaced the code of the first fix.
+It costs one small message each way for each step that admits anything. The leader's own write starts a round trip later, so it ends about when the followers' acknowledgements arrive.

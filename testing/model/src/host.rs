@@ -49,6 +49,7 @@ pub struct Beliefs {
     full: u64,
     /// For how many more payloads each has room. It is empty if no disk can fill.
     pub rooms: Vec<usize>,
+    pub is_unconfirmed: bool,
 }
 
 /// How many payloads this much reserved space stands for. A trim takes no space here.
@@ -64,6 +65,10 @@ impl Beliefs {
 }
 
 impl Links for Beliefs {
+    fn is_confirmed(&self, _decision: u64) -> bool {
+        !self.is_unconfirmed
+    }
+
     fn is_up(&self, node: NodeId) -> bool {
         self.down.checked_shr(node.0).is_some_and(|bits| bits & 1 == 0)
     }
@@ -158,6 +163,8 @@ pub struct Host {
     pub is_unproved: bool,
     /// The same, whether or not its peers have noticed.
     pub is_set_back: bool,
+    /// The entries in its snapshot, while it is unproved. No peer confirms a later one, so that is never written.
+    pub made_before_setback: Option<Vec<EntryId>>,
     /// Whether it was rolled back and is not yet readmitted.
     pub forgetful: bool,
     /// Whether a rollback took blocks that its image, of a log-only replica, lacks, and no copy has finished
@@ -192,6 +199,7 @@ impl Host {
             snapshot: None,
             is_unproved: false,
             is_set_back: false,
+            made_before_setback: None,
             forgetful: false,
             lost_its_blocks: false,
             forgotten: Vec::new(),
@@ -207,7 +215,11 @@ impl Host {
 
     pub fn crash(&mut self, out: &mut Outbox) {
         out.sights.note(Sight::LostInCrash, self.disk.awaited().next().is_some());
-        self.disk = Disk::holding(self.disk.survivors(), self.disk.capacity);
+        let mut image = self.disk.survivors();
+        if let Some(written) = self.made_before_setback.take() {
+            image.records.retain(|id, _| written.contains(id));
+        }
+        self.disk = Disk::holding(image, self.disk.capacity);
         (self.process, self.is_unproved, self.is_set_back) = (None, false, false);
     }
 
@@ -231,9 +243,8 @@ impl Host {
         let Some(snapshot) = self.snapshot.take() else { return };
         let (disk, process) = (*snapshot).clone();
         self.note_loss(&disk.durable, out);
-        // It may also forget that an entry was witnessed, and then drop it.
-        self.forgotten
-            .extend(disk.live.records.keys().filter(|id| !process.group.applied().contains(id.index)));
+        self.made_before_setback =
+            Some(disk.live.records.keys().chain(disk.durable.records.keys()).copied().collect());
         out.sights.note(Sight::Resumed, true);
         (self.disk, self.process, self.is_unproved, self.is_set_back) = (disk, Some(process), true, true);
     }

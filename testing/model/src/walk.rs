@@ -96,6 +96,7 @@ const RESTORES: &[(u32, Act)] = &[
     (60, Walk::lose_a_commit),
     (500, Walk::submit_late),
     (30, Walk::start_clone),
+    (60, Walk::delay_decisions),
     (100, |walk, _| walk.step(Step::SwitchCopies)),
 ];
 
@@ -508,6 +509,11 @@ impl Walk {
         self.cut = rest.flat_map(|other| [(peer, other), (other, peer), (at, other)]).collect();
         self.step(Step::StartClone(at, Some(peer)))?;
         self.vouch_among(vec![at, peer])
+    }
+
+    fn delay_decisions(&mut self, at: HostId) -> Result<(), Violation> {
+        let is_unconfirmed = self.random.random_bool(0.3);
+        self.step(Step::Unconfirmed(at, is_unconfirmed))
     }
 
     fn roll_back_metadata(&mut self, _: HostId) -> Result<(), Violation> {

@@ -99,14 +99,14 @@ pub enum Step {
     Shrink(HostId),
     /// The first changes its mind about the way to the second.
     Link(HostId, HostId, Link),
+    /// Whether peers now fail to confirm its decisions.
+    Unconfirmed(HostId, bool),
     /// It takes the receivers of its copies to have no room, rightly or not.
     PauseResyncs(HostId),
     /// Its copies fail.
     BreakResyncs(HostId),
     /// It stops, and what has not landed is lost.
     Crash(HostId),
-    /// The same, but if it was set back with its memory, it has had no time to notice.
-    CrashUnaware(HostId),
     /// It starts, or reopens its replica after [`Step::Resume`]. See [`World::distrust_every_start`].
     Start(HostId),
     /// It starts as untrusted.
@@ -272,8 +272,11 @@ impl World {
     }
 
     fn take(&mut self, step: Step) -> Result<(), Violation> {
-        if let Step::Crash(at) | Step::Backup(at) | Step::SwapDisks(at) | Step::Snapshot(at) = step {
-            self.notice_setback(at)?;
+        // An image lacks the entries that a host has yet to write, as after a crash.
+        if let Step::Backup(at) | Step::SwapDisks(at) | Step::Snapshot(at) = step
+            && self.hosts[at].is_unproved
+        {
+            self.on_host(at, Host::crash)?;
         }
         if let Step::Crash(at) | Step::Restore(at) | Step::SwapDisks(at) | Step::Resume(at) = step
             && self.cloned.as_ref().is_some_and(|cloned| cloned.at == at)
@@ -308,7 +311,7 @@ impl World {
                     (0..host.disk.unreported.len()).for_each(|_| host.report(0, out));
                 });
             }
-            Step::Crash(at) | Step::CrashUnaware(at) => return self.on_host(at, Host::crash),
+            Step::Crash(at) => return self.on_host(at, Host::crash),
             Step::Start(at) => return self.start(at, self.vouching.is_some()),
             Step::StartUntrusted(at) => return self.start(at, true),
             Step::Announce(at) => {
@@ -335,11 +338,13 @@ impl World {
                 host.snapshot = host.process.clone().map(|process| Shared::new((host.disk.clone(), process)));
             }
             Step::Resume(at) | Step::ResumeUnnoticed(at) => {
+                let writes_at_once = planted!(self.setup, WriteUnconfirmed);
                 let is_noticed = step == Step::Resume(at) && !planted!(self.setup, UntrustedVotes);
                 return self.on_host(at, |host, out| {
                     host.crash(out);
                     host.resume(out);
                     host.is_unproved &= is_noticed;
+                    host.made_before_setback.take_if(|_| !is_noticed || writes_at_once);
                 });
             }
             Step::StartClone(at, known_to) => return self.start_clone(at, known_to),
@@ -378,16 +383,6 @@ impl World {
                 return self.read(epoch, sectors(0, 1), at, Some(session));
             }
             _ => return self.prompt(step),
-        }
-        Ok(())
-    }
-
-    /// A host that was set back with its memory finds that its connections are broken.
-    fn notice_setback(&mut self, at: HostId) -> Result<(), Violation> {
-        if self.hosts[at].is_unproved {
-            self.on_process(at, |process| process.group.drop_unwitnessed_entries())?;
-            self.poll(at, Outbox::default())?;
-            self.flush(at)?;
         }
         Ok(())
     }
@@ -434,6 +429,9 @@ impl World {
             Step::Compact(at) => self.on_process(at, |process| process.group.compact()),
             Step::Link(at, to, link) => {
                 self.on_process(at, |process| process.links.set(replica(to).node, link))
+            }
+            Step::Unconfirmed(at, is_so) => {
+                self.on_process(at, |process| process.links.is_unconfirmed = is_so)
             }
             Step::PauseResyncs(at) => self.on_process(at, |process| process.pause_resyncs(None)),
             Step::BreakResyncs(at) => self.on_process(at, Process::break_resyncs),

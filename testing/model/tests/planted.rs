@@ -94,7 +94,7 @@ fn a_vouch_without_one_of_its_conditions() {
 fn a_replica_that_counts_although_it_was_restored_with_its_memory_or_the_metadata() {
     search(Fault::UntrustedVotes, "setback", Promise::Fresh);
     search(Fault::UntrustedVotes, "vouching-owners", Promise::OneWriter);
-    search(Fault::KeepUnwitnessedEntries, "setback", Promise::Final);
+    search(Fault::WriteUnconfirmed, "setback", Promise::Final);
 }
 
 #[test]

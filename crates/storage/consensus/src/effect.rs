@@ -23,6 +23,9 @@ pub enum Effect {
     /// Write the entry and the payload that came with it, then call
     /// [`handle_appended`](crate::Group::handle_appended). If the same entry is appended again
     /// meanwhile, that call must wait for both writes.
+    ///
+    /// An entry that this replica has made as leader is a [decision](Links::is_confirmed) too. The host writes it
+    /// only once that is confirmed or the entry [is witnessed](crate::Group::is_witnessed), and other effects may pass it until then.
     Append(Entry),
     /// Make an entry's payload the contents of a range. Its `Append` may not have finished.
     Store {
@@ -198,8 +201,19 @@ pub enum Room {
     No,
 }
 
-/// What the host knows of other nodes and of the way to them. It affects progress, never safety.
+/// What the host knows of other nodes and of the way to them. Only the first two methods affect safety.
 pub trait Links {
+    /// A candidate has decided how a term ends. Returns a number for [`is_confirmed`](Self::is_confirmed).
+    fn note_decision(&mut self) -> u64 {
+        0
+    }
+
+    /// Whether a peer has since shown that the host was not set back with its memory. The host polls the group when
+    /// that changes. By default no host is ever set back.
+    fn is_confirmed(&self, _decision: u64) -> bool {
+        true
+    }
+
     /// Whether the node and its disk seem to work.
     fn is_up(&self, node: NodeId) -> bool;
 

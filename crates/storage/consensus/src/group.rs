@@ -25,7 +25,6 @@ mod resync;
 mod space;
 mod succession;
 mod transfer;
-mod unwitnessed;
 mod vouching;
 mod waiting;
 
@@ -75,8 +74,6 @@ pub struct Group {
     /// For how many more timeouts it lets others stand.
     withdrawn: u8,
     log: Log,
-    /// Present if it has led the accepted term history's term, and no follower acknowledged the entries after this slot.
-    unwitnessed_after: Option<Index>,
     chunk_state: ChunkState,
     target: Option<Target>,
     waiver: Option<Box<Waiver>>,
@@ -114,7 +111,6 @@ impl Group {
             has_unsaved_copies: false,
             role: Role::Follower(Follower::default()),
             withdrawn: 0,
-            unwitnessed_after: None,
             log: Log::open(state.term_history, state.base, state.checkpoint.index, found),
             chunk_state: state.checkpoint.chunk_state,
             target: None,
@@ -237,7 +233,7 @@ impl Group {
     /// Draws the conclusions from all events so far, and moves the effects to `effects`.
     pub fn poll(&mut self, links: &mut impl Links, effects: &mut Vec<Effect>) {
         self.advance_follower(links);
-        self.advance_candidate();
+        self.advance_candidate(links);
         self.advance_leader(links);
         self.take_effects(effects);
         if self.log.base == self.log.accepted.known.last() {
@@ -289,6 +285,16 @@ impl Group {
         self.log.accepted.stored.prefix().0 + 1 < index.0
     }
 
+    /// Whether an entry is sealed, or it or a later one is applied or acknowledged. Another replica has then
+    /// answered since it was made.
+    pub fn is_witnessed(&self, id: EntryId) -> bool {
+        let term_history = &self.log.accepted.term_history;
+        let followers = if let Role::Leader(leader) = &self.role { &leader.followers[..] } else { &[] };
+        let acknowledged = followers.iter().map(|peer| peer.stored.last());
+        id.index <= acknowledged.fold(term_history.sealed().max(self.log.applied.last()), Index::max)
+            && (id.index <= term_history.base() || term_history.keeps(id))
+    }
+
     /// The slots that it has applied.
     pub fn applied(&self) -> &crate::IndexSet<Index> {
         &self.log.applied
@@ -309,8 +315,7 @@ impl Group {
     }
 
     fn step_down(&mut self) {
-        if let Role::Leader(leader) = std::mem::replace(&mut self.role, Role::Follower(Follower::default())) {
-            self.unwitnessed_after = leader.unwitnessed_after();
+        if let Role::Leader(_) = std::mem::replace(&mut self.role, Role::Follower(Follower::default())) {
             self.effects.push(Effect::Deposed);
         }
     }

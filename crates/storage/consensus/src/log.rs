@@ -241,11 +241,6 @@ impl Log {
         self.remove(self.entries.keys().copied().filter(orphan).collect(), effects);
     }
 
-    /// Releases the accepted term history's entries after a slot. The views show it after a [review](Self::review).
-    pub fn drop_accepted_after(&mut self, slot: Index, effects: &mut Vec<Effect>) {
-        self.remove(self.after(slot).map(|entry| entry.id).collect(), effects);
-    }
-
     /// Releases every entry.
     pub fn discard(self, effects: &mut Vec<Effect>) {
         effects.extend(self.entries.into_keys().map(Effect::Release));
@@ -267,9 +262,10 @@ impl Log {
         {
             assert!(term_history.is_well_formed());
             assert!(known.includes(stored) && known.includes(&self.applied));
+            // An offer may have forgotten the term of an entry that was applied before a rewind.
             let unapplied = |&after: &Index| known.next_not_in(&self.applied, after);
-            for index in
-                std::iter::successors(unapplied(&Index(0)), unapplied).filter(|&it| !term_history.skips(it))
+            for index in std::iter::successors(unapplied(&term_history.base()), unapplied)
+                .filter(|&it| !term_history.skips(it))
             {
                 let held = term_history.entry_at(index).and_then(|id| self.entries.get(&id));
                 let (_, health) = held.expect("a known slot has its entry until it is applied");

@@ -67,8 +67,8 @@ pub enum Fault {
     VouchWithoutEpoch,
     /// An owner vouches on the word of a manager that may have been restored since the chunk last gave its status.
     VouchUnarmed,
-    /// A leader that was set back with its memory keeps the entries that it has made since.
-    KeepUnwitnessedEntries,
+    /// A node writes its entries and term histories before a peer has confirmed that it was not set back.
+    WriteUnconfirmed,
     /// A node that starts trusts the replicas that were trusted when it stopped.
     TrustAfterRestart,
     /// A pong proves its own connection, however new that is.

@@ -8,7 +8,9 @@
 //! - A node that has no proved connection left to ping on is *isolated*. It is so when it starts, too. Its
 //!   replicas do nothing until it reaches a peer, and are then reopened as untrusted replicas (`crate::reopen`).
 //! - Both ends give up a silent connection, and a node that was itself held up gives up all of them.
+//! - Until a restored node notices, it must write nothing that it has decided (`decisions`).
 
+mod decisions;
 mod leases;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +21,7 @@ use parvol_io::Conn;
 use parvol_types::{NodeId, ServerId, Time};
 use parvol_wire::{Payload, Transport};
 
+pub(crate) use self::decisions::Decisions;
 use self::leases::Leases;
 use crate::{Config, HostId, PeerMessage};
 
@@ -74,6 +77,7 @@ pub(crate) struct Continuity {
     /// The accepted connections that are not proved yet, and whether the caller waits to hear of that.
     accepted: BTreeMap<Conn, (Serial, bool)>,
     leases: Leases,
+    pub decisions: Decisions,
     /// When the next step is due at the latest.
     step_due: Option<Time>,
 }
@@ -93,6 +97,7 @@ impl Continuity {
             dialled: BTreeMap::new(),
             accepted: BTreeMap::new(),
             leases: Leases::new(ping_every + hang_up_after),
+            decisions: Decisions::default(),
             step_due: None,
         }
     }
@@ -170,6 +175,22 @@ impl Continuity {
             State::Proved if self.proves(link) => self.prove_through(net, link.pinged_after),
             _ => {}
         }
+    }
+
+    /// Whether this peer's answers show that the node has run without a break.
+    pub fn is_prover(&self, node: NodeId) -> bool {
+        self.state == State::Proved && self.links.get(&node).is_some_and(|link| self.proves(link))
+    }
+
+    /// It came on the connection on which this node pings the peer.
+    pub fn on_challenge_reply(&mut self, from: NodeId, number: u64) {
+        if self.is_prover(from) {
+            self.decisions.on_echo(from, number);
+        }
+    }
+
+    pub fn is_confirmed(&self, decision: u64) -> bool {
+        self.decisions.is_confirmed(decision) || planted!(self.settings, WriteUnconfirmed)
     }
 
     /// The connection on which this node pings a peer is gone.
@@ -255,7 +276,7 @@ impl Continuity {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.leases.deadline()
+        self.leases.deadline().into_iter().chain(self.decisions.deadline()).min()
     }
 
     pub fn on_closed(&mut self, conn: Conn) {

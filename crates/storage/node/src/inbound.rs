@@ -351,6 +351,11 @@ fn from_peer(
             };
             parvol_wire::send(turn.net, conn, &pong);
         }
+        // A peer that has much to read yet asks again.
+        PeerMessage::Challenge(_) if turn.net.unsent_bytes(conn) as u64 > SMALL_WRITE_BYTES / 2 => {}
+        PeerMessage::Challenge(number) => {
+            parvol_wire::send(turn.net, conn, &PeerMessage::ChallengeReply(number))
+        }
         PeerMessage::RecallCredit => turn.context.peers.ping_now(node, turn.context.now),
         PeerMessage::Prove => turn.context.peers.continuity.on_asked_to_prove(turn.net, conn),
         PeerMessage::Reopened(identity) => {
@@ -362,7 +367,10 @@ fn from_peer(
                 }
             }
         }
-        PeerMessage::Pong { .. } | PeerMessage::Proved | PeerMessage::Echo => {
+        PeerMessage::Pong { .. }
+        | PeerMessage::Proved
+        | PeerMessage::ChallengeReply(_)
+        | PeerMessage::Echo => {
             return Err(FrameError::Malformed.into());
         }
         PeerMessage::Group { .. } if is_old_copy || !turn.context.peers.continuity.admits(conn) => {}

@@ -16,6 +16,14 @@ pub(crate) struct GroupLinks<'a> {
 }
 
 impl Links for GroupLinks<'_> {
+    fn note_decision(&mut self) -> u64 {
+        self.context.peers.continuity.decisions.note(self.chunk, self.context.now)
+    }
+
+    fn is_confirmed(&self, decision: u64) -> bool {
+        self.context.peers.continuity.is_confirmed(decision)
+    }
+
     fn is_up(&self, node: NodeId) -> bool {
         self.context.is_up_for(self.chunk, node)
     }

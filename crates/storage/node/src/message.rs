@@ -52,6 +52,10 @@ pub enum PeerMessage {
     Proved,
     /// I have reopened my replicas under a new trust id, or learnt of another copy's. This replaces what my hello said.
     Reopened(Box<DiskIdentity>),
+    /// Send this number back, which shows that I have not been set back since I made some decisions.
+    Challenge(u64),
+    /// Here it is.
+    ChallengeReply(u64),
 }
 
 /// What a node tells a peer about its ability to work.

@@ -214,6 +214,9 @@ impl Node {
         for chunk in turn.context.scheduler.take_due_retries(now).into_iter().flatten() {
             self.replicas.touch(chunk);
         }
+        while let Some(chunk) = turn.context.peers.continuity.decisions.poll_confirmed() {
+            self.replicas.touch(chunk);
+        }
         let is_running = self.activity.is_running();
         if is_running {
             self.scrub.advance(turn.context, &self.replicas);
@@ -229,6 +232,7 @@ impl Node {
 
         // The longer way starts first. For a read that is the disk, and for a write a follower's copy.
         turn.context.store.disk_mut().hurry();
+        turn.context.peers.challenge(turn.net, now);
         turn.net.flush();
         turn.context.store.keep_free(turn.context.space.write_floor_bytes(&turn.context.store));
         turn.context.store.flush(now);

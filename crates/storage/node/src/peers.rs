@@ -380,6 +380,10 @@ impl Peers {
         };
         while let Some(frame) = parvol_wire::receive::<PeerMessage>(net, conn).transpose() {
             let message = frame.map(|frame| frame.header);
+            if let Ok(PeerMessage::ChallengeReply(number)) = message {
+                self.continuity.on_challenge_reply(from, number);
+                continue;
+            }
             if matches!(message, Ok(PeerMessage::Proved)) {
                 self.continuity.on_proved_by_peer(conn);
                 continue;
@@ -476,6 +480,23 @@ impl Peers {
             .values()
             .flat_map(|peer| peer.health.path_check.deadline().into_iter().chain([peer.due(timeout)]))
             .min();
+    }
+
+    /// Asks for the confirmation of this step's decisions, and again for those that are late.
+    pub fn challenge(&mut self, net: &mut dyn Transport, now: Time) {
+        let Some(challenge) = self.continuity.decisions.poll_challenge(now) else { return };
+        let conn_to = |node: NodeId| {
+            let peer = self
+                .peers
+                .get(&node)
+                .filter(|it| it.health.is_reachable() && self.continuity.is_prover(node))?;
+            peer.channels.conn(Channel::Control)
+        };
+        let quickest = challenge.to.and_then(conn_to);
+        let others = self.peers.keys().take_while(|_| quickest.is_none()).copied().filter_map(conn_to);
+        for conn in quickest.into_iter().chain(others.take(challenge.peers)) {
+            parvol_wire::send(net, conn, &PeerMessage::Challenge(challenge.number));
+        }
     }
 
     fn ping_for_proof(&mut self, now: Time) {

@@ -49,6 +49,7 @@ impl Activity {
                     );
                 }
                 replicas.stop_all(turn);
+                turn.context.peers.continuity.decisions.abandon();
                 turn.context.has_run_replicas = true;
                 turn.context.peers.close_all_data_channels(turn.net);
                 Self::Stopping(turn.context.store.save_node(saved::encode(saved), true))

@@ -15,6 +15,7 @@ mod report;
 mod requests;
 mod spec;
 mod timer;
+mod unconfirmed;
 
 use std::collections::VecDeque;
 
@@ -52,6 +53,7 @@ pub(crate) struct Replica {
     timer: timer::GroupTimer,
     /// The payloads of the entries made in this step. Any other is read back from the store.
     fresh: Vec<(EntryId, Payload)>,
+    unconfirmed: unconfirmed::UnconfirmedEntries,
     urgent_saves: VecDeque<Ticket>,
     requests: requests::Requests,
     spec: ReplicaSpec,
@@ -93,6 +95,7 @@ impl Replica {
             group,
             timer: Default::default(),
             fresh: Vec::new(),
+            unconfirmed: Default::default(),
             urgent_saves: VecDeque::new(),
             requests: Default::default(),
             assignment: AssignmentCheck::new(info),
@@ -115,13 +118,14 @@ impl Replica {
 
     /// The node is isolated, and so may have been set back.
     pub fn stop(&mut self, turn: &mut Turn, abandoned: &mut Vec<Client>) {
-        self.group.drop_unwitnessed_entries();
+        self.group.resign();
         self.store_payload(turn, &Payload::EMPTY);
         self.release(turn.context, abandoned);
     }
 
     /// Gives back what it holds of the node's shared state.
     fn release(&mut self, context: &mut NodeContext, abandoned: &mut Vec<Client>) {
+        self.unconfirmed.discard(context, |_| true);
         context.reservations.set_standby_bytes(self.chunk, 0);
         context.health.set_needs_stalled_peers(self.chunk, false);
         self.resync_sender.stop(context);
@@ -204,6 +208,7 @@ impl Replica {
         let due = self.timer.set(turn.context, waits_for, self.group.term());
         if due.is_none() {
             self.fresh.shrink_to_fit();
+            self.unconfirmed.shrink();
             self.requests.shrink();
         }
         let due = due.or_else(|| self.watchdog.deadline(turn, self.chunk, &self.group));
@@ -225,7 +230,8 @@ impl Replica {
         let mut effects = std::mem::take(&mut turn.context.effects);
         self.group.poll(&mut turn.links(self.chunk), &mut effects);
         self.note_standby_bytes(turn.context);
-        effects.drain(..).for_each(|effect| self.carry_out(turn, effect, &Payload::EMPTY));
+        self.unconfirmed.write_confirmed(turn.context, self.chunk, &self.group);
+        effects.drain(..).for_each(|effect| self.carry_out_own(turn, effect, &Payload::EMPTY));
         turn.context.effects = effects;
     }
 
@@ -237,31 +243,34 @@ impl Replica {
     fn store_payload(&mut self, turn: &mut Turn, payload: &Payload) {
         let mut effects = std::mem::take(&mut turn.context.effects);
         self.group.take_effects(&mut effects);
+        if !effects.is_empty() {
+            self.unconfirmed.write_confirmed(turn.context, self.chunk, &self.group);
+        }
         effects.drain(..).for_each(|effect| self.carry_out(turn, effect, payload));
         turn.context.effects = effects;
+    }
+
+    /// The same for a request that the group has just given a slot.
+    fn store_own_payload(&mut self, turn: &mut Turn, payload: &Payload) {
+        let mut effects = std::mem::take(&mut turn.context.effects);
+        self.group.take_effects(&mut effects);
+        effects.drain(..).for_each(|effect| self.carry_out_own(turn, effect, payload));
+        turn.context.effects = effects;
+    }
+
+    /// Carries out an effect that no peer's message has caused, so that any entry is of this replica's making.
+    fn carry_out_own(&mut self, turn: &mut Turn, effect: Effect, payload: &Payload) {
+        match effect {
+            Effect::Append(entry) => self.unconfirmed.push(turn.context, self.chunk, entry, payload),
+            effect => self.carry_out(turn, effect, payload),
+        }
     }
 
     fn carry_out(&mut self, turn: &mut Turn, effect: Effect, payload: &Payload) {
         let (chunk, store) = (self.chunk, &mut turn.context.store);
         match effect {
             Effect::Send { to, message } => self.send_message(turn, to, message),
-            Effect::Append(entry) => {
-                assert_eq!(
-                    entry.payload_bytes(),
-                    payload.len() as u64,
-                    "an entry is stored with its own payload"
-                );
-                if Channel::for_payload(payload) == Channel::Urgent {
-                    turn.context.scheduler.note_awaited(turn.context.now);
-                }
-                store.append_as(
-                    payload.class(),
-                    chunk,
-                    entry.id,
-                    saved::encode(&entry),
-                    payload.bytes().clone(),
-                );
-            }
+            Effect::Append(entry) => unconfirmed::append(turn.context, chunk, &entry, payload),
             Effect::Store { entry, range, stamp } => {
                 assert!(
                     range.is_sectors_within(self.chunk_bytes),
@@ -279,7 +288,11 @@ impl Replica {
                 }
                 self.note_applied(range);
             }
-            Effect::Release(id) => store.release(chunk, id),
+            Effect::Release(id) => {
+                if !self.unconfirmed.discard(turn.context, |other| other == id) {
+                    turn.context.store.release(chunk, id);
+                }
+            }
             Effect::Save { state, urgent } => {
                 let saved = SavedReplica {
                     id: self.group.id(),
@@ -317,10 +330,11 @@ impl Replica {
         else {
             return self.send(turn, to, Channel::Control, message, &Payload::EMPTY);
         };
-        if let Ok(at) = self.fresh.binary_search_by_key(&id, |(id, _)| *id) {
+        let fresh = self.fresh.binary_search_by_key(&id, |(id, _)| *id).ok().map(|at| &self.fresh[at].1);
+        if let Some(payload) = fresh.or_else(|| self.unconfirmed.payload(id)) {
             turn.context.peers.unreserve(to.node, bytes);
-            let channel = turn.context.peers.channel_for_entry(turn.net, to.node, &self.fresh[at].1);
-            self.send(turn, to, channel, message, &self.fresh[at].1);
+            let channel = turn.context.peers.channel_for_entry(turn.net, to.node, payload);
+            self.send(turn, to, channel, message, payload);
         } else {
             self.info().read_entry(turn.context, id, bytes, ReadPurpose::Entry { to, message });
         }

@@ -100,6 +100,7 @@ impl<D: Disk> Store<D> {
             now: Time::default(),
             events: VecDeque::new(),
             failed: false,
+            set_aside_blocks: [0; 4],
         };
         store.begin_session(salvage)?;
         let chunks = store.recovered_chunks(&key);

@@ -55,6 +55,8 @@ pub struct Store<D> {
     pub(crate) now: Time,
     pub(crate) events: VecDeque<Event>,
     pub(crate) failed: bool,
+    /// The room that is [set aside](Self::set_aside) for payloads of each [`WriteQueue`].
+    pub(crate) set_aside_blocks: [u64; 4],
 }
 
 impl<D: Disk> Store<D> {
@@ -212,10 +214,28 @@ impl<D: Disk> Store<D> {
         payload_bytes == 0 || (fits && !self.failed)
     }
 
+    /// Keeps the room that [`Store::has_room`] has just found, for a payload that will be appended soon.
+    pub fn set_aside(&mut self, queue: WriteQueue, payload_bytes: u64) {
+        self.set_aside_blocks[queue as usize] += blocks_for(payload_bytes);
+    }
+
+    /// Undoes that. The payload may be appended at once.
+    pub fn give_back(&mut self, queue: WriteQueue, payload_bytes: u64) {
+        self.set_aside_blocks[queue as usize] -= blocks_for(payload_bytes);
+    }
+
+    /// The room that is set aside in all, and for one queue.
+    pub fn set_aside_bytes(&self, queue: WriteQueue) -> (u64, u64) {
+        (
+            self.set_aside_blocks.iter().sum::<u64>() * BLOCK_BYTES,
+            self.set_aside_blocks[queue as usize] * BLOCK_BYTES,
+        )
+    }
+
     /// How much more payload it could take, if the file grew as far as it may.
     pub fn room_bytes(&self) -> u64 {
         let ungrown = self.growth.limit_blocks(&self.space) - self.space.total();
-        (self.free_blocks() + ungrown).saturating_sub(self.reserve_blocks()) * BLOCK_BYTES
+        (self.free_blocks() + ungrown).saturating_sub(self.withheld_blocks()) * BLOCK_BYTES
     }
 
     /// Keeps enough free for every chunk's state to grow to this length, also once the disk is full.
@@ -416,6 +436,10 @@ impl<D: Disk> Store<D> {
     }
 
     pub(crate) fn room_blocks(&self) -> u64 {
-        self.free_blocks().saturating_sub(self.reserve_blocks())
+        self.free_blocks().saturating_sub(self.withheld_blocks())
+    }
+
+    fn withheld_blocks(&self) -> u64 {
+        self.reserve_blocks() + self.set_aside_blocks.iter().sum::<u64>()
     }
 }

@@ -259,12 +259,12 @@ guards!(VouchWithoutAcked, Fresh, fn a_pair_that_lacks_an_acknowledged_write_wai
 
 guards!(VouchWithoutHeard, Final, fn a_pair_on_an_earlier_term_history_waits(world) {
     // C alone has a write and the second owner's fence.
-    world.step(Step::Backup(B))?;
+    then(&mut world, &[Step::Backup(B), Step::Backup(A)], &[])?;
     world.write(A, P)?;
     [Step::TakeOver, Step::Submit(1, A)].into_iter().try_for_each(|step| world.step(step))?;
     world.run_if(|envelope| envelope.to == C)?;
-    // A drops them, and the second owner finds the write absent.
-    then(&mut world, &[Step::Snapshot(A), Step::Resume(A), Step::Start(A), Step::Trust(A)], &[])?;
+    // A loses them, as if it had crashed before their sync, and the second owner finds the write absent.
+    then(&mut world, &[Step::Restore(A), Step::Start(A), Step::Trust(A)], &[])?;
     world.elect(B, 2, &[A, B])?;
     then(&mut world, &[Step::Submit(1, B)], &[A, B])?;
     then(&mut world, &[Step::Check(SECOND, B), Step::Read(SECOND, P, B)], &[A, B])?;
@@ -469,17 +469,24 @@ pub(super) fn admit_twice(world: &mut World) -> Run {
     write(world, A, Q, &[A])
 }
 
-guards!(KeepUnwitnessedEntries, Final, fn a_leader_that_was_set_back_drops_what_it_has_admitted_since(world) {
+// Bug 134.
+guards!(WriteUnconfirmed, Final, fn a_leader_that_was_set_back_and_crashes_keeps_nothing_that_it_admitted_since(world) {
     admit_twice(&mut world)?;
-    world.step(Step::Start(A))?;
+    world.step(Step::Crash(A))?;
 });
 
-/// What remains of bug 134.
 #[test]
-#[should_panic(expected = "differ at rest")]
-fn known_issue_a_leader_that_is_set_back_and_crashes_before_it_notices_keeps_a_false_entry() {
-    let mut world = attached(|setup| setup.black_box = true).unwrap();
-    admit_twice(&mut world).unwrap();
-    world.step(Step::CrashUnaware(A)).unwrap();
-    world.heal().unwrap();
+fn a_candidate_leads_only_once_its_verdict_is_confirmed_and_later_votes_do_not_change_it() -> Run {
+    let mut world = attached(|_| {})?;
+    write(&mut world, A, P, &[A])?;
+    [Step::Unconfirmed(B, true), Step::Stand(B, parvol_types::Term(2))]
+        .into_iter()
+        .try_for_each(|step| world.step(step))?;
+    world.run_if(|envelope| envelope.to != A)?.into_iter().for_each(|envelope| world.post(envelope));
+    world.drain()?;
+    assert!(!world.group(B).unwrap().is_leader());
+    then(&mut world, &[Step::Unconfirmed(B, false)], &[A, B, C])?;
+    assert!(serves(&world, B));
+    assert_eq!(world.blocks(B), [0, 0]);
+    world.heal()
 }

@@ -113,11 +113,12 @@ fn serve(
     let mut announced = node.report_version();
     let mut pending_node_spec = None;
     while !handle.is_stopping() {
+        let mut measurements = Vec::new();
         while let Ok(request) = requests.try_recv() {
             match request {
                 Request::Reconcile(node_spec, sender) => pending_node_spec = Some((node_spec, sender)),
                 Request::Report => control.deliver(node.report()),
-                Request::Measure(reply) => _ = reply.send(node.report()),
+                Request::Measure(reply) => measurements.push(reply),
                 Request::Inventory(reply) => _ = reply.send(node.inventory()),
                 Request::Replaced => return Ok(End::Replaced),
                 Request::Duplicate(address) => return Ok(End::Duplicate(address)),
@@ -130,6 +131,8 @@ fn serve(
             }
         }
         node.step(now(), &mut tls_transport.over(reactor.net()), fresh_seed)?;
+        // Only a step notices that the process was paused, which makes its replicas untrusted.
+        measurements.into_iter().for_each(|reply| _ = reply.send(node.report()));
         if node.is_superseded() {
             return Ok(End::Replaced);
         }

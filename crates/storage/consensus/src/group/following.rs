@@ -132,7 +132,6 @@ impl Group {
         assert_eq!(term_history.term(), self.term, "a replica accepts only the term history of its term");
         self.carry_over_to(&term_history);
         self.log.accept(term_history);
-        self.unwitnessed_after = None;
         self.save(true);
         self.release();
         self.log.sweep(&mut self.effects);

@@ -8,7 +8,9 @@ use parvol_types::{EntryId, Index, ReplicaId, Term};
 use super::election::is_enough;
 use super::leadership::Leader;
 use super::{Group, Role, send};
-use crate::{Body, Effect, Entry, IndexSet, Members, Provenance, RequestVote, Vote, Voter};
+use crate::{
+    Body, Effect, Entry, IndexSet, Links, Members, Provenance, RequestVote, TermHistory, Vote, Voter,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Candidate {
@@ -19,6 +21,9 @@ pub(super) struct Candidate {
     /// What learners and other newcomers have answered, which counts for a vouch alone.
     learners: BTreeMap<ReplicaId, Voter>,
     filled: u64,
+    /// A host that is set back with its memory may merge other votes the second time. So the verdict is saved only
+    /// once the decision of this number is confirmed.
+    decided: Option<(u64, Verdict)>,
 }
 
 impl Candidate {
@@ -33,6 +38,7 @@ impl Candidate {
 }
 
 /// How the open term ends.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Verdict {
     /// Some voter has applied everything through this slot.
     applied: Index,
@@ -59,6 +65,7 @@ impl Group {
                 votes: BTreeMap::new(),
                 learners: BTreeMap::new(),
                 filled: 0,
+                decided: None,
             }));
         }
     }
@@ -104,22 +111,36 @@ impl Group {
         }
     }
 
-    pub(super) fn advance_candidate(&mut self) {
+    pub(super) fn advance_candidate(&mut self, links: &mut impl Links) {
         let Role::Candidate(candidate) = &self.role else { return };
         if !candidate.asked_to_vote {
             return self.request_vote();
         }
-        let Some((verdict, needs_vouch)) = self.decide(candidate) else { return };
-        let term_history = self.log.accepted.term_history.succeeded(self.term, verdict.end, &verdict.skipped);
-        if needs_vouch && !self.honours_vouch(&term_history) {
-            // Something was really forgotten, so the election needs the voter that remembers it.
-            self.vouch = None;
-            return;
+        if candidate.decided.is_none() {
+            let Some((verdict, needs_vouch)) = self.decide(candidate) else { return };
+            if needs_vouch && !self.honours_vouch(&self.term_history_after(&verdict)) {
+                // Something was really forgotten, so the election needs the voter that remembers it.
+                self.vouch = None;
+            } else if let Role::Candidate(candidate) = &mut self.role {
+                candidate.decided = Some((links.note_decision(), verdict));
+            }
         }
+        self.lead_if_confirmed(links);
+    }
+
+    fn term_history_after(&self, verdict: &Verdict) -> TermHistory {
+        self.log.accepted.term_history.succeeded(self.term, verdict.end, &verdict.skipped)
+    }
+
+    fn lead_if_confirmed(&mut self, links: &impl Links) {
+        let Role::Candidate(candidate) = &mut self.role else { return };
+        let Some((_, verdict)) = candidate.decided.take_if(|(number, _)| links.is_confirmed(*number)) else {
+            return;
+        };
         let skipped = verdict.skipped.len() as u64;
         self.effects.push(Effect::Elected { filled: candidate.filled, skipped });
 
-        self.accept(term_history);
+        self.accept(self.term_history_after(&verdict));
         let members =
             self.counted(self.pending_members().last().unwrap_or(&self.chunk_state.members)).clone();
         self.role = Role::Leader(Box::new(Leader::new(

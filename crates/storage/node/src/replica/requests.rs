@@ -261,7 +261,7 @@ impl Replica {
                 turn.context.meters.counters.write_bytes += payload.len() as u64;
                 assert!(self.fresh.last().is_none_or(|(last, _)| *last < id), "entries are made in order");
                 self.fresh.push((id, payload.clone()));
-                self.store_payload(turn, payload);
+                self.store_own_payload(turn, payload);
             }
         }
         self.requests.admitted.insert(asked, (client, admission == Admission::Pending));

@@ -112,8 +112,9 @@ impl Backlog {
             }
             WriteQueue::Background => self.limit_bytes / 4,
         };
-        store.backlog_bytes() < limit_bytes
-            || store.queued_bytes(queue) < QUEUE_SHARE_BYTES
+        let (coming_bytes, coming_to_queue_bytes) = store.set_aside_bytes(queue);
+        store.backlog_bytes() + coming_bytes < limit_bytes
+            || store.queued_bytes(queue) + coming_to_queue_bytes < QUEUE_SHARE_BYTES
                 && store.metadata_backlog_bytes() < DISK_BACKLOG_BYTES
     }
 }

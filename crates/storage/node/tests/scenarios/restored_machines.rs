@@ -4,7 +4,7 @@
 
 use parvol_client::{Reply, Request};
 use parvol_io::virt::{Inputs, Recording, SuspendedDrive, SuspendedNet};
-use parvol_node::Node;
+use parvol_node::{Config, Node};
 use parvol_types::limits::MIB;
 use parvol_types::{Range, Time};
 
@@ -177,4 +177,79 @@ fn a_resync_sends_again_what_a_restored_follower_had_acknowledged() {
     idle(&mut cluster, 5);
     snapshot.resume(&mut cluster, Clock::SetBack);
     cluster.check();
+}
+
+/// Bug 134. Two writes wait unread in the snapshot of a leader. Its first life admits a third before one of them. Its
+/// second reaches nobody, gives that slot to the other write, and loses power before it notices.
+fn restore_a_leader(tune: fn(&mut Config)) {
+    let lengths = [512, PAGE, 16 * PAGE];
+    for late in 0..lengths.len() {
+        let mut cluster = Cluster::with_snapshots(tune);
+        cluster.prefer_leader(0, RESTORED);
+        cluster.run_until(|cluster| group(cluster, RESTORED, 0).is_serving());
+        // Each length has its own connection.
+        let submit = |cluster: &mut Cluster, n: usize, byte: u8| {
+            let data = vec![byte; lengths[n] as usize].into();
+            cluster.submit(Request::Write { offset: (u64::from(byte) * 8 + n as u64) * MIB, data });
+            cluster.run_within(SECOND / 200, |_| false);
+        };
+        (0..lengths.len()).for_each(|n| submit(&mut cluster, n, 1));
+        cluster.machines[RESTORED].is_paused = true;
+        (0..lengths.len()).for_each(|n| submit(&mut cluster, n, 2));
+        let snapshot = Snapshot::take(&mut cluster);
+        submit(&mut cluster, late, 3);
+        cluster.machines[RESTORED].is_paused = false;
+        (0..7).for_each(|_| assert_eq!(cluster.reply_within(SECOND), Some(Reply::Done)));
+        cluster.cut_power(RESTORED);
+
+        cluster.machines[RESTORED].host.isolate(true);
+        snapshot.resume(&mut cluster, Clock::SetBack);
+        cluster.run_within(SECOND / 10, |_| false);
+        cluster.cut_power(RESTORED);
+        cluster.world.heal_net();
+        cluster.boot(RESTORED);
+        cluster.prefer_leader(0, HOLDER);
+        cluster.check();
+    }
+}
+
+/// The same for a term history: the votes wait unread in the snapshot of a candidate.
+fn restore_a_candidate(tune: fn(&mut Config)) {
+    let mut cluster = Cluster::with_snapshots(tune);
+    let term = group(&cluster, HOLDER, 0).term();
+    cluster.prefer_leader(0, RESTORED);
+    cluster.run_until(|cluster| group(cluster, BEHIND, 0).term() > term);
+    cluster.machines[RESTORED].is_paused = true;
+    cluster.run_within(SECOND / 100, |_| false);
+    let snapshot = Snapshot::take(&mut cluster);
+    cluster.machines[RESTORED].is_paused = false;
+    cluster.write([0]);
+    cluster.cut_power(RESTORED);
+    cluster.machines[RESTORED].host.isolate(true);
+    snapshot.resume(&mut cluster, Clock::SetBack);
+    assert!(!cluster.run_within(SECOND, |cluster| group(cluster, RESTORED, 0).is_leader()), "it leads");
+}
+
+#[test]
+fn a_restored_leader_that_loses_power_before_it_notices_has_written_no_entry() {
+    restore_a_leader(|_| {});
+}
+
+#[test]
+fn a_restored_candidate_that_reaches_nobody_does_not_end_a_term() {
+    restore_a_candidate(|_| {});
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+#[should_panic(expected = "Difference")]
+fn without_challenges_a_restored_leader_diverges() {
+    restore_a_leader(|config| config.group.planted = Some(parvol_consensus::Fault::WriteUnconfirmed));
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+#[should_panic(expected = "it leads")]
+fn without_challenges_a_restored_candidate_ends_a_term_again() {
+    restore_a_candidate(|config| config.group.planted = Some(parvol_consensus::Fault::WriteUnconfirmed));
 }

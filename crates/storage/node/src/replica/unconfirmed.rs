@@ -1,0 +1,73 @@
+//! The entries that a leader has made and may not write yet (`crate::continuity::Decisions`).
+//!
+//! To the group they are writes that take a little longer. If the node is isolated first, they are lost as in a crash.
+
+use parvol_consensus::{Entry, Group};
+use parvol_store::WriteQueue;
+use parvol_types::{ChunkId, EntryId};
+use parvol_wire::Payload;
+
+use crate::context::NodeContext;
+use crate::peers::Channel;
+use crate::saved;
+
+struct Unconfirmed {
+    decision: u64,
+    entry: Entry,
+    payload: Payload,
+    /// The store has set its room aside for this queue.
+    queue: WriteQueue,
+}
+
+#[derive(Default)]
+pub(super) struct UnconfirmedEntries(Vec<Unconfirmed>);
+
+impl UnconfirmedEntries {
+    /// The store has just said that it has room for the payload.
+    pub fn push(&mut self, context: &mut NodeContext, chunk: ChunkId, entry: Entry, payload: &Payload) {
+        let queue = context.store.queue_for(payload.class(), payload.len() as u64);
+        context.store.set_aside(queue, payload.len() as u64);
+        let decision = context.peers.continuity.decisions.note(chunk, context.now);
+        self.0.push(Unconfirmed { decision, entry, payload: payload.clone(), queue });
+    }
+
+    pub fn payload(&self, id: EntryId) -> Option<&Payload> {
+        self.0.iter().find(|it| it.entry.id == id).map(|it| &it.payload)
+    }
+
+    /// Writes those that are confirmed, or that a follower has answered for. Call it before the group's effects are
+    /// carried out, since they may need such an entry.
+    pub fn write_confirmed(&mut self, context: &mut NodeContext, chunk: ChunkId, group: &Group) {
+        self.0.retain(|it| {
+            let may_write =
+                context.peers.continuity.is_confirmed(it.decision) || group.is_witnessed(it.entry.id);
+            if may_write {
+                context.store.give_back(it.queue, it.payload.len() as u64);
+                append(context, chunk, &it.entry, &it.payload);
+            }
+            !may_write
+        });
+    }
+
+    /// Returns whether any was `unwanted`.
+    pub fn discard(&mut self, context: &mut NodeContext, unwanted: impl Fn(EntryId) -> bool) -> bool {
+        let before = self.0.len();
+        for dropped in self.0.extract_if(.., |it| unwanted(it.entry.id)) {
+            context.store.give_back(dropped.queue, dropped.payload.len() as u64);
+        }
+        self.0.len() < before
+    }
+
+    /// Gives back the memory of a busy time.
+    pub fn shrink(&mut self) {
+        self.0.shrink_to_fit();
+    }
+}
+
+pub(super) fn append(context: &mut NodeContext, chunk: ChunkId, entry: &Entry, payload: &Payload) {
+    assert_eq!(entry.payload_bytes(), payload.len() as u64, "an entry is stored with its own payload");
+    if Channel::for_payload(payload) == Channel::Urgent {
+        context.scheduler.note_awaited(context.now);
+    }
+    context.store.append_as(payload.class(), chunk, entry.id, saved::encode(entry), payload.bytes().clone());
+}
