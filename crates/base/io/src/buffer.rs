@@ -31,7 +31,7 @@ impl Buffer {
     }
 
     /// A copy of `parts`, each padded with zeroes to a multiple of `unit`. It is meant to be written and
-    /// dropped soon, since it may take one of the process's few buffers in huge pages.
+    /// dropped soon, since it may take one of the thread's few buffers in huge pages.
     pub fn padded<'a>(parts: impl Iterator<Item = &'a [u8]> + Clone, unit: usize) -> Self {
         let len = parts.clone().map(|part| part.len().next_multiple_of(unit)).sum();
         if (ALIGN_BYTES + 1..=WRITE_SLOT_BYTES).contains(&len)

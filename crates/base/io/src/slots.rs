@@ -5,7 +5,7 @@
 #![allow(unsafe_code)]
 
 use std::ops::{Deref, DerefMut};
-use std::sync::{LazyLock, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 
 use parvol_types::limits::{WRITE_SLOT_BYTES, WRITE_SLOTS};
 use rustix::mm::{Advice, madvise};
@@ -13,7 +13,25 @@ use rustix::mm::{Advice, madvise};
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// The last to be returned is the next to be taken, so memory that is never needed is never touched.
-static UNUSED: LazyLock<Mutex<Vec<&'static mut [u8]>>> = LazyLock::new(|| {
+type Pool = Mutex<Vec<&'static mut [u8]>>;
+
+/// The pools of threads that have ended, for later ones.
+static SPARE_POOLS: Mutex<Vec<&'static Pool>> = Mutex::new(Vec::new());
+
+thread_local! {
+    /// With one pool for a server, a hung disk would hold the slots of all the others.
+    static POOL: PoolLease = PoolLease(lock(&SPARE_POOLS).pop().unwrap_or_else(new_pool));
+}
+
+struct PoolLease(&'static Pool);
+
+impl Drop for PoolLease {
+    fn drop(&mut self) {
+        lock(&SPARE_POOLS).push(self.0);
+    }
+}
+
+fn new_pool() -> &'static Pool {
     let len = (WRITE_SLOTS * WRITE_SLOT_BYTES).next_multiple_of(HUGE_PAGE_BYTES);
     let memory = vec![0; len + HUGE_PAGE_BYTES].leak();
     let start = memory.as_ptr().align_offset(HUGE_PAGE_BYTES);
@@ -21,26 +39,27 @@ static UNUSED: LazyLock<Mutex<Vec<&'static mut [u8]>>> = LazyLock::new(|| {
     // SAFETY: the range is ours, and this advice does not change what it holds. If the kernel
     // refuses it, ordinary pages work too.
     let _ = unsafe { madvise(memory.as_mut_ptr().cast(), len, Advice::LinuxHugepage) };
-    Mutex::new(memory.chunks_exact_mut(WRITE_SLOT_BYTES).take(WRITE_SLOTS).rev().collect())
-});
+    let slots = memory.chunks_exact_mut(WRITE_SLOT_BYTES).take(WRITE_SLOTS).rev();
+    Box::leak(Box::new(Mutex::new(slots.collect())))
+}
 
-fn unused() -> MutexGuard<'static, Vec<&'static mut [u8]>> {
-    UNUSED.lock().expect("nothing panics while it holds the lock")
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds the lock")
 }
 
 /// [`WRITE_SLOT_BYTES`] at an aligned address. They still hold what their last user wrote.
 #[derive(Debug)]
-pub struct Slot(&'static mut [u8]);
+pub struct Slot(&'static mut [u8], &'static Pool);
 
 impl Slot {
     pub fn take() -> Option<Self> {
-        unused().pop().map(Self)
+        POOL.with(|pool| lock(pool.0).pop().map(|bytes| Self(bytes, pool.0)))
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        unused().push(std::mem::take(&mut self.0));
+        lock(self.1).push(std::mem::take(&mut self.0));
     }
 }
 
@@ -55,5 +74,17 @@ impl Deref for Slot {
 impl DerefMut for Slot {
     fn deref_mut(&mut self) -> &mut [u8] {
         self.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_that_holds_all_its_slots_leaves_another_its_own() {
+        let held: Vec<_> = std::iter::from_fn(Slot::take).collect();
+        assert_eq!(held.len(), WRITE_SLOTS);
+        assert!(std::thread::spawn(Slot::take).join().unwrap().is_some());
     }
 }

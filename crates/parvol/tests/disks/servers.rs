@@ -108,9 +108,11 @@ fn a_disk_is_replaced_while_it_still_hangs() {
     assert!(cluster.log("node-3").contains("is left behind as hung"));
     cluster.wait_healthy();
 
+    let revision = cluster.node(3)["revision"].as_u64().unwrap();
     small.run("fsfreeze --unfreeze $0");
     wait_until("the old thread ends", || cluster.log("node-3").matches("node 3 has stopped").count() == 2);
     assert_eq!(cluster.node(3)["state"], "up");
+    assert_eq!(cluster.node(3)["revision"], revision, "the old disk has reported as the node");
     cluster.finish((attachment, load));
 }
 
