@@ -23,11 +23,12 @@ usually give a cloned machine a new UUID, so most clones count as other hosts.
 The first idea was that another boot id, or a process id that has gone, proves death, and that a resume could then be immediate. It proves nothing: a clone of the disk has
 another boot id while the original runs, and a clone of the memory has the same one. The host's own view can only prove *life*, which it does for a paused process.
 
-Death is taken from the manager, with three conditions:
+Death is taken from the manager, with four conditions:
 
 | Condition | Without it |
 |---|---|
 | The manager has not heard the owner for 4 s | A running clone is fenced |
+| No node has had one of the owner's health checks, which it sends every 0.4 s | A clone that reaches no manager is fenced, although it serves its database (C12). The first version lacked this |
 | The resumer has seen the same epoch for 4 s | Of two clones that boot together, the second fences the first before its first report |
 | A manager that has never heard the owner has been active for 10 s | Every owner is silent to a new manager, and one call to a dead manager can take a gateway 4 s |
 
@@ -36,5 +37,5 @@ The request then names the epoch that was watched, so a takeover in between wins
 `volume detach` wants 4 s in which every look says "silent". After a kill that would be 8 s in all, so the manager now gives the length of the silence, and the two waits overlap.
 
 ## What it cannot tell
-A clone with all three parts equal, which is paused or cut off from every manager, looks dead. The nodes could speak for one that is only cut off, but they do not report their
-gateways. A volume that another host used and *released* has no owner, and is attached as a new one would be: a unit's first start needs that.
+A clone with all three parts equal, which is paused or cut off from the whole cluster, looks dead.
+A volume that another host used and *released* has no owner, and is attached as a new one would be: a unit's first start needs that.

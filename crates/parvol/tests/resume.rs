@@ -2,8 +2,9 @@
 
 mod harness;
 
-use std::fs;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::PathBuf;
+use std::{fs, io, thread};
 
 use harness::{Cluster, PARVOL, Process, Signal, as_root, qemu_io, wait_until};
 
@@ -25,7 +26,7 @@ impl Elsewhere {
     fn attach(cluster: &Cluster, prepare: &str) -> Self {
         fs::write(cluster.path("power"), "").unwrap();
         let script = format!(
-            r#"{prepare}; "$0" attach db --force --config client.toml --listen 127.0.0.1:0 &
+            r#"{prepare}; "$0" attach db --force --config ${{config:-client.toml}} --listen 127.0.0.1:0 &
             while [ -e power ]; do sleep 0.05; done"#
         );
         let mut unshare = as_root("unshare");
@@ -95,4 +96,33 @@ fn an_owner_on_a_clone_of_this_host_is_left_alone_while_it_runs() {
     assert_is_refused(&cluster, "a clone of this host");
     drop(clone);
     cluster.attach("db", "--resume").process.stop();
+}
+
+#[test]
+fn an_owner_on_a_clone_that_reaches_only_the_nodes_is_left_alone() {
+    let cluster = cluster();
+    let mut config: toml::Table = fs::read_to_string(cluster.path("client.toml")).unwrap().parse().unwrap();
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let manager =
+        std::mem::replace(&mut config["managers"][0], relay.local_addr().unwrap().to_string().into());
+    fs::write(cluster.path("relayed"), config.to_string()).unwrap();
+    relay.set_nonblocking(true).unwrap();
+    let _clone = thread::scope(|scope| {
+        let (clone, mut links) = (scope.spawn(|| Elsewhere::attach(&cluster, "config=relayed")), Vec::new());
+        wait_until("the clone has attached", || {
+            if let Ok((caller, _)) = relay.accept() {
+                let callee = TcpStream::connect(manager.as_str().unwrap()).unwrap();
+                for ends in [[&caller, &callee], [&callee, &caller]] {
+                    let [mut from, mut to] = ends.map(|end| end.try_clone().unwrap());
+                    scope.spawn(move || io::copy(&mut from, &mut to));
+                }
+                links.extend([caller, callee]);
+            }
+            clone.is_finished()
+        });
+        links.iter().for_each(|link| _ = link.shutdown(Shutdown::Both));
+        clone.join().unwrap()
+    });
+    wait_until("it is silent", || cluster.json("volume show db")["gateway"] == "silent");
+    assert_is_refused(&cluster, "a clone of this host");
 }

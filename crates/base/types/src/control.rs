@@ -158,6 +158,8 @@ pub struct NodeReport {
     pub replicas: Vec<ReplicaReport>,
     /// The peers that answer its pings. They tell a node that is down from one that only the manager misses.
     pub reachable_peers: Vec<NodeId>,
+    /// The attachments that it has just heard from. They tell a dead owner from one that only the manager misses.
+    pub running_owners: Vec<(VolumeId, Epoch)>,
     /// Whether its replicas are stopped until it reaches a peer. It will then draw another trust id.
     pub is_isolated: bool,
     /// What it has done since it started.

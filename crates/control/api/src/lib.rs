@@ -424,7 +424,7 @@ pub struct VolumeView {
     pub gateway_pid: Option<u32>,
     /// What its owner said of itself when it attached.
     pub owner_process: Option<OwnerProcess>,
-    /// For how many seconds this manager has not heard from its owner, if that is silent.
+    /// For how many seconds this manager has not heard from its owner, if no node hears from it either.
     pub owner_silent_seconds: Option<u64>,
     /// Its chunks.
     pub chunks: Vec<ChunkView>,

@@ -22,7 +22,7 @@ pub enum ResumeError {
     #[error("which still runs on this host")]
     RunsHere,
     /// Or in a container whose processes this one cannot see.
-    #[error("which still reports, perhaps from a clone of this host")]
+    #[error("which still runs, perhaps on a clone of this host")]
     RunsOnClone,
 }
 

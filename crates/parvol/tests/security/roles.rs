@@ -167,6 +167,7 @@ fn only_a_node_speaks_as_that_node() {
         full: false,
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
+        running_owners: Vec::new(),
         is_isolated: false,
         server: None,
         is_saving_node_spec: false,

@@ -136,6 +136,7 @@ fn first_beat(id: u32) -> Heartbeat {
         full: false,
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
+        running_owners: Vec::new(),
         is_isolated: false,
         server: None,
         is_saving_node_spec: false,

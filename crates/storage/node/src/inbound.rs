@@ -1,6 +1,6 @@
 //! Connections that others opened: who is calling, and how fast they may talk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parvol_io::Conn;
@@ -8,7 +8,7 @@ use parvol_types::limits::{
     CLIENT_UNSENT_BYTES, NODE_CONNECTIONS, SMALL_WRITE_BYTES, UNAUTHENTICATED_CALLERS,
 };
 use parvol_types::request::RequestError;
-use parvol_types::{ClusterId, DiskId, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
+use parvol_types::{ClusterId, DiskId, Epoch, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
 use parvol_wire::{Caller, DiskIdentity, Frame, FrameError, Request, RequestBody, ResponseBody};
 
 use crate::access::{self, Quotas};
@@ -19,6 +19,8 @@ use crate::replicas::Replicas;
 use crate::{CreditGrant, GroupMessage, PeerMessage, Recognition};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
+/// A running gateway checks some chunk of its volume several times in this time, and the node reports twice.
+const OWNER_HEARD_FOR: Duration = Duration::from_secs(2);
 /// A caller of another version calls again at once, and must not fill the log.
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
@@ -27,7 +29,8 @@ const WARN_EVERY: Duration = Duration::from_secs(60);
 enum InboundState {
     Unauthenticated,
     Peer((NodeId, DiskId, TrustId), Option<Box<Frame<PeerMessage>>>),
-    Client(VolumeId, Option<Box<Frame<Request>>>),
+    /// Also when it last checked the health of a chunk, and in which epoch.
+    Client(VolumeId, Option<Box<Frame<Request>>>, Option<(Time, Epoch)>),
     /// A peer that has had its echo. No message is lost when it hangs up.
     Echoed,
 }
@@ -143,6 +146,17 @@ impl Inbound {
         }
     }
 
+    /// The attachments that have lately shown that they run.
+    pub fn running_owners(&self, now: Time) -> Vec<(VolumeId, Epoch)> {
+        let owners = self.connections.values().filter_map(|state| match *state {
+            InboundState::Client(volume, _, Some((at, epoch))) if now - at < OWNER_HEARD_FOR => {
+                Some((volume, epoch))
+            }
+            _ => None,
+        });
+        owners.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
     pub fn is_holding(&self) -> bool {
         !self.held.is_empty()
     }
@@ -201,7 +215,7 @@ impl InboundState {
                     *self = match hello.from {
                         Caller::Client { volume } => {
                             turn.context.peers.continuity.on_client_hello(conn);
-                            Self::Client(volume, None)
+                            Self::Client(volume, None, None)
                         }
                         Caller::Node { node, disk } => {
                             let caller = admit(turn, conn, node, &disk, None)?;
@@ -245,8 +259,11 @@ impl InboundState {
                     }
                     from_peer(turn, replicas, conn, caller, frame)?;
                 }
-                Self::Client(volume, held) => {
+                Self::Client(volume, held, checked) => {
                     let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
+                    if let RequestBody::Extents { epoch, .. } = frame.header.ask {
+                        *checked = Some((turn.context.now, epoch));
+                    }
                     let is_reading = turn.net.unsent_bytes(conn) as u64 <= CLIENT_UNSENT_BYTES;
                     let may_change =
                         matches!(frame.header.ask, RequestBody::Command(_) | RequestBody::Fence(_));

@@ -197,6 +197,7 @@ impl Node {
             replicas: self.replicas.iter().map(|replica| replica.report(&self.context)).collect(),
             server: self.context.config.server,
             is_isolated: self.context.peers.continuity.is_isolated() && !self.replicas.is_empty(),
+            running_owners: self.inbound.running_owners(self.context.now),
             reachable_peers: self.context.peers.reachable().collect(),
             counters: self.context.meters.counters,
             meters: self.context.meters.report(&self.context.store, self.context.now),

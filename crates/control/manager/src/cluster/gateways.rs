@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parvol_api::{GATEWAY_SILENCE, GatewayReport, GatewayState};
+use parvol_api::{GATEWAY_SILENCE, GatewayReport, GatewayState, HEARTBEAT};
 use parvol_types::meters::VolumeMeters;
 use parvol_types::{Epoch, Time, VolumeId};
 
@@ -117,9 +117,14 @@ impl Cluster {
         self.gateways.0.get(&volume).filter(|last| record.owner.is_some() && last.epoch == record.epoch)?.pid
     }
 
-    /// For how long the volume's owner has been silent, if it is.
+    /// For how long the volume's owner has been silent, if it is and no node hears from it either.
     pub(super) fn owner_silence(&self, now: Time, volume: VolumeId) -> Option<Duration> {
-        self.gateway(now, volume).and_then(|(state, time)| (state == GatewayState::Silent).then_some(time))
+        let (_, silence) = self.gateway(now, volume).filter(|&(state, _)| state == GatewayState::Silent)?;
+        let owner = (volume, self.latest_epoch(volume)?);
+        // The node may have died together with the owner.
+        let mut fresh =
+            self.nodes.values().filter_map(|node| node.live(now)).filter(|it| now - it.at < 2 * HEARTBEAT);
+        (!fresh.any(|it| it.report.running_owners.contains(&owner))).then_some(silence)
     }
 
     /// The state of the volume's owner, if it has one, and for how long it has been silent or its oldest

@@ -178,7 +178,7 @@ impl Cluster {
         };
         kept.map_or(0, BTreeMap::len) + report.replicas.iter().filter(is_new).count() > REPORTED_REPLICAS
             || report.replicas.iter().filter_map(|replica| replica.leading.as_ref()).any(is_long)
-            || report.reachable_peers.len() > NODE_CONNECTIONS
+            || report.reachable_peers.len().max(report.running_owners.len()) > NODE_CONNECTIONS
     }
 
     /// Takes in a heartbeat whose changes have been applied.

@@ -118,6 +118,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         full: false,
         replicas: Vec::new(),
         reachable_peers: Vec::new(),
+        running_owners: Vec::new(),
         is_isolated: false,
         server: None,
         is_saving_node_spec: false,
