@@ -1,13 +1,19 @@
 //! A new session goes on with the kernel's socket wherever the last one stopped.
 
+use std::fs::File;
 use std::io::{Read, Write};
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
+use std::process::{Command, Stdio};
+use std::{env, io};
 
 use parvol_client::{Reply, Request};
 use parvol_gateway::kernel::{Connection, Session as _};
 use parvol_nbd::kernel::{Session, socket_pair};
 
-use crate::rig::{DISCONNECT, READ, TRIM, command, write};
+use crate::rig::{DISCONNECT, READ, TRIM, WRITE, command, write};
+
+const SUCCESS: &[u8] = b"\x67\x44\x66\x98\0\0\0\0";
 
 fn connect() -> (Connection, UnixStream) {
     let (connection, driver) = socket_pair().unwrap();
@@ -36,7 +42,7 @@ fn requests_stay_whole_and_in_order_if_each_byte_goes_to_another_session() {
     driver.write_all(&command(0, DISCONNECT, 4, 0, 0)).unwrap();
     for _ in 0..2 {
         let error = Session::open(copy(&connection)).unwrap().0.receive().unwrap_err();
-        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionAborted);
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionAborted);
     }
 }
 
@@ -52,7 +58,7 @@ fn each_byte_of_a_reply_is_sent_once() {
     let mut expected = Vec::new();
     for (cookie, slot) in slots.into_iter().rev() {
         let data: Vec<_> = (0..65536).map(|at| (at * cookie % 251) as u8).collect();
-        expected.extend([&b"\x67\x44\x66\x98\0\0\0\0"[..], &cookie.to_be_bytes(), &data].concat());
+        expected.extend([SUCCESS, &cookie.to_be_bytes(), &data].concat());
         session.answer(slot, Ok(Reply::Data(data.into())));
     }
     let (mut received, mut sessions) = (Vec::new(), 0);
@@ -67,4 +73,70 @@ fn each_byte_of_a_reply_is_sent_once() {
     drop((session, connection));
     driver.read_to_end(&mut received).unwrap();
     assert!(received == expected && sessions > 10);
+}
+
+fn pattern(offset: u64, len: usize) -> Vec<u8> {
+    (offset..).take(len).map(|at| (at % 251) as u8).collect()
+}
+
+/// Serves its standard input as a disk that holds the pattern and takes nothing else. It never sleeps, so that a
+/// signal can find it anywhere.
+fn serve_pattern(requests: &str) {
+    let device = io::stdin().as_fd().try_clone_to_owned().unwrap();
+    let requests = File::options().read(true).write(true).open(requests).unwrap().into();
+    let (mut session, mut slots) = Session::open(Connection { device, requests }).unwrap();
+    loop {
+        for slot in slots.drain(..) {
+            let (slot, request) = session.decode(slot, 0).unwrap();
+            let expected = pattern(request.range().offset, request.range().len as usize);
+            let result = match request {
+                Request::Read(_) => Ok(Reply::Data(expected.into())),
+                Request::Write { data, .. } if data == expected => Ok(Reply::Done),
+                _ => Err(rustix::io::Errno::IO),
+            };
+            session.answer(slot, result);
+        }
+        session.flush();
+        match session.receive() {
+            Ok(slot) => slots.push(slot),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Err(_) => return,
+        }
+    }
+}
+
+#[test]
+fn each_request_gets_one_right_reply_while_servers_are_killed() {
+    const REQUESTS: &str = "PARVOL_TEST_REQUESTS";
+    const BYTES: u32 = 16384;
+    if let Ok(requests) = env::var(REQUESTS) {
+        return serve_pattern(&requests);
+    }
+    let (connection, mut driver) = connect();
+    driver.set_read_timeout(Some(std::time::Duration::from_secs(90))).unwrap();
+    let mut server = Command::new(env::current_exe().unwrap());
+    server.arg("while_servers_are_killed").stdin(connection.device).stdout(Stdio::null());
+    server.env(REQUESTS, format!("/proc/{}/fd/{}", std::process::id(), connection.requests.as_raw_fd()));
+    let request = |number: u64| {
+        let data = if number.is_multiple_of(2) { Vec::new() } else { pattern(number, BYTES as usize) };
+        [command(0, if data.is_empty() { READ } else { WRITE }, number, number, BYTES), data].concat()
+    };
+    let (mut sent, mut answered) = (0, 0_u64);
+    for round in 0..300 {
+        let mut process = server.spawn().unwrap();
+        for _ in 0..9 + round % 16 {
+            while sent < answered + 8 {
+                driver.write_all(&request(sent)).unwrap();
+                sent += 1;
+            }
+            let data = pattern(answered, if answered.is_multiple_of(2) { BYTES as usize } else { 0 });
+            let expected = [SUCCESS, &answered.to_be_bytes(), &data].concat();
+            let mut reply = vec![0; expected.len()];
+            driver.read_exact(&mut reply).unwrap();
+            assert!(reply == expected, "reply {answered} in round {round}");
+            answered += 1;
+        }
+        process.kill().unwrap();
+        process.wait().unwrap();
+    }
 }
