@@ -46,3 +46,30 @@ After a crash, a former leader's last entries are either false, or the second co
 
 We first judged the exact ways too invasive, because we put the wait in the group. In the node it replaced the code of the first fix.
 It costs one small message each way for each step that admits anything. The leader's own write starts a round trip later, so it ends about when the followers' acknowledgements arrive.
+
+## The rest of the review
+
+| Looked at | Result |
+|---|---|
+| A diverged replica that is reset | An earlier `node trust` trusted it again at once ([136](bugs/136-trust-that-never-ends.md)). Its resync is now tested on the shipping node. |
+| Moves | A vouch was void during most of one ([137](bugs/137-no-vouch-during-a-move.md)). The first idea for that let one vouch elect two pairs. |
+| Health after a pause | The metrics could say that a node may vote before it had noticed the pause ([139](bugs/139-metrics-after-a-pause.md)). |
+| Cross-chunk writes | Sound by reading. Each step is a command that follows the answer to the last, so `acked` covers all that a later step relies on. |
+| Growth | Sound by reading. A new chunk is vouched for only after its fence and its status. |
+| A deposed manager, or a change of manager | Sound by reading. A confirmation follows a proof that the manager holds its lock, and tokens are counted from a random timeline. |
+| Randomness after a restore of memory | The kernel's generator can repeat without a generation id. The seed also has two clocks in nanoseconds. |
+| State 3 of a node | Sound by reading. Its commands have no fingerprints, and none of their owners outlives the upgrade. |
+| Assertions | None was found that a peer or a client can trip. An owner can make its own chunk's replicas untrusted by raising its floor. With a voter down, its successor then waits. |
+
+A second review found two more holes in the fix of bug 135 ([240](bugs/240-repeated-vouch-elects-two-pairs.md), [241](bugs/241-vouched-clone-outlives-a-readmission.md)), which the model had not met.
+
+## What else remains
+
+All of these come from reading, and each needs a restore with memory and with the clock.
+
+- **A leader whose restore some peer cannot notice** gets its challenges echoed, and may then decide twice. That takes under about 4 s from snapshot to resumption, and no further fault.
+- **"Armed" rests on the session alone.** If one machine holds the gateway, the active manager and a replica, the session survives its restore. The owner then vouches with what it
+  knew at the snapshot. A write is lost if its other holder is dead and the third voter missed it.
+- **Nodes that share a host and a chunk prove each other,** until they have had peers on two other hosts.
+- **A new node is trusted on its first pong.** A snapshot between its first assignment and that pong, usually a millisecond apart, comes back as a trusted and empty replica.
+  A write is lost if its other holder is dead and the third voter missed it.

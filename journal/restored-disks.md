@@ -73,7 +73,7 @@ The first write on a new connection also waits for a round of pings.
 |---|---|---|
 | Hanging up on a peer also closes the connections that it dialled. | Those have a lease of 4 s, which only that peer's pings renew. | It bounds how long a snapshot's connections work, whatever this node's own pings do. |
 | Only peers' connections are proved. | A gateway's are too, before it may change anything. | A restored leader must make no entry. |
-| Step 1 leaves the consensus code alone. | An isolated leader drops the entries that no follower acknowledged. | A restored leader gave two entries one name ([134](bugs/134-restored-leader-names-two-entries-alike.md)). The small model could not show it. |
+| Step 1 leaves the consensus code alone. | A node writes its entries and term histories only once a peer has echoed a challenge. | A restored leader gave two entries one name ([134](bugs/134-restored-leader-names-two-entries-alike.md)). The small model could not show it. |
 | A peer on the same host proves nothing, unless shared hosts are allowed. | It counts until the node has had peers on two other hosts. | Until then it may be all that one failure leaves. |
 | An isolated node reopens as at a start. | Its store stays open. | Opening it blocks the loop for so long that the peer might hang up again. |
 | The owner asks the manager on a connection that was open before. | Each reply carries a token that the next query must show. | It works through any proxy or pool of connections. |
@@ -83,6 +83,7 @@ The first write on a new connection also waits for a round of pings.
 | A restored gateway stops if a chunk has a number that it has not issued. | Commands have fingerprints. | It missed one new write for one forgotten ([140](bugs/140-restored-gateway.md)). |
 
 The design did not model two copies of a node that run at once, and that turned out to be a wrong answer of its own ([135](bugs/135-clone-beside-its-original.md)).
+The manager now stores each vouch's term ([restore-review.md](restore-review.md)).
 
 ## What failed on the way
 When both steps were first put together, 34 node scenarios failed. The guess was that nearly all merely expected the old availability. Twelve of them found faults of the product instead,
@@ -95,4 +96,4 @@ Scenarios that need a trusted survivor therefore add a fourth node without repli
 ## What remains
 A peer cannot notice a restore with memory that takes under about 4 s with no ping in between, nor one during which it was frozen with its clock, if the restored clock is set back too.
 An owner that lives on then stalls, and reads nothing stale. If the owner and the other holder of a write are lost as well, the next owner may not see that write.
-No protocol that acknowledges on two disks avoids this: what is left looks exactly like one failure, which must be outlasted. Bug 134 has an open part too.
+No protocol that acknowledges on two disks avoids this: what is left looks exactly like one failure, which must be outlasted. [restore-review.md](restore-review.md#what-else-remains) lists what else remains.

@@ -8,6 +8,7 @@ use parvol_consensus::{
 };
 use parvol_types::limits::{SECTOR_BYTES, space_for_entry};
 use parvol_types::request::{Outcome, RequestError};
+use parvol_types::vouch::era;
 use parvol_types::{EntryId, Incarnation, Index, NodeId, Range, ReplicaId, Term};
 
 use self::copy::{Incoming, Outgoing, Piece, Stream};
@@ -378,6 +379,9 @@ impl Host {
     pub fn poll(&mut self, out: &mut Outbox) {
         let (is_untrusted, is_log_only) =
             self.group().map_or((true, false), |it| (it.is_untrusted(), it.is_log_only()));
+        // A vouch lets it give up blocks that it does not know it had.
+        self.lost_its_blocks |=
+            self.forgetful && is_log_only && self.group().is_some_and(|it| era(it.term()) > 0);
         self.forgetful &= self.disk.durable.state.untrusted || is_untrusted || self.is_set_back;
         self.lost_its_blocks &= self.disk.durable.state.log_only_after.is_some() || is_log_only;
         if let Some(process) = &mut self.process {
