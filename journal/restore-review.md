@@ -54,6 +54,7 @@ It costs one small message each way for each step that admits anything. The lead
 | A diverged replica that is reset | An earlier `node trust` trusted it again at once ([136](bugs/136-trust-that-never-ends.md)). Its resync is now tested on the shipping node. |
 | Moves | A vouch was void during most of one ([137](bugs/137-no-vouch-during-a-move.md)). The first idea for that let one vouch elect two pairs. |
 | Health after a pause | The metrics could say that a node may vote before it had noticed the pause ([139](bugs/139-metrics-after-a-pause.md)). |
+| A node that is exempt because it is new | A snapshot of that moment came back trusted ([190](bugs/190-restored-to-when-it-was-new.md)). |
 | Cross-chunk writes | Sound by reading. Each step is a command that follows the answer to the last, so `acked` covers all that a later step relies on. |
 | Growth | Sound by reading. A new chunk is vouched for only after its fence and its status. |
 | A deposed manager, or a change of manager | Sound by reading. A confirmation follows a proof that the manager holds its lock, and tokens are counted from a random timeline. |
@@ -71,5 +72,4 @@ All of these come from reading, and each needs a restore with memory and with th
 - **"Armed" rests on the session alone.** If one machine holds the gateway, the active manager and a replica, the session survives its restore. The owner then vouches with what it
   knew at the snapshot. A write is lost if its other holder is dead and the third voter missed it.
 - **Nodes that share a host and a chunk prove each other,** until they have had peers on two other hosts.
-- **A new node is trusted on its first pong.** A snapshot between its first assignment and that pong, usually a millisecond apart, comes back as a trusted and empty replica.
-  A write is lost if its other holder is dead and the third voter missed it.
+- **A node that is restored to the millisecond in which it was new** is trusted if the first peer to answer has restarted since, or never heard from it.

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use parvol_consensus::{Settings, planted};
 use parvol_io::Conn;
-use parvol_types::{NodeId, ServerId, Time};
+use parvol_types::{NodeId, ServerId, Time, TrustId};
 use parvol_wire::{Payload, Transport};
 
 pub(crate) use self::decisions::Decisions;
@@ -77,6 +77,8 @@ pub(crate) struct Continuity {
     /// The accepted connections that are not proved yet, and whether the caller waits to hear of that.
     accepted: BTreeMap<Conn, (Serial, bool)>,
     leases: Leases,
+    /// The connection on which each peer's present run first pinged this node.
+    first_calls: BTreeMap<NodeId, (TrustId, Conn)>,
     pub decisions: Decisions,
     /// When the next step is due at the latest.
     step_due: Option<Time>,
@@ -98,6 +100,7 @@ impl Continuity {
             accepted: BTreeMap::new(),
             leases: Leases::new(ping_every + hang_up_after),
             decisions: Decisions::default(),
+            first_calls: BTreeMap::new(),
             step_due: None,
         }
     }
@@ -206,6 +209,7 @@ impl Continuity {
     pub fn forget(&mut self, node: NodeId) {
         self.on_hang_up(node);
         self.links.remove(&node);
+        self.first_calls.remove(&node);
     }
 
     /// Asks the other end of a new connection to prove it.
@@ -263,6 +267,22 @@ impl Continuity {
 
     pub fn on_ping(&mut self, conn: Conn, from: NodeId, now: Time) {
         self.leases.renew(from, conn, now);
+    }
+
+    /// Whether this run of a peer has pinged on an earlier connection too.
+    pub fn has_called_before(&mut self, from: NodeId, trust: TrustId, conn: Conn) -> bool {
+        let first = self.first_calls.entry(from).or_insert((trust, conn));
+        if first.0 != trust {
+            *first = (trust, conn);
+        }
+        first.1 != conn
+    }
+
+    /// A peer says that of this node. If it takes itself for new, it may have been set back to that moment.
+    pub fn note_earlier_call(&mut self) {
+        if let State::New(_) = self.state {
+            self.state = State::Isolated;
+        }
     }
 
     /// Whether group messages may be taken from a connection that a peer has dialled.

@@ -357,6 +357,8 @@ fn from_peer(
             } else {
                 CreditGrant::default()
             };
+            let has_called_before =
+                context.peers.knows(node) && context.peers.continuity.has_called_before(node, trust, conn);
             let pong = PeerMessage::Pong {
                 node: context.config.id,
                 host: context.config.host,
@@ -364,6 +366,7 @@ fn from_peer(
                 condition: context.condition(node),
                 grant,
                 recognition,
+                has_called_before,
                 unnamed: context.stale_disk_detector.unnamed(node),
             };
             parvol_wire::send(turn.net, conn, &pong);

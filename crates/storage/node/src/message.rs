@@ -28,6 +28,8 @@ pub enum PeerMessage {
         grant: CreditGrant,
         /// What it knows of the disk that the caller's hello named.
         recognition: Recognition,
+        /// Whether the caller's present run has pinged on an earlier connection too.
+        has_called_before: bool,
         /// The latest of that disk's trust ids that it knows and the caller has not named.
         unnamed: Option<TrustId>,
     },

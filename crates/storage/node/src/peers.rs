@@ -389,7 +389,16 @@ impl Peers {
                 continue;
             }
             let (
-                Ok(PeerMessage::Pong { node, host, server, condition, grant, recognition, unnamed }),
+                Ok(PeerMessage::Pong {
+                    node,
+                    host,
+                    server,
+                    condition,
+                    grant,
+                    recognition,
+                    has_called_before,
+                    unnamed,
+                }),
                 Some(peer),
             ) = (message, self.peers.get_mut(&from))
             else {
@@ -402,6 +411,9 @@ impl Peers {
             if !peer.was_asked_too_early {
                 peer.has_stored_trust_id = recognition == Recognition::Stored;
                 self.is_superseded |= recognition == Recognition::Superseded;
+            }
+            if has_called_before {
+                self.continuity.note_earlier_call();
             }
             if !self.is_superseded {
                 self.continuity.on_pong(net, from, host, server);

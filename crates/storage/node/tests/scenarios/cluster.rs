@@ -165,6 +165,16 @@ impl Cluster {
         cluster
     }
 
+    /// The same just after the machines have been given their first replicas.
+    pub fn new_with_snapshots() -> Self {
+        let mut cluster = Self::new(1, |_| {});
+        cluster.takes_snapshots = true;
+        cluster.machines = (0..4).map(|at| Machine::new(&cluster.world, at, 512 * MIB)).collect();
+        cluster.machines[3].chunks = 0..0;
+        (0..4).for_each(|at| cluster.boot(at));
+        cluster
+    }
+
     /// Adds a node without replicas, as any larger cluster has. The last voter then keeps a peer, and stays trusted.
     pub fn add_bystander(&mut self) {
         let at = self.machines.len();

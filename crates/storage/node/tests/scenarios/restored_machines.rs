@@ -145,6 +145,21 @@ fn a_resumed_node_whose_clock_shows_the_gap_hangs_up_by_itself() {
     assert_waits_for_the_other_holder(cluster, true);
 }
 
+/// Bug 190.
+#[test]
+fn a_node_that_is_resumed_to_when_it_was_new_is_not_taken_for_new() {
+    let mut cluster = Cluster::new_with_snapshots();
+    let snapshot = Snapshot::take(&mut cluster);
+    cluster.write([0]);
+    cluster.settle();
+    cut_apart(&cluster, HOLDER, BEHIND);
+    cluster.write([0]);
+    [HOLDER, RESTORED].into_iter().for_each(|at| cluster.cut_power(at));
+    idle(&mut cluster, 10);
+    snapshot.resume(&mut cluster, Clock::SetBack);
+    assert_waits_for_the_other_holder(cluster, true);
+}
+
 /// Otherwise the operator's word, or a vouch, for its first life would hold for its second.
 #[test]
 fn a_snapshot_that_is_resumed_twice_draws_two_trust_ids() {
