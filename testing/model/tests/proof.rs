@@ -27,7 +27,8 @@ fn no_random_walk_breaks_a_promise() {
         let replay = format!("cargo run --package parvol-model --example walk {}", walk.seed);
         assert_eq!(walk.violation, None, "`{replay}` prints every step");
     }
-    for &sight in Sight::ALL {
+    // About one vouching walk in a thousand has a needless reset, so `scenarios/restores.rs` spells one out.
+    for &sight in Sight::ALL.iter().filter(|&&sight| sight != Sight::NeedlessReset) {
         assert!(walks.iter().any(|walk| walk.sights.contains(sight)), "never reached: {}", sight.text());
     }
 }

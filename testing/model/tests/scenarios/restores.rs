@@ -153,6 +153,21 @@ fn a_dead_leader_that_returns_with_orphans_keeps_its_blocks() -> Run {
 }
 
 #[test]
+fn one_that_cannot_tell_whether_it_applied_an_orphan_is_reset() -> Run {
+    let mut world = attached(|_| {})?;
+    write(&mut world, A, P, &[A])?;
+    world.write(A, Q)?;
+    world.run_if(|envelope| envelope.slot().is_none_or(|slot| slot.0 == 2))?;
+    world.flush(A)?;
+    world.step(Step::Crash(A))?;
+    restart(&mut world, B)?;
+    vouch(&mut world, FIRST, &[B, C])?;
+    world.heal()?;
+    assert!(world.sights().contains(Sight::NeedlessReset));
+    Ok(())
+}
+
+#[test]
 fn a_leaving_voter_counts_while_its_successor_is_far_behind() -> Run {
     let mut world = attached(|_| {})?;
     [P, Q].into_iter().try_for_each(|page| write(&mut world, A, page, &[A, B, C]))?;
