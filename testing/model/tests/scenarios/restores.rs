@@ -194,6 +194,33 @@ fn two_serve_at_any_stage_of_a_move() -> Run {
     Ok(())
 }
 
+/// D has replaced C, and B and D hold that in their logs only. A dies, the target changes again, and the others restart.
+fn vouch_between_moves(retarget: impl FnOnce(&mut World) -> Run) -> Result<bool, Violation> {
+    let mut world = attached(|_| {})?;
+    replace_c(&mut world, &[A, B, C, D])?;
+    world.step(Step::Crash(A))?;
+    retarget(&mut world)?;
+    [B, D].into_iter().try_for_each(|at| restart(&mut world, at))?;
+    assert!([B, D].iter().all(|&at| voters(&world, at).contains(&2)), "the move is applied");
+    vouch(&mut world, FIRST, &[B, D])?;
+    let has_served = serves(&world, B) || serves(&world, D);
+    world.heal().map(|()| has_served)
+}
+
+/// Bug 200.
+#[test]
+fn two_serve_although_a_crash_has_unapplied_their_last_move() -> Run {
+    assert!(vouch_between_moves(|world| world.step(Step::Replace(A)))?);
+    Ok(())
+}
+
+/// If C's removal was dropped, this target sends D back to learning, and A and C are a majority.
+#[test]
+fn they_wait_if_the_next_target_takes_the_removed_voter_back() -> Run {
+    assert!(!vouch_between_moves(|world| world.set_target(&[B, C, D]))?);
+    Ok(())
+}
+
 /// Bug 125.
 #[test]
 fn an_untrusted_replica_counts_although_the_third_voter_cannot_join() -> Run {

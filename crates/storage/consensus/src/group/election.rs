@@ -68,12 +68,17 @@ impl Group {
     /// earlier removal it may have been promoted again, and must answer for all that it has stored since.
     pub(super) fn log_position(&self) -> (LogPosition, &Members) {
         let term_history = self.log.accepted.term_history.term();
-        let applied = &self.chunk_state.members;
-        let (before, last) = self.pending_members().fold((applied, applied), |(_, last), next| (last, next));
+        let (before, last) = self.last_change();
         if before.has_voter(self.me) && !last.has_voter(self.me) {
             return (LogPosition { term_history, prefix: Index(last.index.0 - 1) }, self.counted(before));
         }
         (LogPosition { term_history, prefix: self.log.accepted.known.prefix() }, self.counted(last))
+    }
+
+    /// The members before and after the last pending change. Without one, both are the applied members.
+    pub(super) fn last_change(&self) -> (&Members, &Members) {
+        let applied = &self.chunk_state.members;
+        self.pending_members().fold((applied, applied), |(_, last), next| (last, next))
     }
 
     /// The changes of members that are not applied and have no hole before them.

@@ -5,6 +5,7 @@
 //! untrusted when it enters a new era, unless that era's vouch says otherwise. Those two can then serve only below
 //! the floor, where no owner listens.
 
+use parvol_types::control::Target;
 use parvol_types::limits::{MAX_COUNTER, REPLICAS};
 use parvol_types::request::RequestError;
 use parvol_types::{Epoch, ReplicaId, Term};
@@ -187,11 +188,22 @@ impl Group {
         let mut newcomers = members.voters[REPLICAS..].iter().chain(&members.learners);
         let is_only_target = match vouch.target.generation.checked_sub(members.generation) {
             Some(0) => members.learners.iter().all(|id| vouch.target.voters.contains(id)),
-            Some(1) => *members == self.chunk_state.members && newcomers.next().is_none(),
+            Some(1) => newcomers.next().is_none() && self.is_start_of_move(members, &vouch.target),
             _ => false,
         };
         is_only_target && members.generation >= vouch.generation
             || planted!(self.settings, VouchForAnyGeneration)
+    }
+
+    /// Whether the next target's move begins with these voters, even if their entry was never committed.
+    ///
+    /// Only the last change can be in doubt, and a crash may have undone its apply. If it ended a move, any leader
+    /// makes it again, unless the next target takes a voter back. A target changes one voter, so one with a new replica does not.
+    fn is_start_of_move(&self, members: &Members, target: &Target) -> bool {
+        let (before, last) = self.last_change();
+        let is_new = |id: &ReplicaId| before.all().all(|member| member.serial < id.serial);
+        *members == self.chunk_state.members
+            || members == last && before.generation == last.generation && target.voters.iter().any(is_new)
     }
 
     /// Whether a candidate that needs the vouch to win may lead with this term history.
