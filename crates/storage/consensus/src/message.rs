@@ -97,6 +97,8 @@ pub struct LogPosition {
 /// A request for a vote.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RequestVote {
+    /// Whether the candidate counts the receiver as a voter. Otherwise the answer serves only a vouch.
+    pub is_to_voter: bool,
     /// Echoed in the vote, because a rolled-back candidate may stand twice in one term.
     pub incarnation: Incarnation,
     /// The candidate's standing.

@@ -221,6 +221,22 @@ fn they_wait_if_the_next_target_takes_the_removed_voter_back() -> Run {
     Ok(())
 }
 
+/// Bug 201.
+#[test]
+fn two_serve_although_the_learner_has_a_longer_log() -> Run {
+    let mut world = attached(|_| {})?;
+    world.step(Step::Replace(C))?;
+    // D gets the write in slot 2, and nobody gets its promotion.
+    world.write(A, P)?;
+    world.run_if(|it| it.slot().is_none_or(|slot| slot.0 <= if it.to == D { 2 } else { 1 }))?;
+    assert_eq!([B, C, D].map(|at| world.group(at).unwrap().held_slots().end.0), [2, 2, 3]);
+    world.step(Step::Crash(A))?;
+    restart(&mut world, B)?;
+    vouch(&mut world, FIRST, &[B, C, D])?;
+    assert!(serves(&world, B) || serves(&world, C) || serves(&world, D));
+    world.heal()
+}
+
 /// Bug 125.
 #[test]
 fn an_untrusted_replica_counts_although_the_third_voter_cannot_join() -> Run {

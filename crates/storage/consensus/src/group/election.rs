@@ -137,7 +137,8 @@ impl Group {
         };
         let (mine, members) = self.log_position();
         let outranks = members.voters.iter().find(|&&id| id == self.me || id == from) == Some(&self.me);
-        if self.would_elect(theirs) && !(theirs == mine && outranks && insists == Some(true)) {
+        let backs = self.would_elect(theirs) && !(theirs == mine && outranks && insists == Some(true));
+        if backs || self.is_vouched_learner() {
             self.send(from, Body::PreVoteReply(self.as_voter()));
         } else if insists.is_none() {
             self.start_pre_vote();
@@ -167,6 +168,12 @@ impl Group {
         }
     }
 
+    /// A vouch may need a learner's word that it has entered the term. It cannot stand, and the merge ignores
+    /// its log, so it gives that word even if its log is the longer.
+    fn is_vouched_learner(&self) -> bool {
+        self.vouch.is_some() && !self.log_position().1.has_voter(self.me)
+    }
+
     fn would_elect(&self, theirs: LogPosition) -> bool {
         let mine = self.log_position().0;
         theirs >= mine
@@ -176,7 +183,8 @@ impl Group {
     /// A vote is given only on entering a term, so there is at most one for each, and none to save.
     pub(super) fn on_request_vote(&mut self, from: ReplicaId, term: Term, request_vote: Box<RequestVote>) {
         self.enter_term(term);
-        if !self.would_elect(request_vote.log_position) {
+        let ignores_logs = !request_vote.is_to_voter && self.is_vouched_learner();
+        if !ignores_logs && !self.would_elect(request_vote.log_position) {
             return self.start_pre_vote();
         }
         self.save(true);

@@ -82,7 +82,7 @@ impl Group {
             vote.applied.last.index <= known.prefix() || planted!(self.settings, SkipCheckpointed);
         if let Role::Candidate(candidate) = &mut self.role
             && vote.incarnation == self.incarnation
-            && plausible
+            && (plausible || !candidate.members.has_voter(from))
         {
             if candidate.members.has_voter(from) {
                 candidate.votes.insert(from, vote);
@@ -157,13 +157,14 @@ impl Group {
             return;
         }
         let Vote { incarnation, known, damaged, .. } = self.vote(self.incarnation);
-        let request_vote =
-            Box::new(RequestVote { incarnation, log_position: self.log_position().0, known, damaged });
+        let log_position = self.log_position().0;
         let Role::Candidate(candidate) = &mut self.role else { return };
         candidate.asked_to_vote = true;
         let members = candidate.members.clone();
         for to in self.electorate(&members) {
-            self.effects.push(send(self.term, to, Body::RequestVote(request_vote.clone())));
+            let (is_to_voter, known, damaged) = (members.has_voter(to), known.clone(), damaged.clone());
+            let request_vote = RequestVote { is_to_voter, incarnation, log_position, known, damaged };
+            self.effects.push(send(self.term, to, Body::RequestVote(Box::new(request_vote))));
         }
     }
 
