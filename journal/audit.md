@@ -12,9 +12,11 @@ the documents. Its author wrote none of the system. `make audit` repeats it, and
 | 1f5ef15 | 25 parts passed, with 7,107,205 requests. **Promise 54 was broken** in `useless-disk` and `useless-link`: the node was replaced, but `status` never named it ([bug 101](bugs/101-useless-node-is-not-named.md)). The other 53 that were checked held. |
 | da45e87, d63d386 | Both passed, with the [added promises](#promises-that-were-added-later). |
 | 1d5d7ec | All 33 parts passed, with 6,822,392 requests. |
-| cd4a687, whose program is the final one | All 33 parts passed, with 8,664,583 requests. Promises 1 to 48 and 50 to 60 held, and 49 (speed) is not checked. |
+| cd4a687, whose program is 0.1.0 | All 33 parts passed, with 8,664,583 requests. Promises 1 to 48 and 50 to 60 held, and 49 (speed) is not checked. |
+| acba133 to cb4d1d5, in pieces | The first since every start is untrusted. 34 of 36 parts passed. `recipes` met an option in operate.md that no longer existed. **Promise 56 was broken** in `quick-moves`, by a stall (bug 137 or 200). |
+| eb3aea2 | 35 parts passed, with 6,710,999 requests. **Promise 56 was broken** again, by the stall of [bug 200](bugs/200-vouch-between-two-moves.md). Checking its fix found [bug 201](bugs/201-learner-with-the-longest-log.md). |
 
-Each was the first run of `make audit` on its commit. All but the last shared the machine with other suites. The audit does not provoke the README's known issues.
+Each was the first run of `make audit` on its commit. All but cd4a687 shared the machine with other suites. The audit does not provoke the README's known issues.
 In particular, **promise 57 is broken** when the new replica's disk is far slower than the writes ([bug 114](bugs/114-copy-to-a-much-slower-disk.md)), a case that
 its part [no longer tries](changed-tests.md#the-audits-part-hot-rebuilds). The table below is from the first whole run.
 
@@ -96,6 +98,15 @@ A second independent review listed the promises again, and added these with six 
 | 58 | A paused gateway refuses nothing to a client that awaits its replies, and keeps a silent client before its successor | `pauses-unix`, `pauses-tcp` |
 | 59 | A clone of a running node is refused, stays refused, and disturbs nothing | `clones` |
 | 60 | Health is never unavailable while replicas move and I/O is served | `moves-health` |
+
+A third review followed the change of C3, C8, C9 and C12. It reworded promises 21, 24 and 25, and added two. A machine that is restored with its memory cannot be made from processes, and is left to the simulator.
+
+| | Promise | Parts |
+|---|---|---|
+| 24 | Beside a dead node, one that returns serves by itself, given an owner and a manager | `second-faults`, `power` |
+| 25 | After a power cut, two replicas without an owner wait for `node trust` | `power`, `script` |
+| 61 | A disk that was restored together with the metadata gives no answer before it has caught up | `old-metadata` |
+| 62 | The loss of a machine with a node and the gateway on it needs no operator | `lost-machines` |
 
 ## What it found
 

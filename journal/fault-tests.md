@@ -22,12 +22,13 @@ very busy with other work, with a load average of 40 to 400.
 | The loss of a machine with a node and the gateway needs no operator (C9) | `node-and-gateway` |
 | Damage is never returned, is mended, and is not absence; EIO retires the disk (C10) | flipped bits, garbled packets; `repair-on-read`, `scrub`, `every-copy-damaged`, `failed-disk` |
 | A full disk still reads, trims, deletes and elects (C11) | `full-store`, `full-file-system`; random full disks |
-| No manager is needed (C12) | `no-manager`; a dead manager beside other faults |
+| No manager is needed to survive any one failure (C12) | `no-manager`; a dead manager beside other faults |
 | Repair survives its source, target and manager, and keeps racks apart; drain and remove (C13) | `interrupted-repair`; random lost and drained nodes |
 | Nothing is exposed by accident, and nonsense harms nobody (C14, C15) | `strangers`; no process may ever end by itself |
 
 Not checked here, and left to other tests: what each credential may do, block status, `parvol mount`,
-and the loss of a drive's own cache. A power cut here is a shutdown of the file system and the loss of the witness.
+a machine that is restored with its memory, and the loss of a drive's own cache. A power cut here is a shutdown of the file system.
+The load uses `--shared`, so the rule of one writing connection is left to [the audit](audit.md).
 
 ## Why not Porcupine
 
@@ -156,3 +157,41 @@ Two reviews found the same hole by reading. A node that started while no manager
 with them. If it then acknowledged writes, lost power and was restored to that shutdown, the mark cleared it. Letting peers
 void the mark only narrows the hole, since the peer that knows may be the one that is down. So such a node now waits for a
 manager. That costs a little of C12, and only time.
+*The marks have since been removed, and every start is untrusted.*
+
+## Since every start is untrusted
+C3, C8, C9 and C12 changed, so an independent review listed the promises again (the first table), [replaced the tests of the old availability](changed-tests.md#the-fault-tests-and-the-audit-now-that-every-start-is-untrusted)
+and added five scenarios. These are the first results at each commit, with the `dev` profile and a load average of 40 to 140. **No run gave a wrong answer.**
+
+| Commit | Run | Result |
+|---|---|---|
+| acba133 | The 27 scenarios, unchanged | 20 passed. Two expected the old availability. Five could not verify an idle volume of one chunk (bug 174) |
+| 6f4f8b7 | Seeds 100 to 109, and four rounds of partial faults | 11 passed. Seed 102 expected the old availability. Seeds 100 and 105 [timed out](#rounds-that-need-a-quiet-machine) |
+| eb3aea2 | All 32 scenarios and the same rounds, on tmpfs | 44 passed, with 483 faults and 788,918 reads judged. Seeds 100 and 105 timed out |
+| 8fc725e | `make faults-databases` | Both databases kept every confirmed commit |
+
+### Can the new tests fail?
+A build was made that ignores `acked` and keeps a chunk armed across sessions. `old-disk` and the audit's `old-metadata` then lost writes.
+`forgotten-takeover` passed, and so was worthless: the manager had answered the paused owner's watch before it was restored, and the owner read that when it woke.
+The scenario now restarts the manager first, and that build serves a fenced owner. `old-disk-and-metadata` passes with that build too; its image is from an earlier term, which `heard` refuses.
+
+### Rounds that need a quiet machine
+Every fifth seed has `--io-timeout 300ms`. On the loaded machine 5 to 10% of its requests timed out with no fault in force, so health rightly said degraded, and the round never saw the cluster whole.
+The first guess was that proving connections had slowed the data path. It had not: run side by side on seed 105, d0e0d35 and the new build had the same latencies in every 10 s
+(medians of 16 to 62 ms against 17 to 49, and a p90 of 188 to 302 ms against 219 to 300). Both seeds passed once on tmpfs, and later timed out there too, at a load average of 110.
+
+### How long clients wait now
+`make failover ARGS="--repeats 3"` at cb4d1d5, with the disks on tmpfs and a load average of 26 to 68. One node is dead, and another has been away for 5 s.
+Each wait runs from that one's return until all 390 chunks have acknowledged a write.
+
+| It returns from | Goal, ms | Median and range, ms |
+|---|---|---|
+| A crash | 5,000 | 1,705 (1,404 to 1,840) |
+| A power cut | 5,000 | 1,800 (1,638 to 2,009) |
+| A pause | 5,000 | 825 (804 to 825) |
+| A cut | 5,000 | 1,172 (1,149 to 1,519) |
+
+Single failures under the steady load took 277 ms for a kill, 519 for a pause, 455 for a cut and 777 for a hung disk, and a takeover 62 ms. Only 10 to 29% of those elections met a hole, or 15 to 39% with a hung disk.
+
+`make scale ARGS="--nodes 30"` ran d0e0d35 and cb4d1d5 side by side, once. Failover and the cost of a write were the same. **A cold start took 4.8 s against 1.6 s,**
+and an idle node 0.6% of a core against 0.3%. At 86 nodes these were 15.4 s and 0.9%, so the goals of 60 s and 1% may be missed at 600. Neither has been profiled.
