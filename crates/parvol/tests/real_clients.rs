@@ -5,11 +5,14 @@ mod harness;
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::thread;
 
 use clients::{Load, fio, program, script};
-use harness::{Attachment, Cluster, Process, as_root, succeed, wait_until};
+use harness::{Attachment, Cluster, Process, Signal, as_root, succeed, wait_until};
 use parvol_types::limits::MIB;
+use parvol_workers::Policy;
 use rand::RngCore;
+use rustix::process::Pid;
 use serde_json::{Value, json};
 
 const SIZE: u64 = 192 * MIB;
@@ -35,6 +38,32 @@ fn several_jobs_of_fio_write_to_a_shared_export() {
     succeed(program("nbdinfo --can multi-conn").arg(&disk.uri));
     fio(&cluster, &disk, "--rw=randrw --bs=16k --iodepth=16 --numjobs=4 --size=8m --offset_increment=41m");
     cluster.run("volume verify disk");
+}
+
+#[test]
+fn a_stream_of_bulk_moves_to_worker_threads_outlives_its_leader_and_leaves_no_thread_behind() {
+    let cluster = Cluster::start("--tls");
+    cluster.run("volume create disk --size 64M");
+    let disk = cluster.attach("disk", "");
+    let leader = format!("node-{}", cluster.first_leader("disk"));
+    let pids = || (1..=3).filter_map(|node| cluster.pid(&format!("node-{node}"))).chain([disk.process.pid()]);
+    let has_worker = |pid: Pid| {
+        let mut threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())).unwrap().flatten();
+        threads.any(|thread| fs::read(thread.path().join("comm")).is_ok_and(|name| name == b"net-worker\n"))
+    };
+    let has_cores = Policy::for_this_machine().process_threads > 0;
+    thread::scope(|scope| {
+        let fault = scope.spawn(|| {
+            pids().for_each(|pid| wait_until("a worker starts", || has_worker(pid) == has_cores));
+            cluster.signal(&leader, Signal::KILL);
+        });
+        let mut is_last = false;
+        while !is_last {
+            is_last = fault.is_finished();
+            fio(&cluster, &disk, "--rw=randwrite --bsrange=4k-4m --iodepth=32 --randrepeat=0 --loops=3");
+        }
+    });
+    wait_until("the workers end", || !pids().any(has_worker));
 }
 
 #[test]

@@ -6,9 +6,10 @@ use std::time::Duration;
 use parvol_api::{Attachment, GatewayReport};
 use parvol_client::State;
 use parvol_io::{Reactor, now};
-use parvol_tls::{Credential, Grant, TlsTransport};
+use parvol_tls::{Credential, Grant};
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{Epoch, Time};
+use parvol_workers::ThreadedTransport;
 use tracing::warn;
 
 use crate::blank_check::BlankCheck;
@@ -41,7 +42,7 @@ pub(crate) struct EventLoop<F> {
     epoch: Epoch,
     reserve_bytes: u64,
     reactor: Reactor,
-    tls_transport: TlsTransport,
+    transport: ThreadedTransport,
     data_path: DataPath<F>,
     /// While there is one, the front end stays closed.
     blank_check: Option<BlankCheck>,
@@ -61,7 +62,7 @@ impl<F: FrontEnd> EventLoop<F> {
         epoch: Epoch,
         reserve_bytes: u64,
         reactor: Reactor,
-        tls_transport: TlsTransport,
+        transport: ThreadedTransport,
         data_path: DataPath<F>,
     ) -> Self {
         Self {
@@ -69,7 +70,7 @@ impl<F: FrontEnd> EventLoop<F> {
             epoch,
             reserve_bytes,
             reactor,
-            tls_transport,
+            transport,
             data_path,
             blank_check: config.checks_blank.then(BlankCheck::default),
             began: now(),
@@ -108,8 +109,7 @@ impl<F: FrontEnd> EventLoop<F> {
                 tell(Event::LastClientLeft);
             }
             self.stall_log.update(now, &self.data_path.volume);
-            let drained =
-                |by| now >= by || self.data_path.is_idle(&self.tls_transport.over(self.reactor.net()));
+            let drained = |by| now >= by || self.data_path.is_idle(&self.transport.over(self.reactor.net()));
             let stopped = self.stop_by.is_some_and(drained);
             // Clients of a lost volume get errors for as long as they stay.
             match self.loss() {
@@ -125,13 +125,13 @@ impl<F: FrontEnd> EventLoop<F> {
                 self.stop_by,
                 Some(self.next_check),
             ];
-            self.tls_transport.wait(&mut self.reactor, deadlines.into_iter().flatten().min());
+            self.transport.wait(&mut self.reactor, deadlines.into_iter().flatten().min());
         }
     }
 
     fn step(&mut self, now: Time, tell: &dyn Fn(Event)) -> Result<(), Error> {
         let is_blank = {
-            let net = &mut self.tls_transport.over(self.reactor.net());
+            let net = &mut self.transport.over(self.reactor.net());
             if let Some(check) = &mut self.blank_check {
                 check.step(now, net, &mut self.data_path.volume)
             } else {
@@ -161,7 +161,9 @@ impl<F: FrontEnd> EventLoop<F> {
                     tell(Event::Grown(volume.layout().size_bytes));
                 }
             }
-            Message::Renewed(credential, grant) => self.tls_transport.renew(credential, *grant),
+            Message::Renewed(credential, grant) => {
+                self.transport.renew(self.reactor.net(), credential, *grant)
+            }
             Message::Deleted => return Err(Error::Deleted(self.name.clone())),
             Message::ManagerReply(reply) => volume.handle_manager_reply(now, reply),
             Message::Measure(reply) => {

@@ -11,6 +11,7 @@ use parvol_io::{Reactor, SharedMemory};
 use parvol_tls::{Callers, TlsTransport};
 use parvol_types::access::VolumeKey;
 use parvol_types::ownership::OwnerQuery;
+use parvol_workers::{Policy, ThreadedTransport};
 use tracing::warn;
 
 use crate::event_loop::{EventLoop, Message};
@@ -131,7 +132,8 @@ impl Gateway {
         tell(Event::Attached(AttachmentId { cluster: layout.cluster, volume: layout.volume, epoch }));
         let key = VolumeKey { cluster: layout.cluster, volume: layout.volume };
         let callers = if front_end.requires_tls() { Callers::UsersOf(key) } else { Callers::Anyone };
-        let tls_transport = TlsTransport::new(managers.credential().cloned(), grant, callers);
+        let tls = TlsTransport::new(managers.credential().cloned(), grant, callers);
+        let transport = ThreadedTransport::new(tls, Policy::for_this_machine());
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
         let mut may_release = !is_takeover;
         let served = start_threads(&managers, config.name.clone(), key, owner, mailbox).and_then(|queries| {
@@ -140,8 +142,7 @@ impl Gateway {
                 volume.record_commands(memory);
             }
             let data_path = DataPath { volume, front_end };
-            let mut event_loop =
-                EventLoop::new(&config, epoch, reserve_bytes, reactor, tls_transport, data_path);
+            let mut event_loop = EventLoop::new(&config, epoch, reserve_bytes, reactor, transport, data_path);
             let served = event_loop.run(&messages, queries, tell);
             may_release |= event_loop.was_ready();
             served

@@ -25,6 +25,7 @@ use parvol_io::{Reactor, now};
 use parvol_node::{Node, SpecError};
 use parvol_tls::{Callers, TlsTransport};
 use parvol_types::Incarnation;
+use parvol_workers::{Policy, ThreadedTransport};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use tracing::{error, info};
@@ -72,8 +73,9 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     let control = Control::start(managers.clone(), reporter, handle.mailbox())?;
 
     let failed = |error| plan.shared.retired.note(&label, &error);
-    let tls_transport = TlsTransport::new(plan.credential.clone(), None, Callers::Cluster);
-    let end = serve(&mut node, &mut reactor, tls_transport, &requests, &control, handle).map_err(failed)?;
+    let tls = TlsTransport::new(plan.credential.clone(), None, Callers::Cluster);
+    let transport = ThreadedTransport::new(tls, Policy::for_this_machine());
+    let end = serve(&mut node, &mut reactor, transport, &requests, &control, handle).map_err(failed)?;
     if let End::Duplicate(address) = end {
         drop(reactor);
         return start::stop_duplicate(node, address);
@@ -105,7 +107,7 @@ fn fresh_seed() -> u64 {
 fn serve(
     node: &mut Node,
     reactor: &mut Reactor,
-    mut tls_transport: TlsTransport,
+    mut transport: ThreadedTransport,
     requests: &Receiver<Request>,
     control: &Control,
     handle: &NodeHandle,
@@ -130,7 +132,7 @@ fn serve(
                 Err(spec_error) => error!("{spec_error}"),
             }
         }
-        node.step(now(), &mut tls_transport.over(reactor.net()), fresh_seed)?;
+        node.step(now(), &mut transport.over(reactor.net()), fresh_seed)?;
         // Only a step notices that the process was paused, which makes its replicas untrusted.
         measurements.into_iter().for_each(|reply| _ = reply.send(node.report()));
         if node.is_superseded() {
@@ -141,7 +143,7 @@ fn serve(
         }
         reactor.set_long_turns(node.is_streaming());
         let has_node_spec = pending_node_spec.is_some() && node.is_ready_for_node_spec();
-        tls_transport.wait(reactor, if has_node_spec { Some(now()) } else { node.deadline() });
+        transport.wait(reactor, if has_node_spec { Some(now()) } else { node.deadline() });
     }
     Ok(End::Stopped)
 }
