@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use parvol_io::{Conn, DetachedSocket, Framing, Net, NetEvent, Reactor, Remote, Sockets};
+use parvol_io::{Blocks, Conn, DetachedSocket, Framing, Net, NetEvent, Reactor, Remote, Sockets};
 use parvol_types::access::Principal;
 use parvol_types::limits::{HANDSHAKES_PER_TURN, SEAL_BYTES, SOCKET_TURN_BYTES};
 use parvol_types::{NodeId, Time, TrafficClass};
@@ -43,6 +43,7 @@ pub struct TlsTransport {
     queue: VecDeque<Conn>,
     /// Sessions to be closed, because a renewal has withdrawn the trust in their other ends.
     distrusted: Vec<Conn>,
+    blocks: Blocks,
     handshakes_this_turn: usize,
     events: VecDeque<NetEvent>,
     quiet_until: Option<Time>,
@@ -79,6 +80,11 @@ impl TlsTransport {
     pub fn wait(&mut self, reactor: &mut Reactor, deadline: Option<Time>) {
         let has_work = !self.sessions.is_empty() && self.end_turn(reactor.net());
         reactor.wait(if has_work { Some(parvol_io::now()) } else { deadline });
+    }
+
+    /// The memory that it decrypts into.
+    pub fn blocks(&mut self) -> &mut Blocks {
+        &mut self.blocks
     }
 
     /// Takes an open connection out, with its session. See [`Sockets::detach`].
@@ -193,7 +199,7 @@ impl<N: Net> TlsNet<'_, N> {
         let is_finished = self.net.remote(conn) == Remote::Finished;
         let (session, sealed) = (tls_transport.sessions.get_mut(&conn)?, self.net.inbox(conn)?);
         let was_unauthenticated = session.principal == Principal::Unauthenticated;
-        let opened = session.open(sealed).and_then(|grown| {
+        let opened = session.open(sealed, &mut tls_transport.blocks).and_then(|grown| {
             if was_unauthenticated {
                 let credential = tls_transport.credential.as_ref().expect("a session has a credential");
                 session.principal = tls_transport.callers.admit(session, credential)?;

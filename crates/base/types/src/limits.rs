@@ -38,8 +38,10 @@ pub const OFFLOAD_WINDOW_BYTES: usize = 2 << 20;
 pub const STREAMED_TRANSFER_BYTES: usize = 32 << 10;
 /// The size of the blocks of memory that a process's connections receive into.
 pub const RECEIVE_BLOCK_BYTES: usize = 512 << 10;
-/// How many used blocks a process keeps to use again.
-pub const RECEIVE_BLOCKS: usize = 8;
+/// How much of its used blocks an event loop keeps to use again.
+pub const KEPT_RECEIVE_BYTES: usize = 8 * RECEIVE_BLOCK_BYTES;
+/// The same for a worker, which frees them when it ends.
+pub const WORKER_KEPT_RECEIVE_BYTES: usize = 64 << 20;
 /// How many of a disk's operations the kernel has at once. The rest wait their turn.
 pub const DISK_DEPTH: usize = 256;
 /// The size of the buffers in huge pages that a process writes from: a store's longest batch and its header.

@@ -9,7 +9,7 @@ use bytes::BytesMut;
 use parvol_io::{Conn, Framing, Net, NetEvent, Outbox, Reactor, Remote, Scan, Waker, now};
 use parvol_tls::{Detached, TlsTransport};
 use parvol_types::Time;
-use parvol_types::limits::{BULK_TURN_BYTES, OFFLOAD_WINDOW_BYTES};
+use parvol_types::limits::{BULK_TURN_BYTES, OFFLOAD_WINDOW_BYTES, WORKER_KEPT_RECEIVE_BYTES};
 
 use crate::Policy;
 
@@ -88,7 +88,11 @@ pub struct Worker {
 impl Worker {
     pub fn new(mut reactor: Reactor, policy: Policy, sender: Sender<(Conn, Report)>, owner: Waker) -> Self {
         reactor.set_long_turns(true);
-        let (tls, connections, local_names) = Default::default();
+        let mut tls = TlsTransport::default();
+        for blocks in [reactor.net().blocks(), tls.blocks()] {
+            blocks.kept_bytes = WORKER_KEPT_RECEIVE_BYTES;
+        }
+        let (connections, local_names) = Default::default();
         Self {
             reactor,
             tls,

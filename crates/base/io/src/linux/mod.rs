@@ -25,6 +25,7 @@ pub use allocation::AllocationError;
 pub use byte_count::ByteCount;
 pub use direct::DirectDisk;
 pub use error::OpenError;
+pub use inbox::Blocks;
 pub use outbox::Outbox;
 pub use polling::Polling;
 pub use reactor::{Reactor, Waker, now};

@@ -127,6 +127,11 @@ impl Sockets {
         self.listeners.clear();
     }
 
+    /// The memory that it receives into.
+    pub fn blocks(&mut self) -> &mut Blocks {
+        &mut self.blocks
+    }
+
     /// Who is at the other end of a TCP connection.
     pub fn peer_address(&self, conn: Conn) -> Option<SocketAddr> {
         rustix::net::getpeername(self.table.get(conn)?.socket.as_ref()?).ok()??.try_into().ok()

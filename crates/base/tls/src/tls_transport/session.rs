@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::{BufRead, IoSlice, Write};
 
 use bytes::{Buf, Bytes, BytesMut};
+use parvol_io::Blocks;
 use parvol_types::access::Principal;
 use parvol_types::limits::{INBOX_BYTES, SEAL_BYTES};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -159,7 +160,7 @@ impl Session {
     }
 
     /// Decrypts until `sealed` is empty or the inbox is full. Gives whether the inbox has grown.
-    pub fn open(&mut self, sealed: &mut BytesMut) -> Result<bool, Refused> {
+    pub fn open(&mut self, sealed: &mut BytesMut, blocks: &mut Blocks) -> Result<bool, Refused> {
         let before = self.inbox.len();
         while !sealed.is_empty() && self.has_room() {
             let read_bytes = match self.tls.read_tls(&mut &sealed[..])? {
@@ -168,13 +169,11 @@ impl Session {
                 read => read,
             };
             sealed.advance(read_bytes);
-            let opened_bytes = self.tls.process_new_packets()?.plaintext_bytes_to_read();
-            if self.inbox.capacity() - self.inbox.len() < opened_bytes {
-                self.inbox.reserve(opened_bytes + sealed.len());
-            }
+            self.tls.process_new_packets()?;
             let mut reader = self.tls.reader();
             while let Ok(opened @ [_, ..]) = reader.fill_buf() {
-                self.inbox.extend_from_slice(opened);
+                let room = self.expected_bytes.saturating_sub(self.inbox.len()).max(sealed.len());
+                blocks.extend(&mut self.inbox, room, opened);
                 let len = opened.len();
                 reader.consume(len);
             }
