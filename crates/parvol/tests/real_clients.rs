@@ -54,7 +54,7 @@ fn a_stream_of_bulk_moves_to_worker_threads_outlives_its_leader_and_leaves_no_th
     let has_cores = Policy::for_this_machine().process_threads > 0;
     thread::scope(|scope| {
         let fault = scope.spawn(|| {
-            pids().for_each(|pid| wait_until("a worker starts", || has_worker(pid) == has_cores));
+            wait_until("a worker starts", || has_worker(cluster.pid(&leader).unwrap()) == has_cores);
             cluster.signal(&leader, Signal::KILL);
         });
         let mut is_last = false;

@@ -34,8 +34,6 @@ pub const BULK_TURN_BYTES: usize = 64 << 10;
 pub const LONG_BULK_TURN_BYTES: usize = 256 << 10;
 /// A worker stops receiving on a connection while its loop has this much of its messages to take.
 pub const OFFLOAD_WINDOW_BYTES: usize = 2 << 20;
-/// A transfer this long holds more than one page. Only such transfers count towards offloading a connection.
-pub const STREAMED_TRANSFER_BYTES: usize = 32 << 10;
 /// The size of the blocks of memory that a process's connections receive into.
 pub const RECEIVE_BLOCK_BYTES: usize = 512 << 10;
 /// How much of its used blocks an event loop keeps to use again.

@@ -12,11 +12,13 @@ pub struct Policy {
     pub process_threads: usize,
     /// The most workers of one loop. Further connections share them.
     pub loop_threads: usize,
-    /// A connection is offloaded once its long transfers add up to this much in one `period`.
-    pub streamed_bytes: usize,
-    /// How often the loop looks for such connections.
+    /// How often a loop considers offloading.
     pub period: Duration,
-    /// It comes back after this long at under a quarter of that rate.
+    /// It does so if it has been busy for this much of that time. With time to spare, workers only cost cores.
+    pub busy_percent: u32,
+    /// It offloads each connection whose long transfers add up to this much in that time.
+    pub streamed_bytes: usize,
+    /// A connection comes back after this long at under three quarters of the rate that the loop managed by itself.
     pub linger: Duration,
 }
 
@@ -31,8 +33,9 @@ impl Policy {
         Self {
             process_threads: cores.saturating_sub(RESERVED_CORES) / 2,
             loop_threads: 4,
-            streamed_bytes: 2 << 20,
-            period: Duration::from_millis(20),
+            period: Duration::from_millis(40),
+            busy_percent: 85,
+            streamed_bytes: 256 << 10,
             linger: Duration::from_millis(500),
         }
     }

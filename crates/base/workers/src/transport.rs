@@ -8,7 +8,7 @@ use parvol_types::Time;
 
 use crate::offloaded::Offloaded;
 use crate::pool::Pool;
-use crate::worker::{Command, Report};
+use crate::worker::{Command, Report, Settings};
 use crate::{Policy, ThreadedNet};
 
 /// The TLS state and the workers of one event loop. It is used like a [`TlsTransport`].
@@ -61,7 +61,8 @@ impl ThreadedTransport {
         let has_work = !self.events.is_empty() || self.offloaded.values().any(Offloaded::was_held_back);
         self.tls.wait(reactor, if has_work { Some(now) } else { deadline });
         for (&conn, it) in &mut self.offloaded {
-            if it.begin_turn(reactor.turn_bytes()) {
+            // With the copying done elsewhere, twice as much takes the loop as long.
+            if it.begin_turn(2 * reactor.turn_bytes()) {
                 self.events.push_back(NetEvent::Received(conn));
             }
         }
@@ -87,11 +88,16 @@ impl ThreadedTransport {
 
     fn offload_streaming_connections(&mut self, now: Time, reactor: &mut Reactor) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
-        for (conn, framing) in reactor.net().take_streaming(self.policy.streamed_bytes_in(elapsed)) {
+        let streaming = reactor.net().take_streaming(self.policy.streamed_bytes_in(elapsed));
+        if elapsed.saturating_sub(reactor.take_idle_time()) * 100 < elapsed * self.policy.busy_percent {
+            return;
+        }
+        for (conn, framing, bytes) in streaming {
+            let least_bytes = (bytes as f64 * self.policy.linger.div_duration_f64(elapsed) * 0.75) as usize;
             let Some(worker) = self.pool.assign(&self.policy, reactor.waker()) else { return };
             self.offloaded.insert(conn, Offloaded::new(&self.tls.over(reactor.net()), conn, worker));
             let detached = self.tls.detach(reactor.net(), conn).expect("it was just seen to be open");
-            self.pool.send(worker, Command::Attach(conn, detached.into(), framing));
+            self.pool.send(worker, Command::Attach(conn, detached.into(), Settings { framing, least_bytes }));
         }
     }
 

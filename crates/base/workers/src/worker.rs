@@ -18,7 +18,7 @@ const PARTIAL_EVERY: Duration = Duration::from_millis(1);
 
 /// From a loop to its worker. Connections go by the loop's names. The owner of a connection bounds what it sends.
 pub enum Command {
-    Attach(Conn, Box<Detached>, Framing),
+    Attach(Conn, Box<Detached>, Settings),
     Send(Conn, Outbox),
     /// This much of the messages has been taken.
     Taken(Conn, usize),
@@ -26,6 +26,12 @@ pub enum Command {
     Return(Conn),
     Close(Conn),
     Stop,
+}
+
+pub struct Settings {
+    pub framing: Framing,
+    /// The connection goes back if it streams less in one [`Policy::linger`].
+    pub least_bytes: usize,
 }
 
 /// From a worker to its loop.
@@ -50,7 +56,7 @@ pub struct Status {
 struct Connection {
     /// The loop's name for it.
     name: Conn,
-    framing: Framing,
+    settings: Settings,
     attached_at: Time,
     reported_input_at: Time,
     /// Passed on, and not yet taken.
@@ -148,7 +154,7 @@ impl Worker {
 
     fn execute(&mut self, now: Time, command: Command) -> ControlFlow<()> {
         match command {
-            Command::Attach(name, detached, framing) => self.attach(now, name, *detached, framing),
+            Command::Attach(name, detached, settings) => self.attach(now, name, *detached, settings),
             Command::Send(name, outbox) => {
                 if let Some((conn, it)) = self.find(name) {
                     it.queued_bytes += outbox.len();
@@ -180,7 +186,7 @@ impl Worker {
         ControlFlow::Continue(())
     }
 
-    fn attach(&mut self, now: Time, name: Conn, detached: Detached, framing: Framing) {
+    fn attach(&mut self, now: Time, name: Conn, detached: Detached, settings: Settings) {
         let conn = self.reactor.net().reserve();
         self.tls.attach(self.reactor.net(), conn, detached);
         let (reported_input_at, untaken_bytes, queued_bytes, reported) = Default::default();
@@ -189,7 +195,7 @@ impl Worker {
             conn,
             Connection {
                 name,
-                framing,
+                settings,
                 attached_at: now,
                 reported_input_at,
                 untaken_bytes,
@@ -216,7 +222,7 @@ impl Worker {
         let inbox = net.inbox(conn).expect("it is open");
         let mut whole_bytes = 0;
         let next = loop {
-            let next = (it.framing)(&inbox[whole_bytes..]);
+            let next = (it.settings.framing)(&inbox[whole_bytes..]);
             let next_bytes = if let Some(Scan::Whole(bytes)) = next { bytes } else { 0 };
             whole_bytes += next_bytes;
             // The loop takes a batch in one turn, so a long one would keep urgent writes waiting.
@@ -249,9 +255,11 @@ impl Worker {
 
     fn give_up_quiet_connections(&mut self, now: Time) {
         let since = std::mem::replace(&mut self.reviewed_at, now);
-        let streaming = self.reactor.net().take_streaming(self.policy.streamed_bytes_in(now - since) / 4);
+        let streaming = self.reactor.net().take_streaming(0);
         for (conn, it) in &self.connections {
-            if it.attached_at <= since && !streaming.iter().any(|(busy, _)| busy == conn) {
+            let is_busy =
+                streaming.iter().any(|&(of, _, bytes)| of == *conn && bytes >= it.settings.least_bytes);
+            if it.attached_at <= since && !is_busy {
                 self.reports.send(it.name, Report::WantsReturn);
             }
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 
 use bytes::BytesMut;
-use parvol_types::limits::{INBOX_BYTES, STREAMED_TRANSFER_BYTES};
+use parvol_types::limits::INBOX_BYTES;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 
@@ -91,7 +91,7 @@ impl Connection {
     }
 
     pub fn note_transfer(&mut self, bytes: usize) {
-        if bytes >= STREAMED_TRANSFER_BYTES && !self.is_urgent {
+        if self.is_bulk(bytes) {
             self.streamed_bytes += bytes;
         }
     }

@@ -48,6 +48,7 @@ pub struct Reactor {
     rings: Vec<Weak<RefCell<Ring>>>,
     waker: Waker,
     poller: Poller,
+    idle: Duration,
 }
 
 impl Reactor {
@@ -64,7 +65,13 @@ impl Reactor {
     /// The same in two steps: it does all that can fail, and leaves another thread to finish.
     pub fn for_thread(waker: Waker) -> io::Result<impl FnOnce() -> Self + Send> {
         let epoll = Sockets::create_epoll(&waker.0.eventfd)?;
-        Ok(|| Self { sockets: Sockets::new(epoll), rings: Vec::new(), waker, poller: Poller::new() })
+        Ok(|| Self {
+            sockets: Sockets::new(epoll),
+            rings: Vec::new(),
+            waker,
+            poller: Poller::new(),
+            idle: Duration::ZERO,
+        })
     }
 
     /// Its connections and listeners.
@@ -108,15 +115,24 @@ impl Reactor {
         self.sockets.io_budget.turn_bytes()
     }
 
+    /// How long it has polled or slept since the last call.
+    pub fn take_idle_time(&mut self) -> Duration {
+        std::mem::take(&mut self.idle)
+    }
+
     /// Sends and starts what is queued, bulk a ration at a time, until the net or a disk has something
     /// to poll, a watched descriptor has new input, the waker is used, or the deadline has passed. With a
     /// deadline that has passed, it still takes in what has arrived.
     pub fn wait(&mut self, deadline: Option<Time>) {
         self.send_and_write();
-        let mut poll_until = None;
+        let (mut poll_until, mut idle_since) = (None, None);
         let mut timeout = Some(Duration::ZERO);
         loop {
             self.sockets.wait(timeout);
+            if let Some(since) = &mut idle_since {
+                let now = now();
+                self.idle += now - std::mem::replace(since, now);
+            }
             let has_long_writes = self.any_disk(Ring::has_long_writes);
             let news = self.sockets.turn(has_long_writes) | self.turn_disks() | self.waker.take();
             let now = now();
@@ -128,7 +144,9 @@ impl Reactor {
                 return;
             }
             let poll_until = *poll_until.get_or_insert_with(|| now + self.poller.window(now));
-            timeout = if has_long_writes || self.sockets.has_work() {
+            let has_work = has_long_writes || self.sockets.has_work();
+            idle_since = idle_since.or(Some(now)).filter(|_| !has_work);
+            timeout = if has_work {
                 self.send_and_write();
                 Some(Duration::ZERO)
             } else if now < poll_until {

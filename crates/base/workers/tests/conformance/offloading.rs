@@ -15,19 +15,23 @@ fn exchange(rig: &mut Rig, dialled: Conn, payload: &Payload) {
 }
 
 #[test]
-fn a_stream_gets_workers_that_end_with_it_and_single_pages_get_none() {
-    let policy =
-        Policy { streamed_bytes: 1024, linger: Duration::from_millis(100), ..Policy::for_cores(1024) };
+fn a_stream_gets_workers_that_end_with_it_and_short_messages_get_none() {
+    let policy = Policy {
+        busy_percent: 0,
+        streamed_bytes: 1024,
+        linger: Duration::from_millis(100),
+        ..Policy::for_cores(1024)
+    };
     let rig = &mut Rig::new(Mode::Threaded, true, policy);
     let threads = |rig: &Rig| [&rig.caller, &rig.callee].map(|end| end.transport.threads());
     let (dialled, accepted) = rig.connect();
     rig.callee.start_reading(accepted);
-    let (page, large) = (random_payload(16 << 10), random_payload(1 << 20));
+    let (short, large) = (random_payload(4 << 10), random_payload(1 << 20));
     for _ in 0..500 {
-        exchange(rig, dialled, &page);
+        exchange(rig, dialled, &short);
         assert_eq!(threads(rig), [0, 0]);
     }
-    for (payload, expected) in [(&large, [1, 1]), (&page, [0, 0])] {
+    for (payload, expected) in [(&large, [1, 1]), (&short, [0, 0])] {
         rig.until(|rig| {
             exchange(rig, dialled, payload);
             threads(rig) == expected

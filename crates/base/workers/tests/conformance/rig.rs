@@ -35,7 +35,14 @@ pub fn in_every_mode(test: impl Fn(&mut Rig)) {
 
 pub fn eager(process_threads: usize) -> Policy {
     let period = Duration::from_nanos(1);
-    Policy { process_threads, loop_threads: 2, streamed_bytes: 0, period, ..Policy::for_cores(1) }
+    Policy {
+        process_threads,
+        loop_threads: 2,
+        busy_percent: 0,
+        streamed_bytes: 0,
+        period,
+        ..Policy::for_cores(1)
+    }
 }
 
 pub fn random_payload(bytes: usize) -> Payload {

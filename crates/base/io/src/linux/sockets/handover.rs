@@ -59,15 +59,17 @@ impl Sockets {
     }
 
     /// The open, framed connections that are not urgent, and whose long transfers since the last call add up to
-    /// at least this much.
-    pub fn take_streaming(&mut self, least_bytes: usize) -> Vec<(Conn, Framing)> {
+    /// at least this much, each with that sum.
+    pub fn take_streaming(&mut self, least_bytes: usize) -> Vec<(Conn, Framing, usize)> {
         if !std::mem::take(&mut self.io_budget.has_moved_bulk) && least_bytes > 0 {
             return Vec::new();
         }
         let streaming = self.table.0.iter_mut().filter_map(|(_, it)| {
-            let is_streaming = std::mem::take(&mut it.streamed_bytes) >= least_bytes;
+            let bytes = std::mem::take(&mut it.streamed_bytes);
             let may_move = it.socket.is_some() && !it.hung_up && !it.is_urgent;
-            it.framing.filter(|_| is_streaming && may_move).map(|framing| (Conn(it.id), framing))
+            it.framing
+                .filter(|_| bytes >= least_bytes && may_move)
+                .map(|framing| (Conn(it.id), framing, bytes))
         });
         streaming.collect()
     }
