@@ -51,8 +51,10 @@ impl Net for ThreadedNet<'_> {
     }
 
     fn set_class(&mut self, conn: Conn, class: TrafficClass) {
-        if class == TrafficClass::Urgent {
-            self.transport.recall(self.sockets, conn);
+        if class == TrafficClass::Urgent
+            && let Some(it) = self.transport.offloaded.get_mut(&conn)
+        {
+            it.recall(&self.transport.pool);
         }
         self.inline().set_class(conn, class);
     }

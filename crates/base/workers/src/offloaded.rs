@@ -8,7 +8,7 @@ use parvol_types::access::Principal;
 use parvol_types::limits::OFFLOAD_WINDOW_BYTES;
 
 use crate::pool::{Pool, WorkerId};
-use crate::worker::{Command, Status};
+use crate::worker::{Command, Status, window_bytes};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -29,7 +29,7 @@ pub struct Offloaded {
     status: Status,
     /// What the worker has been given since.
     unreported_bytes: usize,
-    /// The rest of the batch that is being taken, and its first length.
+    /// The rest of the batch that is being taken, and its share of the window.
     inbox: BytesMut,
     batch_bytes: usize,
     batches: VecDeque<BytesMut>,
@@ -95,9 +95,11 @@ impl Offloaded {
     pub fn inbox(&mut self) -> &mut BytesMut {
         if self.inbox.is_empty() {
             self.was_held_back = self.turn_bytes == 0 && !self.batches.is_empty() && !self.is_closed();
-            self.inbox = if self.was_held_back { None } else { self.batches.pop_front() }.unwrap_or_default();
-            self.taken_bytes += std::mem::replace(&mut self.batch_bytes, self.inbox.len());
-            self.turn_bytes = self.turn_bytes.saturating_sub(self.batch_bytes);
+            let next = if self.was_held_back { None } else { self.batches.pop_front() };
+            let next_bytes = next.as_ref().map_or(0, |batch| window_bytes(batch.len()));
+            self.taken_bytes += std::mem::replace(&mut self.batch_bytes, next_bytes);
+            self.inbox = next.unwrap_or_default();
+            self.turn_bytes = self.turn_bytes.saturating_sub(self.inbox.len());
         }
         &mut self.inbox
     }

@@ -16,11 +16,16 @@ use crate::Policy;
 /// How often the loop hears that a long message is still arriving.
 const PARTIAL_EVERY: Duration = Duration::from_millis(1);
 
+/// How much of the window a batch takes. Even a short one keeps a whole receive block alive.
+pub fn window_bytes(batch_bytes: usize) -> usize {
+    batch_bytes.max(OFFLOAD_WINDOW_BYTES / 64)
+}
+
 /// From a loop to its worker. Connections go by the loop's names. The owner of a connection bounds what it sends.
 pub enum Command {
     Attach(Conn, Box<Detached>, Settings),
     Send(Conn, Outbox),
-    /// This much of the messages has been taken.
+    /// This much of the window is free again.
     Taken(Conn, usize),
     /// Answered by `Returned`, unless `Closed` is on its way.
     Return(Conn),
@@ -227,7 +232,7 @@ impl Worker {
             whole_bytes += next_bytes;
             // The loop takes a batch in one turn, so a long one would keep urgent writes waiting.
             if whole_bytes >= BULK_TURN_BYTES || next_bytes == 0 && whole_bytes > 0 {
-                it.untaken_bytes += whole_bytes;
+                it.untaken_bytes += window_bytes(whole_bytes);
                 it.reported_input_at = now;
                 self.reports
                     .send(it.name, Report::Messages(inbox.split_to(std::mem::take(&mut whole_bytes))));

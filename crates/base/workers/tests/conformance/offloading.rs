@@ -46,6 +46,7 @@ fn an_urgent_connection_stays_on_the_loop() {
     rig.callee.start_reading(accepted);
     assert_eq!(rig.caller.transport.threads(), 1);
     rig.caller.net().set_class(dialled, TrafficClass::Urgent);
+    rig.until(|rig| rig.caller.transport.threads() == 0);
     exchange(rig, dialled, &random_payload(1 << 20));
     assert_eq!(rig.caller.transport.threads(), 0);
 }

@@ -4,7 +4,7 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 
 use super::Sockets;
 use crate::linux::connection::{Connection, READABLE};
-use crate::{Conn, Framing, NetEvent};
+use crate::{Conn, Framing, NetEvent, Remote};
 
 /// An open socket with its inbox and its unsent bytes, between two threads. Dropping it closes the socket.
 pub struct DetachedSocket(Connection);
@@ -35,10 +35,10 @@ impl Sockets {
     /// Gives a connection a reserved name. `Drained` follows once it has nothing to send.
     pub fn attach(&mut self, conn: Conn, DetachedSocket(detached): DetachedSocket) {
         let it = self.table.get_mut(conn).expect("the name is reserved");
-        let Connection { id, active, unflushed, watched, .. } = *it;
+        let Connection { id, active, unflushed, watched, is_urgent, .. } = *it;
         let hung_up = it.hung_up || detached.hung_up;
-        let may_half_close = if it.hung_up { it.may_half_close } else { true } && detached.may_half_close;
-        *it = Connection { id, active, unflushed, watched, hung_up, may_half_close, ..detached };
+        let may_half_close = detached.may_half_close && it.remote() != Remote::Gone;
+        *it = Connection { id, active, unflushed, watched, is_urgent, hung_up, may_half_close, ..detached };
         (it.blocked, it.behind, it.streamed_bytes) = (false, true, 0);
         it.is_paused = false;
         let socket = it.socket.as_ref().expect("only an open connection is detached");
