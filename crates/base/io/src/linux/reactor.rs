@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use parvol_types::Time;
@@ -128,7 +128,8 @@ impl Reactor {
         let (mut poll_until, mut idle_since) = (None, None);
         let mut timeout = Some(Duration::ZERO);
         loop {
-            self.sockets.wait(timeout);
+            let may_sleep = timeout != Some(Duration::ZERO) && self.waker.prepare_to_sleep();
+            self.sockets.wait(if may_sleep { timeout } else { Some(Duration::ZERO) });
             if let Some(since) = &mut idle_since {
                 let now = now();
                 self.idle += now - std::mem::replace(since, now);
@@ -181,9 +182,14 @@ impl Reactor {
 #[derive(Clone, Debug)]
 pub struct Waker(Arc<Bell>);
 
+/// A loop that is awake looks at the state by itself, so waking it takes no system call.
+const AWAKE: u8 = 0;
+const ASLEEP: u8 = 1;
+const RUNG: u8 = 2;
+
 #[derive(Debug)]
 struct Bell {
-    rung: AtomicBool,
+    state: AtomicU8,
     /// Never read: each write is a new edge.
     eventfd: OwnedFd,
 }
@@ -192,17 +198,22 @@ impl Waker {
     /// For [`Reactor::with_waker`].
     pub fn new() -> io::Result<Self> {
         let eventfd = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        Ok(Self(Arc::new(Bell { rung: AtomicBool::new(false), eventfd })))
+        Ok(Self(Arc::new(Bell { state: AtomicU8::new(AWAKE), eventfd })))
     }
 
     /// What the caller did before this is visible to the loop once its wait has ended.
     pub fn wake(&self) {
-        if !self.0.rung.swap(true, Ordering::AcqRel) {
+        if self.0.state.swap(RUNG, Ordering::AcqRel) == ASLEEP {
             rustix::io::write(&self.0.eventfd, &1u64.to_ne_bytes()).expect("the counter has 64 bits");
         }
     }
 
+    /// False if it has been used since the last [`Self::take`].
+    fn prepare_to_sleep(&self) -> bool {
+        self.0.state.compare_exchange(AWAKE, ASLEEP, Ordering::AcqRel, Ordering::Acquire).is_ok()
+    }
+
     fn take(&self) -> bool {
-        self.0.rung.swap(false, Ordering::AcqRel)
+        self.0.state.swap(AWAKE, Ordering::AcqRel) == RUNG
     }
 }
