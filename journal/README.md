@@ -246,6 +246,12 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [240](bugs/240-repeated-vouch-elects-two-pairs.md): A vouch for four replicas, repeated for three, let two pairs elect.
 - [241](bugs/241-vouched-clone-outlives-a-readmission.md): A clone that was vouched for kept its vote after its original had been readmitted.
 - [139](bugs/139-metrics-after-a-pause.md): Just after a pause, a node's metrics said that it could vote.
+- [152](bugs/152-vouched-pair-waits-for-a-hung-voter.md): A vouched pair waited for the entries of a voter whose reads hang.
+- [153](bugs/153-write-from-before-a-restore.md): A write from before a gateway's restore can land on a later one.
+- [154](bugs/154-lease-without-slack.md): An idle node with a slow clock kept losing all its peers.
+- [155](bugs/155-vouch-names-a-hung-disk.md): A vouch that named a hung disk held up a moving chunk.
+- [156](bugs/156-recovered-chunk-without-a-leader.md): After a recovery, two voters never heard of the third.
+- [157](bugs/157-moves-that-no-vouch-covers.md): Two kinds of move that no vouch covers.
 - [160](bugs/160-late-write-of-a-replaced-client.md): A replaced client's late write undid its successor's.
 - [161](bugs/161-order-after-many-segments.md): After 4,096 TCP segments, an earlier write won.
 - [165](bugs/165-delete-without-a-terminal.md): `volume delete` asked nothing when there was no terminal.

@@ -582,18 +582,19 @@ See [restored-disks.md](restored-disks.md). No limit and no seed changed. A *bys
 
 ## The simulator under the rule that every start is untrusted
 
-No check of an answer has changed, except that a gateway which was restored and has stopped may fail a request as refused.
+No check of an answer has changed, except that a gateway which was restored and has stopped may fail a request as refused, or one beyond the size that it remembers.
 
 | Test or demand | What it asserted | Why that is now wrong | What asserts as much now |
 |---|---|---|---|
 | `known_issue_all_rollbacks_but_that_of_a_disk_alone_give_wrong_answers` | Bugs 44, 45, 47 and 65 occur. | They are fixed. | `the_rule_that_trusts_a_witness_is_caught` finds each with the old rule planted. The fixed seeds must pass every kind of rollback. |
 | `three_old_disks_fail_the_audit` | The audit reports the lost write. | A leader no longer serves the owner that it was promised to, so the audit stalls. | The same violation, from the audit's read by a new owner. |
-| `a_leader_that_cannot_read_its_entries_lets_the_others_stand_first` | Unchanged. | The write was never admitted, since no connection could be proved behind the cut. | An earlier write opens the connections. |
+| `a_leader_that_cannot_read_its_entries_lets_the_others_stand_first` | Unchanged. | The leader never stored the write, since it gets no proof through the cut. | The cut comes 20 ms later, and still loses the ack. |
 | `a_repair_does_not_undo_what_a_copy_has_brought`, `a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries` | Unchanged. | The node that each is about lost all its peers and stopped its replica, so the case was not reached. | A fourth node stays its peer. |
 | `a_leader_without_descriptors_loses_its_chunk_beside_a_log_only_follower` | A takeover ends with no operator. | One voter is broken, another has restarted and the owner is gone, which C9 lets wait. | The operator trusts the restarted node first. The limit is the same. |
 | `missing_defences_against_old_metadata_are_caught` | Repeated epochs give a wrong answer. | An owner now stops when a chunk has commands that it did not send. | The same assertion, with that defence removed too. |
 | The scenarios' `write` | It waited for ever. | | It fails after a minute. |
-| The operator in seeds | It trusted an untrusted voter beside a broken node, unless an audit had seen the owner's session. | It excused too much after a takeover, and too little beside a replica that its running node does not hold. | It acts only if a voter is on the broken node or is gone from its own, another is untrusted and has lost no data, and the owner has not armed the chunk or no manager is up. It may do so in any demand that has the usual limit, which then starts again, at most twice. |
+| The operator in seeds | It trusted an untrusted voter beside a broken node, unless an audit had seen the owner's session. | It excused too much after a takeover, and too little beside a replica that its running node does not hold. | It acts only if a voter is on the broken node or is gone from its own, another is untrusted and has lost no data, and the owner has not armed the chunk or no manager is up, or no vouch can hold: the target has changed again, or a pending resize keeps the newcomer from the owner. It may do so in any demand that has the usual limit, which then starts again, at most twice. |
+| A gateway's restore in seeds | It could follow at once, with requests in flight. | It is not wrong: it found [open bug 153](bugs/153-write-from-before-a-restore.md). | That bug's `known_issue_` test. Seeds now break such a gateway's connections and keep it off for 2 s, or replace it if a leader is then paused or has undecided entries. |
 | An outage without a manager | The manager was stopped in half of all outages. | A restored gateway's successor needs it to attach. | It stays up if a takeover is under way. |
 | `a_hot_page_is_pipelined_with_one_name_each`, and the twin in `client/src/overlap/tests.rs` | 64 writes to a page are in flight, and a chain of names is enough. | [Bug 151](bugs/151-order-around-a-forgotten-number.md). | `a_hot_page_is_pipelined`: still 64, with 63 names. The twin also demands a direct name, except between trims. |
 ## The floor of a vouch

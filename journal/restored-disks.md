@@ -71,7 +71,7 @@ The first write on a new connection also waits for a round of pings.
 ## Where the build departs from the first design
 | First design | Built | Why |
 |---|---|---|
-| Hanging up on a peer also closes the connections that it dialled. | Those have a lease of 4 s, which only that peer's pings renew. | It bounds how long a snapshot's connections work, whatever this node's own pings do. |
+| Hanging up on a peer also closes the connections that it dialled. | Those have a lease of 5 s, which only that peer's pings renew. | It bounds how long a snapshot's connections work, whatever this node's own pings do. |
 | Only peers' connections are proved. | A gateway's are too, before it may change anything. | A restored leader must make no entry. |
 | Step 1 leaves the consensus code alone. | A node writes its entries and term histories only once a peer has echoed a challenge. | A restored leader gave two entries one name ([134](bugs/134-restored-leader-names-two-entries-alike.md)). The small model could not show it. |
 | A peer on the same host proves nothing, unless shared hosts are allowed. | It counts until the node has had peers on two other hosts. | Until then it may be all that one failure leaves. |
@@ -94,6 +94,6 @@ In a cluster of three, the last node loses both peers when two fail, and so beco
 Scenarios that need a trusted survivor therefore add a fourth node without replicas.
 
 ## What remains
-A peer cannot notice a restore with memory that takes under about 4 s with no ping in between, nor one during which it was frozen with its clock, if the restored clock is set back too.
+A peer cannot notice a restore with memory that takes under about 5 s with no ping in between, nor one during which it was frozen with its clock, if the restored clock is set back too.
 An owner that lives on then stalls, and reads nothing stale. If the owner and the other holder of a write are lost as well, the next owner may not see that write.
 No protocol that acknowledges on two disks avoids this: what is left looks exactly like one failure, which must be outlasted. [restore-review.md](restore-review.md#what-else-remains) lists what else remains.

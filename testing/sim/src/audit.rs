@@ -141,6 +141,8 @@ impl Simulation {
         }
         self.compare_replicas()?;
         self.expect_owners_to_vouch();
+        // No audit finds all damage.
+        self.victim.take_if(|victim| !self.machines[victim.0 as usize - 1].is_damaged);
         count("audits", 1);
         Ok(())
     }

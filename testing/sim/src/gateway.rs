@@ -343,7 +343,10 @@ impl Gateway {
         self.volume.call(move |volume, net| volume.step(clock, net));
         match self.volume.state() {
             State::Ready => history.owned(self.epoch),
-            State::Restored { .. } if self.is_restored => _ = self.noticed_restore_at.get_or_insert(now),
+            // A decision that reuses the number of a forgotten write is invalid.
+            State::Restored { .. } | State::Broken { .. } if self.is_restored => {
+                _ = self.noticed_restore_at.get_or_insert(now)
+            }
             State::Restored { chunk } => panic!("chunk {chunk} has commands that its owner did not send"),
             State::Broken { chunk } => panic!("a node refused a command for chunk {chunk} as invalid"),
             State::Attaching | State::Fenced { .. } => {}
@@ -377,6 +380,10 @@ impl Gateway {
     ) -> Result<(), Violation> {
         match answer {
             Err(Failure::Refused) if self.is_restored && self.volume.standing_failure().is_some() => Ok(()),
+            // The volume has grown since the snapshot.
+            Err(Failure::BeyondEnd) if self.is_restored => {
+                history.answer(turn, &Err(Failure::TimedOut { certain: true }))
+            }
             _ => history.answer(turn, answer),
         }
     }

@@ -138,7 +138,7 @@ impl Simulation {
     }
 
     /// Does what `parvol status` and docs/operate.md tell the operator to do. The first recovery misses `silent`.
-    pub(crate) fn recover_until_current(&mut self, mut silent: Option<NodeId>) -> Result<(), Violation> {
+    pub fn recover_until_current(&mut self, mut silent: Option<NodeId>) -> Result<(), Violation> {
         for _ in 0..=MOST_RECOVERIES {
             self.control.hidden = silent.into_iter().collect();
             self.run_for(REPORTING + 4 * self.plan.control_pause)?;

@@ -399,6 +399,24 @@ fn nor_does_one_in_the_target_of_restored_metadata() {
     });
 }
 
+/// Bug 135. A and B are frozen while a clone of B's disk serves with C.
+#[test]
+fn the_original_of_a_vouched_clone_serves_no_owner() {
+    guards(&[Mistake::Node(NodeFault::TrustedInEveryEra)], |cluster, [a, b, c]| {
+        [a, b].into_iter().for_each(|node| cluster.inflict(Fault::SaveMemory, node));
+        [a, b].into_iter().for_each(|node| cluster.inflict(Fault::PowerLoss, node));
+        cluster.cure(Fault::PowerLoss, b);
+        cluster.owner_host(VOLUME).cut_to(&cluster.host(a));
+        write(cluster, PAGE)?;
+        cluster.inflict(Fault::PowerLoss, c);
+        cluster.hide_from_manager(&[b]);
+        [b, a].into_iter().for_each(|node| cluster.resume(node, true));
+        take_over(cluster)?;
+        cluster.hide_from_manager(&[]);
+        heal_and_audit(cluster)
+    });
+}
+
 /// It writes as often as it has forgotten, so the numbers alone do not tell.
 #[test]
 fn a_restored_gateway_is_not_told_that_another_write_was_its_own() {
@@ -447,4 +465,22 @@ fn a_restored_gateways_writes_keep_their_order_around_a_forgotten_number() -> Ou
     owner.reconnect_to(&leaders_host);
     cluster.run_for(A_WHILE)?;
     cluster.read_everything()
+}
+
+/// Bug 153. Of two forgotten writes the first is lost, and the second arrives after the restored gateway's own.
+#[test]
+fn known_issue_a_write_that_was_sent_before_a_gateways_restore_lands_on_a_later_one() -> Outcome {
+    let (mut cluster, [leader, _, _]) =
+        start(Plan { faults: vec![Fault::RestoreGateways], ..Plan::plain(1) })?;
+    let (owner, leaders_host) = (cluster.owner_host(VOLUME), cluster.host(leader));
+    let (large, small) = (Range::new(0, 256 * KIB), Range::new(0, 512));
+    cluster.inflict(Fault::SaveGateways, leader);
+    owner.cut_large_packets_to(&leaders_host);
+    [large, small].into_iter().try_for_each(|range| cluster.write(VOLUME, range))?;
+    cluster.run_for(Duration::from_millis(2))?;
+
+    cluster.inflict(Fault::RestoreGateways, leader);
+    write(&mut cluster, small)?;
+    assert!(matches!(cluster.read_everything(), Err(Violation::Missed { .. })));
+    Ok(())
 }

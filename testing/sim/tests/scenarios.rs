@@ -8,7 +8,7 @@ use parvol_client::Request;
 use parvol_io::virt::Latency;
 use parvol_sim::{Capacity, Fault, Plan, Simulation, Violation};
 use parvol_types::limits::{KIB, MIB, MIN_STORE_BYTES};
-use parvol_types::{ChunkId, NodeId, Range};
+use parvol_types::{ChunkId, NodeId, Range, VolumeId};
 
 use self::common::{CHUNK, LONG, Outcome, PAGE, VOLUME, cut, write};
 
@@ -298,12 +298,13 @@ fn a_leader_that_can_read_nothing_gives_way() -> Outcome {
 #[test]
 fn a_leader_that_cannot_read_its_entries_lets_the_others_stand_first() -> Outcome {
     let (mut cluster, [leader, holder, absent]) = start(Plan::plain(1))?;
-    // No new connection could be proved behind the cut.
-    write(&mut cluster, PAGE)?;
-    cluster.run_for(Duration::from_secs(1))?;
     cluster.inflict(Fault::Kill, absent);
-    cluster.host(holder).cut_to(&cluster.host(leader));
+    // The leader needs the holder's answers to store the entry, so only the ack is lost.
+    cluster.inflict(Fault::StallDisk, holder);
     cluster.write(VOLUME, PAGE)?;
+    cluster.run_for(Duration::from_millis(20))?;
+    cluster.host(holder).cut_to(&cluster.host(leader));
+    cluster.cure(Fault::StallDisk, holder);
     cluster.run_for(Duration::from_millis(20))?;
     cluster.inflict(Fault::Kill, leader);
     cluster.inflict(Fault::Kill, holder);
@@ -659,4 +660,101 @@ fn a_call_that_a_dead_process_never_completed_does_not_stop_its_successor() -> O
     cluster.run_for(Duration::from_secs(3))?;
     cluster.cure(Fault::Pause, restored);
     cluster.audit()
+}
+
+/// Bug 155. The leaving voter and one that stays have restarted, and the other that stays answers but cannot vote.
+#[test]
+fn two_restarted_voters_serve_beside_a_hung_disk_during_a_move() -> Outcome {
+    let (mut cluster, [hung, staying, leaving, _]) = common::start(Plan::plain(1))?;
+    write(&mut cluster, PAGE)?;
+    cluster.inflict(Fault::StallDisk, hung);
+    cluster.inflict(Fault::Drain, leaving);
+    for node in [staying, leaving] {
+        cluster.inflict(Fault::Kill, node);
+        cluster.cure(Fault::Kill, node);
+    }
+    cluster.write(VOLUME, PAGE)?;
+    assert!(cluster.run_until(Duration::from_secs(10), |cluster| cluster.is_idle())?, "the write waited");
+    Ok(())
+}
+
+/// Bug 154.
+#[test]
+fn an_idle_node_with_the_slowest_clock_keeps_its_connections() -> Outcome {
+    for seed in 0..200 {
+        let (outcome, reached) =
+            parvol_sim::record(false, || start(Plan { drift: 400, ..Plan::plain(seed) }));
+        outcome?;
+        assert_eq!(
+            reached.get(
+                "logged: this node has lost touch with all its peers, so it will catch up before it votes"
+            ),
+            None
+        );
+    }
+    Ok(())
+}
+
+/// Bug 156. One voter has missed a move and another has forgotten it, so neither knows the third.
+#[test]
+fn a_chunk_serves_after_a_recovery_although_only_its_newcomer_knows_of_a_move() -> Outcome {
+    let mut plan = Plan::plain(1);
+    plan.policy.repair_wait = 100 * LONG;
+    let (mut cluster, [restored, leaving, laggard, _]) = common::start(plan)?;
+    // Its unfinished moves would make `status` ask for a second recovery, which verifies every record.
+    cluster.delete(VolumeId(2));
+    cluster.run_for(LONG)?;
+    let metadata = cluster.back_up_metadata();
+    cluster.inflict(Fault::BackUp, restored);
+    cluster.inflict(Fault::Kill, laggard);
+    cluster.inflict(Fault::Drain, leaving);
+    cluster.demand("the move", |cluster| cluster.group(leaving, CHUNK).is_none())?;
+    write(&mut cluster, PAGE)?;
+    cluster.inflict(Fault::RollBack, restored);
+    cluster.restore_metadata(metadata);
+    cluster.heal()?;
+    cluster.recover_until_current(None)?;
+    cluster.submit(VOLUME, Request::Read(PAGE))?;
+    assert!(cluster.run_until(LONG, |cluster| cluster.is_idle())?, "the read waited");
+    cluster.audit()
+}
+
+/// Bug 157. The leader dies as a move begins, `change` follows, and the other voters restart.
+fn only_the_operator_ends_the_wait(change: impl FnOnce(&mut Simulation, NodeId) -> Outcome) -> Outcome {
+    let mut plan = Plan::plain(1);
+    plan.policy.repair_wait = 100 * LONG;
+    let (mut cluster, [leader, staying, leaving, spare @ ..]) = common::start::<5>(plan)?;
+    cluster.delete(VolumeId(2));
+    cluster.run_for(LONG)?;
+    cluster.withhold_layouts(true);
+    [leader, staying, leaving].into_iter().for_each(|node| cluster.inflict(Fault::Kill, node));
+    cluster.inflict(Fault::Drain, leaving);
+    cluster.run_for(Duration::from_millis(300))?;
+    let newcomer = spare.into_iter().find(|&node| cluster.group(node, CHUNK).is_some()).unwrap();
+    change(&mut cluster, newcomer)?;
+    cluster.withhold_layouts(false);
+    [staying, leaving].into_iter().for_each(|node| cluster.cure(Fault::Kill, node));
+    cluster.write(VOLUME, PAGE)?;
+    assert!(!cluster.run_until(LONG, |cluster| cluster.is_idle())?, "the write was answered");
+
+    [staying, leaving].into_iter().try_for_each(|node| cluster.trust_node(node))?;
+    assert!(cluster.run_until(LONG, |cluster| cluster.is_idle())?, "`node trust` did not help");
+    Ok(())
+}
+
+#[test]
+fn known_issue_no_vouch_holds_once_the_target_has_changed_again() -> Outcome {
+    only_the_operator_ends_the_wait(|cluster, newcomer| {
+        cluster.inflict(Fault::Wipe, newcomer);
+        cluster.cure(Fault::Wipe, newcomer);
+        cluster.run_for(Duration::from_secs(1))
+    })
+}
+
+#[test]
+fn known_issue_a_resize_keeps_the_newcomer_from_the_owner() -> Outcome {
+    only_the_operator_ends_the_wait(|cluster, newcomer| {
+        cluster.inflict(Fault::Grow, newcomer);
+        Ok(())
+    })
 }

@@ -271,7 +271,8 @@ impl Log {
                 let (_, health) = held.expect("a known slot has its entry until it is applied");
                 assert!(
                     !stored.contains(index) || *health == Health::Stored,
-                    "only a synced entry is acknowledged"
+                    "only a synced entry is acknowledged, but {index:?} is {health:?}; once applied: {:?}",
+                    self.once_applied
                 );
             }
         }

@@ -27,6 +27,8 @@ use crate::{Config, HostId, PeerMessage};
 
 /// About what a waiting message takes beside its payload.
 const MESSAGE_BYTES: u64 = 256;
+/// Allows for a ping that is late, or whose sender's clock is slower than this node's.
+const LEASE_SLACK: Duration = Duration::from_secs(1);
 
 /// Numbers connections in the order in which they were seen to be open at both ends. One that is still being
 /// dialled has none, because a restored machine could complete it.
@@ -98,7 +100,7 @@ impl Continuity {
             links: BTreeMap::new(),
             dialled: BTreeMap::new(),
             accepted: BTreeMap::new(),
-            leases: Leases::new(ping_every + hang_up_after),
+            leases: Leases::new(ping_every + hang_up_after + LEASE_SLACK),
             decisions: Decisions::default(),
             first_calls: BTreeMap::new(),
             step_due: None,

@@ -470,7 +470,7 @@ impl Replica {
             self.quorum.update(context, self.chunk, &self.group);
         }
         self.timer.note_message(context.now, from, &message);
-        let may_hold_up = stands || self.timer.distrusts(&message.body);
+        let may_hold_up = stands || self.timer.distrusts(&message.body, self.group.has_vouch());
         if (leads || may_hold_up && context.peers.is_stalled(from.node))
             && !context.is_up_for(self.chunk, from.node)
             || bytes != message.entry().map_or(0, |entry| entry.payload_bytes())

@@ -9,6 +9,9 @@ use crate::context::{NodeContext, Turn};
 use crate::replica::{Client, Replica};
 use crate::space::allowance;
 
+/// A longer log has its invariants checked only in the steps that review it, since each check walks all of it.
+const SHORT_LOG_SLOTS: u64 = 1024;
+
 struct Slot {
     replica: Replica,
     is_touched: bool,
@@ -183,7 +186,11 @@ impl Replicas {
             );
             slot.replica.check_invariants(context);
             // No other group has changed in this step.
-            if slot.is_touched || slot.advanced_at == context.now {
+            let (has_changed, held) =
+                (slot.is_touched || slot.advanced_at == context.now, slot.replica.group().held_slots());
+            if has_changed
+                && (!slot.is_unreviewed || held.end.0.saturating_sub(held.start.0) <= SHORT_LOG_SLOTS)
+            {
                 slot.replica.group().check_invariants();
             }
             if !slot.is_touched {

@@ -154,6 +154,12 @@ impl Host {
         self.with_one(Network::reset)
     }
 
+    /// Breaks every connection that it has or has had, so that nothing more arrives from it.
+    pub fn reset_all(&self) {
+        let network = &mut *self.network.borrow_mut();
+        network.conns(|end| end.ip == self.ip).into_iter().for_each(|conn| network.reset(conn));
+    }
+
     /// Holds up what it sends on one of its connections, drawn at random. False if it has none.
     pub fn stall_one(&self, duration: Duration) -> bool {
         self.with_one(|network, conn| {

@@ -210,8 +210,12 @@ impl Cluster {
     pub(super) fn release_assignments(&self, now: Time) -> Vec<Change> {
         let verify = |&chunk: &ChunkId| {
             let record = self.chunk(chunk);
-            let leader = self.serving(now, chunk, record)?.report;
-            let agrees = record.explains(leader.generation, leader.voters.iter().chain(&leader.learners));
+            let agrees = match self.serving(now, chunk, record).map(|serving| serving.report) {
+                Some(leader) => {
+                    record.explains(leader.generation, leader.voters.iter().chain(&leader.learners))
+                }
+                None => self.awaits_news_of_a_move(now, chunk, record),
+            };
             agrees.then(|| Change::Chunk(chunk, ChunkRecord { unverified: false, ..record.clone() }))
         };
         let grown = self.volumes.iter().filter_map(|(&id, volume)| {
@@ -221,6 +225,16 @@ impl Cluster {
             is_due.then(|| Change::Volume(id, VolumeRecord { assigned_chunks, ..volume.record.clone() }))
         });
         grown.chain(self.staleness.unverified.iter().filter_map(verify)).take(TRANSACTION_OPS).collect()
+    }
+
+    /// Whether some member has missed the record's move, and so may not hear the only candidate that can win. A later
+    /// move would be known to two of the members, so all of them must be accounted for.
+    fn awaits_news_of_a_move(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> bool {
+        let known = |member| self.word_of(now, chunk, member).map(|word| word.newest.generation);
+        let is_up = |member: &Member| self.downtime(now, &self.nodes[&member.replica.node]).is_none();
+        record.target.iter().all(|member| known(member).is_some_and(|it| it <= record.generation))
+            && record.target.iter().any(|member| known(member) < Some(record.generation))
+            && record.leaving.iter().all(is_up)
     }
 
     /// Puts what is wrong with the metadata first in the status.

@@ -50,10 +50,10 @@ impl Group {
         if self.stays_trusted(&vouch, self.term) {
             self.trust();
         }
-        if self.term < vouch.term && !matches!(self.role, Role::Follower(_)) {
+        let term = if planted!(self.settings, VouchWithoutJump) { Term(0) } else { vouch.term };
+        if self.term < term && !matches!(self.role, Role::Follower(_)) {
             self.step_down();
         }
-        let term = if planted!(self.settings, VouchWithoutJump) { Term(0) } else { vouch.term };
         let is_new =
             self.vouch.replace(Box::new(Vouch { term, ..vouch })).is_none_or(|held| held.term != term);
         // All get it at once. Only a first pre-vote insists on its rank, and so avoids a split vote.
@@ -66,6 +66,11 @@ impl Group {
             Some(_) => self.wake(),
         }
         Ok(())
+    }
+
+    /// Whether it holds a vouch that no election has used yet.
+    pub fn has_vouch(&self) -> bool {
+        self.vouch.is_some()
     }
 
     /// Checks that this replica, if it serves, is a leader whose answers the owner can use. Call it before each

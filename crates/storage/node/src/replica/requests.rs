@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parvol_consensus::{Action, Admission, Asked, ChunkState, Expected, Round};
 use parvol_store::ReadId;
 use parvol_types::access::Principal;
-use parvol_types::limits::REPLICA_REQUESTS;
+use parvol_types::limits::{REPLICA_REQUESTS, REPLICAS};
 use parvol_types::request::{Command, Outcome, RequestError};
 use parvol_types::vouch::era;
 use parvol_types::{Epoch, Incarnation, NodeId, Time};
@@ -25,6 +25,8 @@ use crate::space::allowance;
 
 /// How long after a fence was turned away the commands of earlier owners yield to it. It is repeated sooner.
 const FENCE_PRIORITY: Duration = Duration::from_secs(1);
+/// A disk counts as hung once an operation has taken this much longer than twice the usual time.
+const HUNG_AFTER: Duration = Duration::from_secs(3);
 /// A replica asks for the leadership at most this often, so that the group has a leader to fence in between.
 const LEAD_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 /// That interval doubles with every so many terms that the saved state recalls, as it does while a member is away.
@@ -167,9 +169,16 @@ impl Replica {
             RequestBody::Identify if !disk_history::may_be_vouched_for(turn, &self.group) => {
                 Err(RequestError::Busy)
             }
+            RequestBody::Identify if self.is_hung_during_a_move(turn.context) => Err(RequestError::Busy),
             RequestBody::Identify => Ok(ResponseBody::Identity(self.group.identity())),
             _ => Ok(ResponseBody::Pong),
         }
+    }
+
+    /// A vouch that names all four members of a move would make the others wait for this one.
+    fn is_hung_during_a_move(&self, context: &NodeContext) -> bool {
+        self.metadata().members.len() > REPLICAS
+            && context.store.disk_wait(context.now) >= HUNG_AFTER + 2 * context.store.usual_disk_wait()
     }
 
     /// Asks for the leadership on behalf of an owner that has not been fenced.

@@ -79,10 +79,10 @@ impl GroupTimer {
 
     /// Whether to do without this message if its sender is stalled. Such a peer can back a candidate and then
     /// not vote, or vote and then not supply its entries. Only the next attempt does without it, and none
-    /// beside an untrusted voter, since that election needs all three.
-    pub fn distrusts(&self, body: &Body) -> bool {
+    /// beside an untrusted voter, since that election needs all three unless the group `has_vouch`.
+    pub fn distrusts(&self, body: &Body, has_vouch: bool) -> bool {
         match body {
-            _ if self.untrusted_voter.is_some() => false,
+            _ if self.untrusted_voter.is_some() && !has_vouch => false,
             Body::PreVoteReply(_) => self.has_just_stood_in_vain,
             Body::Vote(_) => self.has_lacked_entries,
             _ => false,
