@@ -7,16 +7,63 @@ A node was one thread, and so was a gateway. The leader of a hot chunk spent 45%
 
 ## The design
 
-Every connection starts on its event loop. One that streams bulk is *offloaded*: its socket, TLS session, inbox and outbox move to a
+Every connection starts on its event loop. When that is saturated, each one that streams bulk is *offloaded*: its socket, TLS session, inbox and outbox move to a
 worker, which has a reactor of its own and runs the same code on them. The worker passes the loop batches of whole, verified
 messages ([transport.md](transport.md)), and the loop passes it outboxes, over channels that take no lock.
 
 | Question | Choice | Rejected, on paper |
 |---|---|---|
 | What moves? | A whole connection | Its two directions apart: rustls has one state for both. Single jobs, such as a checksum: the kernel's copying costs several times as much. |
-| When? | While it streams | Always: an idle node would hold threads, and a lone read would cross four of them. |
+| When? | While the loop cannot keep up alone | Always: an idle node would hold threads, and a lone read would cross four of them. |
 | Who handles damage, a half-close or an oversized NBD write? | The loop, after the connection has come back | The worker, which would be a second implementation of each rule. |
 | How does NBD order two clients? | The loop's epoll still watches for a hang-up, and a question about unread input takes the connection back first | Answers from the worker's last report, which may be older than another client's request. |
+
+## The roofline
+
+One core sends a page of 16 KiB in 4 to 5 µs and receives it in 2 to 2.5, if calls are 64 KiB or more. CRC-32C adds 0.4 µs and AES-GCM 1.5.
+So one worker for each connection allows about 200,000 pages a second, or 150,000 under TLS. But the leader spent 37 µs on a page, of which
+only 14 are the transport's. **Workers alone can therefore give 1.6 times,** and more only as longer batches make the rest cheaper.
+
+## The first version, and each change by itself
+
+Three nodes, a gateway and fio on a quiet machine of 32 virtual cores (AMD EPYC), with a volume of 512 MiB in one chunk **on tmpfs**. Medians
+of three alternating runs of 2 s, with ranges. Such short runs only steer, and they did not read their data back. This version offloaded
+a connection at 100 MB/s in transfers of 32 KiB or more. CPU is of all four processes, in cores.
+
+| | `pages`, thousands a second | `steady`: log p99, µs; CPU | `busy`: thousands of 38; log p99 | 1 MiB writes; reads, a second |
+|---|---|---|---|---|
+| d0e0d35 | 27 (10-31) | 594 (469-659); 4.0 | 16 (12-20); 553 | 620 (462-646); 931 (915-998) |
+| No workers | 29 (28-29) | 449 (395-469); 4.0 | 19 (19-20); 494 | 540; 907 |
+| **Workers** | 46 (35-51) | 506 (440-578); 10.0 | 35 (34-38); 782 | 1,294 (1,228-1,429); 1,721 (1,667-2,008) |
+| They never poll | 41 (33-43) | 774 (684-799); 4.7 | 28 (27-29); 840 | |
+| They poll for 60 µs, not 500 | 48 (43-50) | 618 (537-627); 5.3 | 32 (29-34); 897 | |
+| Single pages count towards the rate | 53 (49-54) | 518 (465-602); 10.9 | 36 (35-38); 618 | |
+| The loop takes 256 KiB of a connection in a turn, not 64 | 55 (54-56) | | 39 (39-39); 1,516 | |
+| A system call for every wake-up, also of a loop that polls | 52 (51-54) | | 32 (27-33); 782 | |
+| A worker keeps 1 MiB of receive blocks, not 64 | | | | 1,286; 1,878 |
+| Under TLS | 50 (46-52) | 659 (618-692); 10.3 | | 965 (937-1,055) |
+
+- **Under `steady`, workers cost six cores and gained nothing.** I had guessed that taking pages out of an append's way must shorten its tail.
+  Workers that sleep are cheap, but make the tail longer.
+- No fixed rate separates `steady` from saturation on every machine. So a loop now offloads only after it has been busy for 85% of 40 ms.
+  A connection's rate at that moment is about what the loop can carry, and it comes back at three quarters of that.
+- Counting only long transfers made connections go back and forth: a worker that polls reads each page as it arrives.
+- The turn trades pages against the log's tail, as it did without threads. It is now 128 KiB, between the two sizes measured.
+- Neither the cheaper wake-up nor the kept blocks raised a rate, although page faults were over 10% of a gateway's worker under long reads.
+  Both save work on threads that are not the limit.
+
+## What is left
+
+With workers, all three nodes' loops are saturated by the store, and the workers are idle for about half of the time.
+
+| A leader's loop, % of samples | Copying to or from tmpfs | GMAC | Copying or zeroing buffers | Index, space, maps and the allocator |
+|---|---|---|---|---|
+| Pages | 14 | 10 | 7 | over 25 |
+| 1 MiB writes | 25 | 12 | 9 | over 18 |
+| 1 MiB reads | 41 | 17 | 9 | over 6 |
+
+The gateway's loop still computes each write's CRC and its fingerprint, and moves the bytes of FUSE and of the kernel's NBD driver.
+It was idle for about 70% of the time under `pages`, but an urgent write can wait there for both hashes of one long write.
 
 ## What the tests found
 
