@@ -647,3 +647,4 @@ These changes had no row.
 |---|---|---|---|
 | `model`: the walks from seed 3,000,000,000 | Another disk may be lost or restored as soon as a restored replica is readmitted | Since bug 142, a vouched replica may be readmitted as log-only, without the blocks that the restore took. 3 walks of 10,000 then lost the only complete disk, and stalled (3000005854, 3000006359, 3000007387) | The same, once that replica is complete again. This is weaker, by exactly what bug 142 gave up |
 | `model`: `no_random_walk_breaks_a_promise` | Some walk has a reset that no rollback caused | About one vouching walk in 1,000 does, so adding clones to the walks lost it by chance | `one_that_cannot_tell_whether_it_applied_an_orphan_is_reset` must reach it. The walks must still reach all else |
+| `no_commit_is_lost_to_dead_nodes_and_gateways_...` in `guest/postgresql.rs` | The recovery after the power cut also redid the loading of the tables. | It never failed, but that step came near the limit for one command. | The same assertions, with a checkpoint before the load. Every transaction of the load is still redone. |

@@ -19,7 +19,7 @@ too many, or a repeated reply, makes the driver drop the connection.
 
 A count that is stored after `recv` returns is wrong if the process dies in between, and that is the likely place, since a signal is delivered when a system call returns. Peeking first would mend the reads, at the
 price of a second copy, but nothing mends the writes. `recvmmsg` and `sendmmsg` do: the kernel writes the length into the caller's message header before the call ends. With that header in shared
-memory, moving and counting are one step (`io::ByteCount`).
+memory, moving and counting are one step (`io::ByteCount`). A test kills a busy server 300 times and checks every reply. With the count stored just after the call instead, it failed within a second.
 
 Each request is read straight into a slot of that memory, and its reply is put there before it is sent. A slot records where both lie in their streams, and changes state by the store of one byte.
 The rest is what FUSE already had, and now serves both drivers (`gateway::kernel`): a request waits for earlier ones that it conflicts with, so repeating the unanswered ones changes nothing that the kernel has seen.
@@ -35,3 +35,8 @@ The mount now connects the device itself, through netlink, with one end of a soc
 | Trim | Trim and write-zeroes are offered |
 | Depth | 128, fixed in the driver. A second connection would double it, but makes the driver give up on a stalled request |
 | A stalled chunk holds up only its own requests | The gateway reads every request at once. In the test, a read passes 100 that are stalled |
+
+## PostgreSQL in the guest
+`guest/postgresql.rs` passed at its first run. It took 321 to 428 s on a machine with two to four times as many busy threads as cores, and no one step dominates. The longest was the start after the power cut, 38 to 70 s.
+In the shorter case the resume and the mount took 6 s, and the rest was PostgreSQL, which redid the loading of its tables. So the test now makes a checkpoint before its load.
+The next run took 169 s, on a less busy machine.

@@ -64,6 +64,7 @@ fn no_commit_is_lost_to_dead_nodes_and_gateways_a_resize_a_power_cut_or_a_takeov
     host.0.run("systemctl start parvol-mount@$volume && grep \"^/dev/nbd0 /srv/$volume\" /proc/mounts");
     host.0.run("cp -a /var/lib/postgresql/$version/main /srv/$volume/data && sync && systemctl start $unit");
     host.0.run("pg pgbench --initialize --init-steps dtGp && pg psql -c 'create table receipts (id int primary key)'");
+    host.0.run("pg psql -c checkpoint");
     host.start_load();
 
     let node = format!("node-{}", cluster.first_leader(&volume));
