@@ -1,5 +1,7 @@
 # Mounting a volume, and databases on it
 
+nbdfuse has since given way to [a front end of our own](fuse-front-end.md), and the gateway has become [a child process](outliving-the-gateway.md).
+
 A database needs a file system, and the machine that we work on has no NBD driver. `parvol mount` had to
 work with and without one, and never take the disk from under a database by accident.
 

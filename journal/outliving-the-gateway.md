@@ -42,3 +42,15 @@ It also checks that the host has not been [restored from a snapshot](bugs/215-su
 A reload is a crash on purpose: the old gateway is killed, once the new program has started and reached a manager. Draining it first would be a second mechanism, and would wait for a
 hung gateway, which is when a reload is wanted most. A crash starts the program that last served, through an open descriptor, so that it never brings an upgrade that nobody asked for.
 The signal is SIGUSR1, since SIGHUP also comes when a terminal closes.
+
+## The pause
+
+fio wrote and verified 4 to 256 KiB at a depth of 64 on a file, through `fuse`, while the gateway was killed again and again (eb3aea2, stores on one disk). No request failed.
+
+| Volume | Kills | The longest wait, with the time in fio's own queue |
+|---|---|---|
+| 1 GiB | 73 | 131 ms |
+| 2,000 GiB in 200 chunks, with TLS | 23 | 248 ms |
+| 1 GiB with TLS, on a machine with a load of 60 on 32 cores | 77 | 690 ms |
+
+The goal of 0.3 s is met on a quiet machine. TLS adds about 25 ms of processor time to each start, much of it to seed the random generator. A gateway that stood by would save that, for one more process a mount.
