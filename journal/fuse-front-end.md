@@ -84,8 +84,8 @@ databases, whose page writes it would cut up. Polling after every event gained 1
 - **The log is recognised through the file system,** and it does not queue in the block layer. Of the 938 µs that fio saw, 743 were behind the gateway's front end, and 195 were ext4, the loop device, FUSE and two wake-ups.
 - **The disk's limit.** It synced 56 KiB in 202 µs (p99 359), and in 412 (816) with three writers. PostgreSQL writes its log one batch at a time, and such a batch takes 914 µs here. So about 500 µs a commit are
   the replicated write's own, in loops that probably sleep between commits: at 700 commits a second they are near the rate at which they begin to poll.
-- **Even with no disk,** pgbench reached only 0.72. So 0.75 on a shared disk needs a faster replicated write, and no setting of the device will give it.
-- **`steady`'s pages stall for 100 ms** behind the gateway, which is why they are not delivered. With the stores in memory all were. We suspect that the new stores were growing their files, and have not shown it.
+- **Even with no disk,** pgbench reached only 0.72. So 0.75 on a shared disk needs a faster replicated write. No setting of the device that we tried gives it.
+- **`steady`'s pages stall for 100 ms** behind the gateway, which is why they are not delivered. We suspect that the new stores were growing their files, and have not shown it.
 
 Next to try: poll for as long as a log is being written, in place of counting events; and repeat this on aged stores.
 
