@@ -259,6 +259,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [176](bugs/176-token-with-other-contents.md): A token that was repeated with other contents was answered as a repeat.
 - [177](bugs/177-store-in-memory.md): A store in memory acknowledged writes as durable.
 - [190](bugs/190-restored-to-when-it-was-new.md): A node that was restored to the moment of its first replicas voted.
+- [191](bugs/191-vouch-for-two-log-only-replicas.md): A vouch for two log-only replicas could stall a chunk for good.
 - [180](bugs/180-stop-during-a-change-of-manager.md): A gateway that stopped during a change of manager did not release its volume.
 - [181](bugs/181-hang-up-kills-a-role.md): SIGHUP killed a node, a manager or an attachment.
 - [166](bugs/166-database-starts-before-its-mount.md): Under systemd, a database started before its mount.

@@ -639,12 +639,12 @@ These changes had no row.
 |---|---|---|---|
 | `model`: `a_leader_that_was_set_back_drops_what_it_has_admitted_since`, and the `known_issue_` beside it | A restored leader drops false entries when it notices, and keeps them if it crashes first | It never writes them | One run with the crash: the replicas agree, and differ with the fault `WriteUnconfirmed`. The search `setback` catches that fault as it did `KeepUnwitnessedEntries` |
 | `model`: `a_pair_on_an_earlier_term_history_waits` | Its condition is needed | Its setup used that dropping to make A lose two entries | The same. A loses them by a restore |
-| `Log::check_invariants` | Every known slot has an entry that its view's term history names | An offer may have forgotten the term of an entry that was applied beyond a hole and then rewound. Walk 2000001601 met that | The same for every slot whose term the view recalls |
 
 ## A restored replica that becomes log-only
 
 | Test | It asserted | Why that is now wrong | It now asserts |
 |---|---|---|---|
 | `model`: the walks from seed 3,000,000,000 | Another disk may be lost or restored as soon as a restored replica is readmitted | Since bug 142, a vouched replica may be readmitted as log-only, without the blocks that the restore took. 3 walks of 10,000 then lost the only complete disk, and stalled (3000005854, 3000006359, 3000007387) | The same, once that replica is complete again. This is weaker, by exactly what bug 142 gave up |
+| The same walks | A packet reaches a host of another chunk | That was an artefact of `Step::Stand`, harmless until a stray term made its receiver untrusted. It stalled 7 walks of 40,000 | Such a packet is dropped. The checks are the same |
 | `model`: `no_random_walk_breaks_a_promise` | Some walk has a reset that no rollback caused | About one vouching walk in 1,000 does, so adding clones to the walks lost it by chance | `one_that_cannot_tell_whether_it_applied_an_orphan_is_reset` must reach it. The walks must still reach all else |
 | `no_commit_is_lost_to_dead_nodes_and_gateways_...` in `guest/postgresql.rs` | The recovery after the power cut also redid the loading of the tables. | It never failed, but that step came near the limit for one command. | The same assertions, with a checkpoint before the load. Every transaction of the load is still redone. |

@@ -55,6 +55,7 @@ It costs one small message each way for each step that admits anything. The lead
 | Moves | A vouch was void during most of one ([137](bugs/137-no-vouch-during-a-move.md)). The first idea for that let one vouch elect two pairs. |
 | Health after a pause | The metrics could say that a node may vote before it had noticed the pause ([139](bugs/139-metrics-after-a-pause.md)). |
 | A node that is exempt because it is new | A snapshot of that moment came back trusted ([190](bugs/190-restored-to-when-it-was-new.md)). |
+| Log-only replicas | Two of them could elect with a vouch, and shut out the only complete one ([191](bugs/191-vouch-for-two-log-only-replicas.md)). A walk found that. |
 | Cross-chunk writes | Sound by reading. Each step is a command that follows the answer to the last, so `acked` covers all that a later step relies on. |
 | Growth | Sound by reading. A new chunk is vouched for only after its fence and its status. |
 | A deposed manager, or a change of manager | Sound by reading. A confirmation follows a proof that the manager holds its lock, and tokens are counted from a random timeline. |

@@ -294,7 +294,9 @@ impl World {
         match step {
             Step::Deliver(n) => {
                 let envelope = (*self.network.remove(n)).clone();
-                if !self.passes_disk_history(&envelope) {
+                // `Step::Stand` speaks in the name of host 0, which must not learn another chunk's era from a reply.
+                let is_astray = self.hosts[envelope.from].chunk != self.hosts[envelope.to].chunk;
+                if is_astray && self.vouching.is_some() || !self.passes_disk_history(&envelope) {
                     return Ok(());
                 }
                 let Envelope { from, to, packet } = envelope;

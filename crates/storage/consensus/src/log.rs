@@ -191,6 +191,8 @@ impl Log {
     pub fn rewind(&mut self) {
         self.once_applied = self.once_applied.max(self.applied.last());
         self.applied = IndexSet::through(self.applied.prefix());
+        // An offer counts the slots that were applied when it came, even if their entries are not synced.
+        self.review_offer();
     }
 
     pub fn offer(&mut self, term_history: TermHistory) {
@@ -208,6 +210,10 @@ impl Log {
     /// Works out both views again, after a change that did more than add to them.
     pub fn review(&mut self) {
         self.accepted = self.view(self.accepted.term_history.clone());
+        self.review_offer();
+    }
+
+    fn review_offer(&mut self) {
         if let Some(offered) = self.offered.take() {
             self.offer(offered.term_history);
         }
@@ -262,10 +268,9 @@ impl Log {
         {
             assert!(term_history.is_well_formed());
             assert!(known.includes(stored) && known.includes(&self.applied));
-            // An offer may have forgotten the term of an entry that was applied before a rewind.
             let unapplied = |&after: &Index| known.next_not_in(&self.applied, after);
-            for index in std::iter::successors(unapplied(&term_history.base()), unapplied)
-                .filter(|&it| !term_history.skips(it))
+            for index in
+                std::iter::successors(unapplied(&Index(0)), unapplied).filter(|&it| !term_history.skips(it))
             {
                 let held = term_history.entry_at(index).and_then(|id| self.entries.get(&id));
                 let (_, health) = held.expect("a known slot has its entry until it is applied");

@@ -68,6 +68,8 @@ pub struct Voter {
     pub incarnation: Incarnation,
     /// Whether it counts only beside every other voter, or with a vouch.
     pub untrusted: bool,
+    /// Whether it lacks blocks.
+    pub is_log_only: bool,
     /// The latest epoch that it holds a fence for, even beyond a hole.
     pub latest_epoch: Epoch,
     /// How far its log runs without a hole.

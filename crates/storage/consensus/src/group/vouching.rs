@@ -130,6 +130,7 @@ impl Group {
         Voter {
             incarnation: self.incarnation,
             untrusted: self.untrusted,
+            is_log_only: self.is_log_only(),
             latest_epoch: self.latest_epoch(),
             prefix: self.log.accepted.known.prefix(),
         }
@@ -164,7 +165,10 @@ impl Group {
         let meets_every_majority = (covers(&vouch.target, is_named) || is_unchanged || has_no_rival)
             && self.has_no_other_target(vouch, members)
             || planted!(self.settings, VouchOutsideTarget);
-        (is_owner_known && members.majority(is_named) && meets_every_majority).then_some((vouch.term, named))
+        // Otherwise the election could make the only complete replica diverge, with none left to resync it.
+        let could_serve = answers.iter().any(|&(id, voter)| is_named(id) && !voter.is_log_only);
+        (is_owner_known && could_serve && members.majority(is_named) && meets_every_majority)
+            .then_some((vouch.term, named))
     }
 
     /// Whom a candidate asks. With a vouch that includes every replica that a forgotten entry may have promoted.

@@ -1,6 +1,7 @@
 //! Rare interleavings, played by hand. Each once lost a write, misordered one, or stalled a group.
 
 mod stage;
+mod vouching;
 
 use parvol_consensus::{Action, Admission, Body};
 use parvol_types::control::Target;
