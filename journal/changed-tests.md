@@ -592,6 +592,7 @@ No check of an answer has changed, except that a gateway which was restored and 
 | `a_repair_does_not_undo_what_a_copy_has_brought`, `a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries` | Unchanged. | The node that each is about lost all its peers and stopped its replica, so the case was not reached. | A fourth node stays its peer. |
 | `a_leader_without_descriptors_loses_its_chunk_beside_a_log_only_follower` | A takeover ends with no operator. | One voter is broken, another has restarted and the owner is gone, which C9 lets wait. | The operator trusts the restarted node first. The limit is the same. |
 | `missing_defences_against_old_metadata_are_caught` | Repeated epochs give a wrong answer. | An owner now stops when a chunk has commands that it did not send. | The same assertion, with that defence removed too. |
+| `sim/tests/seeds.rs` | Unchanged. | One thread for each core took 36 GB. | The same seeds, on at most eight threads. |
 | The scenarios' `write` | It waited for ever. | | It fails after a minute. |
 | The operator in seeds | It trusted an untrusted voter beside a broken node, unless an audit had seen the owner's session. | It excused too much after a takeover, and too little beside a replica that its running node does not hold. | It acts only if a voter is on the broken node or is gone from its own, another is untrusted and has lost no data, and the owner has not armed the chunk or no manager is up, or no vouch can hold: the target has changed again, or a pending resize keeps the newcomer from the owner. It may do so in any demand that has the usual limit, which then starts again, at most twice. |
 | A gateway's restore in seeds | It could follow at once, with requests in flight. | It is not wrong: it found [open bug 153](bugs/153-write-from-before-a-restore.md). | That bug's `known_issue_` test. Seeds now break such a gateway's connections and keep it off for 2 s, or replace it if a leader is then paused or has undecided entries. |

@@ -18,15 +18,22 @@ own offset and a rate up to 40% off. Stepping everyone at every event would hide
 
 **Traffic comes in bursts, and faults land in them.** Timeouts need tens of virtual seconds, and steady load
 for that long would take minutes. Data goes only near chunk borders, where overlaps and border writes are.
-A seed is about 43 virtual seconds and half a second of one core.
+A seed is about 95 virtual seconds and a second of one core. One that records memory can take 2 GB, so `make test` plays eight at once.
 
 **The manager is the real one**: `Cluster` and `Reporter`, with a list for a store and late deliveries for
 HTTP. A scripted one would have been quicker, and would have missed bugs 5 and 6.
 
 **The fault model is the contract's.** Any faults may combine, but between two audits only one node loses
 data (wiped, rolled back, lost), and only one is ever damaged. After each storm one node stays broken and,
-if the others can vote, every request must be answered, half of the time without a manager. The simulated
-operator vouches for a disk that lost power only if a peer has lost data and 15 s have not healed it (C9).
+if the others can vote, every request must be answered, half of the time without a manager. 
+
+**The operator ends only the waits of C9.** It runs `node trust` if one voter is missing, another is untrusted, and the owner cannot vouch: there is no manager,
+or the chunk has not answered in the owner's present session. After an audit the owner must be able to, whatever it says itself. The two waits of
+[157](bugs/157-moves-that-no-vouch-covers.md) are excused too, and counted. Some seeds also demand service within 5 s of a second node's return beside a dead one.
+
+**A sixth of the seeds begin with a rollback**: of a disk, of a disk with its memory, its gateways or the metadata, or to a machine or disk that was replaced.
+Storms restore disks, nodes and gateways too. Memory is restored by replaying a process's recorded inputs, so no shipping type needs to be copied.
+A restored machine stays off for as long as nobody could notice (C8). A gateway's snapshot is taken only while it is idle, since a request that is issued twice has no place in a history.
 
 **A third of the seeds have nodes that fill up**, and they are enlarged only at a stated limit: [finite-space.md](finite-space.md).
 
@@ -76,6 +83,32 @@ threads of a machine that was busy with other work. The 10,000 seeds before thos
 
 The fuzz test passed 3,000 seeds of garbage and lies, within 256 MiB for the whole cluster.
 
+## After every start became untrusted
+
+Each row is a new range of seeds on a new build, so none was played twice to get a better result, but for the 500 that are marked.
+
+| Build | Seeds | Wrong answers | Stalls | Other failures |
+|---|---|---|---|---|
+| The new rule as first merged | 300 | 0 | 2 | 6 broken invariants |
+| With restored gateways, and the stricter operator | 300 | 0 | 6 | 15, the simulator's own |
+| [150](bugs/150-restored-gateway-vouches.md) fixed | 400 | 1 ([151](bugs/151-order-around-a-forgotten-number.md)) | 8 | 0 |
+| 151 fixed | 500 | 0 | 6 | 0 |
+| Vouches during moves and beside full or hung disks; the same 500, and 1,000 more | 1,500 | 1 ([153](bugs/153-write-from-before-a-restore.md)) | 3 | 2, the simulator's own |
+| 152 and 154 fixed | 1,000 | 0 | 3 | 1, the simulator's own |
+| 155 fixed; 153 avoided; half of 157 excused | 668 | 0 | 1 | 0 |
+| 156 fixed; 157 excused | 3,762 | 1 (153 again) | 2 | 1 broken invariant |
+| 134 fixed, and 155 for hung reads; 153 avoided in both forms | 3,250 | 0 | 1 | 0 |
+
+Most stalls had one shape: a rule that was written for "an untrusted voter is rare, and then all three must vote" now met an untrusted voter after every restart.
+Every wrong answer came from restoring a gateway, which nothing had done under load before.
+
+Two failures have no confirmed cause. In one, a full follower needed a resync from a full leader while the third node was paused, which looks like [75](bugs/75-full-follower-with-the-second-copy.md).
+In another, `Log::check_invariants` found an acknowledged slot whose entry was not synced. By reading, a resync's rewind does that to an entry that was already applied, which would be harmless.
+
+The one stall in the 3,250 was a replica that had forgotten an entry and was still trusted. Its snapshot was taken before its first pong, which is the limit that bug 190 left:
+a peer that never heard from the node's first life cannot notice. With two more faults that is a wrong answer. Only dropping a new node's exemption would be exact,
+and the first election of a new cluster would then need all three voters.
+
 ## Can it fail?
 
 `tests/history.rs` feeds the checker each kind of wrong history, and rolling back all three disks fails a
@@ -91,6 +124,16 @@ whole run. With the mistakes of `consensus`'s `planted-faults`:
 | `ChangeBeforeBarrier` | not measured |
 
 Those need messages to overtake each other in ways that streams seldom allow. They are `parvol-model`'s to catch.
+
+`tests/rollbacks.rs` plants the old rule, under which a witness proved a disk. Seeds then find bugs 47, 45, 44 and 65 after about 10, 3, 4 and 24 rollbacks of their kinds.
+Sixteen scenarios each remove one new condition and must then give a wrong answer: five for a node's own proof, ten for the vouch and the owner's receipts, and one for fingerprints.
+They take a few seconds together. Three things that they needed were not obvious:
+
+- A fourth node. With three, cutting a node off from one peer and stopping the other isolates it, which hides the condition under test.
+- Earlier writes. A new connection must be proved, which a one-way cut prevents.
+- The jump in terms can be removed only together with the owner's floor, or the owner just ignores every answer.
+
+Only the model catches the removal of these: the fence beyond a hole, shared terms, two pairs from one vouch, and the rules against clones other than distrust in a new era.
 
 ## Not simulated
 

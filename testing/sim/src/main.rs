@@ -21,7 +21,7 @@ enum Command {
         /// The first seed. New ones are drawn otherwise.
         #[arg(long)]
         from: Option<u64>,
-        /// How many seeds to play at once. All cores are used otherwise.
+        /// How many seeds to play at once, with up to about 2 GB each. All cores are used otherwise.
         #[arg(long)]
         threads: Option<NonZero<usize>>,
         /// Stop after this many have failed.

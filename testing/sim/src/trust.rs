@@ -127,7 +127,7 @@ impl Simulation {
             .max_by_key(|group| (group.latest_members().index, Reverse(group.applied().prefix())))
             .is_some_and(|group| {
                 let members = group.latest_members();
-                let is_moving = members.all().count() > REPLICAS || *members != group.chunk_state().members;
+                let is_moving = members.all().count() > REPLICAS;
                 target > members.generation + u64::from(!is_moving)
             })
     }

@@ -64,8 +64,9 @@ const MUST_REACH: &[&str] = &[
     "logged: giving up the lead, since damage here is not being repaired",
 ];
 
+/// Each takes over a gigabyte.
 fn threads() -> usize {
-    available_parallelism().map_or(1, NonZero::get)
+    available_parallelism().map_or(1, NonZero::get).min(8)
 }
 
 #[test]
