@@ -10,6 +10,7 @@ use std::os::fd::OwnedFd;
 use bytes::BytesMut;
 use parvol_types::limits::{KEPT_RECEIVE_BYTES, RECEIVE_BLOCK_BYTES};
 use rustix::io::Result;
+use rustix::mm::{Advice, madvise};
 use rustix::net::RecvFlags;
 
 /// An inbox longer than this grows in a block of its own, rather than being moved again and again.
@@ -117,6 +118,24 @@ impl Blocks {
         self.used_bytes += size;
         while self.used_bytes > self.kept_bytes {
             self.used_bytes -= self.used.pop_front().expect("the sizes add up").1;
+        }
+    }
+}
+
+impl Drop for Blocks {
+    /// The allocator would keep tens of megabytes of a worker that has ended.
+    fn drop(&mut self) {
+        /// No machine has larger pages.
+        const PAGE_BYTES: usize = 64 << 10;
+        for (block, size) in &mut self.used {
+            if block.try_reclaim(*size) {
+                let memory = block.spare_capacity_mut();
+                let start = memory.as_ptr().align_offset(PAGE_BYTES);
+                let pages = &mut memory[start..];
+                let len = pages.len() / PAGE_BYTES * PAGE_BYTES;
+                // SAFETY: these whole pages lie within a block that nothing else refers to, and hold no value.
+                let _ = unsafe { madvise(pages.as_mut_ptr().cast(), len, Advice::LinuxDontNeed) };
+            }
         }
     }
 }
