@@ -51,6 +51,10 @@ a connection at 100 MB/s in transfers of 32 KiB or more. CPU is of all four proc
 - The turn trades pages against the log's tail, as it did without threads. It is now 128 KiB, between the two sizes measured.
 - Neither the cheaper wake-up nor the kept blocks raised a rate, although page faults were over 10% of a gateway's worker under long reads.
   Both save work on threads that are not the limit.
+- The kept blocks had a price. Eight seconds after a burst of long writes, a gateway held 41 MiB and the nodes 38 to 72, against 10 and 27 to 53
+  for d0e0d35: the allocator kept what the workers had freed. A worker now hands its blocks back to the kernel, which gave 22 and 29 to 39 in one run of a debug build.
+
+**The table is of the first version.** The rule of 85% and the turn of 128 KiB were chosen from it, and have not been timed by themselves on a quiet machine.
 
 ## What is left
 
@@ -61,6 +65,8 @@ With workers, all three nodes' loops are saturated by the store, and the workers
 | Pages | 14 | 10 | 7 | over 25 |
 | 1 MiB writes | 25 | 12 | 9 | over 18 |
 | 1 MiB reads | 41 | 17 | 9 | over 6 |
+
+Not yet tried: leaving long reads on tmpfs to io_uring's threads. Unlike writes, they take no lock on the file.
 
 The gateway's loop still computes each write's CRC and its fingerprint, and moves the bytes of FUSE and of the kernel's NBD driver.
 It was idle for about 70% of the time under `pages`, but an urgent write can wait there for both hashes of one long write.
@@ -73,5 +79,8 @@ clients were also run with every connection forced onto a worker.
 - A socket's `Drained` from before a move was passed up, with 57 MB still queued in its TLS session.
 - A half-close that a worker had seen first was never announced, so the gateway kept that connection for ever.
 
-Reading found a third. The node repeats a lost entry only while nothing is queued for that peer, and under load something is nearly
+One of six random fault rounds, with a low threshold for offloading, failed: seed 210 has an I/O timeout of 300 ms, and on a machine with a load of 100
+about 8% of its requests timed out, so health never returned to ok. Without workers it had not settled after 100 s either.
+
+Reading found a third fault. The node repeats a lost entry only while nothing is queued for that peer, and under load something is nearly
 always on its way to a worker. It now asks `is_backed_up`, which counts only what waits for the socket.
