@@ -90,6 +90,7 @@ impl Node {
             return Err(OpenError::OtherNode(other.id));
         }
         let disks = saved.as_ref().map(|saved| saved.disks.clone()).unwrap_or_default();
+        let scrubbed = saved.as_ref().map(|saved| saved.scrub).unwrap_or_default();
         let mut node = Self {
             context: NodeContext {
                 config,
@@ -119,7 +120,7 @@ impl Node {
             deferred: BTreeMap::new(),
             activity: Activity::default(),
             inbound: Inbound::default(),
-            scrub: Scrub::new(now + config.scrub_pause),
+            scrub: Scrub::resume(scrubbed, config.scrub_pause, now),
             housekeeping: None,
             was_full: false,
         };
@@ -220,6 +221,7 @@ impl Node {
         let is_running = self.activity.is_running();
         if is_running {
             self.scrub.advance(turn.context, &self.replicas);
+            self.scrub.save_if_due(turn.context, self.saved.as_mut());
         } else {
             self.replicas.save_metadata(turn.context, self.has_grown);
         }

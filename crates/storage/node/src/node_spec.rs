@@ -52,6 +52,7 @@ impl Node {
             record,
             disks,
             registered_as,
+            scrub: self.saved.as_ref().map(|saved| saved.scrub).unwrap_or_default(),
         };
         if self.saved.as_ref() != Some(&saved) {
             // The store keeps changes in order, so the version is durable before anything below is.

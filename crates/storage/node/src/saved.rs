@@ -12,6 +12,7 @@ use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
 
 use crate::disk_history::DiskHistory;
+use crate::schedule::ScrubProgress;
 
 /// Raise the store's version with it. This one is read only after the clean mark is used up and the disk is written.
 const VERSION: u8 = 4;
@@ -30,6 +31,7 @@ pub(crate) struct SavedNode {
     pub disks: DiskHistory,
     /// The address and the trust id under which it obeyed those orders.
     pub registered_as: (Option<SocketAddr>, TrustId),
+    pub scrub: ScrubProgress,
 }
 
 /// What a replica keeps of its last assignment, to serve without a manager and so that the metadata can be

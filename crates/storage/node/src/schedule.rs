@@ -19,7 +19,7 @@ use parvol_wire::Payload;
 use self::backlog::Backlog;
 use self::disk_speed::DiskSpeed;
 pub(crate) use self::reads::{PendingRead, ReadPurpose};
-pub(crate) use self::scrub::Scrub;
+pub(crate) use self::scrub::{Scrub, ScrubProgress};
 use crate::DiskLoad;
 use crate::context::Store;
 

@@ -8,12 +8,13 @@ use std::net::SocketAddr;
 
 use parvol_consensus::{HardState, V3, V4};
 use parvol_types::control::NodeAddress;
-use parvol_types::{ClusterId, DiskId, MetadataVersion, NodeId, ReplicaId, TrustId, layout};
+use parvol_types::{ChunkId, ClusterId, DiskId, MetadataVersion, NodeId, ReplicaId, TrustId, layout};
 
 use super::{MetadataCopy, SavedNode, SavedReplica};
 use crate::disk_history::DiskHistory;
+use crate::schedule::ScrubProgress;
 
-layout!([V3, V4] {
+layout!([V3] {
     struct SavedNode {
         id: NodeId,
         cluster: ClusterId,
@@ -22,7 +23,24 @@ layout!([V3, V4] {
         record: Vec<u8>,
         disks: DiskHistory,
         registered_as: (Option<SocketAddr>, TrustId),
+    } without { scrub: ScrubProgress::default() };
+});
+
+layout!([V4] {
+    struct SavedNode {
+        id: NodeId,
+        cluster: ClusterId,
+        peers: Vec<NodeAddress>,
+        version: MetadataVersion,
+        record: Vec<u8>,
+        disks: DiskHistory,
+        registered_as: (Option<SocketAddr>, TrustId),
+        scrub: ScrubProgress,
     };
+    enum ScrubProgress { 0 => Pausing { seconds: u64 }, 1 => Reading { chunk: ChunkId, offset: u64 } };
+});
+
+layout!([V3, V4] {
     struct DiskHistory { 0: BTreeMap<NodeId, Vec<(DiskId, TrustId)>> };
 
     struct SavedReplica { id: ReplicaId, chunk_bytes: u64, trust: TrustId, state: HardState, metadata: MetadataCopy };

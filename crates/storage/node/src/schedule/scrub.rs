@@ -8,33 +8,91 @@ use parvol_types::{ChunkId, Range, Time};
 use super::{ReadPurpose, Scheduler};
 use crate::context::NodeContext;
 use crate::replicas::Replicas;
+use crate::saved::{self, SavedNode};
 
 /// The rest after a step that found nothing to read, or while a block repair is under way.
 const BREATH: Duration = Duration::from_millis(2);
+/// How often the progress of a pass is saved, and so how much of it a restart repeats.
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+/// The pause between passes is saved about this many times, so that an idle disk is seldom written.
+const SAVES_PER_PAUSE: u32 = 8;
+/// A long pause is saved this often.
+const LONGEST_UNSAVED: Duration = Duration::from_secs(3600);
+
+/// How far the scrub has got. It is part of the node's state, so that a restart goes on from there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ScrubProgress {
+    /// This much of the pause before a pass is over.
+    Pausing { seconds: u64 },
+    /// The pass has read all that comes before this place.
+    Reading { chunk: ChunkId, offset: u64 },
+}
+
+impl Default for ScrubProgress {
+    fn default() -> Self {
+        Self::Pausing { seconds: 0 }
+    }
+}
 
 pub(crate) struct Scrub {
     chunk: ChunkId,
     offset: u64,
     /// Absent while a read is in flight.
     due: Option<Time>,
+    /// Whether `due` is the start of a pass.
+    is_pausing: bool,
+    next_save: Time,
 }
 
 impl Scrub {
-    pub fn new(start: Time) -> Self {
-        Self { chunk: ChunkId::default(), offset: 0, due: Some(start) }
+    pub fn resume(progress: ScrubProgress, pause: Duration, now: Time) -> Self {
+        let (chunk, offset, wait) = match progress {
+            ScrubProgress::Pausing { seconds } => {
+                (ChunkId::default(), 0, pause.saturating_sub(Duration::from_secs(seconds)))
+            }
+            ScrubProgress::Reading { chunk, offset } => (chunk, offset, Duration::ZERO),
+        };
+        let is_pausing = !wait.is_zero();
+        Self {
+            chunk,
+            offset,
+            due: Some(now + wait),
+            is_pausing,
+            next_save: now + save_interval(is_pausing, pause),
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.due
+        self.due.map(|due| due.min(self.next_save))
+    }
+
+    /// Saves the progress with the node's state, if that is due. Nothing waits for the save.
+    pub fn save_if_due(&mut self, context: &mut NodeContext, saved: Option<&mut SavedNode>) {
+        if context.now < self.next_save {
+            return;
+        }
+        let pause = context.config.scrub_pause;
+        self.next_save = context.now + save_interval(self.is_pausing, pause);
+        let Some(saved) = saved.filter(|_| !context.store.journal_backlog().is_full()) else { return };
+        saved.scrub = match self.due.filter(|_| self.is_pausing) {
+            Some(due) => {
+                ScrubProgress::Pausing { seconds: pause.saturating_sub(due - context.now).as_secs() }
+            }
+            None => ScrubProgress::Reading { chunk: self.chunk, offset: self.offset },
+        };
+        context.store.save_node(saved::encode(saved), false);
     }
 
     pub fn advance(&mut self, context: &mut NodeContext, replicas: &Replicas) {
         if self.due.is_none_or(|due| context.now < due) {
             return;
         }
+        self.is_pausing = false;
+        self.next_save = self.next_save.min(context.now + SAVE_EVERY);
         let Some(replica) = replicas.first_from(self.chunk) else {
             context.store.scrub_metadata();
-            *self = Self::new(context.now + context.config.scrub_pause);
+            let next_pass = Self::resume(ScrubProgress::default(), context.config.scrub_pause, context.now);
+            *self = Self { next_save: self.next_save, ..next_pass };
             return;
         };
         let chunk = replica.chunk();
@@ -75,4 +133,8 @@ impl Scrub {
         assert_eq!(self.due.is_none(), bytes > 0, "the scrub waits either for its time or for a read");
         assert!(bytes <= REPAIR_PIECE_BYTES, "the scrub reads one piece at a time");
     }
+}
+
+fn save_interval(is_pausing: bool, pause: Duration) -> Duration {
+    if is_pausing { (pause / SAVES_PER_PAUSE).clamp(SAVE_EVERY, LONGEST_UNSAVED) } else { SAVE_EVERY }
 }

@@ -1,8 +1,8 @@
-//! The bytes that 0.1.0 writes after the version byte. They must never be edited.
+//! The bytes that 0.1.0 and 0.2.0 write after the version byte. They must never be edited.
 
 use parvol_types::control::InitialConfig;
 use parvol_types::format::assert_golden;
-use parvol_types::{Epoch, TimelineId};
+use parvol_types::{Epoch, TimelineId, VolumeId};
 
 use super::*;
 
@@ -17,7 +17,16 @@ fn a_node() {
         record: vec![0xaa, 0xbb],
         disks: DiskHistory([(NodeId(301), vec![(DiskId(304), TrustId(305))])].into()),
         registered_as: ("127.0.0.1:7000".parse().ok(), TrustId(306)),
+        scrub: ScrubProgress::default(),
     };
+    let scrub = ScrubProgress::Reading { chunk: ChunkId { volume: VolumeId(5), index: 6 }, offset: 307 };
+    assert_golden(V4, ScrubProgress::Pausing { seconds: 308 }, "00b402");
+    assert_golden(
+        V4,
+        SavedNode { scrub, ..node.clone() },
+        "ac02ffffffffffffffffff0102ad02007f000002d936ae020100000000000000000000000000000001da36808080\
+         8080808002af0202aabb01ad0201b002b10201007f000001d836b202010506b302",
+    );
     assert_golden(
         V3,
         node,
