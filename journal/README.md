@@ -57,6 +57,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [head-of-line-blocking.md](head-of-line-blocking.md): keeping a lost packet or a slow replica away from log appends.
 - [floor.md](floor.md): the reference that `make bench` compares a volume with, and how a run is ordered.
 - [database-traces.md](database-traces.md): what PostgreSQL and MariaDB send to a volume, and how `make bench` replays it.
+- [volume-limits.md](volume-limits.md): a token bucket in the gateway, whose debt never delays the log.
 - [urgent-writes.md](urgent-writes.md): telling a log from pages by its behaviour and not by its size.
 - [one-round-trip.md](one-round-trip.md): writing to all three replicas from the gateway, and why two round trips stay.
 

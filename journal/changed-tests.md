@@ -649,3 +649,10 @@ These changes had no row.
 | The same walks | A packet reaches a host of another chunk | That was an artefact of `Step::Stand`, harmless until a stray term made its receiver untrusted. It stalled 7 walks of 40,000 | Such a packet is dropped. The checks are the same |
 | `model`: `no_random_walk_breaks_a_promise` | Some walk has a reset that no rollback caused | About one vouching walk in 1,000 does, so adding clones to the walks lost it by chance | `one_that_cannot_tell_whether_it_applied_an_orphan_is_reset` must reach it. The walks must still reach all else |
 | `no_commit_is_lost_to_dead_nodes_and_gateways_...` in `guest/postgresql.rs` | The recovery after the power cut also redid the loading of the tables. | It never failed, but that step came near the limit for one command. | The same assertions, with a checkpoint before the load. Every transaction of the load is still redone. |
+
+## Limits on a volume
+
+| Test | It asserted | Why that is now wrong | It now asserts |
+|---|---|---|---|
+| `manager`: `records_of_a_volume` | The bytes of a volume's record in the unreleased version 4 | The record has gained the limits and their revision | The same bytes, followed by the new fields. Version 3 is unchanged |
+| `lost_metadata_is_rebuilt_over_tls_with_a_node_down`, the manager's roles in `security/roles.rs`, `openapi.py` | Nothing of limits | It is not wrong | The same, and that limits are recovered, refused to all but an admin, and described |

@@ -292,6 +292,18 @@ pub enum VolumeCommand {
         #[arg(long)]
         size: Size,
     },
+    /// Limit a volume's reads and writes; it may be in use meanwhile
+    #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
+    Set {
+        /// The volume
+        name: String,
+        /// The most requests a second; 0 lifts the limit
+        #[arg(long, value_name = "N", group = "limits")]
+        iops: Option<u64>,
+        /// The most bytes a second, from 64K up; 0 lifts the limit
+        #[arg(long, value_name = "SIZE", group = "limits")]
+        bandwidth: Option<Size>,
+    },
     /// Compare the contents of a volume's replicas; it may be in use meanwhile
     Verify {
         /// The volume

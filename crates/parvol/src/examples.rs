@@ -28,6 +28,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("volume list", &["parvol volume list --json"]),
     ("volume show", &["parvol volume show db"]),
     ("volume resize", &["parvol volume resize db --size 3T"]),
+    ("volume set", &["parvol volume set db --iops 20000 --bandwidth 200M", "parvol volume set db --iops 0"]),
     ("volume verify", &["parvol volume verify db"]),
     ("volume detach", &["parvol volume detach db"]),
     ("volume delete", &["parvol volume delete db", "parvol volume delete db --force --yes"]),

@@ -218,6 +218,7 @@ fn lost_metadata_is_rebuilt_over_tls_with_a_node_down() {
     let mut cluster = Cluster::start("--tls --nodes 4");
     cluster.run("volume create db --size 100M --chunk-size 64M");
     cluster.run(&format!("volume create gone {SMALL}"));
+    cluster.run("volume set db --iops 50000");
     cluster.run("volume resize db --size 300M");
     let owner = cluster.attach("db", "");
     qemu_io(&owner.uri, &["write -P 0x11 0 8k", "write -P 5 299M 1M"]);
@@ -226,7 +227,7 @@ fn lost_metadata_is_rebuilt_over_tls_with_a_node_down() {
         let volume = cluster.json("volume show db");
         let members: Vec<_> =
             volume["chunks"].as_array().unwrap().iter().map(|it| it["replicas"].clone()).collect();
-        (["id", "size", "chunk_size", "epoch", "owner"].map(|field| volume[field].clone()), members)
+        (["id", "size", "chunk_size", "epoch", "owner", "limits"].map(|field| volume[field].clone()), members)
     };
     let before = describe(&cluster);
     cluster.signal("node-4", Signal::KILL);

@@ -6,6 +6,7 @@ mod harness;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use clients::{Load, fio, program, script};
 use harness::{Attachment, Cluster, Process, Signal, as_root, succeed, wait_until};
@@ -30,6 +31,35 @@ fn fio_reads_back_what_it_wrote() {
     fio(&cluster, &disk, "--rw=randwrite --bsrange=512-256k --iodepth=64 --offset=32m --size=64m");
     fio(&cluster, &disk, "--rw=write --bs=3m --iodepth=4 --offset=110m --size=36m");
     cluster.run("volume verify disk");
+}
+
+/// A busy machine only makes fio slower, so no lower bound on the rate is asserted.
+#[test]
+fn fio_gets_no_more_than_the_limits_of_a_running_attachment_and_of_the_next() {
+    let (cluster, mut disk) = three_chunks("");
+    let time = |disk: &Attachment, arguments| {
+        let start = Instant::now();
+        fio(&cluster, disk, arguments);
+        start.elapsed()
+    };
+    assert!(cluster.fail("volume set disk --bandwidth 100").contains("at least 64K"));
+    cluster.run("volume set disk --iops 64");
+    // The gateway hears of the limit no later than of this growth, which a client can see.
+    cluster.run("volume resize disk --size 256M");
+    let size = || succeed(program("nbdinfo --size").arg(&disk.uri));
+    wait_until("the gateway has heard", || size().trim() == (256 * MIB).to_string());
+    // 256 requests, less the last one and two full buckets.
+    assert!(time(&disk, "--rw=randwrite --bs=4k --iodepth=16 --size=512k") >= Duration::from_millis(3700));
+
+    cluster.run("volume set disk --bandwidth 2M");
+    assert!(cluster.run("volume show disk").contains("disk is limited to 64 IOPS and 2M a second."));
+    disk.process.stop();
+    let disk = cluster.attach("disk", "");
+    // 8 MiB, less the last request and a full bucket.
+    assert!(time(&disk, "--rw=write --bs=1m --iodepth=4 --size=4m") >= Duration::from_millis(3400));
+
+    cluster.run("volume set disk --iops 0 --bandwidth 0");
+    assert_eq!(cluster.json("volume show disk")["limits"], json!({"iops": 0, "bandwidth": 0}));
 }
 
 #[test]

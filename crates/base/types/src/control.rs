@@ -42,6 +42,16 @@ pub struct Layout {
     pub floors: Vec<(u32, Term)>,
 }
 
+/// The most that a volume's gateway sends in a second, reads and writes together. Zero is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct IoLimits {
+    /// Requests, of any size.
+    pub iops: u64,
+    /// Bytes read or written.
+    pub bandwidth: u64,
+}
+
 /// What the manager wants of one node. Obeying the same orders twice changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeSpec {

@@ -202,6 +202,8 @@ pub const GATEWAY_REQUESTS: usize = 4096;
 pub const GATEWAY_WRITES: usize = 3072;
 /// The most data that those writes hold, but for the last one.
 pub const GATEWAY_DATA_BYTES: u64 = 256 * MIB;
+/// The lowest limit on a volume's bytes a second. A lower one is a forgotten unit, and would freeze the volume.
+pub const MIN_BANDWIDTH_LIMIT: u64 = 64 * KIB;
 /// The longest transfer that is urgent unless something else is known about it.
 pub const SMALL_WRITE_BYTES: u64 = 8 * KIB;
 /// The longest write that can be urgent.

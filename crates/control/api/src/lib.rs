@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_tls::Grant;
-use parvol_types::control::{Layout, NodeCounters, NodeReport};
+use parvol_types::control::{IoLimits, Layout, NodeCounters, NodeReport};
 use parvol_types::limits::MAX_NAME_BYTES;
 use parvol_types::text::escape;
 use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, NodeId, ReplicaId, VolumeId};
@@ -161,6 +161,18 @@ pub struct Resize {
     pub size: u64,
 }
 
+/// Changes a volume's limits. One that is left out stays, and zero lifts it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetLimits {
+    /// Requests a second.
+    pub iops: Option<u64>,
+    /// Bytes a second.
+    pub bandwidth: Option<u64>,
+    /// The volume's `limits_revision` as the sender saw it. The request is refused if the limits have been set since.
+    pub limits_revision: Option<u64>,
+}
+
 /// Deletes a volume.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
 pub struct Delete {
@@ -215,6 +227,8 @@ pub struct Attachment {
     pub owner: Option<String>,
     /// The layout.
     pub layout: Layout,
+    /// What the owner must keep to.
+    pub limits: IoLimits,
     /// The smallest reserve of the volume's nodes: how much more it can be sent once they are full.
     pub reserve_bytes: u64,
     /// What nodes ask for under TLS. Only the owner is sent it, when it attaches.
@@ -402,6 +416,10 @@ pub struct VolumeSummary {
     pub size: u64,
     /// The size of its chunks in bytes.
     pub chunk_size: u64,
+    /// Its limits.
+    pub limits: IoLimits,
+    /// Changes whenever they are set. See [`SetLimits`].
+    pub limits_revision: u64,
     /// The epoch of its latest owner.
     pub epoch: Epoch,
     /// Its owner, if it is attached.

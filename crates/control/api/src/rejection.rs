@@ -3,7 +3,7 @@
 use parvol_types::NodeId;
 use parvol_types::limits::{
     CAPACITY_PER_REPLICA_BYTES, GIB, KIB, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB,
-    MIN_CHUNK_BYTES, NODE_REPLICAS,
+    MIN_BANDWIDTH_LIMIT, MIN_CHUNK_BYTES, NODE_REPLICAS,
 };
 
 /// A request that cannot be granted. Repeating it unchanged will not help.
@@ -49,6 +49,12 @@ pub enum Rejection {
         "the volume was attached again while this request was on its way; `parvol volume list` names its owner"
     )]
     EpochChanged,
+    #[error(
+        "the volume's limits changed while this request was on its way; check `parvol volume show`, and try again"
+    )]
+    LimitsChanged,
+    #[error("a limit on bandwidth must be at least {}K a second; give a size such as 100M, or 0 for no limit", MIN_BANDWIDTH_LIMIT / KIB)]
+    BadBandwidth,
     #[error(
         "a name must be 1 to {MAX_NAME_BYTES} letters, digits, dots, dashes and underscores, and start with \
          a letter or a digit"

@@ -19,8 +19,8 @@ use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 use crate::{
     AdminState, Attach, Attachment, CUT_OFF, Create, Edition, Failure, GatewayReport, Heartbeat,
     HeartbeatReply, LONG_POLL, Location, NodeView, Overview, Owner, Rejection, Release, Reserve, Resize,
-    Status, VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, WatchCursor, check_name,
-    checksum, https, other_version,
+    SetLimits, Status, VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, WatchCursor,
+    check_name, checksum, https, other_version,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -148,6 +148,13 @@ impl Managers {
     /// Grows a volume.
     pub fn resize(&self, name: &str, size: u64) -> Result<(), CallError> {
         self.post(&format!("{}/resize?id={}", volume_path(name)?, self.identify(name)?.id), &Resize { size })
+    }
+
+    /// Changes those of a volume's limits that are given. Zero lifts one.
+    pub fn set_limits(&self, name: &str, iops: Option<u64>, bandwidth: Option<u64>) -> Result<(), CallError> {
+        let seen = self.volume(name)?.summary;
+        let request = SetLimits { iops, bandwidth, limits_revision: Some(seen.limits_revision) };
+        self.post(&format!("{}/limits?id={}", volume_path(name)?, seen.id), &request)
     }
 
     /// Deletes a volume.

@@ -10,6 +10,7 @@
 //! | `volume` | admits the request, and answers it in the end |
 //! | `job` | cuts it into one piece for each chunk, and runs the three steps of a cross-chunk write |
 //! | `overlap` | holds each piece until the earlier ones that it overlaps allow it to go |
+//! | `throttle` | holds it until the volume's limits allow it, if there are any |
 //! | `session` | numbers it as a command of this owner |
 //! | `router` | repeats it until the chunk's leader has answered |
 //! | `issued` | checks that the answer is to this command, and not to one that a restored gateway has forgotten |
@@ -35,6 +36,7 @@ mod request;
 mod router;
 mod session;
 mod takeover;
+mod throttle;
 mod verify;
 mod volume;
 mod vouching;

@@ -150,6 +150,11 @@ impl Sessions {
         room
     }
 
+    /// Hands back a claim that was clear and did not go ahead, for `next_clear` to return again.
+    pub fn recheck(&mut self, chunk: usize, id: RequestId) {
+        self.mark_ready(chunk).overlaps.recheck(id);
+    }
+
     /// The number that the chunk's next command gets.
     pub fn next_seq(&self, chunk: usize) -> Seq {
         let session = &self.sessions[chunk];

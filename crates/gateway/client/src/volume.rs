@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use parvol_io::{NetEvent, SharedMemory};
-use parvol_types::control::Layout;
+use parvol_types::control::{IoLimits, Layout};
 use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES, MAX_REQUEST_BYTES};
 use parvol_types::meters::VolumeMeters;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
@@ -23,6 +23,7 @@ use crate::manager_session::{Continuity, ManagerSession};
 use crate::router::{Answered, Router};
 use crate::session::Sessions;
 use crate::takeover::Takeover;
+use crate::throttle::Throttle;
 use crate::{Completion, Failure, LayoutError, Request, RequestId, layout};
 
 /// A request this old is copied out of the buffer that it arrived in, which it would keep alive.
@@ -95,6 +96,7 @@ pub struct Volume {
     jobs: BTreeMap<RequestId, Job>,
     covers: Covers,
     classifier: Classifier,
+    throttle: Throttle,
     next_id: RequestId,
     /// Jobs age in order, so each of these is a cursor: no earlier job needs the treatment.
     next_to_detach: RequestId,
@@ -129,6 +131,7 @@ impl Volume {
             jobs: BTreeMap::new(),
             covers: Covers::default(),
             classifier: Classifier::new(),
+            throttle: Throttle::default(),
             next_id: RequestId(0),
             next_to_detach: RequestId(0),
             next_to_time_out: RequestId(0),
@@ -180,7 +183,9 @@ impl Volume {
 
     /// What the attachment has measured of its requests.
     pub fn meters(&self, now: Time) -> VolumeMeters {
-        let oldest_job = self.jobs.values().next().map_or(Duration::ZERO, |job| now - job.submitted);
+        // Waiting for a limit is no stall, so a request under one counts only once it is sent.
+        let oldest_job = self.jobs.range(self.throttle.first_unlimited()..).next();
+        let oldest_job = oldest_job.map_or(Duration::ZERO, |(_, job)| now - job.submitted);
         let oldest_wait = oldest_job.max(self.sessions.router.oldest_wait(now));
         VolumeMeters { in_flight: self.jobs.len() as u64, oldest_wait, ..self.meters.clone() }
     }
@@ -210,6 +215,11 @@ impl Volume {
             self.layout = layout;
         }
         Ok(())
+    }
+
+    /// Applies to new requests, and to those that wait for the old limits. The volume then needs a step.
+    pub fn set_limits(&mut self, limits: IoLimits) {
+        self.throttle.set_limits(limits);
     }
 
     /// The manager says who the owner is, which is how an idle attachment learns that it is fenced.
@@ -278,6 +288,7 @@ impl Volume {
                 .classify(now, id, request.range(), |earlier| !self.jobs.contains_key(&earlier)),
             _ => TrafficClass::Urgent,
         };
+        self.throttle.add(id, &request, class);
         let job = Job::new(id, request, class, self.layout.chunk_bytes, now, &mut self.sessions);
         self.awaited.add(&job);
         self.jobs.insert(id, job);
@@ -333,8 +344,11 @@ impl Volume {
     pub fn advance(&mut self, now: Time, net: &mut impl Transport) {
         self.age_jobs(now);
         self.sessions.set_short_windows(self.overdue.requests >= OVERDUE_LOADS * GATEWAY_REQUESTS);
+        self.throttle.release(now, &mut self.sessions);
         while let Some((chunk, id, after)) = self.sessions.next_clear() {
-            self.jobs.get_mut(&id).expect("a claim has a job").start(chunk, after, &mut self.sessions);
+            if self.throttle.admit(chunk, id) {
+                self.jobs.get_mut(&id).expect("a claim has a job").start(chunk, after, &mut self.sessions);
+            }
         }
         self.sessions.router.advance(now, net);
     }
@@ -347,7 +361,7 @@ impl Volume {
         let timeout = self.options.io_timeout.and_then(|timeout| {
             self.jobs.range(self.next_to_time_out..).next().map(|(_, job)| job.submitted + timeout)
         });
-        timeout.into_iter().chain(self.sessions.router.deadline()).min()
+        timeout.into_iter().chain(self.sessions.router.deadline()).chain(self.throttle.deadline()).min()
     }
 
     fn wants_confirmation(&self) -> bool {
@@ -497,6 +511,7 @@ impl Volume {
             return;
         }
         let job = entry.remove();
+        self.throttle.remove(id);
         let load = if job.is_overdue() { &mut self.overdue } else { &mut self.awaited };
         load.remove(&job);
         if job.has_caller() {

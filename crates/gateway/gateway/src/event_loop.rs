@@ -7,6 +7,7 @@ use parvol_api::{Attachment, GatewayReport};
 use parvol_client::State;
 use parvol_io::{Reactor, now};
 use parvol_tls::{Credential, Grant};
+use parvol_types::control::IoLimits;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{Epoch, Time};
 use parvol_workers::ThreadedTransport;
@@ -154,6 +155,9 @@ impl<F: FrontEnd> EventLoop<F> {
         match message {
             Message::Layout(attachment) => {
                 volume.set_owner(attachment.epoch);
+                if self.stop_by.is_none() {
+                    volume.set_limits(attachment.limits);
+                }
                 let size_before = volume.layout().size_bytes;
                 if let Err(error) = volume.set_layout(attachment.layout) {
                     warn!("ignoring a layout from the manager: {error}");
@@ -175,6 +179,8 @@ impl<F: FrontEnd> EventLoop<F> {
             Message::IsAttaching(reply) => _ = reply.send(self.state == State::Attaching),
             Message::CheckHealth(chunk) => volume.check_health(chunk),
             Message::Stop => {
+                // What has been accepted must end within `DRAIN`.
+                volume.set_limits(IoLimits::default());
                 self.reactor.net().stop_listening();
                 self.data_path.front_end.shut_down();
                 self.stop_by = Some(if self.stop_by.is_some() { now } else { now + DRAIN });

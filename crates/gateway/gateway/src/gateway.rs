@@ -124,8 +124,10 @@ impl Gateway {
         let token = config.token.unwrap_or_else(rand::random);
         let owner = Owner { name: config.owner.clone(), token, process: config.process };
         let is_stopped = || messages.try_iter().any(|message| matches!(message, Message::Stop));
-        let Some(Taken { attachment: Attachment { epoch, layout, grant, reserve_bytes, .. }, is_takeover }) =
-            ownership::take(&managers, &config, &owner, is_stopped, TAKEOVER_TIMEOUT)?
+        let Some(Taken {
+            attachment: Attachment { epoch, layout, limits, grant, reserve_bytes, .. },
+            is_takeover,
+        }) = ownership::take(&managers, &config, &owner, is_stopped, TAKEOVER_TIMEOUT)?
         else {
             return Ok(());
         };
@@ -138,6 +140,7 @@ impl Gateway {
         let mut may_release = !is_takeover;
         let served = start_threads(&managers, config.name.clone(), key, owner, mailbox).and_then(|queries| {
             let mut volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
+            volume.set_limits(limits);
             if let Some(memory) = command_record {
                 volume.record_commands(memory);
             }

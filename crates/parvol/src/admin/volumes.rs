@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use parvol_api::{Create, VolumeSummary, VolumeView};
+use parvol_types::control::IoLimits;
 use serde_json::json;
 
 use super::Admin;
@@ -26,6 +27,13 @@ impl Admin {
     pub fn resize(&self, name: &str, size: Size) -> Result<()> {
         self.managers.resize(name, size.0)?;
         report(self.json, &self.once_led(name)?, |volume| format!("Resized {}.", outline(volume)))
+    }
+
+    pub fn set_limits(&self, name: &str, iops: Option<u64>, bandwidth: Option<Size>) -> Result<()> {
+        self.managers.set_limits(name, iops, bandwidth.map(|size| size.0))?;
+        report(self.json, &self.managers.volume(name)?, |volume| {
+            describe_limits(&volume.summary).unwrap_or_else(|| format!("{name} has no limits."))
+        })
     }
 
     pub fn delete(&self, name: &str, force: bool, yes: bool) -> Result<()> {
@@ -63,7 +71,8 @@ impl Admin {
             });
             let chunks = table(["CHUNK", "LEADER", "REPLICAS", "IN SYNC", "LEAVING", "HEALTH"], rows);
             let summary = summaries(std::slice::from_ref(&volume.summary));
-            format!("{}\n\n{chunks}", with_sentences(summary, volume.summary.problems.clone()))
+            let sentences = volume.summary.problems.iter().cloned().chain(describe_limits(&volume.summary));
+            format!("{}\n\n{chunks}", with_sentences(summary, sentences))
         })
     }
 
@@ -83,6 +92,17 @@ impl Admin {
 fn outline(volume: &VolumeView) -> String {
     let VolumeSummary { name, size, chunk_size, .. } = &volume.summary;
     format!("{name} ({}, chunks: {} of {})", Size(*size), volume.chunks.len(), Size(*chunk_size))
+}
+
+/// A sentence, if the volume has a limit.
+fn describe_limits(volume: &VolumeSummary) -> Option<String> {
+    let limits = match volume.limits {
+        IoLimits { iops: 0, bandwidth: 0 } => return None,
+        IoLimits { iops, bandwidth: 0 } => format!("{iops} IOPS"),
+        IoLimits { iops: 0, bandwidth } => format!("{} a second", Size(bandwidth)),
+        IoLimits { iops, bandwidth } => format!("{iops} IOPS and {} a second", Size(bandwidth)),
+    };
+    Some(format!("{} is limited to {limits}.", volume.name))
 }
 
 fn summaries(volumes: &[VolumeSummary]) -> String {

@@ -63,6 +63,9 @@ call("get", "/metrics", relay="false")
 call("post", "/v1/volumes", {"name": "db", "size": 1 << 30, "chunk_size": 1 << 28, "token": 1})
 call("post", "/v1/volumes/{name}/resize", {"size": 1 << 31}, name="db")
 call("post", "/v1/volumes/{name}/resize", {"size": 1 << 30}, 409, name="db")
+for iops, status in [(500, 200), (500, 200), (600, 412)]:
+    call("post", "/v1/volumes/{name}/limits", {"iops": iops, "limits_revision": 0}, status, name="db")
+assert call("get", "/v1/volumes/{name}", name="db")["limits"] == {"iops": 500, "bandwidth": 0}
 call("get", "/v1/volumes/{name}", status=404, name="other")
 volume = call("get", "/v1/volumes/{name}", name="db")["id"]
 assert call("get", "/v1/volumes/{name}/identity", name="db")["id"] == volume

@@ -6,6 +6,7 @@ mod exerciser;
 mod growth;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod limits;
 mod loss;
 mod restart;
 mod start;

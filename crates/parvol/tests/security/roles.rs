@@ -213,6 +213,7 @@ fn a_manager_keeps_each_role_to_its_own_business() {
         let managers = || cluster.managers(credential);
         assert_forbidden(managers().delete("mine", true));
         assert_forbidden(managers().resize("mine", 1 << 30));
+        assert_forbidden(managers().set_limits("mine", Some(0), None));
         assert_forbidden(managers().set_reserve(NodeId(1), Reserve::Released));
         assert_forbidden(managers().trust(NodeId(1)));
         assert_forbidden(cluster.take(credential, "theirs"));

@@ -5,7 +5,7 @@
 use std::net::SocketAddr;
 
 use parvol_api::{AdminState, Location, Owner, OwnerProcess, Reserve};
-use parvol_types::control::InitialConfig;
+use parvol_types::control::{InitialConfig, IoLimits};
 use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, Term, TimelineId, TrustId, VolumeId,
@@ -56,7 +56,7 @@ layout!([V3] {
         owner: Option<Owner>,
         token: u64,
         created: u64,
-    } without { grown_from_bytes: None };
+    } without { grown_from_bytes: None, limits: IoLimits::default(), limits_revision: 0 };
     struct NodeRecord {
         location: Location,
         cell: u32,
@@ -93,7 +93,10 @@ layout!([V4] {
         token: u64,
         created: u64,
         grown_from_bytes: Option<u64>,
+        limits: IoLimits,
+        limits_revision: u64,
     };
+    struct IoLimits { iops: u64, bandwidth: u64 };
     struct NodeRecord {
         location: Location,
         cell: u32,

@@ -99,6 +99,7 @@ impl Cluster {
             owner: volume.owner.as_ref().map(|o| o.name.clone()),
             reserve_bytes: self.least_reserve_bytes(layout.nodes.iter().map(|each| &each.node)),
             layout,
+            limits: volume.limits,
             grant: None,
         })
     }

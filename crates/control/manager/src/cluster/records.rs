@@ -1,7 +1,7 @@
 //! What a manager remembers. The metadata store holds exactly the latest [`Change`] to each thing.
 
 use parvol_api::{AdminState, Location, Owner, Reserve};
-use parvol_types::control::{InitialConfig, NodeReport, Target};
+use parvol_types::control::{InitialConfig, IoLimits, NodeReport, Target};
 use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
 use parvol_types::text::escape;
 use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Term, TrustId, VolumeId};
@@ -111,6 +111,9 @@ pub struct VolumeRecord {
     pub(super) created: u64,
     /// The size that it was made with, if it has grown. A repeat of the request that made it is compared with this.
     pub(super) grown_from_bytes: Option<u64>,
+    pub(super) limits: IoLimits,
+    /// How often they have been set.
+    pub(super) limits_revision: u64,
 }
 
 impl VolumeRecord {

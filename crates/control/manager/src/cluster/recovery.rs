@@ -259,7 +259,7 @@ impl Cluster {
     }
 }
 
-/// The greatest size and the latest epoch that any replica knows of.
+/// The greatest size, and the latest epoch and limits, that any replica knows of.
 fn volume_record(chunks: &Chunks) -> VolumeRecord {
     let found = || chunks.values().flatten();
     let copies = || found().map(|found| &found.copy.volume);
@@ -269,6 +269,8 @@ fn volume_record(chunks: &Chunks) -> VolumeRecord {
     let sizes = copies().map(|copy| copy.size_bytes);
     record.size_bytes = sizes.fold(0, u64::max).min(MAX_VOLUME_CHUNKS * record.chunk_bytes);
     record.assigned_chunks = copies().map(|copy| copy.assigned_chunks).fold(0, u32::max);
+    let last_limited = copies().max_by_key(|copy| copy.limits_revision).unwrap_or(latest);
+    (record.limits, record.limits_revision) = (last_limited.limits, last_limited.limits_revision);
     record.with_epochs(found().map(|found| found.report.newest.epoch))
 }
 

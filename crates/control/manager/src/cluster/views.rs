@@ -66,6 +66,8 @@ impl Cluster {
             id,
             size: record.size_bytes,
             chunk_size: record.chunk_bytes,
+            limits: record.limits,
+            limits_revision: record.limits_revision,
             epoch: record.epoch,
             owner: record.owner.as_ref().map(|owner| owner.name.clone()),
             gateway: self.gateway(assessment.now, id).map(|(state, _)| state),

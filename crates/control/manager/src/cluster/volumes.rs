@@ -1,8 +1,10 @@
-//! Making, growing, owning and deleting volumes. Each is one transaction, so none can be cut short.
+//! Making, growing, limiting, owning and deleting volumes. Each is one transaction, so none can be cut short.
 
-use parvol_api::{Attach, Create, Owner, Rejection, check_name};
+use parvol_api::{Attach, Create, Owner, Rejection, SetLimits, check_name};
+use parvol_types::control::IoLimits;
 use parvol_types::limits::{
-    MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB, MIN_CHUNK_BYTES, SECTOR_BYTES,
+    MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB, MIN_BANDWIDTH_LIMIT, MIN_CHUNK_BYTES,
+    SECTOR_BYTES,
 };
 use parvol_types::text::printable;
 use parvol_types::{ChunkId, Epoch, Time, VolumeId};
@@ -42,6 +44,8 @@ impl Cluster {
             token,
             created: self.revision,
             grown_from_bytes: None,
+            limits: IoLimits::default(),
+            limits_revision: 0,
         };
         self.grow(now, self.next_volume_id(), record, 0)
     }
@@ -70,6 +74,25 @@ impl Cluster {
         let grown_from_bytes = Some(volume.record.first_size_bytes()).filter(|&first| first < size_bytes);
         let record = VolumeRecord { size_bytes, grown_from_bytes, ..volume.record.clone() };
         self.grow(now, id, record, volume.chunks.len() as u32)
+    }
+
+    /// Changes a volume's limits. Its owner is sent them with the layout.
+    pub fn set_limits(&self, name: &str, request: SetLimits) -> Result<Vec<Change>, Rejection> {
+        let id = self.lookup(name)?;
+        let record = &self.volumes[&id].record;
+        let limits = IoLimits {
+            iops: request.iops.unwrap_or(record.limits.iops),
+            bandwidth: request.bandwidth.unwrap_or(record.limits.bandwidth),
+        };
+        if (1..MIN_BANDWIDTH_LIMIT).contains(&limits.bandwidth) {
+            return Err(Rejection::BadBandwidth);
+        } else if request.limits_revision.is_some_and(|seen| seen != record.limits_revision) {
+            let is_repeat = limits == record.limits;
+            return if is_repeat { Ok(Vec::new()) } else { Err(Rejection::LimitsChanged) };
+        }
+        self.check_confirmed(id)?;
+        let limits_revision = record.limits_revision.wrapping_add(1);
+        Ok(vec![Change::Volume(id, VolumeRecord { limits, limits_revision, ..record.clone() })])
     }
 
     /// Deletes a volume. Nodes destroy its replicas as they report them.

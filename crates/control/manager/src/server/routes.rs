@@ -215,7 +215,9 @@ impl IntoResponse for Denial {
             Self::Rejected(NoSuchVolume(_) | NoSuchNode(_) | VolumeGone) => StatusCode::NOT_FOUND,
             Self::Rejected(Rejection::Forbidden) => StatusCode::FORBIDDEN,
             Self::Rejected(Rejection::Unconfirmed | Rejection::NodeIsolated(_)) => StatusCode::TOO_EARLY,
-            Self::Rejected(EpochChanged | NodeChanged(_)) => StatusCode::PRECONDITION_FAILED,
+            Self::Rejected(EpochChanged | Rejection::LimitsChanged | NodeChanged(_)) => {
+                StatusCode::PRECONDITION_FAILED
+            }
             Self::Rejected(ForeignDisk(_) | EmptyMetadata(_) | VolumeUnknown) => {
                 StatusCode::MISDIRECTED_REQUEST
             }

@@ -70,6 +70,17 @@ fn a_late_delete_or_resize_spares_the_next_volume_of_that_name() {
 }
 
 #[test]
+fn late_limits_do_not_replace_later_ones() {
+    let rig = Rig::new();
+    create(&rig.direct, "db", 1).unwrap();
+    rig.relayed.set_limits("db", Some(100), Some(GIB)).unwrap();
+    rig.direct.set_limits("db", Some(0), None).unwrap();
+    rig.deliver_late();
+    let limits = rig.direct.volume("db").unwrap().summary.limits;
+    assert_eq!((limits.iops, limits.bandwidth), (0, GIB));
+}
+
+#[test]
 fn a_late_create_does_not_bring_a_deleted_volume_back() {
     let rig = Rig::new();
     create(&rig.relayed, "db", 1).unwrap();

@@ -2,6 +2,7 @@
 
 mod failover;
 mod full;
+mod limits;
 mod order;
 mod ownership;
 mod rig;

@@ -25,6 +25,8 @@ fn volume() -> VolumeRecord {
         token: 304,
         created: 305,
         grown_from_bytes: None,
+        limits: IoLimits::default(),
+        limits_revision: 0,
     }
 }
 
@@ -105,14 +107,15 @@ fn records_of_a_volume() {
         "0264628080808080408080808028cd01ad02ae02010373716caf02b002b10203c90101ca0102cb0103ad02ae02b4\
          0203ca0102b202b302cb0103b202b302cc0104b202b30201c90101b202b302ca010201cc010401",
     );
-    let grown = VolumeRecord { grown_from_bytes: Some(1 << 40), ..volume() };
+    let limits = IoLimits { iops: 324, bandwidth: 1 << 21 };
+    let grown = VolumeRecord { grown_from_bytes: Some(1 << 40), limits, limits_revision: 9, ..volume() };
     let process = Some(OwnerProcess { host: 5, pid: 6, start: 7 });
     assert_golden(V4, Owner { name: "sql".into(), token: 303, process }, "0373716caf0201050607");
     assert_golden(
         V4,
         Change::Volume(VOLUME, grown),
         "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf0200b002b1020180808080\
-         8020",
+         8020c4028080800109",
     );
     assert_golden(
         V3,

@@ -7,7 +7,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use parvol_api::{
-    Attach, Attachment, Create, Delete, Edition, GatewayReport, Owner, Rejection, Release, Resize,
+    Attach, Attachment, Create, Delete, Edition, GatewayReport, Owner, Rejection, Release, Resize, SetLimits,
     VolumeIdentity, VolumeSeen, VolumeSummary, VolumeView, WatchCursor,
 };
 use parvol_tls::Grant;
@@ -31,6 +31,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(show, delete))
         .routes(routes!(identify))
         .routes(routes!(resize))
+        .routes(routes!(set_limits))
         .routes(routes!(attach))
         .routes(routes!(layout))
         .routes(routes!(renew_grant))
@@ -87,6 +88,22 @@ async fn resize(
         cluster.resize(now, &name, request.size)
     };
     active.informed()?.decide(resize).await
+}
+
+/// Limit a volume's requests and bytes a second
+#[utoipa::path(post, path = "/v1/volumes/{name}/limits", tag = "volumes",
+    params(VolumeSeen), responses((status = OK, description = "Done.")))]
+async fn set_limits(
+    active: Active,
+    Path(name): Path<String>,
+    Query(seen): Query<VolumeSeen>,
+    Json(request): Json<SetLimits>,
+) -> Answer {
+    let set_limits = move |cluster: &Cluster, _| {
+        cluster.check_same_volume(&name, seen)?;
+        cluster.set_limits(&name, request)
+    };
+    active.informed()?.decide(set_limits).await
 }
 
 /// Delete a volume and all its data
