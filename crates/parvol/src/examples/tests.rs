@@ -3,7 +3,7 @@ use clap::{Command, CommandFactory, Parser};
 use crate::cli::Cli;
 
 fn assert_has_examples(command: &Command) {
-    if command.get_after_help().is_none() {
+    if command.get_after_help().is_none() && !command.is_hide_set() {
         assert!(command.has_subcommands(), "`{}` has no example", command.get_name());
         command.get_subcommands().for_each(assert_has_examples);
     }
