@@ -633,7 +633,24 @@ These changes had no row.
 | `model`: reads, the leader's blocks, and trial losses | Where owners vouch, a read of an unanswered write is dropped, a leader that was set back is not watched, and no disk is lost beside one that may have diverged. | The client orders such reads too, every answer is still checked, and the earlier worlds keep all three checks. |
 | `model`: `lies_crash_nothing` | Twice the seeds and the lies, and the invariants too. | Stricter. |
 | `make test` under nextest | One build, with planted faults compiled in. | Every test and doctest still runs, with no retries. The build without that feature is now only linted there; `make faults` and `make audit` run it. |
+
+It read the sections that follow, and their diffs, in a second pass.
+
+| Change | Verdict |
+|---|---|
+| A gateway that stops; confirmed decisions; `--resume` in the units; the metadata's golden bytes; the checkpoint before a load; the later cut; a sight that moved to a scenario; seeds on eight threads; the model's stray packets | Right, and as strict about answers. |
+| A restored gateway's refusals in seeds | Right, since neither shows data. **Tightened:** "beyond the end" passed for any request, and now only for one past the size that the gateway remembers. |
+| A gateway's restore in seeds; the operator's excuses for moves | The old tests were right. They found bugs 153 and 157, whose records say where each stands. |
+| A restored replica that becomes log-only | Weaker, as the product is: such a chunk has one complete disk. The three walks stalled and gave no wrong answer. C9 still promised more, and now states this. |
+| No row: `Replicas::check_invariants` checks a log of over 1,024 slots only at each review | Weaker for a fault that comes and goes between reviews. Every answer is still checked. |
+| No row: the workers' `offloading.rs` sends shorter messages, and awaits a recall | It follows the new thresholds, and checks the same frames. |
+
+## A gateway that stops
+
+| Test | It asserted | Why that is now wrong | It now asserts |
+|---|---|---|---|
 | `shutting_down_answers_what_has_begun_and_refuses_the_rest` | A command after the stop gets `ESHUTDOWN`. | [Bug 230](bugs/230-restart-gives-qemu-an-error.md). | `..._and_leaves_the_rest_to_be_repeated`: it gets no reply, and the gateway still becomes idle. |
+
 ## Confirmed decisions
 
 | Test | It asserted | Why that is now wrong | It now asserts |

@@ -25,6 +25,7 @@ Both are in the eras of vouches, and both come from a rule that relied on anothe
 | Decisions ([134](bugs/134-restored-leader-names-two-entries-alike.md)) | A save or an apply that passes an unwritten entry; acknowledgements and echoes that lie in the snapshot | Such an entry is written before those effects, and the snapshot can answer only for what it holds. |
 | Several disks | A disk calls as another; siblings prove each other; a panic with writes in flight | The id is checked against the certificate. A pong names its process. The ring waits for the kernel before the store's lock is freed. |
 | Worker threads | A recall with batches in flight; a close behind data; a damaged frame | One queue carries batches, returns and closes. A worker passes only verified frames, and returns the connection at any other. |
+| Vouches amid moves ([200](bugs/200-vouch-between-two-moves.md), [201](bugs/201-learner-with-the-longest-log.md)) | A learner that is ahead helps a stale pair to an election | Only its answer to a pre-vote is freed. Each vote that counts still compares logs. |
 
 ## What remains
 

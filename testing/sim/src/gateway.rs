@@ -381,7 +381,7 @@ impl Gateway {
         match answer {
             Err(Failure::Refused) if self.is_restored && self.volume.standing_failure().is_some() => Ok(()),
             // The volume has grown since the snapshot.
-            Err(Failure::BeyondEnd) if self.is_restored => {
+            Err(Failure::BeyondEnd) if self.is_restored && turn.range().end() > self.size_bytes() => {
                 history.answer(turn, &Err(Failure::TimedOut { certain: true }))
             }
             _ => history.answer(turn, answer),

@@ -29,6 +29,12 @@ pub struct Turn {
     is_late: bool,
 }
 
+impl Turn {
+    pub(crate) fn range(self) -> Range {
+        self.range
+    }
+}
+
 impl fmt::Display for Turn {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { epoch, number, range: Range { offset, len }, .. } = self;
