@@ -98,6 +98,7 @@ Each row is a new range of seeds on a new build, so none was played twice to get
 | 155 fixed; 153 avoided; half of 157 excused | 668 | 0 | 1 | 0 |
 | 156 fixed; 157 excused | 3,762 | 1 (153 again) | 2 | 1 broken invariant |
 | 134 fixed, and 155 for hung reads; 153 avoided in both forms | 3,250 | 0 | 1 | 0 |
+| 200 and 201 fixed, and no longer excused | 5,304 | 0 | 3 | 0 |
 
 Most stalls had one shape: a rule that was written for "an untrusted voter is rare, and then all three must vote" now met an untrusted voter after every restart.
 Every wrong answer came from restoring a gateway, which nothing had done under load before.
@@ -108,6 +109,12 @@ In another, `Log::check_invariants` found an acknowledged slot whose entry was n
 The one stall in the 3,250 was a replica that had forgotten an entry and was still trusted. Its snapshot was taken before its first pong, which is the limit that bug 190 left:
 a peer that never heard from the node's first life cannot notice. With two more faults that is a wrong answer. Only dropping a new node's exemption would be exact,
 and the first election of a new cluster would then need all three voters.
+
+The last two rows have four stalls in 8,554 seeds, where 0.1.0 had one in 10,000. The last three are not fixed, and have no test. Their causes are read from the groups' states:
+
+- A vouch names all four members of a move, and the link between the two voters that stay is cut. This is [155](bugs/155-vouch-names-a-hung-disk.md) with a cut for the hung disk.
+- A restarted voter has missed a whole move, and the only other voter that it knows is down. No vouch is made, probably because no voter that it knows has stored its trust id.
+- The only candidate that gets a vote is full, and has no room for the entries that it lacks.
 
 ## Can it fail?
 
