@@ -76,10 +76,9 @@ impl Replica {
         entries: Vec<Recovered>,
     ) -> Self {
         let SavedReplica { id, chunk_bytes, trust, mut state, metadata } = saved;
-        let is_forgiven = if context.has_run_replicas {
-            planted!(context.config.group, TrustAfterIsolation)
-        } else {
-            planted!(context.config.group, TrustAfterRestart)
+        let is_forgiven = match context.has_run_replicas {
+            true => planted!(context.config.group, TrustAfterIsolation),
+            false => planted!(context.config.group, TrustAfterRestart),
         };
         state.untrusted |= trust != context.trust && !is_forgiven;
         let retain_bytes = context.config.group.retain_bytes.min(context.store.capacity_bytes() / 8);
