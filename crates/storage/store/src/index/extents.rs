@@ -316,7 +316,12 @@ impl LeafExtents {
 
     fn places(&self, span: &Span) -> std::ops::Range<usize> {
         let [start, end] = [span.start, span.end].map(|sector| sector.saturating_sub(self.first_sector));
-        let first = self.packed.partition_point(|packed| packed.end() <= start);
+        // Where extents are of one length, their place follows from their start, and a search's cache misses are saved.
+        let guess = start as usize * self.len() / LEAF_SECTORS as usize;
+        let first = match self.packed.get(guess) {
+            Some(packed) if (packed.start()..packed.end()).contains(&start) => guess,
+            _ => self.packed.partition_point(|packed| packed.end() <= start),
+        };
         let count =
             self.packed[first..].iter().take_while(|packed| start < end && packed.start() < end).count();
         first..first + count
