@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use parvol_types::limits::MAX_INDEX_SET_SPAN;
 use parvol_types::{EntryId, Index};
 
-use crate::{Effect, Entry, IndexSet, TermHistory};
+use crate::{Action, Effect, Entry, IndexSet, TermHistory};
 
 /// How an entry stands on this replica's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,6 +56,8 @@ pub(crate) struct Log {
     entries: BTreeMap<EntryId, (Entry, Health)>,
     damaged: BTreeSet<EntryId>,
     payload_bytes: u64,
+    /// How many of the entries change the members. Nearly always none does, which saves looking for them.
+    member_changes: usize,
     /// Entries through this slot are released, but for an intent's.
     pub base: Index,
     pub applied: IndexSet<Index>,
@@ -78,6 +80,7 @@ impl Log {
             entries: BTreeMap::new(),
             damaged: BTreeSet::new(),
             payload_bytes: 0,
+            member_changes: 0,
             base,
             applied: IndexSet::through(applied),
             once_applied: Index(0),
@@ -100,6 +103,11 @@ impl Log {
     /// The entry, if it is here and can be sent.
     pub fn sound(&self, id: EntryId) -> Option<&Entry> {
         self.entries.get(&id).filter(|(_, health)| *health != Health::Damaged).map(|(entry, _)| entry)
+    }
+
+    /// Whether any entry changes the members, in any term history and applied or not.
+    pub fn has_member_changes(&self) -> bool {
+        self.member_changes > 0
     }
 
     /// The entries of the accepted term history after a slot, in order.
@@ -285,7 +293,9 @@ impl Log {
 
     fn remove(&mut self, ids: Vec<EntryId>, effects: &mut Vec<Effect>) {
         for id in ids {
-            self.payload_bytes -= self.entries.remove(&id).map_or(0, |(entry, _)| entry.payload_bytes());
+            if let Some((entry, _)) = self.entries.remove(&id) {
+                self.discount(&entry);
+            }
             self.damaged.remove(&id);
             effects.push(Effect::Release(id));
         }
@@ -295,11 +305,18 @@ impl Log {
         }
     }
 
+    fn discount(&mut self, entry: &Entry) {
+        self.payload_bytes -= entry.payload_bytes();
+        self.member_changes -= usize::from(matches!(entry.action, Action::Members(_)));
+    }
+
     fn put(&mut self, entry: Entry, health: Health) {
         let id = entry.id;
         self.payload_bytes += entry.payload_bytes();
-        self.payload_bytes -=
-            self.entries.insert(id, (entry, health)).map_or(0, |(old, _)| old.payload_bytes());
+        self.member_changes += usize::from(matches!(entry.action, Action::Members(_)));
+        if let Some((old, _)) = self.entries.insert(id, (entry, health)) {
+            self.discount(&old);
+        }
         if health == Health::Damaged {
             self.damaged.insert(id);
         } else {
