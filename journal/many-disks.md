@@ -51,3 +51,45 @@ the code that ships. The main thread starts and stops the others, and never touc
 | A reload could give two disks different hosts | Only the disks and the credential are reloaded | Restarting every disk on a changed key, which makes a reload an outage |
 | A certificate names several nodes | The caller says in the TLS preamble which it is, and that is checked once | A set of ids in `Principal`, which is copied for each frame |
 | `node format --force` meant "the disk" | With several disks it needs ids | |
+| Writes that never end never return their buffers in huge pages, and a process had 15 | Each thread has its own | |
+
+## Four volumes on three servers of four disks
+The goal was five times the 26,000 pages a second of d0e0d35. **It is missed: 88,500, or 3.3 times** the best run of d0e0d35 beside it.
+
+Each volume had 24 chunks with 8 MiB written in each, and 64 skewed writes of 16 KiB in flight for 2 s, on tmpfs and 32 quiet cores. All was read back.
+The network's worker threads were off unless a row says otherwise. Thousands of pages a second: medians of three runs, with the range.
+The first runs on a fresh machine were slow for both versions.
+
+| One disk a server | One volume | Four volumes |
+|---|---:|---:|
+| d0e0d35 | 25.6 (13.2 to 35.9) | 20.6 (11.4 to 26.5) |
+| Before the cheaper bookkeeping | 31.1 (29.8 to 35.4) | 26.3 (21.7 to 26.9) |
+| **With it** | 37.0 (22.8 to 37.6) | 21.7 (19.8 to 27.2) |
+| and long turns also without a queue at the disk | 34.4 (32.2 to 36.6) | 26.4 (25.4 to 27.7) |
+| and those turns of 1 MiB | 35.8 (33.3 to 37.7) | 27.6 (25.3 to 29.2) |
+
+| Four disks a server | Four volumes | |
+|---|---:|---|
+| A thread for each disk | 75.9 (69.8 to 78.1) | kept |
+| **Cheaper bookkeeping** | **88.5 (80.9 to 94.9)** | kept |
+| and up to four worker threads a disk | 88.3 (86.6 to 89.0) | no gain here |
+| Long turns also without a queue at the disk | 94.6 (92.9 to 104.5) | not kept: within the range above, and its cost to a log was not measured |
+| and long turns in the gateways | 93.7 (91.5 to 98.1) | no gain |
+| and mimalloc | 89.5 (83.4 to 89.9) | no gain |
+| and 256 writes in flight for each volume | 95.6 (90.5 to 95.9) | so the depth is not the limit |
+
+The bookkeeping is three changes, which were timed only together. Their shares of a node's profile were:
+
+| Was | Share | Is |
+|---|---:|---|
+| A page that is both held and applied has two references, and each of its blocks had an entry in a tree | 8.7% | Counts above one are bit-sliced, 64 blocks to an entry |
+| A binary search of a leaf's extents | 2.4% | The place is guessed from the start first |
+| Each message's sender was checked against a walk of the unapplied entries, for changes of members | 2.2% | The log counts such entries, and nearly always has none |
+
+**Why four volumes get less than one is explained only in part, and is not fixed.** With one disk, a single volume already saturates each node's one thread, so more
+can add nothing. They also make a page cost about 110 µs on the three nodes instead of 80. No function accounts for that. Functions that only walk a group's
+state grow most, which suggests that 96 groups fall out of the processor's cache where 24 do not, but that was not counted. The wrong guess was that short turns caused it:
+with turns of 1 MiB the gap stays.
+
+What is left, in that profile, which was taken on a crowded machine: sending 15%, receiving 11%, copying to tmpfs 6%, two checksums 7%, and `Replica::advance` 23%. That runs every
+component of a group for what is usually one entry. Five times needs a third less for each page, and gateways near their own limit of about 36,000.
