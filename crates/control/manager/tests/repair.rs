@@ -742,3 +742,24 @@ fn rolling_restarts_make_no_sound_node_a_failing_one() {
     }
     assert_eq!(world.moves, 0);
 }
+
+#[test]
+fn a_new_disk_gets_its_share_although_the_replicas_of_the_old_one_were_stuck() {
+    let mut world = with_volume(4, 4);
+    world.node(2).hung = true;
+    world.pass_slowly(A_WHILE / 2);
+    world.wipe(2);
+    world.node(2).hung = false;
+    // The repair is planned after the new disk is recorded, and stored after its first whole report.
+    world.restart(2);
+    let (report, reporter) = (world.heartbeat(NodeId(2)).report, &mut world.node(2).reporter);
+    let beat = reporter.next(report);
+    let beat = reporter.complete(beat);
+    world.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
+    let repair = world.cluster.repair(world.now);
+    assert_eq!((repair.len(), world.cluster.hear(world.now, beat)), (3, HeartbeatReply::Current));
+    world.decide(|_, _| Ok(repair.clone())).unwrap();
+    world.pass_slowly(3 * A_WHILE);
+    assert_whole(&world);
+    assert_eq!(world.node(2).disk.replicas.len(), 3);
+}

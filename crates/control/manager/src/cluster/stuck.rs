@@ -78,6 +78,10 @@ impl StuckMembers {
     /// The node has started or come back, so it has yet to show whether it works.
     pub fn note_start(&mut self, now: Time, disk: DiskId) {
         self.reporting_since = now;
+        // Replacing the old disk's members would put the new disk's links in doubt.
+        if self.disk.is_some_and(|old| old != disk) {
+            self.members.clear();
+        }
         if self.disk.replace(disk) != Some(disk) {
             self.pardons = 0;
             self.members.values_mut().for_each(|member| member.starts = 0);

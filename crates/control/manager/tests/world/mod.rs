@@ -39,7 +39,7 @@ pub struct Node {
     pub overhead_percent: u64,
     pub trust: TrustId,
     pub disk: Disk,
-    reporter: Reporter,
+    pub reporter: Reporter,
     /// The disk and the version of the orders that it last obeyed.
     reconciled: (DiskId, MetadataVersion),
 }
