@@ -246,6 +246,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [138](bugs/138-leader-replaced-as-it-returns.md): A gateway had a leader replaced just as that leader returned.
 - [240](bugs/240-repeated-vouch-elects-two-pairs.md): A vouch for four replicas, repeated for three, let two pairs elect.
 - [241](bugs/241-vouched-clone-outlives-a-readmission.md): A clone that was vouched for kept its vote after its original had been readmitted.
+- [265](bugs/265-one-peer-hides-a-restore.md): One peer that notices nothing hides a node's restore.
+- [266](bugs/266-nodes-restored-together.md): Two nodes that are restored together prove each other.
+- [267](bugs/267-restored-gateway-and-manager.md): A gateway whose manager does not notice its restore vouches with old knowledge.
 - [250](bugs/250-scrub-starts-over.md): A node that restarted every few days never scrubbed its last chunks.
 - [139](bugs/139-metrics-after-a-pause.md): Just after a pause, a node's metrics said that it could vote.
 - [152](bugs/152-vouched-pair-waits-for-a-hung-voter.md): A vouched pair waited for the entries of a voter whose reads hang.

@@ -67,10 +67,10 @@ A second review found two more holes in the fix of bug 135 ([240](bugs/240-repea
 
 ## What else remains
 
-All of these come from reading, and each needs a restore with memory and with the clock.
+Each needs a restore with memory that the machine's own clock does not show. The first three were written down as limits, from reading. A scenario then reproduced each,
+and none falls under C8's exception, so they are open bugs.
 
-- **A leader whose restore some peer cannot notice** gets its challenges echoed, and may then decide twice. That takes under about 4 s from snapshot to resumption, and no further fault.
-- **"Armed" rests on the session alone.** If one machine holds the gateway, the active manager and a replica, the session survives its restore. The owner then vouches with what it
-  knew at the snapshot. A write is lost if its other holder is dead and the third voter missed it.
-- **Nodes that share a host and a chunk prove each other,** until they have had peers on two other hosts.
+- **One peer that notices nothing hides a restore** ([265](bugs/265-one-peer-hides-a-restore.md)).
+- **Nodes that are restored together prove each other** ([266](bugs/266-nodes-restored-together.md)).
+- **"Armed" rests on the session alone** ([267](bugs/267-restored-gateway-and-manager.md)).
 - **A node that is restored to the millisecond in which it was new** is trusted if the first peer to answer has restarted since, or never heard from it.

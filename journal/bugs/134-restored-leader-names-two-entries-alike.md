@@ -14,6 +14,7 @@ A candidate that is set back between the arrival of its votes and their merge co
 A node writes such a *decision* only once a peer has echoed a challenge that was sent after it, on a proved connection (`node/src/continuity/decisions.rs`).
 Either the snapshot holds the decision, so that both lives share it, or only one life gets the echo. A follower's acknowledgement serves as well.
 Entries are still sent at once. If the node is isolated first, they are lost as in a crash.
+This assumes that every peer notices the restore. [Bug 265](265-one-peer-hides-a-restore.md) is what happens if one does not.
 
 ## Test
 `node/tests/scenarios/restored_machines.rs` restores a leader and a candidate, each with and without the planted fault `WriteUnconfirmed`. That fault also fails the search `setback`

@@ -101,7 +101,7 @@ pub struct Cluster {
     preferred: BTreeMap<u32, usize>,
     owners: u64,
     /// What the manager last gave the owner.
-    token: SessionToken,
+    pub token: SessionToken,
     takes_snapshots: bool,
     /// The term of each chunk's last vouch.
     floors: BTreeMap<u32, Term>,
@@ -607,6 +607,11 @@ impl Cluster {
     pub fn check(&mut self) {
         self.settle();
         self.read_back();
+        self.compare_replicas();
+    }
+
+    /// Does what `parvol volume verify` does, and expects no finding.
+    pub fn compare_replicas(&mut self) {
         let mut verifier = Verifier::new(layout(&self.machines, self.chunks)).unwrap();
         let mut net = self.world.host([10, 0, 1, 2]).start();
         self.run_until(|cluster| {

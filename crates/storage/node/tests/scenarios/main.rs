@@ -24,6 +24,7 @@ mod slow_links;
 mod space;
 mod split_votes;
 mod stalls;
+mod unnoticed_restores;
 mod untrusted_and_full;
 
 use std::time::Duration;

@@ -16,7 +16,8 @@ const HOLDER: usize = 0;
 const RESTORED: usize = 1;
 const BEHIND: usize = 2;
 
-struct Snapshot {
+pub struct Snapshot {
+    at: usize,
     drive: SuspendedDrive,
     net: SuspendedNet,
     memory: Recording<Node>,
@@ -24,21 +25,31 @@ struct Snapshot {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Clock {
+pub enum Clock {
     SetBack,
     Current,
 }
 
 impl Snapshot {
     fn take(cluster: &mut Cluster) -> Self {
-        let machine = &mut cluster.machines[RESTORED];
-        let clock = machine.clock(&cluster.world);
-        let node = machine.running.as_mut().unwrap();
-        Self { drive: machine.drive.suspend(), net: node.net().suspend(), memory: node.recording(), clock }
+        Self::of(cluster, RESTORED)
     }
 
-    fn resume(&self, cluster: &mut Cluster, clock: Clock) {
-        let machine = &mut cluster.machines[RESTORED];
+    pub fn of(cluster: &mut Cluster, at: usize) -> Self {
+        let machine = &mut cluster.machines[at];
+        let clock = machine.clock(&cluster.world);
+        let node = machine.running.as_mut().unwrap();
+        Self {
+            at,
+            drive: machine.drive.suspend(),
+            net: node.net().suspend(),
+            memory: node.recording(),
+            clock,
+        }
+    }
+
+    pub fn resume(&self, cluster: &mut Cluster, clock: Clock) {
+        let machine = &mut cluster.machines[self.at];
         let (disk, (config, options, now)) =
             (machine.drive.resume(&self.drive), machine.opened_with.unwrap());
         let open = |inputs: &Inputs| Node::open(config, inputs.disk(disk), options, now).unwrap();
@@ -49,7 +60,7 @@ impl Snapshot {
     }
 }
 
-fn cut_apart(cluster: &Cluster, one: usize, other: usize) {
+pub fn cut_apart(cluster: &Cluster, one: usize, other: usize) {
     let [one, other] = [one, other].map(|at| &cluster.machines[at].host);
     one.cut_to(other);
     other.cut_to(one);

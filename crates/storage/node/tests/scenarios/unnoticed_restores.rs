@@ -1,0 +1,151 @@
+//! Restores with memory and clock that one witness cannot notice, although another could (C8).
+
+use parvol_client::{Reply, Request};
+use parvol_node::HostId;
+use parvol_types::Range;
+use parvol_types::limits::MIB;
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::{group, idle};
+use crate::restored_machines::{Clock, Snapshot, cut_apart};
+
+/// It leads at first.
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+fn with_a_page() -> Cluster {
+    let mut cluster = Cluster::with_snapshots(|_| {});
+    cluster.write([0]);
+    idle(&mut cluster, 2);
+    cluster
+}
+
+/// Whether a read of page 0 is answered. It must then be right.
+#[track_caller]
+fn reads(cluster: &mut Cluster) -> bool {
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    let Some(reply) = cluster.reply_within(20 * SECOND) else { return false };
+    assert!(reply == Reply::Data(cluster.page(0)), "a stale page was read");
+    true
+}
+
+/// A has been cut off from C since the snapshot, for too short a time for C to notice.
+fn restore_the_leader(cluster: &mut Cluster, snapshot: &Snapshot) {
+    cluster.cut_power(A);
+    snapshot.resume(cluster, Clock::SetBack);
+    cluster.world.heal_net();
+}
+
+/// Bug 265. Three writes wait unread in the snapshot. A's first life admits a fourth among them, and tells only B.
+#[test]
+#[should_panic(expected = "Difference")]
+fn known_issue_a_restored_leader_gives_one_slot_to_two_writes_with_another_peer_each_time() {
+    let lengths = [512, PAGE, 16 * PAGE];
+    let mut cluster = Cluster::with_snapshots(|_| {});
+    // Each length has its own connection.
+    let submit = |cluster: &mut Cluster, n: usize, byte: u8| {
+        let data = vec![byte; lengths[n] as usize].into();
+        cluster.submit(Request::Write { offset: (u64::from(byte) * 8 + n as u64) * MIB, data });
+        cluster.run_within(SECOND / 200, |_| false);
+    };
+    (0..lengths.len()).for_each(|n| submit(&mut cluster, n, 1));
+    cluster.machines[A].is_paused = true;
+    (0..lengths.len()).for_each(|n| submit(&mut cluster, n, 2));
+    let snapshot = Snapshot::of(&mut cluster, A);
+    cut_apart(&cluster, A, C);
+    submit(&mut cluster, 0, 3);
+    cluster.machines[A].is_paused = false;
+    (0..7).for_each(|_| assert_eq!(cluster.reply_within(SECOND), Some(Reply::Done)));
+    restore_the_leader(&mut cluster, &snapshot);
+    idle(&mut cluster, 10);
+    cluster.compare_replicas();
+}
+
+/// A has just forgotten a write that only B holds. Every node runs, and reaches the others.
+fn with_a_forgetful_leader() -> Cluster {
+    let mut cluster = with_a_page();
+    let snapshot = Snapshot::of(&mut cluster, A);
+    cut_apart(&cluster, A, C);
+    cluster.write([0]);
+    restore_the_leader(&mut cluster, &snapshot);
+    cluster
+}
+
+/// Bug 265.
+#[test]
+#[should_panic(expected = "a stale page was read")]
+fn known_issue_a_restored_leader_serves_a_new_owner_with_the_peer_that_noticed_nothing() {
+    let mut cluster = with_a_forgetful_leader();
+    cluster.take_over();
+    reads(&mut cluster);
+}
+
+/// The host of A and B has just forgotten a write that C holds. C has run all the while, and has long hung up on them.
+fn with_a_forgetful_host() -> Cluster {
+    let mut cluster = with_a_page();
+    for (at, host) in ["one", "one", "two", "two"].into_iter().enumerate() {
+        cluster.kill(at);
+        cluster.config.host = Some(HostId::of(host));
+        cluster.boot(at);
+    }
+    idle(&mut cluster, 5);
+    let snapshots = [A, B].map(|at| Snapshot::of(&mut cluster, at));
+    cluster.write([0]);
+    cluster.settle();
+    [A, B].into_iter().for_each(|at| cluster.cut_power(at));
+    idle(&mut cluster, 10);
+    snapshots.iter().for_each(|it| it.resume(&mut cluster, Clock::SetBack));
+    cluster
+}
+
+/// Bug 266.
+#[test]
+#[should_panic(expected = "a stale page was read")]
+fn known_issue_two_nodes_that_are_restored_together_prove_each_other() {
+    let mut cluster = with_a_forgetful_host();
+    cluster.take_over();
+    reads(&mut cluster);
+}
+
+/// B and the gateway forget a write that C missed, so many seconds after it. A is lost.
+fn with_a_forgetful_owner(seconds: u32, is_manager_restored: bool) -> Cluster {
+    // Runs are deterministic, so the twin has what the gateway and the manager knew at the snapshot.
+    let (mut cluster, twin) = (with_a_page(), with_a_page());
+    let snapshot = Snapshot::of(&mut cluster, B);
+    cut_apart(&cluster, A, C);
+    cluster.write([0]);
+    [A, B].into_iter().for_each(|at| cluster.cut_power(at));
+    idle(&mut cluster, seconds);
+
+    snapshot.resume(&mut cluster, Clock::SetBack);
+    cluster.volume = twin.volume;
+    // Every node notices the restore.
+    cluster.gateway().reset_all();
+    cluster.machines[B].host.reset_all();
+    if is_manager_restored {
+        cluster.token = twin.token;
+    }
+    cluster.run_until(|cluster| group(cluster, B, 0).is_untrusted());
+    cluster
+}
+
+#[test]
+fn a_restored_gateway_does_not_vouch_if_its_manager_has_answered_it_since_the_snapshot() {
+    assert!(!reads(&mut with_a_forgetful_owner(2, false)));
+}
+
+/// Bug 267.
+#[test]
+#[should_panic(expected = "a stale page was read")]
+fn known_issue_a_gateway_that_is_restored_with_its_manager_vouches() {
+    reads(&mut with_a_forgetful_owner(2, true));
+}
+
+/// Bug 267.
+#[test]
+#[should_panic(expected = "a stale page was read")]
+fn known_issue_a_gateway_that_is_restored_between_two_queries_vouches() {
+    reads(&mut with_a_forgetful_owner(0, false));
+}
