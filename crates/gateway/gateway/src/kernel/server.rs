@@ -1,9 +1,12 @@
 //! The front end.
 //!
-//! A request is submitted only once every earlier one that it conflicts with has been answered. The volume would keep
-//! their order too, but might answer the later one first, and a successor would then repeat the earlier one on top of
-//! it. This way, repeating whatever is unanswered changes nothing that the kernel has seen (C3, C23). A file system
-//! almost never has conflicting requests in flight.
+//! A successor repeats whatever is unanswered, in order, and that must change nothing that anyone has seen (C3, C23).
+//! So conflicting requests are answered in the order of their arrival, and the later one is not even submitted until the
+//! earlier one has been answered. Otherwise a read might be repeated after a later write, or a write on top of a part of
+//! a later one, which would stay torn if the successor died too (C4).
+//!
+//! A write that lies within an earlier write need not wait, since repeating the earlier one undoes it whole. That lets a
+//! hot page be written more than once in a round trip.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -47,6 +50,8 @@ struct Pending<Slot> {
     /// Until it is submitted.
     held: Option<Request>,
     id: Option<RequestId>,
+    /// From its end until every earlier request that it conflicts with has been answered.
+    result: Option<Result<Reply, Failure>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +64,12 @@ enum Kind {
 impl<Slot> Pending<Slot> {
     fn conflicts_with(&self, other: &Self) -> bool {
         self.range.overlaps(other.range) && (self.kind, other.kind) != (Kind::Read, Kind::Read)
+    }
+
+    fn must_wait_for(&self, earlier: &Self) -> bool {
+        let is_rewrite =
+            (self.kind, earlier.kind) == (Kind::Write, Kind::Write) && earlier.range.covers(self.range);
+        self.conflicts_with(earlier) && !(is_rewrite && earlier.held.is_none())
     }
 }
 
@@ -92,7 +103,7 @@ impl<S: Session> FrontEnd for Server<S> {
 
     fn complete(&mut self, _: &mut impl Net, Completion { id, result }: Completion) {
         let at = self.pending.iter().position(|pending| pending.id == Some(id));
-        self.answer(at.expect("only this front end makes requests"), result);
+        self.finish(at.expect("only this front end makes requests"), result);
     }
 
     fn resume(&mut self, now: Time, _: &mut impl Net, volume: &mut Volume) -> bool {
@@ -157,17 +168,24 @@ impl<S: Session> Server<S> {
             Request::Zero(_) => (Kind::Trim, 0),
             Request::Read(_) | Request::Extents(_) => (Kind::Read, 0),
         };
-        self.pending.push(Pending { slot, kind, range, arrived: now, held: Some(request), id: None });
+        self.pending.push(Pending {
+            slot,
+            kind,
+            range,
+            arrived: now,
+            held: Some(request),
+            id: None,
+            result: None,
+        });
         self.submit_from(self.pending.len() - 1, now, volume);
         data_bytes
     }
 
-    /// Submits each held request, from this position on, that conflicts with no earlier one. Gives whether any did.
+    /// Submits each held request, from this position on, that waits for no earlier one. Gives whether any did.
     fn submit_from(&mut self, mut at: usize, now: Time, volume: &mut Volume) -> bool {
         let mut any = false;
         while let (earlier, [pending, ..]) = self.pending.split_at_mut(at) {
-            let is_free =
-                pending.held.is_some() && !earlier.iter().any(|other| other.conflicts_with(pending));
+            let is_free = pending.held.is_some() && !earlier.iter().any(|other| pending.must_wait_for(other));
             let has_room =
                 || volume.has_room(if pending.kind == Kind::Write { pending.range.len } else { 0 });
             let is_due = is_free && has_room();
@@ -176,7 +194,7 @@ impl<S: Session> Server<S> {
             match pending.held.take_if(|_| is_due).map(|request| volume.submit(now, request)) {
                 Some(Ok(id)) => pending.id = Some(id),
                 Some(Err(failure)) => {
-                    self.answer(at, Err(failure));
+                    self.finish(at, Err(failure));
                     continue;
                 }
                 None => {}
@@ -184,6 +202,19 @@ impl<S: Session> Server<S> {
             at += 1;
         }
         any
+    }
+
+    /// Notes a request's result. It is answered if its turn has come, and so are those whose answers waited for it.
+    fn finish(&mut self, mut at: usize, result: Result<Reply, Failure>) {
+        self.pending[at].result = Some(result);
+        while let (earlier, [pending, ..]) = self.pending.split_at_mut(at) {
+            let is_due =
+                pending.result.is_some() && !earlier.iter().any(|other| other.conflicts_with(pending));
+            match pending.result.take_if(|_| is_due) {
+                Some(result) => self.answer(at, result),
+                None => at += 1,
+            }
+        }
     }
 
     fn answer(&mut self, at: usize, result: Result<Reply, Failure>) {

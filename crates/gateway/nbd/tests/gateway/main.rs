@@ -5,6 +5,7 @@ mod full;
 mod fuzz;
 mod half_close;
 mod kernel;
+mod kernel_order;
 mod misbehaviour;
 mod order;
 mod rig;

@@ -1,0 +1,115 @@
+//! Which of the kernel's overlapping requests are in progress together, and the order of their replies.
+
+use std::collections::BTreeSet;
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use parvol_client::{Options, State, Volume};
+use parvol_gateway::kernel::Server;
+use parvol_gateway::{DataPath, FrontEnd};
+use parvol_io::Reactor;
+use parvol_io::virt::VirtNet;
+use parvol_nbd::kernel::{Session, socket_pair};
+use parvol_types::ownership::OwnerReply;
+use parvol_types::{Epoch, Range};
+use parvol_wire::RequestBody;
+
+use crate::rig::{READ, command, write};
+use crate::script::Script;
+
+struct Rig {
+    script: Script,
+    gateway: DataPath<Server<Session>>,
+    net: VirtNet,
+    driver: UnixStream,
+}
+
+impl Rig {
+    /// A gateway that has taken these requests, none of which the nodes serve yet.
+    fn holding(seed: u64, requests: &[Vec<u8>]) -> Self {
+        let script = Script::new(seed, 1);
+        let volume = Volume::attach(script.layout(1), Epoch::new(1), Options::default()).unwrap();
+        let (connection, driver) = socket_pair().unwrap();
+        let gateway = DataPath { volume, front_end: Server::new(connection).unwrap() };
+        let net = script.world.host([10, 0, 1, 1]).start();
+        let mut rig = Self { script, gateway, net, driver: driver.into() };
+        rig.run();
+        assert_eq!(rig.gateway.volume.state(), State::Ready);
+        rig.script.log.clear();
+        rig.script.hold(|request| matches!(request.ask, RequestBody::Command(_) | RequestBody::Read { .. }));
+        rig.driver.write_all(&requests.concat()).unwrap();
+        rig.driver.set_nonblocking(true).unwrap();
+        rig.gateway.front_end.open(&mut Reactor::new().unwrap()).unwrap();
+        rig.run();
+        rig
+    }
+
+    fn run(&mut self) {
+        let end = self.script.world.now() + Duration::from_millis(300);
+        while let Some(now) = Some(self.script.world.now()).filter(|&now| now < end) {
+            self.script.step();
+            self.gateway.step(now, &mut self.net);
+            while let Some(query) = self.gateway.volume.poll_manager_query(now) {
+                self.gateway.volume.handle_manager_reply(now, Some(OwnerReply::confirming(&query)));
+                self.gateway.step(now, &mut self.net);
+            }
+            self.script.world.wait(Some(self.gateway.deadline().map_or(end, |deadline| deadline.min(end))));
+        }
+    }
+
+    /// How many different writes have reached the nodes.
+    fn writes_sent(&self) -> usize {
+        let seqs = self.script.log.iter().filter_map(|arrival| match &arrival.request.ask {
+            RequestBody::Command(command) => Some(command.seq),
+            _ => None,
+        });
+        seqs.collect::<BTreeSet<_>>().len()
+    }
+
+    fn release(&mut self) {
+        self.script.hold(|_| false);
+        self.run();
+    }
+
+    /// The cookie of the next reply, which must be a success.
+    fn reply(&mut self) -> u64 {
+        let mut reply = [0; 16];
+        self.driver.read_exact(&mut reply).unwrap();
+        assert_eq!(reply[4..8], [0; 4]);
+        u64::from_be_bytes(*reply.last_chunk().unwrap())
+    }
+}
+
+#[test]
+fn rewrites_of_a_page_are_sent_together_and_answered_in_order() {
+    for seed in 0..20 {
+        // The short one is urgent, so its answer comes on another connection and may be the first.
+        let mut rig =
+            Rig::holding(seed, &[write(1, 0, 16384, 1), write(2, 0, 16384, 2), write(3, 512, 512, 3)]);
+        assert_eq!(rig.writes_sent(), 3);
+        rig.release();
+        assert_eq!([rig.reply(), rig.reply(), rig.reply()], [1, 2, 3]);
+        assert_eq!(rig.script.chunks[0].read(Range::new(0, 1024)), [[2; 512], [3; 512]].concat());
+    }
+}
+
+#[test]
+fn a_write_waits_for_an_earlier_one_that_would_tear_it_if_repeated() {
+    let mut rig = Rig::holding(0, &[write(1, 0, 1024, 1), write(2, 512, 1024, 2), write(3, 1024, 512, 3)]);
+    assert_eq!(rig.writes_sent(), 1);
+    rig.release();
+    assert_eq!([rig.reply(), rig.reply(), rig.reply()], [1, 2, 3]);
+    assert_eq!(rig.script.chunks[0].read(Range::new(0, 1536)), [[1; 512], [2; 512], [3; 512]].concat());
+}
+
+#[test]
+fn a_rewrite_waits_for_a_read_that_came_before_it() {
+    let mut rig = Rig::holding(0, &[write(1, 0, 512, 1), command(0, READ, 2, 0, 512), write(3, 0, 512, 3)]);
+    assert_eq!(rig.writes_sent(), 1);
+    rig.release();
+    assert_eq!([rig.reply(), rig.reply()], [1, 2]);
+    let mut data = [0; 512];
+    rig.driver.read_exact(&mut data).unwrap();
+    assert_eq!((data, rig.reply()), ([1; 512], 3));
+}
