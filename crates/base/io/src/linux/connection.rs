@@ -110,6 +110,7 @@ impl Connection {
         match blocks.receive(socket, &mut self.inbox, room, io_budget.turn_bytes()) {
             Ok(Received { bytes: bytes @ 1.., more }) => {
                 io_budget.note(bytes, self.brings_bulk);
+                io_budget.has_urgent_input |= self.is_urgent;
                 self.brings_bulk = self.is_bulk(bytes) || self.brings_bulk && more;
                 self.note_transfer(bytes);
                 self.readable = more || self.hung_up;

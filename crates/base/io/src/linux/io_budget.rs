@@ -21,6 +21,8 @@ pub struct IoBudget {
     pub is_long: bool,
     /// Saves [`Sockets::take_streaming`](super::Sockets::take_streaming) a look at every connection.
     pub has_moved_bulk: bool,
+    /// Whether an urgent connection has received anything in this turn.
+    pub has_urgent_input: bool,
     spent_bytes: usize,
     /// What was let through at once in this turn. Bulk gets as much again, so that a crowd of
     /// short messages cannot starve it.
@@ -31,7 +33,7 @@ pub struct IoBudget {
 
 impl IoBudget {
     pub fn begin_turn(&mut self) {
-        (self.spent_bytes, self.short_bytes) = (0, 0);
+        (self.spent_bytes, self.short_bytes, self.has_urgent_input) = (0, 0, false);
     }
 
     /// Counts a transfer, which was either rationed or let through at once.

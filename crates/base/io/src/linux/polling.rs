@@ -11,6 +11,8 @@ use parvol_types::Time;
 
 /// How long a busy loop polls before it sleeps: longer than a replicated write takes.
 const WINDOW: Duration = Duration::from_micros(500);
+/// How long it polls after urgent input: longer than a busy database takes from one write of its log to the next.
+const URGENT_WINDOW: Duration = Duration::from_millis(3);
 
 /// Each event warms the loop by this much, and time cools it: heat builds above 1,000 events a second.
 const EVENT_HEAT: Duration = Duration::from_millis(1);
@@ -50,6 +52,8 @@ pub struct Poller {
     cold_at: Time,
     /// When the debt will have gone.
     repaid_at: Time,
+    /// The end of the last `URGENT_WINDOW`.
+    urgent_until: Time,
 }
 
 impl Poller {
@@ -64,6 +68,10 @@ impl Poller {
         self.cold_at = (self.cold_at.max(now) + EVENT_HEAT).min(now + HOTTEST);
     }
 
+    pub fn note_urgent_input(&mut self, now: Time) {
+        self.urgent_until = now + URGENT_WINDOW;
+    }
+
     /// Notes how long the loop was away after it offered its core.
     pub fn note_yield(&mut self, before: Time, after: Time) {
         if after - before > STALL {
@@ -76,7 +84,7 @@ impl Poller {
         let busy = self.cold_at - now >= HOT;
         let crowded = self.budgeted || self.repaid_at - now >= CREDIT;
         match self.policy {
-            Polling::Adaptive if busy && !crowded => WINDOW,
+            Polling::Adaptive if busy && !crowded => WINDOW.max(self.urgent_until - now),
             Polling::Fixed(window) => window,
             Polling::Adaptive | Polling::Never => Duration::ZERO,
         }

@@ -33,6 +33,19 @@ fn it_polls_under_load_and_stops_soon_after() {
 }
 
 #[test]
+fn urgent_input_prolongs_polling_only_in_a_busy_loop_with_a_core_to_spare() {
+    let mut poller = Poller::default();
+    poller.note_urgent_input(at(0));
+    assert!(poller.window(at(0)).is_zero());
+    assert_eq!(window_under_load(&mut poller, at(1000)), Duration::from_millis(2));
+    assert_eq!(window_under_load(&mut poller, at(4000)), WINDOW);
+
+    (1..5).for_each(|stall| poller.note_yield(at(stall * 4000), at(stall * 4000 + 4000)));
+    poller.note_urgent_input(at(20_000));
+    assert!(window_under_load(&mut poller, at(20_000)).is_zero());
+}
+
+#[test]
 fn a_stray_stall_changes_nothing_and_repeated_ones_make_it_sleep_for_a_while() {
     let mut poller = Poller::default();
     poller.note_yield(at(0), at(60_000_000));

@@ -138,6 +138,9 @@ impl Reactor {
             let news = self.sockets.turn(has_long_writes) | self.turn_disks() | self.waker.take();
             let now = now();
             self.sockets.abandon_dead_paths(now);
+            if self.sockets.io_budget.has_urgent_input {
+                self.poller.note_urgent_input(now);
+            }
             if news {
                 return self.poller.note_event(now);
             }
