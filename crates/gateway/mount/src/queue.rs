@@ -1,14 +1,17 @@
-//! The settings of a device's queue in the block layer. `journal/fuse-front-end.md` says what each gains.
+//! The settings of a device's queue in the block layer. `journal/fuse-front-end.md` and
+//! `journal/database-speed.md` say what each gains.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each file under `queue/`, and its value.
-const SETTINGS: [(&str, &str); 2] = [
+const SETTINGS: [(&str, &str); 3] = [
     // A write is durable when it is answered (C1), so the kernel need not send flushes.
     ("write_cache", "write through"),
     // The longest request through FUSE, and the longest write that can be urgent.
     ("max_sectors_kb", "256"),
+    // Write-back throttling serves writers in turn, so a buffered log would wait with the checkpoint that it slows down.
+    ("wbt_lat_usec", "0"),
 ];
 
 /// One setting of one device.

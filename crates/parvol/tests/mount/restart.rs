@@ -114,6 +114,7 @@ fn the_device_is_write_through_only_until_the_mount_ends_however_it_does() {
         let mut mount = Mount::start(&cluster, "--format --force");
         let device = mount.device();
         assert_eq!(device.read("queue/write_cache"), "write through");
+        assert_eq!(device.read("queue/wbt_lat_usec"), "0");
         // So that no other test is given the device meanwhile.
         let mut holder = as_root("sh");
         holder
