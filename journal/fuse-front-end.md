@@ -87,7 +87,7 @@ databases, whose page writes it would cut up. Polling after every event gained 1
 - **Even with no disk,** pgbench reached only 0.72. So 0.75 on a shared disk needs a faster replicated write. No setting of the device that we tried gives it.
 - **`steady`'s pages stall for 100 ms** behind the gateway, which is why they are not delivered. We suspect that the new stores were growing their files, and have not shown it.
 
-Next to try: poll for as long as a log is being written, in place of counting events; and repeat this on aged stores.
+[database-speed.md](database-speed.md) goes on from here. It found that the stalls came from this front end, and that throttling does hold up the log.
 
 ### Wrong guesses
 

@@ -26,6 +26,7 @@ Three cases came from reasoning about the kernel's code, and not from a failure:
 - **A page fault during the kill.** The kernel fails a request whose buffer it cannot pin, and its slow path refuses a dying process. So slots are locked before use, and a read's reply is sent from its slot too.
   A page that the kernel is migrating at that very moment could still fail one request.
 - **Overlapping requests answered out of order.** Repeating the earlier one would undo the later. The front end submits a request only when those that it conflicts with have been answered.
+  A [rewrite](database-speed.md#rewrites-of-a-page-overlap-in-time) has since been let go at once, and only its answer waits.
 
 ## Never taking the volume back
 

@@ -45,7 +45,7 @@ about the machine. The exception is a cgroup's CPU quota, which no yield reveals
 a quota of fewer than 8 cores the loop never polls. That rule was reasoned, not measured.
 
 The loop polls only above about 1,000 events a second; [pings.md](pings.md) says why a busy disk no longer suffices. In an idle cluster of
-twelve nodes, a node used 0.06% of a core.
+twelve nodes, a node used 0.06% of a core. After urgent input the window is now [3 ms](database-speed.md#polling-for-3-ms-after-urgent-input).
 
 The price is processor time: under steady the four loops used 297 µs for each write, against 89 µs asleep.
 A shorter window buys that back at the cost of the gain:
