@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::thread::available_parallelism;
 
-use parvol_sim::{PartialFailure, Plan, Soak, Violation, run, soak};
+use parvol_sim::{PartialFailure, Plan, run, soak};
 
 const SEEDS: u64 = 400;
 
@@ -120,6 +120,7 @@ fn mistakes_planted_in_the_protocol_are_caught() {
 #[test]
 fn missing_defences_against_old_metadata_are_caught() {
     use parvol_sim::MetadataMistake::{CountersOnly, NoComparison, UnconfirmedGrowth};
+    use parvol_sim::{Soak, Violation};
 
     let wrong_data: fn(&Violation) -> bool =
         |it| matches!(it, Violation::Missed { .. } | Violation::Premature { .. });
