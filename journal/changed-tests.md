@@ -674,3 +674,4 @@ It read the sections that follow, and their diffs, in a second pass.
 | `manager`: `records_of_a_volume` | The bytes of a volume's record in the unreleased version 4 | The record has gained the limits and their revision | The same bytes, followed by the new fields. Version 3 is unchanged |
 | `lost_metadata_is_rebuilt_over_tls_with_a_node_down`, the manager's roles in `security/roles.rs`, `openapi.py` | Nothing of limits | It is not wrong | The same, and that limits are recovered, refused to all but an admin, and described |
 | `every_command_has_an_example_and_every_example_parses` | Hidden commands have examples too | It has failed since `mount-gateway` was added, which only a mount can run | The same of every command that the help lists |
+| `the_device_is_write_through_only_until_the_mount_ends_however_it_does` | Nothing of throttling | It is not wrong | The same, and that write-back throttling is off during the mount |
