@@ -15,6 +15,8 @@ the documents. Its author wrote none of the system. `make audit` repeats it, and
 | cd4a687, whose program is 0.1.0 | All 33 parts passed, with 8,664,583 requests. Promises 1 to 48 and 50 to 60 held, and 49 (speed) is not checked. |
 | acba133 to cb4d1d5, in pieces | The first since every start is untrusted. 34 of 36 parts passed. `recipes` met an option in operate.md that no longer existed. **Promise 56 was broken** in `quick-moves`, by a stall (bug 137 or 200). |
 | eb3aea2 | 35 parts passed, with 6,710,999 requests. **Promise 56 was broken** again, by the stall of [bug 200](bugs/200-vouch-between-two-moves.md). Checking its fix found [bug 201](bugs/201-learner-with-the-longest-log.md). |
+| 4c91ca1 | All 36 parts passed, with 6,525,033 requests. |
+| a7e3b24 | All 36 parts passed, with 8,064,221 requests. |
 
 Each was the first run of `make audit` on its commit. All but cd4a687 shared the machine with other suites. The audit does not provoke the README's known issues.
 In particular, **promise 57 is broken** when the new replica's disk is far slower than the writes ([bug 114](bugs/114-copy-to-a-much-slower-disk.md)), a case that

@@ -161,14 +161,16 @@ manager. That costs a little of C12, and only time.
 
 ## Since every start is untrusted
 C3, C8, C9 and C12 changed, so an independent review listed the promises again (the first table), [replaced the tests of the old availability](changed-tests.md#the-fault-tests-and-the-audit-now-that-every-start-is-untrusted)
-and added five scenarios. These are the first results at each commit, with the `dev` profile and a load average of 40 to 140. **No run gave a wrong answer.**
+and added five scenarios. These are the first results at each commit, with the `dev` profile unless it says otherwise, and a load average of 37 to 140. **No run gave a wrong answer.**
 
 | Commit | Run | Result |
 |---|---|---|
 | acba133 | The 27 scenarios, unchanged | 20 passed. Two expected the old availability. Five could not verify an idle volume of one chunk (bug 174) |
 | 6f4f8b7 | Seeds 100 to 109, and four rounds of partial faults | 11 passed. Seed 102 expected the old availability. Seeds 100 and 105 [timed out](#rounds-that-need-a-quiet-machine) |
 | eb3aea2 | All 32 scenarios and the same rounds, on tmpfs | 44 passed, with 483 faults and 788,918 reads judged. Seeds 100 and 105 timed out |
-| 8fc725e | `make faults-databases` | Both databases kept every confirmed commit |
+| 4c91ca1, `release` | The same | 45 passed, with 533 faults and 1,171,416 reads judged. Seed 100 timed out, at a load average of 115 |
+| a7e3b24, `release` | All scenarios, seeds 101 to 104 and one round of partial faults, on tmpfs | All 37 passed, with 258 faults and 621,202 reads judged. So did seed 100, at a load average of 37 to 64 |
+| 8fc725e, a7e3b24 | `make faults-databases` | Both databases kept every confirmed commit |
 
 ### Can the new tests fail?
 A build was made that ignores `acked` and keeps a chunk armed across sessions. `old-disk` and the audit's `old-metadata` then lost writes.
