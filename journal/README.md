@@ -277,6 +277,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [172](bugs/172-subvolume-taken-for-a-mount.md): A btrfs subvolume was refused as a mount point.
 - [225](bugs/225-new-disk-blamed-for-the-old.md): A new disk was denied its share for twenty minutes.
 - [174](bugs/174-reads-put-off-the-idle-checkpoint.md): Regular reads kept followers from applying the last writes.
+- [216](bugs/216-killed-mount-leaves-writes-waiting.md): A killed mount left its writers waiting for ever.
 - [215](bugs/215-successor-of-a-restored-gateway.md): A mount that was restored with its memory went on if its gateway then died.
 - [230](bugs/230-restart-gives-qemu-an-error.md): A proper restart of a gateway gave QEMU an I/O error.
 - [173](bugs/173-blocked-log-freezes-a-role.md): A log that nobody read froze the process.

@@ -76,8 +76,11 @@ impl Reservation {
     }
 
     fn hold(path: &Path, release: &Command) -> Result<Self> {
-        let mut shell =
-            Guard::shell(r#"until [ "$1" = -- ]; do echo "$2" >"$1"; shift 2; done; shift; "$@""#)?;
+        // The release comes first: changing a setting waits for the requests in flight, which only the release fails.
+        let mut shell = Guard::shell(
+            r#"(until [ "$1" = -- ]; do shift 2; done; shift; "$@")
+            until [ "$1" = -- ]; do echo "$2" >"$1"; shift 2; done"#,
+        )?;
         let settings = Setting::all(path);
         shell.arg("sh");
         for setting in &settings {
