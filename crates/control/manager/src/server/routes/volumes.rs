@@ -22,7 +22,7 @@ use crate::server::Manager;
 use crate::server::access::Caller;
 use crate::server::active_manager::{ActiveManager, Denial, lock};
 
-/// How long an attach waits before it is answered with 425. Callers wait 3 s for an answer.
+/// How long an attach or a change of limits waits before it is answered with 425. Callers wait 3 s for an answer.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) fn routes() -> Routes {
@@ -99,6 +99,9 @@ async fn set_limits(
     Query(seen): Query<VolumeSeen>,
     Json(request): Json<SetLimits>,
 ) -> Answer {
+    if let Ok(volume) = active.0.read(|cluster, _| cluster.lookup(&name)) {
+        await_confirmation(&active.0, volume).await;
+    }
     let set_limits = move |cluster: &Cluster, _| {
         cluster.check_same_volume(&name, seen)?;
         cluster.set_limits(&name, request)
@@ -131,11 +134,10 @@ async fn attach(
     Query(seen): Query<VolumeSeen>,
     Json(request): Json<Attach>,
 ) -> Answer {
-    // After a growth or a change of manager, the nodes' next reports usually confirm the volume.
     let volume =
         active.0.read(|cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.lookup(&name)));
     if let Ok(volume) = volume {
-        tokio::time::timeout(CONFIRMATION_WAIT, await_confirmation(&active.0, volume)).await.ok();
+        await_confirmation(&active.0, volume).await;
     }
     let attach = move |active_manager: &ActiveManager| {
         let mut attachment = active_manager.decide(
@@ -159,6 +161,7 @@ async fn attach(
     json(active.informed()?.block(attach).await?)
 }
 
+/// After a growth or a change of manager, the nodes' next reports usually confirm the volume.
 /// Returns once waiting no longer helps: the volume is confirmed or gone, or this manager cannot act.
 async fn await_confirmation(active_manager: &ActiveManager, volume: VolumeId) {
     // Subscribing comes before the first look, so that no change falls between the two.
@@ -166,7 +169,8 @@ async fn await_confirmation(active_manager: &ActiveManager, volume: VolumeId) {
     let is_early = |cluster: &Cluster, now| {
         cluster.check_metadata(now).is_ok() && cluster.check_confirmed(volume) == Err(Rejection::Unconfirmed)
     };
-    while active_manager.read(is_early) && changes.changed().await.is_ok() {}
+    let wait = async { while active_manager.read(is_early) && changes.changed().await.is_ok() {} };
+    tokio::time::timeout(CONFIRMATION_WAIT, wait).await.ok();
 }
 
 /// A new grant for the caller's credential
