@@ -250,6 +250,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [265](bugs/265-one-peer-hides-a-restore.md): One peer that notices nothing hides a node's restore.
 - [266](bugs/266-nodes-restored-together.md): Two nodes that are restored together prove each other.
 - [267](bugs/267-restored-gateway-and-manager.md): A gateway whose manager does not notice its restore vouches with old knowledge.
+- [268](bugs/268-restored-leader-ignores-its-follower.md): A restored leader ignored the follower that held what it had forgotten.
 - [250](bugs/250-scrub-starts-over.md): A node that restarted every few days never scrubbed its last chunks.
 - [139](bugs/139-metrics-after-a-pause.md): Just after a pause, a node's metrics said that it could vote.
 - [152](bugs/152-vouched-pair-waits-for-a-hung-voter.md): A vouched pair waited for the entries of a voter whose reads hang.

@@ -14,6 +14,8 @@ This breaks C1, C2 and C5. C8's exception does not cover it, because B can notic
 ## Cause
 Any one proved connection shows a node that it has run without a break. C's is intact if no ping has passed on it since the snapshot, and its lease has not run out.
 That takes 5 s by C's clock: 2 between pings, 2 for an answer and 1 of slack. B resets its connections, but so does a peer that has crashed.
+B's first acknowledgement [does show the restore](268-restored-leader-ignores-its-follower.md), but too late if A has filled a slot again.
+By reading, a restored follower can likewise elect a leader with C while the holder of the write is out of reach.
 
 ## Why no rule was built
 Let B and the old owner be slow. All that A, C and a new owner then see is the same as after the death of one machine with B and the gateway, and no restore.

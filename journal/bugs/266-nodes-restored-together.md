@@ -10,6 +10,7 @@ The snapshot can be of any age. By reading, two machines that are snapshotted an
 ## Cause
 The connection between A and B is restored at both ends, so it still works. A peer on the same host counts as proof until a node has had peers on two other hosts.
 Two replicas that forget at once are outside what the guarantees allow, but here that takes only one machine, of which C8 speaks.
+If A or B leads, and hears from C before it fills a slot, [nothing is lost](268-restored-leader-ignores-its-follower.md).
 
 ## Why no rule was built
 Until C speaks, A and B see the same as when C's machine has died with the gateway on it, and C9 makes them serve then. These were judged on paper.

@@ -135,7 +135,16 @@ impl Group {
     pub(super) fn on_ack(&mut self, from: ReplicaId, ack: &Ack) {
         let Role::Leader(leader) = &mut self.role else { return };
         let last = leader.last;
-        let Some(peer) = leader.follower(from).filter(|_| ack.stored.last() <= last) else { return };
+        let Some(peer) = leader.follower(from) else { return };
+        if ack.stored.last() > last {
+            // Only this replica fills its term's slots, so it has been restored with its memory. But an untrusted
+            // follower may still show a history that the operator has given up.
+            if !ack.untrusted {
+                self.untrusted = true;
+                self.retract_acks();
+            }
+            return;
+        }
         if peer.incarnation != Some(ack.incarnation) {
             *peer = Progress {
                 id: from,

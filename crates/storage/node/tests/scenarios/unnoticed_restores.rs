@@ -109,6 +109,22 @@ fn known_issue_two_nodes_that_are_restored_together_prove_each_other() {
     reads(&mut cluster);
 }
 
+/// Bug 268.
+#[test]
+fn a_restored_leader_gives_way_to_a_follower_that_holds_what_it_has_forgotten() {
+    for restored in [with_a_forgetful_leader, with_a_forgetful_host] {
+        for is_taken_over in [false, true] {
+            let mut cluster = restored();
+            if is_taken_over {
+                idle(&mut cluster, 5);
+                cluster.take_over();
+            }
+            assert!(reads(&mut cluster), "the read got no answer");
+            cluster.check();
+        }
+    }
+}
+
 /// B and the gateway forget a write that C missed, so many seconds after it. A is lost.
 fn with_a_forgetful_owner(seconds: u32, is_manager_restored: bool) -> Cluster {
     // Runs are deterministic, so the twin has what the gateway and the manager knew at the snapshot.
