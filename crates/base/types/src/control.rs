@@ -77,6 +77,8 @@ pub struct NodeSpec {
     pub keep_peers: bool,
     /// Whether the disk had no replica to hold a moment ago. A node that holds none then has forgotten none.
     pub is_first: bool,
+    /// The [contact](Newness::Contact) that the node last reported. If `is_first` holds, it has reported no other.
+    pub contact: Option<u64>,
     /// The operator vouches that the disk was current when it drew this.
     pub trusted: Option<TrustId>,
     /// The revision at which the operator last did so. A replica takes each such word once.
@@ -172,10 +174,31 @@ pub struct NodeReport {
     pub running_owners: Vec<(VolumeId, Epoch)>,
     /// Whether its replicas are stopped until it reaches a peer. It will then draw another trust id.
     pub is_isolated: bool,
+    /// Whether its first replicas have yet to take part in their groups.
+    pub newness: Newness,
     /// What it has done since it started.
     pub counters: NodeCounters,
     /// How that went.
     pub meters: NodeMeters,
+}
+
+/// How far a node has got with proving that it has not been restored to the moment of its first replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Newness {
+    /// It has no such replicas.
+    #[default]
+    None,
+    /// No peer has answered yet.
+    Calling,
+    /// It drew this random number when a peer answered, and waits for a manager to echo it.
+    Contact(u64),
+}
+
+impl Newness {
+    /// The number that waits for its echo.
+    pub fn contact(self) -> Option<u64> {
+        if let Self::Contact(number) = self { Some(number) } else { None }
+    }
 }
 
 /// What a node says of one replica. Only its size changes while the group is healthy.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parvol_api::{AdminState, Attach, Create, Health, Heartbeat, HeartbeatReply, Owner, Rejection};
-use parvol_types::control::ReplicaReport;
+use parvol_types::control::{Newness, ReplicaReport};
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, MIB};
 use parvol_types::{ChunkId, Epoch, NodeId, TimelineId, VolumeId};
 use world::World;
@@ -288,4 +288,32 @@ fn known_issue_a_node_that_lies_about_the_metadata_stops_the_manager() {
     (lie.report.cluster, lie.report.version.revision) = (Some(world.cluster.id()), u64::MAX);
     world.decide(|cluster, now| cluster.admit(now, &lie)).unwrap();
     assert!(world.cluster.check_metadata(world.now).is_ok(), "one node's word stopped the manager");
+}
+
+/// Bug 260. A node that is restored to the moment of its first replicas reports the same again, but for the number.
+#[test]
+fn only_a_new_nodes_first_contact_is_confirmed_and_only_at_once() {
+    use Newness::{Calling, Contact};
+    for (earlier, delay, is_first) in [
+        (&[Calling, Contact(7)][..], 0, true),
+        (&[Calling], 4, false),
+        (&[Contact(6)], 0, false),
+        (&[Contact(6), Calling], 0, false),
+        (&[Newness::None], 0, false),
+    ] {
+        let mut world = World::new(3);
+        world.create("db", 1).unwrap();
+        let mut later = World::new(3);
+        later.create("db", 1).unwrap();
+        later.round();
+        world.now = world.now + Duration::from_secs(delay);
+        for &newness in earlier.iter().chain(&[Contact(7)]) {
+            let mut beat = world.heartbeat(NodeId(1));
+            (beat.report.newness, beat.report.replicas) =
+                (newness, later.heartbeat(NodeId(1)).report.replicas);
+            assert_eq!(world.cluster.hear(world.now, beat), HeartbeatReply::Current);
+        }
+        let node_spec = world.cluster.node_spec(NodeId(1), 0).unwrap();
+        assert_eq!((node_spec.contact, node_spec.is_first), (Some(7), is_first), "after {earlier:?}");
+    }
 }

@@ -169,6 +169,7 @@ fn only_a_node_speaks_as_that_node() {
         reachable_peers: Vec::new(),
         running_owners: Vec::new(),
         is_isolated: false,
+        newness: Default::default(),
         server: None,
         is_saving_node_spec: false,
         is_volatile: false,

@@ -138,6 +138,7 @@ fn first_beat(id: u32) -> Heartbeat {
         reachable_peers: Vec::new(),
         running_owners: Vec::new(),
         is_isolated: false,
+        newness: Default::default(),
         server: None,
         is_saving_node_spec: false,
         is_volatile: false,

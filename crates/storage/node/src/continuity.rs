@@ -7,6 +7,8 @@
 //! - A connection carries group messages only once both of its ends have proved it.
 //! - A node that has no proved connection left to ping on is *isolated*. It is so when it starts, too. Its
 //!   replicas do nothing until it reaches a peer, and are then reopened as untrusted replicas (`crate::reopen`).
+//! - A node that has just been given its first replicas has forgotten nothing, unless it was restored to that moment.
+//!   Once a peer answers, it draws a number. A manager confirms only one such number, and the connection proves the rest.
 //! - Both ends give up a silent connection, and a node that was itself held up gives up all of them.
 //! - Until a restored node notices, it must write nothing that it has decided (`decisions`).
 
@@ -18,6 +20,7 @@ use std::time::Duration;
 
 use parvol_consensus::{Settings, planted};
 use parvol_io::Conn;
+use parvol_types::control::Newness;
 use parvol_types::{NodeId, ServerId, Time, TrustId};
 use parvol_wire::{Payload, Transport};
 
@@ -37,10 +40,20 @@ type Serial = u64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
     Isolated,
-    /// It has just been given its first replicas, so it has nothing to forget yet. The time of its first step
+    /// It has just been given its first replicas, and they hear nothing yet. The time of its first step
     /// with them is filled in by that step.
-    New(Option<Time>),
+    New(Option<Time>, Option<Contact>),
     Proved,
+}
+
+/// A new node's first answer from a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Contact {
+    /// Drawn after that answer, so each life of a node that is restored to before it has its own.
+    number: u64,
+    /// The connections that were open by then, or that those have proved since.
+    through: Serial,
+    is_confirmed: bool,
 }
 
 /// The connection on which this node pings one peer.
@@ -114,13 +127,43 @@ impl Continuity {
     /// The node holds no replica, and a manager says that it never held those that it is about to make.
     pub fn note_first_replicas(&mut self) {
         if self.is_isolated() {
-            self.state = State::New(None);
+            self.state = State::New(None, None);
+        }
+    }
+
+    pub fn newness(&self) -> Newness {
+        match self.state {
+            State::New(_, contact) => contact.map_or(Newness::Calling, |it| Newness::Contact(it.number)),
+            State::Isolated | State::Proved => Newness::None,
+        }
+    }
+
+    /// Whether the node is new, and must now [name its contact](Self::name_contact).
+    pub fn has_made_contact(&self) -> bool {
+        self.newness() == Newness::Calling && self.has_link_within(self.latest)
+    }
+
+    pub fn name_contact(&mut self, number: u64) {
+        if let State::New(_, contact) = &mut self.state {
+            *contact = Some(Contact { number, through: self.latest, is_confirmed: false });
+        }
+    }
+
+    /// A manager has heard of a contact, and says whether the node's replicas were unused until then.
+    pub fn on_contact_echoed(&mut self, number: u64, is_first: bool) {
+        if let State::New(_, Some(contact)) = &mut self.state
+            && contact.number == number
+        {
+            contact.is_confirmed |= is_first;
+            if !contact.is_confirmed {
+                self.state = State::Isolated;
+            }
         }
     }
 
     /// Begins a step. Returns whether the process was held up for so long that it must hang up on every peer.
-    pub fn begin_step(&mut self, now: Time) -> bool {
-        if let State::New(since) = &mut self.state
+    pub fn begin_step(&mut self, net: &mut dyn Transport, now: Time) -> bool {
+        if let State::New(since, _) = &mut self.state
             && now - *since.get_or_insert(now) >= self.leases.length()
         {
             self.state = State::Isolated;
@@ -134,6 +177,13 @@ impl Continuity {
             self.state = State::Isolated;
             self.leases.end_all();
         }
+        if let State::New(_, Some(Contact { through, is_confirmed: true, .. })) = self.state {
+            self.state = State::Isolated;
+            if self.has_link_within(through) {
+                self.state = State::Proved;
+                self.prove_through(net, through);
+            }
+        }
         was_held_up
     }
 
@@ -143,7 +193,7 @@ impl Continuity {
 
     /// Whether the node is isolated, and a peer now answers it.
     pub fn can_rejoin(&self) -> bool {
-        self.is_isolated() && self.links.values().any(|link| link.serial.is_some() && self.counts(link))
+        self.is_isolated() && self.has_link_within(self.latest)
     }
 
     /// The node has just drawn new identities, under which it has forgotten nothing.
@@ -176,7 +226,10 @@ impl Continuity {
         link.serial.get_or_insert_with(|| next(&mut self.latest));
         let link = &self.links[&from];
         match self.state {
-            State::New(_) if self.counts(link) => self.rejoin(net),
+            State::New(since, Some(contact)) if self.is_within(link, contact.through) => {
+                let through = contact.through.max(link.pinged_after);
+                self.state = State::New(since, Some(Contact { through, ..contact }));
+            }
             State::Proved if self.proves(link) => self.prove_through(net, link.pinged_after),
             _ => {}
         }
@@ -280,9 +333,10 @@ impl Continuity {
         first.1 != conn
     }
 
-    /// A peer says that of this node. If it takes itself for new, it may have been set back to that moment.
+    /// A peer says that of this node. If it takes itself for new, it may have been set back to that moment,
+    /// even together with the manager.
     pub fn note_earlier_call(&mut self) {
-        if let State::New(_) = self.state {
+        if let State::New(..) = self.state {
             self.state = State::Isolated;
         }
     }
@@ -329,6 +383,14 @@ impl Continuity {
             }
             its > serial
         });
+    }
+
+    fn has_link_within(&self, through: Serial) -> bool {
+        self.links.values().any(|link| self.is_within(link, through))
+    }
+
+    fn is_within(&self, link: &PingLink, through: Serial) -> bool {
+        link.serial.is_some_and(|serial| serial <= through) && self.counts(link)
     }
 
     fn proves(&self, link: &PingLink) -> bool {

@@ -158,7 +158,7 @@ impl Node {
     /// Does all that can be done now. An error means that a write or a sync failed: the disk is
     /// retired, and the node must be dropped.
     ///
-    /// `now` must go on while the machine is suspended. `fresh_seed` is called only when the node rejoins its peers,
+    /// `now` must go on while the machine is suspended. `fresh_seed` is called only when the node joins or rejoins its peers,
     /// and must not repeat itself even if the machine has been set back with its memory.
     pub fn step(
         &mut self,

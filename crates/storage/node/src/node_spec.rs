@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use parvol_consensus::HardState;
 use parvol_types::ReplicaId;
-use parvol_types::control::{Assignment, Inventory, NodeReport, NodeSpec};
+use parvol_types::control::{Assignment, Inventory, Newness, NodeReport, NodeSpec};
 use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES};
 
 use crate::Node;
@@ -75,6 +75,9 @@ impl Node {
         }
         if node_spec.is_first && self.replicas.is_empty() && !node_spec.assignments.is_empty() {
             self.context.peers.continuity.note_first_replicas();
+        }
+        if let Some(contact) = node_spec.contact {
+            self.context.peers.continuity.on_contact_echoed(contact, node_spec.is_first);
         }
         for assignment in node_spec.assignments {
             self.assign(assignment);
@@ -174,6 +177,11 @@ impl Node {
         Inventory { report: self.report(), record, peers, replicas }
     }
 
+    /// What its first replicas wait for.
+    pub fn newness(&self) -> Newness {
+        self.context.peers.continuity.newness()
+    }
+
     /// Changes whenever the report has news other than counters, space used or a copy's progress.
     pub fn report_version(&self) -> u64 {
         self.report_version
@@ -198,6 +206,7 @@ impl Node {
             replicas: self.replicas.iter().map(|replica| replica.report(&self.context)).collect(),
             server: self.context.config.server,
             is_isolated: self.context.peers.continuity.is_isolated() && !self.replicas.is_empty(),
+            newness: self.newness(),
             running_owners: self.inbound.running_owners(self.context.now),
             reachable_peers: self.context.peers.reachable().collect(),
             counters: self.context.meters.counters,

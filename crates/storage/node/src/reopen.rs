@@ -32,7 +32,7 @@ impl Activity {
         }
     }
 
-    /// Stops or reopens the replicas, if that is due. Returns whether it did either.
+    /// Stops or reopens the replicas, or names a new node's first contact, if that is due. Returns whether it did any.
     pub fn advance(
         &mut self,
         turn: &mut Turn,
@@ -53,6 +53,11 @@ impl Activity {
                 turn.context.has_run_replicas = true;
                 turn.context.peers.close_all_data_channels(turn.net);
                 Self::Stopping(turn.context.store.save_node(saved::encode(saved), true))
+            }
+            Self::Running if continuity.has_made_contact() => {
+                let number = fresh_seed() ^ turn.context.trust.0;
+                turn.context.peers.continuity.name_contact(number);
+                Self::Running
             }
             Self::Running => return false,
             // The node has been given its first replicas.

@@ -23,6 +23,7 @@ fn node_spec(node: &Node, version: (u64, u64), ancestor: (u64, u64)) -> NodeSpec
         reserve_released: false,
         keep_peers: false,
         is_first: false,
+        contact: None,
     }
 }
 

@@ -60,6 +60,7 @@ impl Cluster {
             keep_peers: self.timelines.recovered_at().is_some()
                 && node.heard.as_ref().is_none_or(|heard| self.holds_unknown_volume(heard)),
             is_first: self.has_first_replicas(node),
+            contact: node.contact(),
             trusted: node.record.trusted,
             trusted_at: node.record.trusted_at,
             reserve_released: node.record.reserve == Reserve::Released,
@@ -120,7 +121,7 @@ impl Cluster {
     }
 
     /// Whether the node cannot have used any of its replicas yet. A node that is restored with its memory to a time
-    /// before it had them asks for the same orders, but later, or after it has reported them (C9).
+    /// before it had them asks for the same orders, but later, or after its first life has reported a contact (C9).
     fn has_first_replicas(&self, node: &Node) -> bool {
         let hearings = node.peers.keys().map(|peer| &self.nodes[peer]).chain([node]).flat_map(|it| &it.heard);
         node.unused_at

@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use parvol_api::{AdminState, HEARTBEAT, Heartbeat, HeartbeatReply, Rejection};
-use parvol_types::control::{LeaderReport, NodeReport, ReplicaReport};
+use parvol_types::control::{LeaderReport, Newness, NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS};
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, ServerId, Time};
 
@@ -34,7 +34,7 @@ pub(super) struct Node {
     /// How many chunks it should lead.
     pub preferred: usize,
     pub heard: Option<Hearing>,
-    /// When it last reported while its disk had no replica to hold, unless it has reported one since.
+    /// When it last reported while its disk had no replica to hold, unless it may have used one since.
     pub unused_at: Option<Time>,
     pub claims: Claims,
     pub stuck: StuckMembers,
@@ -81,6 +81,11 @@ impl Node {
     /// The process that last reported as it.
     pub fn server(&self) -> Option<ServerId> {
         self.heard.as_ref()?.report.server
+    }
+
+    /// The number whose echo it last said that it waits for.
+    pub fn contact(&self) -> Option<u64> {
+        self.heard.as_ref()?.report.newness.contact()
     }
 
     pub fn new(record: NodeRecord, changed: u64) -> Self {
@@ -208,6 +213,13 @@ impl Cluster {
             synced_at = now;
             self.news.insert(Topic::NodeSpec(id));
         }
+        // The echo of its last contact may have reached it, so no other life is told that it is the first.
+        if node.contact().is_some_and(|last| report.newness != Newness::Contact(last)) {
+            node.unused_at = None;
+        }
+        if report.newness.contact().is_some() {
+            self.news.insert(Topic::NodeSpec(id));
+        }
         let space = Space::of(report);
         let noted_space =
             node.heard.as_ref().map(|heard| heard.noted_space).filter(|noted| !space.differs_from(noted));
@@ -240,7 +252,10 @@ impl Cluster {
         if node.load() == 0 {
             node.unused_at = Some(now);
         }
-        node.unused_at.take_if(|_| heard.replicas.keys().any(|(chunk, _)| node.chunks.contains_key(chunk)));
+        node.unused_at.take_if(|_| {
+            heard.report.newness == Newness::None
+                && heard.replicas.keys().any(|(chunk, _)| node.chunks.contains_key(chunk))
+        });
         node.heard = Some(heard);
         self.note_handovers(now, served);
         self.note_epochs(id, &changed);

@@ -120,6 +120,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         reachable_peers: Vec::new(),
         running_owners: Vec::new(),
         is_isolated: false,
+        newness: Default::default(),
         server: None,
         is_saving_node_spec: false,
         is_volatile: false,

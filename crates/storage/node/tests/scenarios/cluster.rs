@@ -41,6 +41,8 @@ pub struct Machine {
     awaits_trust: bool,
     /// Whether its disk has yet to get orders.
     is_new: bool,
+    /// The only contact of its disk that the manager confirms.
+    first_contact: Option<u64>,
     pub capacity_bytes: u64,
     /// The member that it is in every group, and its trust when it became that.
     member: ReplicaId,
@@ -72,12 +74,21 @@ impl Machine {
             trusted_at: 0,
             awaits_trust: false,
             is_new: true,
+            first_contact: None,
             index_memory_bytes: INDEX_MEMORY_BYTES,
             capacity_bytes,
             member: founder(at),
             trust: None,
             admin_state: AdminState::Wanted,
             chunks: 0..u32::MAX,
+        }
+    }
+
+    fn step(&mut self, world: &World) {
+        let (now, fresh_seed) = (self.clock(world), world.now().nanos);
+        if let Some(node) = &mut self.running {
+            node.call(move |node, net| node.step(now, net, || fresh_seed)).unwrap();
+            node.check_invariants();
         }
     }
 
@@ -258,7 +269,7 @@ impl Cluster {
         self.generation += 1;
         let machine = &mut self.machines[at];
         machine.drive.restore(&Default::default());
-        machine.is_new = true;
+        (machine.is_new, machine.first_contact) = (true, None);
         (machine.member.serial, machine.trust) = (2 + self.generation as u32, None);
     }
 
@@ -362,6 +373,19 @@ impl Cluster {
         }
     }
 
+    /// Does what a manager does when a new node has reached a peer.
+    fn echo_contact(&mut self, at: usize) {
+        let machine = &mut self.machines[at];
+        let Some(number) = machine.running.as_ref().and_then(|node| node.newness().contact()) else { return };
+        let is_first = *machine.first_contact.get_or_insert(number) == number;
+        let node_spec = self.node_spec(at, &self.layout()).unwrap();
+        self.reconcile(
+            at,
+            NodeSpec { is_first, contact: Some(number), assignments: Vec::new(), ..node_spec },
+        );
+        self.machines[at].step(&self.world);
+    }
+
     pub fn layout(&self) -> Layout {
         Layout { floors: Vec::from_iter(self.floors.clone()), ..layout(&self.machines, self.chunks) }
     }
@@ -412,6 +436,7 @@ impl Cluster {
             reserve_released: false,
             keep_peers: false,
             is_first: machine.is_new,
+            contact: None,
         })
     }
 
@@ -443,13 +468,10 @@ impl Cluster {
             .chain(self.volume.manager_deadline());
         self.world.wait(Some(deadlines.fold(deadline, Time::min)));
         for machine in self.machines.iter_mut().filter(|machine| !machine.is_paused) {
-            let (now, fresh_seed) = (machine.clock(&self.world), self.world.now().nanos);
-            if let Some(node) = &mut machine.running {
-                node.call(move |node, net| node.step(now, net, || fresh_seed)).unwrap();
-                node.check_invariants();
-            }
+            machine.step(&self.world);
         }
         for at in 0..self.machines.len() {
+            self.echo_contact(at);
             let machine = &self.machines[at];
             if machine.awaits_trust && machine.running.is_some() && !self.report(at).is_isolated {
                 self.trust(at);

@@ -171,6 +171,22 @@ fn a_node_that_is_resumed_to_when_it_was_new_is_not_taken_for_new() {
     assert_waits_for_the_other_holder(cluster, true);
 }
 
+/// Bug 260.
+#[test]
+fn nor_is_it_if_the_peer_that_answers_never_heard_its_first_life() {
+    let mut cluster = Cluster::new_with_snapshots();
+    let snapshot = Snapshot::take(&mut cluster);
+    cut_apart(&cluster, RESTORED, BEHIND);
+    cluster.write([0]);
+    cut_apart(&cluster, HOLDER, BEHIND);
+    cluster.write([0]);
+    [HOLDER, RESTORED].into_iter().for_each(|at| cluster.cut_power(at));
+    idle(&mut cluster, 10);
+    cluster.world.heal_net();
+    snapshot.resume(&mut cluster, Clock::SetBack);
+    assert_waits_for_the_other_holder(cluster, true);
+}
+
 /// Otherwise the operator's word, or a vouch, for its first life would hold for its second.
 #[test]
 fn a_snapshot_that_is_resumed_twice_draws_two_trust_ids() {
