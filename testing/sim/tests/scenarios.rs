@@ -678,6 +678,47 @@ fn two_restarted_voters_serve_beside_a_hung_disk_during_a_move() -> Outcome {
     Ok(())
 }
 
+/// Bug 261. All four members reach the owner, and the two that stay do not reach each other.
+#[test]
+fn restarted_voters_serve_during_a_move_although_the_two_that_stay_are_cut_apart() -> Outcome {
+    for seed in 0..4 {
+        let (mut cluster, [one, other, leaving, _]) = common::start(Plan::plain(seed))?;
+        write(&mut cluster, PAGE)?;
+        cut(&cluster, one, other);
+        [one, other, leaving].into_iter().for_each(|node| cluster.inflict(Fault::Kill, node));
+        cluster.inflict(Fault::Drain, leaving);
+        cluster.run_for(Duration::from_millis(300))?;
+        [one, other, leaving].into_iter().for_each(|node| cluster.cure(Fault::Kill, node));
+        cluster.write(VOLUME, PAGE)?;
+        assert!(cluster.run_until(Duration::from_secs(10), |cluster| cluster.is_idle())?, "the write waited");
+        cluster.heal()?;
+        cluster.read_everything()?;
+    }
+    Ok(())
+}
+
+/// Bug 262. Of the voters that the laggard knows, one has been replaced and the other is down.
+#[test]
+fn known_issue_no_vouch_names_a_restarted_voter_that_missed_a_whole_move() -> Outcome {
+    let mut plan = Plan::plain(1);
+    plan.policy.repair_wait = 100 * LONG;
+    let (mut cluster, [leader, leaving, laggard, _]) = common::start(plan)?;
+    cluster.delete(VolumeId(2));
+    cluster.run_for(LONG)?;
+    cluster.inflict(Fault::Kill, laggard);
+    cluster.inflict(Fault::Drain, leaving);
+    cluster.demand("the move", |cluster| cluster.group(leaving, CHUNK).is_none())?;
+    write(&mut cluster, PAGE)?;
+    cluster.inflict(Fault::Kill, leader);
+    cluster.cure(Fault::Kill, laggard);
+    cluster.write(VOLUME, PAGE)?;
+    assert!(!cluster.run_until(LONG, |cluster| cluster.is_idle())?, "the write was answered");
+
+    cluster.cure(Fault::Kill, leader);
+    assert!(cluster.run_until(LONG, |cluster| cluster.is_idle())?, "the third voter did not help");
+    Ok(())
+}
+
 /// Bug 154.
 #[test]
 fn an_idle_node_with_the_slowest_clock_keeps_its_connections() -> Outcome {

@@ -14,6 +14,8 @@
 //!
 //! `docs/protocol.md` says what the replicas do with it.
 
+mod selection;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -23,6 +25,8 @@ use parvol_types::vouch::{Expected, Identity, Receipts, Vouch};
 use parvol_types::{Epoch, NodeId, Term, Time};
 use parvol_wire::{RequestBody, ResponseBody};
 use tracing::debug;
+
+use self::selection::Selection;
 
 /// A chunk that has answered nothing for this long has more trouble than a failover.
 pub(crate) const VOUCH_AFTER: Duration = Duration::from_secs(1);
@@ -46,6 +50,8 @@ struct Attempt {
     began: Time,
     identities: Vec<Identity>,
     stage: Stage,
+    /// It passes from each attempt to the next.
+    selection: Selection,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -180,7 +186,8 @@ impl Vouching {
             return Vec::new();
         }
         let stage = Stage::Identifying(reachable.clone());
-        self.attempts.insert(chunk, Attempt { began: now, identities: Vec::new(), stage });
+        let selection = self.attempts.get(&chunk).map(|last| last.selection).unwrap_or_default();
+        self.attempts.insert(chunk, Attempt { began: now, identities: Vec::new(), stage, selection });
         reachable
     }
 
@@ -239,7 +246,11 @@ impl Vouching {
                 Stage::Confirming => targets
                     .get(&index)
                     .filter(|_| state.is_armed_in(self.session))
-                    .and_then(|target| state.receipts.vouch(self.epoch, &attempt.identities, target))
+                    .and_then(|target| {
+                        let floor = state.receipts.expected().floor;
+                        attempt.selection.narrow(attempt.began, &mut attempt.identities, target, floor);
+                        state.receipts.vouch(self.epoch, &attempt.identities, target)
+                    })
                     .map_or(Stage::Ended, |vouch| Stage::Confirmed(Box::new(vouch))),
                 Stage::Storing(vouch) => {
                     // A target that was made between the two queries may have reached the nodes without the floor.
