@@ -88,6 +88,10 @@ impl Links for Beliefs {
         if self.rooms.get(node.0 as usize).is_none_or(fits) { Room::Yes } else { Room::No }
     }
 
+    fn is_full(&self, node: NodeId) -> bool {
+        self.rooms.get(node.0 as usize).is_some_and(|&room| room <= HEADROOM)
+    }
+
     fn take_room(&mut self, node: NodeId, demand: Demand) {
         if let Some(room) = self.rooms.get_mut(node.0 as usize) {
             let payloads = payloads_in(demand.bytes());

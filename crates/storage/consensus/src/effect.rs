@@ -241,6 +241,11 @@ pub trait Links {
         self.room(node, Demand::Headroom(bytes)) == Room::Yes
     }
 
+    /// Whether another node was refusing writes or resyncs when it was last heard from.
+    fn is_full(&self, _node: NodeId) -> bool {
+        false
+    }
+
     /// How much another node will still be able to store for the group once writes have filled it.
     fn headroom_bytes(&self, _node: NodeId) -> u64 {
         u64::MAX

@@ -67,6 +67,10 @@ impl Links for GroupLinks<'_> {
             == Some(true)
     }
 
+    fn is_full(&self, node: NodeId) -> bool {
+        self.context.peers.is_full(node)
+    }
+
     fn headroom_bytes(&self, node: NodeId) -> u64 {
         self.context.peers.headroom_bytes(node)
     }

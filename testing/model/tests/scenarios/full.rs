@@ -378,3 +378,38 @@ fn an_election_that_waits_for_room_loses_nothing() -> Result<(), Violation> {
     world.give_room_and_trust()?;
     world.heal()
 }
+
+/// Bug 263. C is full, and B has room but needs a resync that takes several timeouts.
+#[test]
+fn a_leader_beside_a_full_follower_waits_for_the_resync_of_one_with_room() -> Result<(), Violation> {
+    let settings = Settings { retain_entries: 0, ..Settings::new(Q.end(), Ordering::Parallel) };
+    let capacities = [None, None, Some(9), None, None];
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
+    world.elect(A, 1, &[A, B, C])?;
+    world.step(Step::Link(A, B, Link::Down))?;
+    world.write(A, P)?;
+    world.run_among(&[A, C])?;
+    world.step(Step::Compact(A))?;
+    world.run_among(&[A, C])?;
+    let writes = [P, Q, P, Q].map(|page| world.write(A, page).unwrap());
+    world.run_among(&[A])?;
+    world.step(Step::Shrink(C))?;
+    world.step(Step::Withdraw(A))?;
+    world.run_among(&[A])?;
+    world.step(Step::Link(A, B, Link::Up))?;
+    world.step(Step::Stand(A, Term(2)))?;
+
+    let mut blocks = Vec::new();
+    for _ in 0..3 {
+        blocks.extend(world.run_if(is_no_block)?);
+        world.step(Step::Timeout(A))?;
+    }
+    assert!(!blocks.is_empty() && !serves(&world, A));
+    assert!(world.group(A).unwrap().is_leader(), "the leader gave up the resync");
+    blocks.into_iter().for_each(|envelope| world.post(envelope));
+    world.drain()?;
+    assert!(serves(&world, A));
+    world.heal()?;
+    assert!(writes.into_iter().all(|id| world.is_answered(id)));
+    Ok(())
+}

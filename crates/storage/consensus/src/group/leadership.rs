@@ -227,7 +227,8 @@ impl Group {
     }
 
     pub(super) fn on_leader_timeout(&mut self, links: &impl Links) {
-        if self.holds_unstorable_entries(links) || self.lacks_a_successor(links) {
+        let is_stuck = self.holds_unstorable_entries(links) && !self.is_resyncing_a_voter_with_room(links);
+        if is_stuck || self.lacks_a_successor(links) {
             return self.withdraw_for(TURNS_OF_OTHERS);
         }
         let has_rested = matches!(self.timer(links), Some(Timer::IdleCheckpoint(_)));

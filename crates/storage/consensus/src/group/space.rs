@@ -316,6 +316,15 @@ impl Group {
             && !planted!(self.settings, AdmitWithoutRoom)
     }
 
+    /// Whether a voter with room will store those entries as soon as its resync has ended.
+    pub(super) fn is_resyncing_a_voter_with_room(&self, links: &impl Links) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        leader.voters().any(|peer| {
+            let is_resyncing = peer.resyncing && peer.stored.prefix() < self.log.base;
+            is_resyncing && !peer.untrusted && links.is_up(peer.id.node) && !links.is_full(peer.id.node)
+        })
+    }
+
     /// Whether a follower should drop a write that its leader has sent, because its room would not also fill
     /// the holes before it. `room_entries` is how many entries of that size it has room for: the sizes of the
     /// missing ones are not known here.
