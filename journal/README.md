@@ -247,6 +247,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [138](bugs/138-leader-replaced-as-it-returns.md): A gateway had a leader replaced just as that leader returned.
 - [240](bugs/240-repeated-vouch-elects-two-pairs.md): A vouch for four replicas, repeated for three, let two pairs elect.
 - [241](bugs/241-vouched-clone-outlives-a-readmission.md): A clone that was vouched for kept its vote after its original had been readmitted.
+- [260](bugs/260-new-node-restored-beside-a-stranger.md): A node that was restored to when it was new voted beside a peer that had never heard of it.
+- [261](bugs/261-vouch-for-four-across-a-cut.md): A vouch for all four members of a move was useless if the two that stay were cut apart.
+- [262](bugs/262-restarted-voter-missed-a-move.md): No vouch names a restarted voter that has missed a whole move.
+- [263](bugs/263-leader-gives-up-a-resync.md): A leader beside a full follower kept giving up the resync of one with room.
 - [265](bugs/265-one-peer-hides-a-restore.md): One peer that notices nothing hides a node's restore.
 - [266](bugs/266-nodes-restored-together.md): Two nodes that are restored together prove each other.
 - [267](bugs/267-restored-gateway-and-manager.md): A gateway whose manager does not notice its restore vouches with old knowledge.

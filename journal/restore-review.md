@@ -73,4 +73,5 @@ and none falls under C8's exception, so they are open bugs.
 - **One peer that notices nothing hides a restore** ([265](bugs/265-one-peer-hides-a-restore.md)).
 - **Nodes that are restored together prove each other** ([266](bugs/266-nodes-restored-together.md)).
 - **"Armed" rests on the session alone** ([267](bugs/267-restored-gateway-and-manager.md)).
-- **A node that is restored to the millisecond in which it was new** is trusted if the first peer to answer has restarted since, or never heard from it.
+- **A node that is restored to the millisecond in which it was new** is trusted if the active manager is restored with it ([260](bugs/260-new-node-restored-beside-a-stranger.md)),
+  and the first peer to answer has restarted since, or never heard from it.

@@ -107,14 +107,11 @@ Two failures have no confirmed cause. In one, a full follower needed a resync fr
 In another, `Log::check_invariants` found an acknowledged slot whose entry was not synced. By reading, a resync's rewind does that to an entry that was already applied, which would be harmless.
 
 The one stall in the 3,250 was a replica that had forgotten an entry and was still trusted. Its snapshot was taken before its first pong, which is the limit that bug 190 left:
-a peer that never heard from the node's first life cannot notice. With two more faults that is a wrong answer. Only dropping a new node's exemption would be exact,
-and the first election of a new cluster would then need all three voters.
+a peer that never heard from the node's first life cannot notice. With two more faults that is a wrong answer. We thought that only dropping a new node's exemption would be exact,
+but the manager can tell the two lives apart ([260](bugs/260-new-node-restored-beside-a-stranger.md)).
 
-The last two rows have four stalls in 8,554 seeds, where 0.1.0 had one in 10,000. The last three are not fixed, and have no test. Their causes are read from the groups' states:
-
-- A vouch names all four members of a move, and the link between the two voters that stay is cut. This is [155](bugs/155-vouch-names-a-hung-disk.md) with a cut for the hung disk.
-- A restarted voter has missed a whole move, and the only other voter that it knows is down. No vouch is made, probably because no voter that it knows has stored its trust id.
-- The only candidate that gets a vote is full, and has no room for the entries that it lacks.
+The last two rows have four stalls in 8,554 seeds, where 0.1.0 had one in 10,000. Of the last three, [261](bugs/261-vouch-for-four-across-a-cut.md) and
+[263](bugs/263-leader-gives-up-a-resync.md) are fixed, and [262](bugs/262-restarted-voter-missed-a-move.md) is open.
 
 ## Can it fail?
 

@@ -9,7 +9,7 @@ In about one seed of 1,000, a moving chunk stalled with its owner and the manage
 - The manager changed the target again, and no leader logged that. A restarted voter may then have forgotten members that neither the logs nor the target name, so the voters refuse the vouch.
 - The volume was resized just after the move began. The manager gives out no layout until the new size is confirmed, so the owner cannot ask the newcomer to identify itself.
 
-Two rarer stalls of a moving chunk, each seen once, are described with [the soak](../simulator.md#after-every-start-became-untrusted).
+[262](262-restarted-voter-missed-a-move.md) is a rarer stall of the same kind.
 
 ## What to do
 Start the missing node, or run `parvol node trust --without` it.

@@ -9,7 +9,7 @@ A new node has nothing to forget, so its first pong proves it without a reopenin
 
 ## Fix
 A pong says whether the same run has pinged on an earlier connection. A node that takes itself for new then reopens as untrusted.
-A peer that has restarted since, or never heard from the first life, cannot notice.
+A peer that has restarted since, or never heard from the first life, cannot notice. That was [260](260-new-node-restored-beside-a-stranger.md).
 
 ## Test
 `a_node_that_is_resumed_to_when_it_was_new_is_not_taken_for_new` in `node/tests/scenarios/restored_machines.rs`.

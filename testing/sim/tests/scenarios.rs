@@ -714,8 +714,8 @@ fn known_issue_no_vouch_names_a_restarted_voter_that_missed_a_whole_move() -> Ou
     cluster.write(VOLUME, PAGE)?;
     assert!(!cluster.run_until(LONG, |cluster| cluster.is_idle())?, "the write was answered");
 
-    cluster.cure(Fault::Kill, leader);
-    assert!(cluster.run_until(LONG, |cluster| cluster.is_idle())?, "the third voter did not help");
+    cluster.trust_node(laggard)?;
+    assert!(cluster.run_until(LONG, |cluster| cluster.is_idle())?, "`node trust` did not help");
     Ok(())
 }
 
