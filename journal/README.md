@@ -251,6 +251,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [261](bugs/261-vouch-for-four-across-a-cut.md): A vouch for all four members of a move was useless if the two that stay were cut apart.
 - [262](bugs/262-restarted-voter-missed-a-move.md): No vouch names a restarted voter that has missed a whole move.
 - [263](bugs/263-leader-gives-up-a-resync.md): A leader beside a full follower kept giving up the resync of one with room.
+- [264](bugs/264-long-wait-outlives-a-vouch.md): A wait for votes that had grown to minutes outlived a vouch.
 - [265](bugs/265-one-peer-hides-a-restore.md): One peer that notices nothing hides a node's restore.
 - [266](bugs/266-nodes-restored-together.md): Two nodes that are restored together prove each other.
 - [267](bugs/267-restored-gateway-and-manager.md): A gateway whose manager does not notice its restore vouches with old knowledge.

@@ -675,3 +675,9 @@ It read the sections that follow, and their diffs, in a second pass.
 | `lost_metadata_is_rebuilt_over_tls_with_a_node_down`, the manager's roles in `security/roles.rs`, `openapi.py` | Nothing of limits | It is not wrong | The same, and that limits are recovered, refused to all but an admin, and described |
 | `every_command_has_an_example_and_every_example_parses` | Hidden commands have examples too | It has failed since `mount-gateway` was added, which only a mount can run | The same of every command that the help lists |
 | `the_device_is_write_through_only_until_the_mount_ends_however_it_does` | Nothing of throttling | It is not wrong | The same, and that write-back throttling is off during the mount |
+
+## A new node's first contact
+
+| Test | It asserted | Why that is now wrong | What asserts as much now |
+|---|---|---|---|
+| The harness of `node/tests/scenarios` | No assertion has changed | A new node now waits for a manager's echo ([260](bugs/260-new-node-restored-beside-a-stranger.md)) | Its stand-in for the manager confirms each disk's first contact, even in a test that has stopped the manager |

@@ -159,8 +159,11 @@ impl Replica {
             RequestBody::Vouch(vouch) => {
                 self.group.vouch((**vouch).clone())?;
                 let me = self.group.identity();
-                if vouch.replicas.contains(&(me.replica, me.incarnation)) {
-                    self.requests.vouched_as = Some((me.incarnation, era(vouch.term)));
+                let vouched_as = (me.incarnation, era(vouch.term));
+                if vouch.replicas.contains(&(me.replica, me.incarnation))
+                    && self.requests.vouched_as.replace(vouched_as) != Some(vouched_as)
+                {
+                    self.timer.forget_candidacies();
                 }
                 // The pre-votes that failed for want of this have backed off to seconds.
                 self.timer.forget_failures();

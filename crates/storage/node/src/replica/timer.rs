@@ -167,6 +167,11 @@ impl GroupTimer {
         }
     }
 
+    /// A new vouch changes whose votes suffice, so the waits that grew for other voters start again.
+    pub fn forget_candidacies(&mut self) {
+        self.unanswered_candidacies = 0;
+    }
+
     pub fn is_set(&self) -> bool {
         self.running.is_some() || self.saving_since.is_some()
     }
