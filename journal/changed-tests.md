@@ -638,10 +638,11 @@ It read the sections that follow, and their diffs, in a second pass.
 
 | Change | Verdict |
 |---|---|
-| A gateway that stops; confirmed decisions; `--resume` in the units; the metadata's golden bytes; the checkpoint before a load; the later cut; a sight that moved to a scenario; seeds on eight threads; the model's stray packets | Right, and as strict about answers. |
+| A gateway that stops; confirmed decisions; `--resume` in the units; the metadata's golden bytes; the checkpoint before a load; the later cut; a sight that moved to a scenario; seeds on eight threads; the model's stray packets; limits on a volume; write-back throttling | Right, and as strict about answers. |
 | A restored gateway's refusals in seeds | Right, since neither shows data. **Tightened:** "beyond the end" passed for any request, and now only for one past the size that the gateway remembers. |
 | A gateway's restore in seeds; the operator's excuses for moves | The old tests were right. They found bugs 153 and 157, whose records say where each stands. |
 | A restored replica that becomes log-only | Weaker, as the product is: such a chunk has one complete disk. The three walks stalled and gave no wrong answer. C9 still promised more, and now states this. |
+| The scenarios' manager echoes a new node's contact even while it is stopped | No check is weaker. Those scenarios cannot meet a manager that dies before that echo. |
 | No row: `Replicas::check_invariants` checks a log of over 1,024 slots only at each review | Weaker for a fault that comes and goes between reviews. Every answer is still checked. |
 | No row: the workers' `offloading.rs` sends shorter messages, and awaits a recall | It follows the new thresholds, and checks the same frames. |
 

@@ -26,8 +26,17 @@ Both are in the eras of vouches, and both come from a rule that relied on anothe
 | Several disks | A disk calls as another; siblings prove each other; a panic with writes in flight | The id is checked against the certificate. A pong names its process. The ring waits for the kernel before the store's lock is freed. |
 | Worker threads | A recall with batches in flight; a close behind data; a damaged frame | One queue carries batches, returns and closes. A worker passes only verified frames, and returns the connection at any other. |
 | Vouches amid moves ([200](bugs/200-vouch-between-two-moves.md), [201](bugs/201-learner-with-the-longest-log.md)) | A learner that is ahead helps a stale pair to an election | Only its answer to a pre-vote is freed. Each vote that counts still compares logs. |
+| Forgotten commands ([153](bugs/153-write-from-before-a-restore.md)) | A new term; a parked copy; accesses that the leader no longer keeps; a forgotten cancel or abort | Whatever the leader cannot rule out is refused, and is checked again at each try. |
+| A mount's overlapping rewrites | The inner write has ended and the outer has not when the gateway dies | Neither was answered, and no read lies between them, so nobody sees the repeat. |
+| A volume's limits | An urgent write passes a throttled one | The throttled one keeps its claim. |
 
 ## What remains
 
-The fix of 134 says that only one life gets an echo. That is true only if *every* peer can notice the restore: a challenge goes to one peer, so a second life may get its echo from another whose
-connection was idle. The restore must then take less than a lease. C8 states this limit, and it is the one case in which a single fault can make replicas differ.
+The fix of 134 says that only one life gets an echo. That is true only if *every* peer can notice the restore. It has since been reproduced as [265](bugs/265-one-peer-hides-a-restore.md).
+
+If the operator trusts a disk that is in fact old, the third replica may return with applied entries that the others have given up. It joins, and is readmitted once their log is as long as its own.
+A scenario showed that its blocks then differ. C9 promises nothing after such a mistake, and [operate.md](../docs/operate.md#a-node-restarted-while-another-is-down) now says what to do.
+Divergence is looked for only across eras, and the operator's word opens none.
+
+Such a replica also acknowledges slots beyond the leader's last, so that alone does not prove that the leader was restored.
+`a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader` holds this.

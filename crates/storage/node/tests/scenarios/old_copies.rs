@@ -127,3 +127,32 @@ fn an_old_copy_does_not_vote_although_nobody_knows_of_the_later_one() {
         assert_waits_for_the_other_holder(cluster, is_taken_over);
     }
 }
+
+/// The operator has given up the writes that only machine 0 holds. Its acks then name slots beyond the leader's last.
+#[test]
+fn a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write([0]);
+    cluster.settle();
+    let old = cluster.machines[1].drive.snapshot();
+    cluster.kill(2);
+    cluster.write(1..50);
+    cluster.run_within(10 * SECOND, |_| false);
+    (0..2).for_each(|at| cluster.kill(at));
+    cluster.machines[1].drive.restore(&old);
+    // Several elections leave every term that machine 0 knows behind.
+    for _ in 0..3 {
+        (1..3).for_each(|at| cluster.kill(at));
+        (1..3).for_each(|at| cluster.boot_trusted(at));
+        cluster.take_over();
+        cluster.write([0]);
+    }
+
+    let chunk = cluster.report(1).replicas[0].chunk;
+    let term = |cluster: &Cluster| cluster.node(1).group(chunk).unwrap().term();
+    let before = term(&cluster);
+    cluster.boot(0);
+    cluster.run_within(30 * SECOND, |_| false);
+    assert_eq!(term(&cluster), before);
+    cluster.write([0]);
+}
