@@ -122,9 +122,7 @@ impl Simulation {
             }
         }
         for gateway in &mut self.gateways {
-            if gateway.next_step().is_some_and(|due| due <= now)
-                && !gateway.boots_instead(now, &self.machines)
-            {
+            if gateway.next_step().is_some_and(|due| due <= now) {
                 (now, gateway.id, gateway.epoch).hash(&mut self.fingerprint);
                 gateway.step(now, self.histories.get_mut(&gateway.id).expect("a volume has a history"))?;
             }

@@ -467,20 +467,123 @@ fn a_restored_gateways_writes_keep_their_order_around_a_forgotten_number() -> Ou
     cluster.read_everything()
 }
 
-/// Bug 153. Of two forgotten writes the first is lost, and the second arrives after the restored gateway's own.
-#[test]
-fn known_issue_a_write_that_was_sent_before_a_gateways_restore_lands_on_a_later_one() -> Outcome {
-    let (mut cluster, [leader, _, _]) =
-        start(Plan { faults: vec![Fault::RestoreGateways], ..Plan::plain(1) })?;
-    let (owner, leaders_host) = (cluster.owner_host(VOLUME), cluster.host(leader));
-    let (large, small) = (Range::new(0, 256 * KIB), Range::new(0, 512));
-    cluster.inflict(Fault::SaveGateways, leader);
-    owner.cut_large_packets_to(&leaders_host);
-    [large, small].into_iter().try_for_each(|range| cluster.write(VOLUME, range))?;
-    cluster.run_for(Duration::from_millis(2))?;
+const LARGE: Range = Range::new(0, 256 * KIB);
+const SMALL: Range = Range::new(0, 512);
+const ELSEWHERE: Range = Range::new(512 * KIB, 512);
+const MOMENT: Duration = Duration::from_millis(2);
 
+/// Bug 153. The scenario begins at the gateway's snapshot, and the next owner reads what it leaves.
+fn guards_against_forgotten_commands(
+    fault: NodeFault,
+    scenario: impl Fn(&mut Simulation, [NodeId; 3]) -> Outcome,
+) -> Outcome {
+    let run = |planted| {
+        let mut plan = Plan { faults: vec![Fault::RestoreGateways], ..Plan::plain(1) };
+        plan.node.group.planted = planted;
+        let (mut cluster, nodes) = start(plan)?;
+        cluster.inflict(Fault::SaveGateways, nodes[0]);
+        // Once its session token is used, it can be restored at once.
+        cluster.run_for(A_WHILE / 5)?;
+        scenario(&mut cluster, nodes)?;
+        cluster.run_for(A_WHILE)?;
+        take_over(&mut cluster)?;
+        heal_and_audit(&mut cluster)
+    };
+    assert!(run(Some(fault)).is_err_and(|it| it.is_wrong_answer()), "{fault:?} was missed");
+    run(None)
+}
+
+/// A large write is lost, so the change of `SMALL` that follows it still waits at the leader after the restore.
+fn forget_behind_a_hole(
+    cluster: &mut Simulation,
+    leader: NodeId,
+    change: impl FnOnce(&mut Simulation) -> Outcome,
+) -> Outcome {
+    cluster.owner_host(VOLUME).cut_large_packets_to(&cluster.host(leader));
+    cluster.write(VOLUME, LARGE)?;
+    change(cluster)?;
+    cluster.run_for(MOMENT)?;
     cluster.inflict(Fault::RestoreGateways, leader);
-    write(&mut cluster, small)?;
-    assert!(matches!(cluster.read_everything(), Err(Violation::Missed { .. })));
     Ok(())
+}
+
+#[test]
+fn a_write_that_was_sent_before_a_gateways_restore_does_not_land_on_a_later_one() -> Outcome {
+    guards_against_forgotten_commands(NodeFault::AdmitOutdated, |cluster, [a, _, _]| {
+        forget_behind_a_hole(cluster, a, |cluster| cluster.write(VOLUME, SMALL))?;
+        write(cluster, SMALL)
+    })
+}
+
+#[test]
+fn a_forgotten_trim_does_not_land_on_a_later_write() -> Outcome {
+    guards_against_forgotten_commands(NodeFault::AdmitOutdated, |cluster, [a, _, _]| {
+        forget_behind_a_hole(cluster, a, |cluster| cluster.submit(VOLUME, Request::Zero(SMALL)))?;
+        write(cluster, SMALL)
+    })
+}
+
+#[test]
+fn a_forgotten_write_does_not_land_on_a_later_trim() -> Outcome {
+    guards_against_forgotten_commands(NodeFault::AdmitOutdated, |cluster, [a, _, _]| {
+        forget_behind_a_hole(cluster, a, |cluster| cluster.write(VOLUME, SMALL))?;
+        cluster.submit(VOLUME, Request::Zero(SMALL))
+    })
+}
+
+#[test]
+fn a_forgotten_write_that_was_read_as_absent_does_not_land() -> Outcome {
+    guards_against_forgotten_commands(NodeFault::AdmitOutdated, |cluster, [a, _, _]| {
+        forget_behind_a_hole(cluster, a, |cluster| cluster.write(VOLUME, SMALL))?;
+        cluster.submit(VOLUME, Request::Read(SMALL))?;
+        cluster.run_for(10 * MOMENT)?;
+        write(cluster, ELSEWHERE)
+    })
+}
+
+#[test]
+fn a_read_waits_for_a_forgotten_write_that_is_undecided() -> Outcome {
+    guards_against_forgotten_commands(NodeFault::ReadPastUndecided, |cluster, [a, b, c]| {
+        [b, c].into_iter().for_each(|node| cluster.inflict(Fault::StallDisk, node));
+        cluster.write(VOLUME, SMALL)?;
+        cluster.run_for(MOMENT)?;
+        cluster.inflict(Fault::RestoreGateways, a);
+        cluster.submit(VOLUME, Request::Read(SMALL))?;
+        cluster.run_for(50 * MOMENT)?;
+        [b, c].into_iter().for_each(|node| cluster.cure(Fault::StallDisk, node));
+        Ok(())
+    })
+}
+
+/// The nodes are paused while both lives of a gateway send requests of every kind around a border, so they take those
+/// in any order. Some seeds then change a leader.
+#[test]
+fn the_requests_of_a_gateways_two_lives_may_arrive_in_any_order() {
+    let run = |seed, planted| {
+        let mut plan = Plan { faults: vec![Fault::RestoreGateways], ..Plan::plain(seed) };
+        plan.node.group.planted = planted;
+        (plan.workload.crossing, plan.workload.reach_bytes) = (0.1, 64 * KIB);
+        let (mut cluster, nodes) = (Simulation::start(plan)?, [1, 2, 3].map(NodeId));
+        cluster.demand_answers()?;
+        cluster.run_for(A_WHILE)?;
+        cluster.inflict(Fault::SaveGateways, nodes[0]);
+        cluster.run_for(A_WHILE / 5)?;
+        cluster.burst(2 + seed % 11);
+        cluster.run_for(Duration::from_micros(seed % 7 * 200))?;
+        nodes.into_iter().for_each(|node| cluster.inflict(Fault::Pause, node));
+        cluster.run_for(MOMENT)?;
+        cluster.inflict(Fault::RestoreGateways, nodes[0]);
+        cluster.burst(1 + seed % 13);
+        cluster.run_for(MOMENT)?;
+        nodes.into_iter().for_each(|node| cluster.cure(Fault::Pause, node));
+        if let Some(&node) = nodes.get(seed as usize % 9) {
+            cluster.run_for(MOMENT / 10)?;
+            cluster.inflict(Fault::Kill, node);
+        }
+        cluster.run_for(A_WHILE / 5)?;
+        heal_and_audit(&mut cluster)
+    };
+    (0..200).for_each(|seed| run(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    let is_caught = |seed| run(seed, Some(NodeFault::AdmitOutdated)).is_err_and(|it| it.is_wrong_answer());
+    assert!((0..200).any(is_caught));
 }

@@ -3,6 +3,7 @@
 pub mod access;
 pub mod control;
 pub mod format;
+pub mod freshness;
 mod histogram;
 mod ids;
 mod index_set;

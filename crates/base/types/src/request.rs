@@ -145,4 +145,6 @@ pub enum RequestError {
     },
     /// The request breaks the protocol, and always will.
     Invalid,
+    /// This copy of a command is not [fresh](crate::freshness) enough. Send another at once, with the response's tick.
+    Outdated,
 }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use parvol_types::freshness::{Freshness, Tick};
 use parvol_types::limits::{DISPLACED_TRUST_IDS, HELLO_TRUST_IDS};
 use parvol_types::request::{Applied, Command, Outcome, RequestError};
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
@@ -62,12 +63,15 @@ pub struct Request {
     pub ask: RequestBody,
     /// What the owner had been promised when it sent this copy. A leader that lacks it does not serve the request.
     pub expected: Expected,
+    /// Comes with a gateway's commands, and with the reads whose answers it passes on. A probe has none, since it
+    /// may overlap a command that is on its way.
+    pub freshness: Option<Freshness>,
 }
 
 impl Request {
     /// The request of a client that has been promised nothing.
     pub fn new(tag: u64, chunk: ChunkId, ask: RequestBody) -> Self {
-        Self { tag, chunk, ask, expected: Expected::default() }
+        Self { tag, chunk, ask, expected: Expected::default(), freshness: None }
     }
 }
 
@@ -136,6 +140,8 @@ pub struct Response {
     pub tag: u64,
     /// The term in which a replica took the request, or zero if none did.
     pub term: Term,
+    /// The [count](Tick::count) of that replica's clock, if it served as the leader.
+    pub ticks: Option<u64>,
     /// Whether that replica was untrusted, which the owner may be able to vouch for.
     pub is_untrusted: bool,
     /// Comes with the answer to a read, and to a command whose number the leader already knew. With the answer to a
@@ -143,6 +149,13 @@ pub struct Response {
     pub applied: Option<Applied>,
     /// What became of it.
     pub answer: Result<ResponseBody, RequestError>,
+}
+
+impl Response {
+    /// The leader's clock once it had taken the request.
+    pub fn tick(&self) -> Option<Tick> {
+        self.ticks.map(|count| Tick { term: self.term, count })
+    }
 }
 
 /// What a request was served with.

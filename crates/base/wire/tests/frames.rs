@@ -113,6 +113,7 @@ fn a_payload_keeps_its_class_unless_it_is_too_long_to_be_urgent() {
 fn the_most_extents_fit_a_header() {
     let written = vec![Range::new(u64::MAX, u64::MAX); MAX_EXTENTS];
     let response = Response {
+        ticks: Some(u64::MAX),
         tag: u64::MAX,
         term: u64::MAX.into(),
         is_untrusted: false,

@@ -50,6 +50,12 @@ impl Issued {
         self.unanswered.push_back((command.seq, command.fingerprint));
     }
 
+    /// The fingerprints of the unanswered commands that this one names.
+    pub fn predecessors(&self, command: &Command) -> impl Iterator<Item = Fingerprint> {
+        let place = |seq| self.unanswered.binary_search_by_key(seq, |it| it.0).ok();
+        command.after.iter().filter_map(place).map(|at| self.unanswered[at].1)
+    }
+
     /// The command has taken effect.
     pub fn answered(&mut self, command: &Command) {
         let at = self

@@ -154,11 +154,11 @@ impl Job {
     /// One of its calls has its final answer.
     pub fn answered(
         &mut self,
-        Answered { chunk, ask, result, payload, .. }: Answered,
+        Answered { chunk, ask, result, landed_earlier, payload, .. }: Answered,
         sessions: &mut Sessions,
     ) {
         if let (Kind::CrossChunkWrite, RequestBody::Command(command)) = (self.kind, &ask) {
-            return self.cross_chunk_answered(command, result, sessions);
+            return self.cross_chunk_answered(command, result, landed_earlier, sessions);
         }
         let (at, served) = (chunk - self.first_chunk, result.is_ok());
         match result {
@@ -177,6 +177,7 @@ impl Job {
         &mut self,
         command: &Command,
         result: Result<ResponseBody, RequestError>,
+        landed_earlier: bool,
         sessions: &mut Sessions,
     ) {
         let Command { epoch, seq, op, .. } = *command;
@@ -184,7 +185,10 @@ impl Job {
             (Op::Prepare(border, _), Ok(_)) => {
                 return self.cross_chunk_step(1, Op::Decide(border, self.pieces[1].range), sessions);
             }
-            // The `Prepare` may have taken effect in its place.
+            // The `Prepare` took effect in its place, so a life of this gateway that it has forgotten may have sent the `Decide`.
+            (Op::Cancel(_), Ok(_)) if landed_earlier => {
+                return self.cross_chunk_step(1, Op::Abort(CrossChunkId { epoch, seq }), sessions);
+            }
             (Op::Cancel(_), Ok(_)) => {
                 return self.cross_chunk_step(
                     0,

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use parvol_io::NetEvent;
 use parvol_types::control::Layout;
+use parvol_types::freshness::Freshness;
 use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
 use parvol_types::ownership::OwnerReply;
 use parvol_types::request::RequestError;
@@ -55,6 +56,8 @@ pub(crate) struct Answered {
     pub result: Result<ResponseBody, RequestError>,
     /// Whether the chunk has applied commands of another copy of this gateway. The result is then `Invalid`.
     pub shows_restore: bool,
+    /// Whether an earlier copy of the command took effect, and was not a cancelled one.
+    pub landed_earlier: bool,
     pub payload: Payload,
 }
 
@@ -138,11 +141,13 @@ impl Router {
     ) -> CallId {
         let id = self.next_call;
         self.next_call.0 += 1;
+        let mut freshness = request.map(|_| Freshness::default());
         if let RequestBody::Command(command) = &ask {
+            freshness.get_or_insert_default().predecessors.extend(self.issued[chunk].predecessors(command));
             self.issued[chunk].add(command);
             self.record.iter_mut().for_each(|record| record.add(chunk, command));
         }
-        let message = Request::new(id.0, self.chunk_id(chunk), ask);
+        let message = Request { freshness, ..Request::new(id.0, self.chunk_id(chunk), ask) };
         self.calls.insert(id, Call::new(request, message, payload));
         id
     }
@@ -278,10 +283,12 @@ impl Router {
     }
 
     fn response(&mut self, now: Time, net: &mut impl Transport, node: NodeId, frame: Frame<Response>) {
-        let Frame { header: Response { tag, term, is_untrusted, applied, answer }, payload } = frame;
+        let tick = frame.header.tick();
+        let Frame { header: Response { tag, term, is_untrusted, applied, answer, .. }, payload } = frame;
         if tag & PROBE_TAG != 0 {
             let chunk = (tag & !PROBE_TAG) as usize;
             self.vouching.note_response(chunk, is_untrusted);
+            self.routes.get_mut(chunk).into_iter().for_each(|route| route.hear(tick));
             return self.probe_answered(now, net, node, chunk, &answer);
         }
         if tag & IDENTIFY_TAG != 0 {
@@ -291,11 +298,13 @@ impl Router {
         }
         let Some(call) = self.calls.get_mut(&CallId(tag)) else { return };
         let route = &mut self.routes[call.chunk()];
+        route.hear(tick);
         self.vouching.note_response(call.chunk(), is_untrusted);
         let issued = &self.issued[call.chunk()];
         let applied =
             applied.filter(|it| !planted!(self, IgnoreFingerprints) || issued.is_outnumbered_by(it));
         let applied = applied.filter(|_| !planted!(self, IgnoreForeignCommands));
+        let landed_earlier = applied.as_ref().is_some_and(|it| !it.is_cancelled);
         let origin = match (applied, &self.record) {
             (Some(applied), _) if applied.epoch == self.epoch => issued.origin(&applied, call.command()),
             (Some(earlier), Some(record)) if !record.explains(call.chunk(), &earlier) => Origin::Foreign,
@@ -317,7 +326,13 @@ impl Router {
         };
         match answer {
             // A refusal of an earlier copy, by a node that is no longer asked, says nothing new.
-            Err(RequestError::NotLeader { .. } | RequestError::Busy) if call.node() != Some(node) => {}
+            Err(RequestError::NotLeader { .. } | RequestError::Busy | RequestError::Outdated)
+                if call.node() != Some(node) => {}
+            Err(RequestError::Outdated) => {
+                call.recall();
+                route.outdated(tick);
+                self.sweep_by(now);
+            }
             Err(RequestError::NotLeader { leader }) => {
                 call.recall();
                 route.disowned(node, leader);
@@ -345,7 +360,15 @@ impl Router {
                     self.record.iter_mut().for_each(|record| record.answered(chunk, command.seq));
                 }
                 let (ask, shows_restore) = (call.message.ask, origin == Origin::Foreign);
-                self.answers.push_back(Answered { request, chunk, ask, result, shows_restore, payload });
+                self.answers.push_back(Answered {
+                    request,
+                    chunk,
+                    ask,
+                    result,
+                    shows_restore,
+                    landed_earlier,
+                    payload,
+                });
             }
         }
     }
@@ -442,7 +465,8 @@ impl Router {
             let read = RequestBody::Extents { epoch: self.epoch, range: Range::new(0, SECTOR_BYTES) };
             let ask = if fencing { RequestBody::Fence(self.epoch) } else { read };
             let expected = self.vouching.expected(chunk);
-            let probe = Request { tag: PROBE_TAG | chunk as u64, chunk: self.chunk_id(chunk), ask, expected };
+            let probe =
+                Request { expected, ..Request::new(PROBE_TAG | chunk as u64, self.chunk_id(chunk), ask) };
             let route = &mut self.routes[chunk];
             route.note_overdue(overdue.contains(&chunk), &self.links);
             if let Some(due) = route.search(now, net, &mut self.links, now - made, &probe) {

@@ -71,6 +71,10 @@ pub enum Fault {
     WriteUnconfirmed,
     /// A node that starts trusts the replicas that were trusted when it stopped.
     TrustAfterRestart,
+    /// A leader admits a command whatever has touched its range since it was sent.
+    AdmitOutdated,
+    /// A leader serves a read although an unapplied entry overlaps it.
+    ReadPastUndecided,
     /// A pong proves its own connection, however new that is.
     NewConnectionProves,
     /// A node that has lost touch with all its peers still trusts its replicas when it reaches one.

@@ -409,8 +409,9 @@ fn from_client(
     volume: VolumeId,
     frame: Frame<Request>,
 ) {
-    let Request { tag, chunk, ask, expected } = frame.header;
-    let client = Client { conn, tag, asked_at: turn.context.now, term: Term(0), is_untrusted: false };
+    let Request { tag, chunk, ask, expected, freshness } = frame.header;
+    let client =
+        Client { conn, tag, asked_at: turn.context.now, term: Term(0), ticks: None, is_untrusted: false };
     if ask == RequestBody::Ping {
         let is_busy =
             !frame.payload.is_empty() && (turn.context.is_behind() || turn.context.peers.is_any_busy());
@@ -421,7 +422,7 @@ fn from_client(
     } else if !turn.context.peers.continuity.is_isolated()
         && let Some(replica) = replicas.touch(chunk)
     {
-        replica.on_request(turn, client, ask, expected, frame.payload);
+        replica.on_request(turn, client, ask, expected, freshness, frame.payload);
     } else {
         client.answer(turn, Err(RequestError::NotLeader { leader: None }));
     }

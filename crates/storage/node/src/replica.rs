@@ -11,6 +11,7 @@ mod info;
 mod invariants;
 mod parked;
 mod reads;
+mod recent;
 mod report;
 mod requests;
 mod spec;
@@ -210,6 +211,7 @@ impl Replica {
             self.unconfirmed.shrink();
             self.requests.shrink();
         }
+        self.requests.shrink_if_idle(turn.context.now);
         let due = due.or_else(|| self.watchdog.deadline(turn, self.chunk, &self.group));
         let (context, requests) = (&*turn.context, &self.requests);
         [

@@ -153,6 +153,7 @@ impl Call {
         route: &Route,
         vouching: &Vouching,
     ) -> Time {
+        self.message.freshness.iter_mut().for_each(|freshness| freshness.heard = route.tick());
         // Behind a stalled write this takes kilobytes, so no call keeps it.
         self.message.expected = vouching.expected(self.chunk());
         let conn = links.send(now, net, (node, self.channel), &self.message, &self.payload);

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use parvol_types::freshness::Tick;
 use parvol_types::{NodeId, Time};
 use parvol_wire::{Payload, Request, Transport};
 
@@ -36,6 +37,8 @@ pub(super) struct Route {
     leader: Option<NodeId>,
     /// The last node said to lead, which the layout may not know as a replica yet.
     hint: Option<NodeId>,
+    /// The latest that a leader has sent.
+    tick: Tick,
     last_answer: Time,
     next_round: Time,
     /// Since when replicas have named a leader that we cannot reach, and when one last did.
@@ -58,6 +61,7 @@ impl Route {
             replicas: replicas.to_vec(),
             leader: replicas.first().copied(),
             hint: None,
+            tick: Tick::default(),
             last_answer: Time::default(),
             next_round: Time::default(),
             cut_off_since: None,
@@ -115,6 +119,19 @@ impl Route {
     pub fn disowned(&mut self, node: NodeId, hint: Option<NodeId>) {
         self.leader.take_if(|leader| *leader == node);
         self.hint = hint.or(self.hint);
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.tick
+    }
+
+    pub fn hear(&mut self, tick: Option<Tick>) {
+        self.tick = self.tick.max(tick.unwrap_or_default());
+    }
+
+    /// A leader wants to be sent this tick, which is an earlier one if that leader was restored.
+    pub fn outdated(&mut self, tick: Option<Tick>) {
+        self.tick = tick.unwrap_or(self.tick);
     }
 
     /// A node has answered a probe as the leader.

@@ -181,7 +181,7 @@ impl Script {
         wire::send_with(
             net,
             *conn,
-            &Response { tag: request.tag, term: self.term, is_untrusted, applied: None, answer },
+            &Response { tag: request.tag, term: self.term, ticks: None, is_untrusted, applied: None, answer },
             &Payload::new(data.into()),
         );
         true

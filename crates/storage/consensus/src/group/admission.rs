@@ -57,6 +57,11 @@ impl Group {
         Ok(Admission::Appended(id))
     }
 
+    /// Whether this replica serves the command's owner as the leader, and has admitted no command of that number.
+    pub fn is_new(&self, command: &Command) -> bool {
+        self.serving_leader().is_ok_and(|it| it.epoch == command.epoch && !it.admitted.contains(command.seq))
+    }
+
     /// Whether an owner may send this command, whatever the state of the chunk.
     pub fn is_well_formed(&self, command: &Command) -> bool {
         let Command { epoch, seq, ref after, op, .. } = *command;

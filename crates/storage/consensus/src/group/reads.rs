@@ -1,11 +1,11 @@
 //! Reads without a lease: after a read arrives, a majority confirms that the term has not ended.
 
 use parvol_types::request::RequestError;
-use parvol_types::{Epoch, Range, ReplicaId};
+use parvol_types::{Epoch, Index, Range, ReplicaId};
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role, send};
-use crate::{Body, Effect, Links, Round};
+use crate::{Action, Body, Effect, Links, Round};
 
 /// A leader's requests for confirmation. All reads between two polls share one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -64,6 +64,24 @@ impl Group {
             }
             _ => Err(RequestError::Busy),
         }
+    }
+
+    /// Whether this leader has yet to apply a command of that owner that names part of the range. An owner that reads
+    /// such a range has forgotten the command.
+    pub fn is_undecided(&self, epoch: Epoch, range: Range) -> bool {
+        let Ok(leader) = self.serving_leader() else { return false };
+        if epoch != self.chunk_state.epoch
+            || !range.is_sectors_within(self.settings.chunk_bytes)
+            || planted!(self.settings, ReadPastUndecided)
+        {
+            return false;
+        }
+        let overlapping = leader.footprints.iter().rev().zip(0..).filter(|(it, _)| it.overlaps(range));
+        overlapping
+            .map(|(_, distance)| Index(leader.last.0 - distance))
+            .filter(|&index| !self.log.applied.contains(index))
+            .filter_map(|index| self.log.at(index))
+            .any(|entry| matches!(entry.action, Action::Command(_, op, _) if op.range().is_some()))
     }
 
     /// The refusal of a read, if this replica leads and the reader has been fenced.

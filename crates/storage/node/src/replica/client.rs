@@ -2,8 +2,9 @@
 
 use parvol_consensus::{Asked, ChunkState, Expected};
 use parvol_io::Conn;
+use parvol_types::freshness::Freshness;
 use parvol_types::request::{Outcome, RequestError};
-use parvol_types::{Term, Time};
+use parvol_types::{Epoch, Range, Term, Time};
 use parvol_wire::{Payload, RequestBody, Response, ResponseBody};
 
 use super::reads::Read;
@@ -17,6 +18,8 @@ pub(crate) struct Client {
     pub asked_at: Time,
     /// The term in which the request was last tried. No request that has started outlives its term.
     pub term: Term,
+    /// The count of the replica's clock then, if it served as the leader.
+    pub ticks: Option<u64>,
     /// Whether the replica was untrusted then.
     pub is_untrusted: bool,
 }
@@ -27,7 +30,14 @@ impl Client {
     }
 
     pub fn response(self, answer: Result<ResponseBody, RequestError>) -> Response {
-        Response { tag: self.tag, term: self.term, is_untrusted: self.is_untrusted, applied: None, answer }
+        Response {
+            tag: self.tag,
+            term: self.term,
+            ticks: self.ticks,
+            is_untrusted: self.is_untrusted,
+            applied: None,
+            answer,
+        }
     }
 
     /// The entry of a repeated command may have come from another copy of the owner, which only the owner can tell.
@@ -56,12 +66,22 @@ pub(super) struct Request {
     pub client: Client,
     pub ask: RequestBody,
     pub expected: Expected,
+    pub freshness: Option<Freshness>,
     pub payload: Payload,
 }
 
 impl Request {
+    /// What it reads, if a gateway will pass the answer on to its user.
+    pub fn users_read(&self) -> Option<(Epoch, Range)> {
+        let (RequestBody::Read { epoch, range } | RequestBody::Extents { epoch, range }) = self.ask else {
+            return None;
+        };
+        self.freshness.as_ref().map(|_| (epoch, range))
+    }
+
     /// The memory that it takes while it waits.
     pub fn held_bytes(&self) -> u64 {
-        (size_of::<Read>() + self.expected.acked.heap_bytes() + self.payload.len()) as u64
+        let named = self.freshness.as_ref().map_or(0, |it| size_of_val(&it.predecessors[..]));
+        (size_of::<Read>() + named + self.expected.acked.heap_bytes() + self.payload.len()) as u64
     }
 }

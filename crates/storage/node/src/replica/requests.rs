@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_consensus::{Action, Admission, Asked, ChunkState, Expected, Round};
+use parvol_consensus::{Action, Admission, Asked, ChunkState, Expected, Round, planted};
 use parvol_store::ReadId;
 use parvol_types::access::Principal;
+use parvol_types::freshness::Freshness;
 use parvol_types::limits::{REPLICA_REQUESTS, REPLICAS};
-use parvol_types::request::{Command, Outcome, RequestError};
+use parvol_types::request::{Command, Op, Outcome, RequestError};
 use parvol_types::vouch::era;
 use parvol_types::{Epoch, Incarnation, NodeId, Time};
 use parvol_wire::{Payload, RequestBody, ResponseBody};
@@ -17,6 +18,7 @@ use super::Replica;
 use super::client::{Client, Request};
 use super::parked::ParkedRequests;
 use super::reads::ClientReads;
+use super::recent::RecentAccesses;
 use crate::context::{NodeContext, Turn};
 use crate::disk_history;
 use crate::peers::Channel;
@@ -38,9 +40,10 @@ pub(super) struct Requests {
     /// The last incarnation of this replica that an owner vouched for, and the era of that vouch.
     vouched_as: Option<(Incarnation, u64)>,
     parked: ParkedRequests,
-    /// Who waits for each entry, and whether an earlier request made it.
+    /// Who waits for each entry, and whether an earlier request may have done its work.
     admitted: BTreeMap<Asked, (Client, bool)>,
     reads: ClientReads,
+    recent: RecentAccesses,
     /// The epoch of the last new fence that was asked for, and until when it has priority if it has no slot yet.
     waiting_fence: (Epoch, Time),
     may_request_lead_at: Time,
@@ -53,10 +56,11 @@ impl Replica {
         client: Client,
         ask: RequestBody,
         expected: Expected,
+        freshness: Option<Freshness>,
         payload: Payload,
     ) {
         turn.context.resync_pacer.note_foreground(turn.context.now);
-        self.serve(turn, Request { client, ask, expected, payload });
+        self.serve(turn, Request { client, ask, expected, freshness, payload });
     }
 
     /// Tries the parked requests again. Returns whether any got further.
@@ -72,17 +76,26 @@ impl Replica {
     /// Answers a request, starts on it, or parks it.
     fn serve(&mut self, turn: &mut Turn, mut request: Request) {
         (request.client.term, request.client.is_untrusted) = (self.group.term(), self.group.is_untrusted());
-        let Request { client, ref ask, ref expected, ref payload } = request;
+        request.client.ticks =
+            self.group.is_serving().then(|| self.requests.recent.tick_in(self.group.term()).count);
+        if self.is_outdated(&mut request) && !planted!(turn.context.config.group, AdmitOutdated) {
+            return request.client.answer(turn, Err(RequestError::Outdated));
+        }
+        let Request { client, ref ask, ref expected, ref payload, .. } = request;
         if matches!(ask, RequestBody::Command(command) if self.resync_sender.throttle().hold_back(turn.context.now, command.op, payload))
         {
             return self.requests.parked.hold_or_refuse(turn, request);
         }
+        let users_read = request.users_read();
         let may_serve = match ask {
             RequestBody::Vouch(_) => Ok(()),
             _ => ask.epoch().map_or(Ok(()), |epoch| self.group.check_owner(epoch, expected)),
         };
         let info = self.info();
         let started = may_serve.and_then(|()| match *ask {
+            _ if users_read.is_some_and(|(epoch, range)| self.group.is_undecided(epoch, range)) => {
+                Err(RequestError::Busy)
+            }
             RequestBody::Command(ref command) => self.submit(turn, client, command, payload).map(|()| None),
             RequestBody::Fence(epoch) => self.fence(turn, client, epoch).map(|()| None),
             RequestBody::Read { epoch, range } => self
@@ -112,6 +125,10 @@ impl Replica {
         match started {
             Ok(None) => {}
             Ok(Some(started)) => {
+                if let Some((_, range)) = users_read {
+                    request.client.ticks =
+                        Some(self.requests.recent.note_read(turn.context.now, range).count);
+                }
                 let applied =
                     request.ask.epoch().and_then(|epoch| self.group.chunk_state().applied(epoch, None));
                 self.requests.reads.push(&mut turn.context.scheduler, request, started, applied);
@@ -140,6 +157,16 @@ impl Replica {
             Err(RequestError::Busy) => self.requests.parked.park_or_refuse(turn, request, RequestError::Busy),
             Err(refusal) => client.answer(turn, Err(refusal)),
         }
+    }
+
+    /// Whether it is a command that a gateway may have sent before it was restored, and that must not land any more.
+    fn is_outdated(&mut self, request: &mut Request) -> bool {
+        let (RequestBody::Command(command), Some(freshness)) = (&request.ask, &mut request.freshness) else {
+            return false;
+        };
+        self.group.is_new(command)
+            && self.group.is_well_formed(command)
+            && !self.requests.recent.check(command, freshness)
     }
 
     /// Whether an owner has vouched for the group's present incarnation, in its present era.
@@ -201,7 +228,7 @@ impl Replica {
     fn submit(
         &mut self,
         turn: &mut Turn,
-        client: Client,
+        mut client: Client,
         command: &Command,
         payload: &Payload,
     ) -> Result<(), RequestError> {
@@ -228,12 +255,18 @@ impl Replica {
         let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
         self.note_standby_bytes(turn.context);
         if let Admission::Appended(id) = admission {
+            client.ticks = Some(self.requests.recent.note_command(turn.context.now, command).count);
             self.resync_sender.throttle().note_admitted(turn.context.now, id.index, command.op, payload);
         }
         if admission == Admission::Pending && Channel::for_payload(payload) == Channel::Urgent {
             self.repeat(turn, command);
         }
-        self.admit(turn, client, Asked::Command(command.epoch, command.seq), admission, payload);
+        let asked = Asked::Command(command.epoch, command.seq);
+        self.admit(turn, client, asked, admission, payload);
+        // Another copy of the owner may have taken the same step under another number.
+        if let Op::Decide(..) | Op::Abort(_) = command.op {
+            self.requests.admitted.entry(asked).and_modify(|(_, may_repeat)| *may_repeat = true);
+        }
         Ok(())
     }
 
@@ -243,6 +276,9 @@ impl Replica {
             allowance::check_next_entry(turn, &self.info(), &mut self.group, &Action::Fence(epoch))?;
         }
         let admission = self.group.fence(epoch)?;
+        if let Admission::Appended(_) = admission {
+            self.requests.recent.note_fence();
+        }
         self.admit(turn, client, Asked::Fence(epoch), admission, &Payload::EMPTY);
         Ok(())
     }
@@ -311,7 +347,11 @@ impl Requests {
     }
 
     pub fn deadline(&self, now: Time) -> Option<Time> {
-        self.parked.deadline(now)
+        self.parked.deadline(now).into_iter().chain(self.recent.deadline()).min()
+    }
+
+    pub fn shrink_if_idle(&mut self, now: Time) {
+        self.recent.shrink_if_idle(now);
     }
 
     pub fn abandon(mut self, context: &mut NodeContext, abandoned: &mut Vec<Client>) {

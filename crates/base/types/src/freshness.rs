@@ -1,0 +1,24 @@
+//! What lets a leader tell a live gateway's command from one that was sent before its machine was restored.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Fingerprint, Term};
+
+/// A reading of a serving leader's logical clock. The default is no leader's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tick {
+    /// The leader's term.
+    pub term: Term,
+    /// How many of its owners' reads and changes it has taken in that term.
+    pub count: u64,
+}
+
+/// What a gateway knew of the leader's work when it sent a copy of a request.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Freshness {
+    /// The latest tick that a response had brought.
+    pub heard: Tick,
+    /// The fingerprints of the commands that a command [names](crate::request::Command::after).
+    pub predecessors: SmallVec<[Fingerprint; 2]>,
+}
