@@ -682,3 +682,9 @@ It read the sections that follow, and their diffs, in a second pass.
 | Test | It asserted | Why that is now wrong | What asserts as much now |
 |---|---|---|---|
 | The harness of `node/tests/scenarios` | No assertion has changed | A new node now waits for a manager's echo ([260](bugs/260-new-node-restored-beside-a-stranger.md)) | Its stand-in for the manager confirms each disk's first contact, even in a test that has stopped the manager |
+## Bug 153
+
+| Test | What it asserted | Why that is now wrong | What asserts as much |
+|---|---|---|---|
+| `known_issue_a_write_that_was_sent_before_a_gateways_restore_lands_on_a_later_one` | The wrong answer | The bug is fixed | `a_write_that_was_sent_before_a_gateways_restore_does_not_land_on_a_later_one`: the right answer for the next owner, and the wrong one with a planted fault |
+| A gateway's restore in seeds | It followed only once no request was on its way | That hid the bug | It follows at once, with requests in flight |

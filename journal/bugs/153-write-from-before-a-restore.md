@@ -1,25 +1,35 @@
-# 153. A write from before a gateway's restore can land on a later one
-
-**This bug is open.**
+# 153. A write from before a gateway's restore landed on a later one
 
 ## How it showed
 Once in 2,500 seeds whose restores could take no time. A gateway sent some writes and was set back with its memory. It then got an overlapping trim acknowledged, and one of the
 forgotten writes arrived after that. The next owner read the forgotten write.
 
-In one later seed a forgotten write was undecided for seconds, and the restored gateway read it as absent before it landed. C5 allows that of a write in flight.
+In one later seed a forgotten write was undecided for seconds, and the restored gateway read it as absent before it landed.
 
 ## Cause
-The two copies of the gateway share an epoch, and neither names the other's commands as predecessors. The restored one notices only when a number that it uses is already taken.
-So a forgotten write must still be in the network, or unread by the leader, when the restored machine writes to the same place, and no forgotten write with the new one's number may have arrived.
-The forgotten write was never answered. Once it has landed, the gateway stops at its next read or check of that chunk.
+The two lives of the gateway share an epoch, and neither names the other's commands as predecessors. The restored one noticed only when a number that it used was already taken.
+Nothing in a command said that its sender was still alive.
 
-## What would fix it
-The leader would refuse a command that overlaps an admitted one which it neither has in `acked` nor names with its fingerprint. A live gateway asks again, and a forgotten one never does.
-That costs a scan for each write, and was not built.
+## Fix
+A leader counts the reads and changes that it takes. Each answer carries that *tick*, and each copy of a command the latest that its gateway has heard. A new command is refused
+if its range has been touched since, other than by a predecessor that it names by fingerprint (`node/src/replica/recent.rs`). The first life ended before the second began,
+so all its ticks are older than anything that the second did. A live gateway sends the command again at once. A read also waits for any unapplied entry that it overlaps.
 
-## What to do
-Do not resume a gateway from a snapshot of its memory. Boot the machine, which takes a new epoch.
+A live gateway overlaps only what it names or has had answered, so its ordinary write is not refused. It is compared with the ranges that were in flight beside it.
+A command is sent twice if it meets a new term, if a late copy of a read overtakes it, or if more than 4,096 requests do. The cost was not timed.
+
+| Rejected, on paper | Why |
+|---|---|
+| Refuse what overlaps an admitted command that is neither in `acked` nor named | The first life's `acked` can be far behind, so the ranges of applied commands would have to be saved for the next leader. It does nothing for reads. |
+| A hash chained over all earlier commands | A fork behind a hole shows only when the hole is filled, so writes would have to be admitted in order. It does nothing for reads. |
+| TCP as the counter | The second life can use a connection that the first never touched. |
+| Refuse whatever is older than the kept ranges, and no more | A large write on a slow link would starve beside fast reads. So the ranges of the oldest refused commands stay watched. |
+
+## What cannot be told apart
+The restored gateway may issue a write W with the same number, range and bytes as one that it forgot. A forgotten write X that names W can then land on W, even after W's answer.
+The nodes receive just what they would from a gateway that was never restored, sent W and then X, and died after W's answer. That run must be served, with X last.
+The result is the order in which the first life issued the two. Once the restored gateway has read that range, or changed it again, X is refused. If X came first, the gateway stops at its next read.
 
 ## Test
-`known_issue_a_write_that_was_sent_before_a_gateways_restore_lands_on_a_later_one` in `sim/tests/rollbacks.rs`. In seeds, a gateway that had requests in flight loses its connections and stays off for 2 s.
-It is replaced instead if a leader is then paused or has undecided entries.
+The last six tests of `sim/tests/rollbacks.rs`. Each gives a wrong answer with the planted fault `AdmitOutdated` or `ReadPastUndecided`. `node/src/replica/recent/tests.rs` has
+every pair of operations, lower and higher numbers, and the bounds. Seeds again restore a gateway with its requests in flight.

@@ -8,7 +8,7 @@ use parvol_io::virt::{Host, VirtNet, World};
 use parvol_io::{Conn, Net, NetEvent};
 use parvol_types::control::{Layout, NodeAddress};
 use parvol_types::limits::MIN_CHUNK_BYTES;
-use parvol_types::request::RequestError;
+use parvol_types::request::{Applied, Outcome, RequestError};
 use parvol_types::vouch::Identity;
 use parvol_types::{ClusterId, Incarnation, NodeId, ReplicaId, Term, VolumeId};
 use parvol_wire::{self as wire, Payload, Request, RequestBody, Response, ResponseBody};
@@ -28,6 +28,8 @@ pub fn replica_on(node: NodeId) -> ReplicaId {
 /// What a test does with a request, in place of the usual.
 pub enum Twist {
     Hold,
+    /// Answers a command as one that is already done.
+    Repeated(Applied),
     ResponseBody(Result<ResponseBody, RequestError>),
 }
 
@@ -152,11 +154,16 @@ impl Script {
     fn serve(&mut self, Arrival { node, conn, request, payload }: &Arrival) -> bool {
         let chunk = request.chunk.index as usize;
         let is_untrusted = self.untrusted_replicas.contains(node);
+        let mut applied = None;
         let (answer, data) = match (&request.ask, self.leaders[chunk]) {
             (RequestBody::Ping, _) => (Ok(ResponseBody::Pong), payload.bytes().to_vec()),
             (ask, leader) => match (self.rule)(*node, request) {
                 Some(Twist::Hold) => return false,
                 Some(Twist::ResponseBody(answer)) => (answer, Vec::new()),
+                Some(Twist::Repeated(done)) => {
+                    applied = Some(done);
+                    (Ok(ResponseBody::Outcome(Outcome::Done)), Vec::new())
+                }
                 None if *ask == RequestBody::Lead => {
                     self.leaders[chunk] = Some(*node);
                     (Err(RequestError::Busy), Vec::new())
@@ -181,7 +188,7 @@ impl Script {
         wire::send_with(
             net,
             *conn,
-            &Response { tag: request.tag, term: self.term, ticks: None, is_untrusted, applied: None, answer },
+            &Response { tag: request.tag, term: self.term, ticks: None, is_untrusted, applied, answer },
             &Payload::new(data.into()),
         );
         true

@@ -7,8 +7,8 @@ use parvol_types::limits::{
     GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, MAX_PREDECESSORS, MIB, SESSION_COMMANDS, SESSION_WRITES,
     space_for_trim,
 };
-use parvol_types::request::{Op, RequestError};
-use parvol_types::{Epoch, Range, Seq};
+use parvol_types::request::{Applied, Command, Op, RequestError};
+use parvol_types::{Epoch, IndexSet, Range, Seq};
 use parvol_wire::{self as wire, RequestBody};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -314,6 +314,31 @@ fn a_trim_is_served_behind_a_write_across_a_border_that_waits_for_the_window() {
     let across = rig.submit(write(CHUNK - 512, 1024, 3));
     let trimming = rig.submit(trim(0, 2 * CHUNK));
     [stalled, across, trimming].into_iter().for_each(|id| assert_eq!(rig.ending(id), DONE));
+}
+
+/// Bug 255. A life of the gateway that it has forgotten had the `Prepare` answered, and sent the `Decide`.
+#[test]
+fn a_forgotten_decision_does_not_tear_a_write_whose_prepare_was_cancelled_too_late() {
+    let mut rig = Rig::new(1, 2, None);
+    fill(&mut rig, &[0], is_cancellation);
+    let requests = [write(CHUNK - 512, 1024, 3), trim(0, 2 * CHUNK)].map(|request| rig.submit(request));
+    rig.until(|rig| rig.count(is_cancellation) > 0);
+    let first = rig.script.log.iter().find(|it| op_of(&it.request).is_some()).unwrap().request.ask.clone();
+    let RequestBody::Command(prepare @ Command { op: Op::Prepare(border, _), .. }) = &first else {
+        panic!("{first:?}")
+    };
+    let (half, upper) = (vec![3; 512].into(), Range::new(0, 512));
+    rig.script.chunks[0].serve(&first, &half);
+    let Command { epoch, seq, fingerprint: sum, .. } = *prepare;
+    rig.script.set_rule(move |_, request| {
+        let applied = Applied { epoch, done: IndexSet::through(seq), sum, is_cancelled: false };
+        matches!(op_of(request), Some(Op::Cancel(_))).then_some(Twist::Repeated(applied))
+    });
+    requests.into_iter().for_each(|id| assert_eq!(rig.ending(id), DONE));
+
+    let decide = Command { seq: Seq(9), op: Op::Decide(*border, upper), ..prepare.clone() };
+    rig.script.chunks[1].serve(&RequestBody::Command(decide), &half);
+    assert_eq!(rig.ask(read(CHUNK - 512, 1024)), data(1024, 0));
 }
 
 /// Makes every chunk refuse writes and short trims, as one does whose headroom is used up.
