@@ -688,3 +688,4 @@ It read the sections that follow, and their diffs, in a second pass.
 |---|---|---|---|
 | `known_issue_a_write_that_was_sent_before_a_gateways_restore_lands_on_a_later_one` | The wrong answer | The bug is fixed | `a_write_that_was_sent_before_a_gateways_restore_does_not_land_on_a_later_one`: the right answer for the next owner, and the wrong one with a planted fault |
 | A gateway's restore in seeds | It followed only once no request was on its way | That hid the bug | It follows at once, with requests in flight |
+| `large_overwrites_on_nodes_that_are_nearly_full_need_no_copy` | No resync | It is not wrong | The same run and assertion. Its workload is now a function, which the test of bug 256 shares |

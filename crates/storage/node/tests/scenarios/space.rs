@@ -149,9 +149,8 @@ fn short_trims_that_split_extents_never_stop_a_full_node() {
     cluster.check();
 }
 
-#[test]
-fn large_overwrites_on_nodes_that_are_nearly_full_need_no_copy() {
-    let mut cluster = Cluster::with_capacities(2, [128, 128, 128]);
+/// How many bytes are resynced during large overwrites on nodes that are nearly full.
+fn resynced_during_overwrites(mut cluster: Cluster) -> u64 {
     let write =
         |n: u64| Request::Write { offset: n * 7 % 106 * MIB, data: vec![n as u8; MIB as usize].into() };
     (0..8).for_each(|n| cluster.submit(write(n)));
@@ -159,5 +158,20 @@ fn large_overwrites_on_nodes_that_are_nearly_full_need_no_copy() {
         assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Done));
         cluster.submit(write(n));
     }
-    assert_eq!((0..3).map(|at| cluster.counters(at).copy_bytes).sum::<u64>(), 0);
+    (0..3).map(|at| cluster.counters(at).copy_bytes).sum()
+}
+
+#[test]
+fn large_overwrites_on_nodes_that_are_nearly_full_need_no_copy() {
+    assert_eq!(resynced_during_overwrites(Cluster::with_capacities(2, [128, 128, 128])), 0);
+}
+
+/// Bug 256.
+#[test]
+fn known_issue_with_other_timings_those_overwrites_need_a_resync() {
+    assert!((1..40).any(|seconds| {
+        let mut cluster = Cluster::with_capacities(2, [128, 128, 128]);
+        crate::full_and_failed::idle(&mut cluster, seconds);
+        resynced_during_overwrites(cluster) > 0
+    }));
 }
