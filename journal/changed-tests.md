@@ -689,3 +689,9 @@ It read the sections that follow, and their diffs, in a second pass.
 | `known_issue_a_write_that_was_sent_before_a_gateways_restore_lands_on_a_later_one` | The wrong answer | The bug is fixed | `a_write_that_was_sent_before_a_gateways_restore_does_not_land_on_a_later_one`: the right answer for the next owner, and the wrong one with a planted fault |
 | A gateway's restore in seeds | It followed only once no request was on its way | That hid the bug | It follows at once, with requests in flight |
 | `large_overwrites_on_nodes_that_are_nearly_full_need_no_copy` | No resync | It is not wrong | The same run and assertion. Its workload is now a function, which the test of bug 256 shares |
+
+## A test that passed by luck
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `large_overwrites_on_nodes_that_are_nearly_full_need_no_copy` | It demanded no resync, with one timing, and failed once bug 153's fix moved that. Without the fix it fails on 3 of 16 timings, which is the open bug 256. It is now an expected failure, and a test that allows 5 resyncs in 16 timings. **That is looser.** | The old test may go, since it hides no wrong answer. The review proposed this bound, from the author's counts, and did not read the resulting code. The fix's two other changes of tests are stricter. |

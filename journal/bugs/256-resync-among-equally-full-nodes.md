@@ -14,4 +14,4 @@ Of 16 seeds of the network it failed on 2 with that fix, and on 3 without. So th
 Counting such a timeout half, or not at all, left 1 of the 16 seeds failing. Where that was traced, it was by the second cause. Neither change was kept.
 
 ## Test
-`known_issue_with_other_timings_those_overwrites_need_a_resync` in `node/tests/scenarios/space.rs`.
+`known_issue_with_some_timings_those_overwrites_need_a_resync` in `node/tests/scenarios/space.rs`. The test before it allows 5 resyncs in 16 timings, and must allow none once this is fixed.

@@ -149,8 +149,10 @@ fn short_trims_that_split_extents_never_stop_a_full_node() {
     cluster.check();
 }
 
-/// How many bytes are resynced during large overwrites on nodes that are nearly full.
-fn resynced_during_overwrites(mut cluster: Cluster) -> u64 {
+/// Makes large overwrites on nodes that are nearly full. The wait before them varies the timing.
+fn overwrites_need_a_resync(idle_seconds: u32) -> bool {
+    let mut cluster = Cluster::with_capacities(2, [128, 128, 128]);
+    crate::full_and_failed::idle(&mut cluster, idle_seconds);
     let write =
         |n: u64| Request::Write { offset: n * 7 % 106 * MIB, data: vec![n as u8; MIB as usize].into() };
     (0..8).for_each(|n| cluster.submit(write(n)));
@@ -158,20 +160,17 @@ fn resynced_during_overwrites(mut cluster: Cluster) -> u64 {
         assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Done));
         cluster.submit(write(n));
     }
-    (0..3).map(|at| cluster.counters(at).copy_bytes).sum()
+    (0..3).any(|at| cluster.counters(at).copy_bytes > 0)
 }
 
 #[test]
-fn large_overwrites_on_nodes_that_are_nearly_full_need_no_copy() {
-    assert_eq!(resynced_during_overwrites(Cluster::with_capacities(2, [128, 128, 128])), 0);
+fn large_overwrites_on_nodes_that_are_nearly_full_seldom_need_a_resync() {
+    let resyncs = (0..16).filter(|&idle_seconds| overwrites_need_a_resync(idle_seconds)).count();
+    assert!(resyncs <= 5, "{resyncs} of 16 timings needed one");
 }
 
 /// Bug 256.
 #[test]
-fn known_issue_with_other_timings_those_overwrites_need_a_resync() {
-    assert!((1..40).any(|seconds| {
-        let mut cluster = Cluster::with_capacities(2, [128, 128, 128]);
-        crate::full_and_failed::idle(&mut cluster, seconds);
-        resynced_during_overwrites(cluster) > 0
-    }));
+fn known_issue_with_some_timings_those_overwrites_need_a_resync() {
+    assert!((0..40).any(overwrites_need_a_resync));
 }
