@@ -5,7 +5,7 @@
 On one machine three replicas share one disk, so a ratio to the local disk mixes the cost of three copies with the cost
 of parvol. Earlier entries separate the two with a relay in C that is not in this repository, so nobody else could
 reproduce those ratios. `make bench` also measured a store that had just been filled, for five seconds at a time.
-[Longer runs](../docs/performance.md#longer-runs) were much worse than that.
+[Longer runs](figures-of-0.1.md#longer-runs) were much worse than that.
 
 ## Options
 

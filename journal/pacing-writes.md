@@ -115,7 +115,7 @@ One more run on A, 80% full, was cut off after one round of 4 s: p99 was 2,605 b
 | large-appends at 84b2d7c, p99 | 1,614 and 1,532. The floor: 1,057 and 1,139 |
 
 ## The distance left
-[Performance](../docs/performance.md#the-headline-run) sets these against the goals. Only one run had the headline's five rounds of 10 s: on A, at 66ba202.
+[The figures of that time](figures-of-0.1.md#the-headline-run) set these against the goals. Only one run had the headline's five rounds of 10 s: on A, at 66ba202.
 Its p99 was 578, 602, 537, 692 and 725, against 428, 522, 412, 651 and 618 for the floor, and 309, 230, 309, 578 and 791 for the local file. So parvol did not beat the floor there,
 and the 1.16 times local of the shorter run became 1.95.
 - On a disk like B's, the headline's size is not carried at all.

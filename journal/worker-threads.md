@@ -54,7 +54,16 @@ a connection at 100 MB/s in transfers of 32 KiB or more. CPU is of all four proc
 - The kept blocks had a price. Eight seconds after a burst of long writes, a gateway held 41 MiB and the nodes 38 to 72, against 10 and 27 to 53
   for d0e0d35: the allocator kept what the workers had freed. A worker now hands its blocks back to the kernel, which gave 22 and 29 to 39 in one run of a debug build.
 
-**The table is of the first version.** The rule of 85% and the turn of 128 KiB were chosen from it, and have not been timed by themselves on a quiet machine.
+**The table is of the first version.** The rule of 85% and the turn of 128 KiB were chosen from it. They were timed later, on another machine and together with every other change
+up to 359a8ac, with the data read back. These are [all the runs](figures-of-0.2.md). Here `busy` counts the log's appends too.
+
+| | `pages`, thousands a second | `steady`: log p99, µs; CPU | `busy`: thousands of 40; log p99 | 1 MiB writes; reads, a second |
+|---|---|---|---|---|
+| d0e0d35 | 30, 24, 24 | 1,004, 971, 831; 4.0 | 21, 17, 17; 537, 733, 856 | 578, 643, 484; 887, 826, 609 |
+| **As shipped** | 48, 47 | 766, 823; 6.7, 5.6 | 41, 37; 1,237, 1,090 | 1,090, 1,054; 1,247, 1,251 |
+| Under TLS | 38, 33 | 954, 1,204; 6.8, 7.1 | | |
+
+The rule was meant to keep workers out of `steady`. Four loops cannot use over four cores, so it seems that they still start there.
 
 ## What is left
 
