@@ -695,3 +695,12 @@ It read the sections that follow, and their diffs, in a second pass.
 | Test | The change | Verdict of an independent review |
 |---|---|---|
 | `large_overwrites_on_nodes_that_are_nearly_full_need_no_copy` | It demanded no resync, with one timing, and failed once bug 153's fix moved that. Without the fix it fails on 3 of 16 timings, which is the open bug 256. It is now an expected failure, and a test that allows 5 resyncs in 16 timings. **That is looser.** | The old test may go, since it hides no wrong answer. The review proposed this bound, from the author's counts, and did not read the resulting code. The fix's two other changes of tests are stricter. |
+
+A second review read that code. It found the old test lucky but not wrong, so the new one does not meet the rule that a replacement be as strict. Bug 256 must be fixed, and the bound set to none.
+
+## Restarts with no manager
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `a_grant_lets_an_attachment_reconnect_and_fail_over_with_no_manager` | It stalled once, when it stopped a node 200 ms after the last had restarted. It now waits for that one's readmission. | The old test asked for more than C9 promises. The new one is as strict. |
+| The node scenarios' stand-in for a manager | It echoes a new node's first contact, also while a test has stopped it. | No assertion changed, but it could hide a fault against C12. It should obey those switches, and a manager that dies before it confirms needs a test. Neither is done. |

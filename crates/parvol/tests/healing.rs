@@ -5,7 +5,7 @@ mod harness;
 use std::time::Duration;
 use std::{fs, thread};
 
-use harness::{Attachment, Cluster, Signal, free_port, qemu_io, wait_until};
+use harness::{Attachment, Cluster, Signal, qemu_io, wait_until, wait_until_readmitted};
 use serde_json::Value;
 
 const CHUNKS: u64 = 12;
@@ -127,9 +127,7 @@ fn without_a_manager_any_one_failure_is_survived_and_the_node_votes_again() {
     cluster.signal("manager", Signal::KILL);
     let mut round = 1;
     for name in ["node-1", "node-2", "node-3"] {
-        let (config, port) = (cluster.path(&format!("{name}.toml")), free_port());
-        fs::write(&config, format!("metrics = '127.0.0.1:{port}'\n{}", fs::read_to_string(&config).unwrap()))
-            .unwrap();
+        let port = cluster.configure_metrics(name);
         for signal in [Signal::KILL, Signal::TERM, Signal::STOP] {
             round += 1;
             cluster.signal(name, signal);
@@ -137,11 +135,10 @@ fn without_a_manager_any_one_failure_is_survived_and_the_node_votes_again() {
             sweep(&attachment, "write", round);
             bring_back(&mut cluster, name, signal);
             // Until then it still counts as failed.
-            wait_until("it may vote again", || {
+            wait_until_readmitted(|| {
                 let page =
                     ureq::get(format!("http://127.0.0.1:{port}/metrics")).config().proxy(None).build().call();
-                let page = page.and_then(|page| page.into_body().read_to_string()).unwrap_or_default();
-                page.lines().any(|line| line.starts_with("parvol_node_suspects") && line.ends_with(" 0.0"))
+                page.and_then(|page| page.into_body().read_to_string()).unwrap_or_default()
             });
         }
     }

@@ -278,6 +278,14 @@ impl Cluster {
         self.wait_for_status("the cluster is healthy", |s| s["health"] == "ok" && s["chunks"]["moving"] == 0);
     }
 
+    /// Gives the port on which a node will serve its metrics from its next start.
+    pub fn configure_metrics(&self, name: &str) -> u16 {
+        let (config, port) = (self.path(&format!("{name}.toml")), free_port());
+        let text = format!("metrics = '127.0.0.1:{port}'\n{}", fs::read_to_string(&config).unwrap());
+        fs::write(&config, text).unwrap();
+        port
+    }
+
     #[track_caller]
     pub fn wait_for_status(&self, what: &str, condition: impl Fn(&Value) -> bool) {
         wait_until(what, || condition(&self.json("status")));
@@ -374,4 +382,11 @@ fn print_tail(log: &Path) {
     let text = String::from_utf8_lossy(&fs::read(log).unwrap_or_default()).into_owned();
     let lines: Vec<_> = text.lines().collect();
     eprintln!("--- {}\n{}", log.display(), lines[lines.len().saturating_sub(25)..].join("\n"));
+}
+
+/// Waits until a node's page of metrics says that all its replicas may vote.
+pub fn wait_until_readmitted(mut metrics: impl FnMut() -> String) {
+    wait_until("it may vote again", || {
+        metrics().lines().any(|line| line.starts_with("parvol_node_suspects") && line.ends_with(" 0.0"))
+    });
 }

@@ -1,5 +1,6 @@
 //! Credentials over a cluster's life: without managers, through renewal, in a browser and at etcd.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
@@ -8,18 +9,18 @@ use parvol_tls::Role;
 use parvol_types::NodeId;
 
 use crate::clients::{Load, program, script};
-use crate::harness::{Cluster, Etcd, Process, Signal, succeed, wait_until};
+use crate::harness::{Cluster, Etcd, Process, Signal, succeed, wait_until, wait_until_readmitted};
 use crate::intruder::nbds;
 
-fn restart_each_node(cluster: &mut Cluster, load: &mut Load, wait_healthy: bool) {
-    for name in ["node-1", "node-2", "node-3"] {
+const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
+
+fn restart_each_node(cluster: &mut Cluster, load: &mut Load, await_return: impl Fn(&Cluster, &str)) {
+    for name in NODES {
         cluster.signal(name, Signal::TERM);
         load.wait_for_progress();
         cluster.restart(name);
         load.wait_for_progress();
-        if wait_healthy {
-            cluster.wait_healthy();
-        }
+        await_return(cluster, name);
     }
 }
 
@@ -31,7 +32,17 @@ fn a_grant_lets_an_attachment_reconnect_and_fail_over_with_no_manager() {
     let disk = cluster.attach("disk", &format!("--config {}", client.display()));
     let mut load = Load::start(&cluster, &disk);
     cluster.signal("manager", Signal::KILL);
-    restart_each_node(&mut cluster, &mut load, false);
+    let ports = BTreeMap::from(NODES.map(|name| (name, cluster.configure_metrics(name))));
+    let viewer = cluster.issue("viewer", "viewer");
+    // Until a node may vote again, stopping the next would be a second failure (C9).
+    restart_each_node(&mut cluster, &mut load, |_, name| {
+        let mut curl = program(&format!("curl -sk https://127.0.0.1:{}/metrics", ports[name]));
+        curl.arg("--cert")
+            .arg(viewer.join("client-cert.pem"))
+            .arg("--key")
+            .arg(viewer.join("client-key.pem"));
+        wait_until_readmitted(|| String::from_utf8(curl.output().unwrap().stdout).unwrap());
+    });
     load.stop();
     load.check(&disk);
 }
@@ -61,7 +72,7 @@ fn every_credential_and_the_authority_itself_are_replaced_under_load() {
         wait_until("the gateway has renewed", || {
             disk.process.log().matches("renewed credential").count() >= step
         });
-        restart_each_node(&mut cluster, &mut load, true);
+        restart_each_node(&mut cluster, &mut load, |cluster, _| cluster.wait_healthy());
     }
     load.stop();
     load.check(&disk);
