@@ -25,6 +25,13 @@ impl Guard {
     fn start(shell: &mut Command) -> Result<Self> {
         Ok(Self(shell.stdin(Stdio::piped()).spawn()?))
     }
+
+    fn start_holding(shell: &mut Command, device: File) -> Result<Self> {
+        let guard = Self::start(shell.stdout(device));
+        // The command would keep the device open.
+        shell.stdout(Stdio::null());
+        guard
+    }
 }
 
 impl Drop for Guard {
@@ -90,9 +97,7 @@ impl Reservation {
         let device = File::open(path)?;
         // The lock lasts as long as the guard, and shows other mounts that the device is not abandoned.
         device.lock_shared()?;
-        let guard = Guard::start(shell.stdout(device))?;
-        // The command would keep the device open.
-        shell.stdout(Stdio::null());
+        let guard = Guard::start_holding(&mut shell, device)?;
         settings.iter().for_each(Setting::apply);
         Ok(Self { path: path.to_owned(), disk_sequence: disk_sequence(path), shell, guard })
     }
@@ -114,8 +119,11 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        if self.check().is_err() && disk_sequence(&self.path) == self.disk_sequence {
-            drop(Guard::start(&mut self.shell));
+        if self.check().is_err()
+            && let Ok(device) = File::open(&self.path)
+            && disk_sequence(&self.path) == self.disk_sequence
+        {
+            drop(Guard::start_holding(&mut self.shell, device));
         }
     }
 }
