@@ -46,6 +46,7 @@ short-faults: ## The brief part of `make faults`
 
 need-test-tools:
 	scripts/need-nextest
+	scripts/need-s3
 	scripts/need curl etcd-server fio libnbd-bin python3-libnbd qemu-utils xz-utils
 	scripts/need binutils bsdutils busybox-static e2fsprogs mount qemu-system-x86
 	scripts/need btrfs-progs fdisk iproute2 util-linux xfsprogs

@@ -47,6 +47,9 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [outliving-the-gateway.md](outliving-the-gateway.md): a mount restarts its gateway, and unanswered requests wait in shared memory.
 - [losing-a-mount.md](losing-a-mount.md): a fenced mount shuts its file system down and kills its writers; a takeover begins with a trial mount.
 
+## Copies of a volume
+- [backup-format.md](backup-format.md): packs and an index for each GiB, and how deleting is safe beside a running backup without locks or clocks.
+
 ## Speed
 - [baseline.md](baseline.md): the commit that later work is measured against.
 - [figures-of-0.1.md](figures-of-0.1.md): what was measured before 0.1.0, with Ceph, full nodes, slow replicas and lost packets.

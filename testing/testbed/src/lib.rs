@@ -1,4 +1,4 @@
-//! Child processes, a local cluster and an etcd that do not outlive a run, however it ends.
+//! Child processes, a local cluster, an etcd and an S3 server that do not outlive a run, however it ends.
 //!
 //! It knows parvol only by its command line, so it can test or measure any build of it.
 
@@ -6,12 +6,14 @@ mod dev;
 mod etcd;
 pub mod ports;
 mod process;
+mod s3;
 pub mod usage;
 mod wait;
 
 pub use dev::{Dev, DevDir};
 pub use etcd::{Etcd, EtcdConfig};
 pub use process::{Process, run, tail};
+pub use s3::S3Server;
 pub use wait::{TEST_TIMEOUT, catch_signals, interrupt, pass, wait_until, wait_within};
 
 /// A new directory in memory. Its path is short enough for Unix sockets, and no other test's syncs can stall it.

@@ -1,0 +1,144 @@
+//! One command is paused at each of its steps while others run.
+
+use std::sync::{Condvar, Mutex};
+use std::thread;
+
+use parvol_backup::{Error, Objects, Repository, State};
+
+use crate::memory::Memory;
+use crate::volume::Image;
+use crate::{KIB, assert_sound, create, delete, losses};
+
+/// Runs `meanwhile` before each step of `paused` in turn, and then `check` with the result of `paused`.
+fn interleave<T>(
+    before: &Memory,
+    paused: impl Fn(&dyn Objects) -> T,
+    meanwhile: impl Fn(&Memory) + Sync,
+    check: impl Fn(&Memory, T),
+) {
+    for pause in 0.. {
+        let memory = before.copy();
+        let hooked = memory.hooked(|step| {
+            if step == pause {
+                meanwhile(&memory);
+            }
+            Ok(())
+        });
+        let result = paused(&hooked);
+        if hooked.steps() <= pause {
+            return assert!(pause > 5);
+        }
+        check(&memory, result);
+    }
+}
+
+fn with(images: &[&Image]) -> Memory {
+    let memory = Memory::default();
+    images.iter().for_each(|image| _ = create(&memory, image).unwrap());
+    memory
+}
+
+fn assert_only(memory: &Memory, image: &Image) {
+    assert_sound(memory, image);
+    // Twins may have finished both.
+    let listed = Repository::new(memory).list().unwrap();
+    assert!(
+        listed.iter().all(|it| (it.name.snapshot(), it.state) == (image.name(), State::Complete)),
+        "{listed:?}"
+    );
+    delete(memory, image.name()).unwrap();
+    assert_eq!(Vec::from_iter(memory.all().into_keys()), [""; 0]);
+}
+
+#[test]
+fn the_base_is_deleted_beside_a_running_backup() {
+    let [a, b, _] = Image::three();
+    let check = |memory: &Memory, ()| assert_only(memory, &b);
+    interleave(&with(&[&a]), |it| _ = create(it, &b).unwrap(), |it| _ = delete(it, "a").unwrap(), check);
+    interleave(&with(&[&a]), |it| _ = delete(it, "a").unwrap(), |it| _ = create(it, &b).unwrap(), check);
+}
+
+#[test]
+fn a_deletion_does_not_miss_a_backup_that_takes_the_place_of_its_base_during_a_listing() {
+    let [a, b, c] = Image::three();
+    let replace = |memory: &Memory| _ = (create(memory, &c).unwrap(), delete(memory, "b").unwrap());
+    interleave(&with(&[&a, &b]), |it| _ = delete(it, "a").unwrap(), replace, |it, ()| assert_only(it, &c));
+}
+
+#[test]
+fn a_running_backup_that_is_deleted_says_so_and_leaves_nothing() {
+    let [a, b, _] = Image::three();
+    for before in [with(&[]), with(&[&a])] {
+        let had_base = !before.all().is_empty();
+        interleave(
+            &before,
+            |it| create(it, &b),
+            |it| _ = delete(it, "b"),
+            |memory, created| {
+                let is_gone = losses(memory, "b").iter().any(|loss| loss.contains("there is no backup"));
+                match created {
+                    Err(error) => assert!(matches!(error, Error::DeletedMeanwhile(_)) && is_gone, "{error}"),
+                    Ok(_) if is_gone => {}
+                    Ok(_) => _ = (assert_sound(memory, &b), delete(memory, "b").unwrap()),
+                }
+                if had_base { assert_only(memory, &a) } else { assert!(memory.all().is_empty()) }
+            },
+        );
+    }
+}
+
+#[test]
+fn two_processes_make_one_backup_while_its_base_is_deleted() {
+    let [a, b, _] = Image::three();
+    // This one cannot compare, so it uses none of the base's objects, and they are collected when it finishes.
+    let mut twin = b.clone();
+    twin.deleted.push("a".into());
+    let overtake = |memory: &Memory| _ = (create(memory, &twin).unwrap(), delete(memory, "a").unwrap());
+    interleave(&with(&[&a]), |it| create(it, &b), overtake, |memory, _| assert_only(memory, &b));
+}
+
+#[test]
+fn of_two_snapshots_with_one_name_only_one_is_backed_up() {
+    let [a, ..] = Image::three();
+    let mut other = a.clone().write(0, KIB);
+    other.cluster = 2;
+    let has_won = Mutex::new(false);
+    let compete = |memory: &Memory| *has_won.lock().unwrap() = create(memory, &other).is_ok();
+    interleave(
+        &with(&[]),
+        |it| create(it, &a),
+        compete,
+        |memory, created| {
+            assert_ne!(created.is_ok(), *has_won.lock().unwrap());
+            assert_only(memory, if created.is_ok() { &a } else { &other });
+        },
+    );
+}
+
+/// The backup runs up to one step, the deletion up to one of its own, the backup to its end, and then the deletion.
+#[test]
+fn a_backup_and_the_deletion_of_its_base_overtake_each_other() {
+    let a = Image::new("a", 64 * KIB).write(0, 16 * KIB);
+    let (b, before) = (a.next("b").write(0, 4 * KIB), with(&[&a]));
+    for deletion_pause in 0..30 {
+        for backup_pause in 0..30 {
+            let (memory, stage, changed) = (before.copy(), Mutex::new(0), Condvar::new());
+            let reach = |next: u32, awaited: u32| {
+                let mut stage = stage.lock().unwrap();
+                *stage = next.max(*stage);
+                changed.notify_all();
+                drop(changed.wait_while(stage, |stage| *stage < awaited));
+            };
+            let pausing = |pause, next| {
+                memory.hooked(move |step| Ok(_ = (step == pause).then(|| reach(next, next + 1))))
+            };
+            let (created, deleted) = thread::scope(|scope| {
+                let deletion =
+                    scope.spawn(|| (reach(0, 1), delete(&pausing(deletion_pause, 2), "a"), reach(2, 0)).1);
+                ((create(&pausing(backup_pause, 1), &b), reach(3, 0)).0, deletion.join().unwrap())
+            });
+            created.and(deleted).unwrap();
+            assert_only(&memory, &b);
+        }
+    }
+}
