@@ -75,6 +75,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [one-active-manager.md](one-active-manager.md): one manager acts, and every change is one transaction.
 - [old-metadata.md](old-metadata.md): random identities, versions that the nodes check, and rebuilding the metadata from them.
 - [tls.md](tls.md): mutual TLS below the seam, grants that nodes check alone, and what they cost.
+- [api-for-scripts.md](api-for-scripts.md): the manager fences an owner itself, a standby redirects, and one layer makes every error JSON.
 - [health.md](health.md): one assessment of chunks and gateways decides every view of health.
 - [measuring.md](measuring.md): metrics are taken on the event loop and travel in the reports that exist.
 

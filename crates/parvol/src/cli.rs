@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use clap::error::{ContextKind, ErrorKind};
 use clap::{ArgGroup, Args, CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
-use parvol_api::VolumeIdentity;
 use parvol_types::limits::{DEFAULT_CHUNK_BYTES, SERVER_DISKS};
 
 use crate::config::{self, Ordering};
@@ -184,9 +183,6 @@ pub struct Attach {
     /// Write this process's id to a file
     #[arg(long, value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
-    /// The only attachment that this one may replace.
-    #[arg(skip)]
-    pub replaces: Option<VolumeIdentity>,
 }
 
 #[derive(Debug, Args)]

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use parvol_tls::Grant;
 use parvol_types::control::{IoLimits, Layout, NodeCounters, NodeReport};
-use parvol_types::limits::MAX_NAME_BYTES;
+use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MAX_NAME_BYTES};
 use parvol_types::text::escape;
 use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, NodeId, ReplicaId, VolumeId};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -147,10 +147,17 @@ pub struct Create {
     pub name: String,
     /// Its size in bytes.
     pub size: u64,
-    /// The size of its chunks in bytes.
+    /// The size of its chunks in bytes. The default is 10 GiB.
+    #[serde(default = "default_chunk_size")]
     pub chunk_size: u64,
     /// Drawn at random, so that a repeat of this request is recognised. It is refused with any other contents.
+    /// Without one, a repeat is told that the name is taken.
+    #[serde(default = "rand::random")]
     pub token: u64,
+}
+
+fn default_chunk_size() -> u64 {
+    DEFAULT_CHUNK_BYTES
 }
 
 /// Grows a volume.
@@ -179,6 +186,16 @@ pub struct Delete {
     /// Even if it has an owner.
     #[serde(default)]
     pub force: bool,
+}
+
+/// Fences a volume's owner, and leaves the volume with none.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+pub struct Detach {
+    /// Even if the owner is running.
+    #[serde(default)]
+    pub force: bool,
+    /// After this many seconds, 60 by default, an unfinished detach is answered with 425.
+    pub wait: Option<u16>,
 }
 
 /// Makes a gateway the owner of a volume.

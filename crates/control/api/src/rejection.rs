@@ -6,7 +6,7 @@ use parvol_types::limits::{
     MIN_BANDWIDTH_LIMIT, MIN_CHUNK_BYTES, NODE_REPLICAS,
 };
 
-/// A request that cannot be granted. Repeating it unchanged will not help.
+/// A request that cannot be granted. Repeating it unchanged will not help, unless it is answered with 425.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Rejection {
@@ -28,7 +28,6 @@ pub enum Rejection {
          manager and run `parvol manager recover`, and otherwise stop that node"
     )]
     EmptyMetadata(NodeId),
-    /// The only one that goes away by itself.
     #[error(
         "the manager has not yet heard from two of the nodes of the volume's chunk 0, so it cannot tell whether \
          its record of the volume is current; `parvol status` names the nodes that are down"
@@ -82,6 +81,15 @@ pub enum Rejection {
     Shrinks(u64),
     #[error("volume {volume} is attached by {owner}; stop that attachment, or pass --force to override it")]
     Owned { volume: String, owner: String },
+    #[error("the owner of {volume} ({owner}) is running; stop it, or pass --force to fence it")]
+    OwnerRuns { volume: String, owner: String },
+    #[error("the owner does not report, and is watched for {} s before it is fenced", crate::GATEWAY_SILENCE.as_secs())]
+    OwnerWatched,
+    #[error(
+        "some chunks have yet to shut the owner out, and the manager keeps asking them; `parvol volume show {0}` names \
+         those that do not serve, and otherwise check that the manager reaches the nodes' ports"
+    )]
+    StillFencing(String),
     #[error("a chunk needs three nodes on distinct hosts, two of them up; start or add nodes and try again")]
     TooFewNodes,
     #[error(

@@ -28,6 +28,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How often a request is sent while what it is about keeps changing under it.
 const RACES: usize = 8;
+/// A standby's redirect is not followed: the caller has its own list, with addresses that it can reach.
+const NOT_ACTIVE: [StatusCode; 2] = [StatusCode::TEMPORARY_REDIRECT, StatusCode::SERVICE_UNAVAILABLE];
 
 /// Why a call failed, by what the caller does next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -141,17 +143,22 @@ impl Managers {
     }
 
     /// Makes a volume.
-    pub fn create(&self, request: &Create) -> Result<(), CallError> {
+    pub fn create(&self, request: &Create) -> Result<VolumeView, CallError> {
         self.post("volumes", request)
     }
 
     /// Grows a volume.
-    pub fn resize(&self, name: &str, size: u64) -> Result<(), CallError> {
+    pub fn resize(&self, name: &str, size: u64) -> Result<VolumeView, CallError> {
         self.post(&format!("{}/resize?id={}", volume_path(name)?, self.identify(name)?.id), &Resize { size })
     }
 
     /// Changes those of a volume's limits that are given. Zero lifts one.
-    pub fn set_limits(&self, name: &str, iops: Option<u64>, bandwidth: Option<u64>) -> Result<(), CallError> {
+    pub fn set_limits(
+        &self,
+        name: &str,
+        iops: Option<u64>,
+        bandwidth: Option<u64>,
+    ) -> Result<VolumeView, CallError> {
         let seen = self.volume(name)?.summary;
         let request = SetLimits { iops, bandwidth, limits_revision: Some(seen.limits_revision) };
         self.post(&format!("{}/limits?id={}", volume_path(name)?, seen.id), &request)
@@ -191,6 +198,12 @@ impl Managers {
         request: &Attach,
     ) -> Result<Attachment, CallError> {
         self.post(&format!("{}/attach?id={}&epoch={}", volume_path(name)?, seen.id, seen.epoch), request)
+    }
+
+    /// Fences the owner that was `seen`, and leaves the volume with none. Repeat it while it is too early.
+    pub fn detach(&self, name: &str, seen: VolumeIdentity, force: bool) -> Result<VolumeView, CallError> {
+        let VolumeIdentity { id, epoch } = seen;
+        self.post(&format!("{}/detach?id={id}&epoch={epoch}&force={force}&wait=1", volume_path(name)?), &())
     }
 
     /// A new grant for the caller's credential, if `owner` still owns the volume. It takes no epoch.
@@ -335,7 +348,7 @@ impl Managers {
                     Ok(Some(response)) if response.status() == StatusCode::MISDIRECTED_REQUEST => {
                         refusal = Some(reason(response.body()))
                     }
-                    Ok(Some(response)) if response.status() == StatusCode::SERVICE_UNAVAILABLE => {
+                    Ok(Some(response)) if NOT_ACTIVE.contains(&response.status()) => {
                         excuses.push(format!("{address}: {}", reason(response.body())))
                     }
                     Err(error) => {

@@ -103,7 +103,8 @@ fn reconcile_as_nodes(managers: &Managers) {
 
 fn create(managers: &Managers, name: &str, chunks: u64) -> Result<(), CallError> {
     hear_from_nodes(managers);
-    managers.create(&Create { name: name.into(), size: chunks * GIB, chunk_size: GIB, token: rand::random() })
+    let request = Create { name: name.into(), size: chunks * GIB, chunk_size: GIB, token: rand::random() };
+    managers.create(&request).map(drop)
 }
 
 fn takeover(token: u64) -> Attach {

@@ -4,7 +4,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use parvol_api::remote::Managers;
-use parvol_api::{Attachment, GatewayReport, Owner, OwnerProcess, VolumeIdentity};
+use parvol_api::{Attachment, GatewayReport, Owner, OwnerProcess};
 use parvol_client::{Options, Volume};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, SharedMemory};
@@ -34,8 +34,6 @@ pub struct Config {
     pub force: bool,
     /// Whether to take it from an owner that was a process of this host, and is dead.
     pub resume: bool,
-    /// The only attachment that this one may replace.
-    pub replaces: Option<VolumeIdentity>,
     /// The attachment whose clients this one goes on serving. It needs no `force`, and is fenced from the start if the
     /// volume has had another owner since.
     pub succeeds: Option<AttachmentId>,

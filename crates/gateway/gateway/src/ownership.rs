@@ -48,11 +48,10 @@ pub(crate) fn take(
     takeover_timeout: Duration,
 ) -> Result<Option<Taken>, Error> {
     let mut request = Attach { owner: owner.clone(), force: config.force || config.succeeds.is_some() };
-    let (mut replaces, mut watch) = (config.replaces, OwnerWatch::default());
+    let (mut replaces, mut watch) = (None, OwnerWatch::default());
     let (mut warned_of, mut last_heard) = (None, now());
-    let may_fence_anyone = config.force && config.replaces.is_none();
     while !is_stopped() {
-        if may_fence_anyone && now() - last_heard >= takeover_timeout {
+        if config.force && now() - last_heard >= takeover_timeout {
             return Err(Error::TakeoverExpired(takeover_timeout));
         }
         let answer = match (config.succeeds, replaces) {

@@ -30,8 +30,8 @@ impl Admin {
     }
 
     pub fn set_limits(&self, name: &str, iops: Option<u64>, bandwidth: Option<Size>) -> Result<()> {
-        self.managers.set_limits(name, iops, bandwidth.map(|size| size.0))?;
-        report(self.json, &self.managers.volume(name)?, |volume| {
+        let volume = self.managers.set_limits(name, iops, bandwidth.map(|size| size.0))?;
+        report(self.json, &volume, |volume| {
             describe_limits(&volume.summary).unwrap_or_else(|| format!("{name} has no limits."))
         })
     }

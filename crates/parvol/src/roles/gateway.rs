@@ -34,7 +34,7 @@ pub fn run(global: &Global, options: &Attach) -> Result<()> {
 }
 
 /// Serves until the first of `stops` and the requests then in progress, or until the second.
-pub fn serve(
+fn serve(
     global: &Global,
     options: &Attach,
     stops: impl Iterator<Item = ()> + Send + 'static,
@@ -49,7 +49,6 @@ pub fn serve(
         process: parvol_gateway::this_process(),
         force: options.force,
         resume: options.resume,
-        replaces: options.replaces,
         io_timeout: options.io_timeout,
         ..Config::default()
     };

@@ -76,6 +76,7 @@ call("post", "/v1/layouts/{volume}/grant", owner, volume=volume)
 call("post", "/v1/layouts/{volume}/report", b"", 400, volume=volume)
 call("post", "/v1/layouts/{volume}/session", b"", 400, volume=volume)
 call("post", "/v1/layouts/{volume}/release", {"epoch": epoch}, volume=volume)
+assert call("post", "/v1/volumes/{name}/detach", name="db")["owner"] is None
 
 call("post", "/v1/nodes/{id}/trust", id=1)
 call("post", "/v1/nodes/{id}/reserve", "released", id=1)

@@ -76,7 +76,9 @@ impl Callers {
             (_, []) => return Err(Refused::Role),
             (role, grant) => {
                 let grant = postcard::from_bytes::<Grant>(grant).ok();
-                let grant = grant.filter(|it| role.may_use(it.volume) && it.is_for(certificate, credential));
+                // A manager grants itself a volume in order to detach it.
+                let may_use = |volume| role == Role::Manager || role.may_use(volume);
+                let grant = grant.filter(|it| may_use(it.volume) && it.is_for(certificate, credential));
                 grant.map(|grant| Principal::Owner(grant.volume, grant.epoch)).ok_or(Refused::Grant)?
             }
         };

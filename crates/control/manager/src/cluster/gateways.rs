@@ -117,9 +117,14 @@ impl Cluster {
         self.gateways.0.get(&volume).filter(|last| record.owner.is_some() && last.epoch == record.epoch)?.pid
     }
 
+    /// For how long the owner of a volume that exists has been silent, if it is.
+    pub fn gateway_silence(&self, now: Time, volume: VolumeId) -> Option<Duration> {
+        self.gateway(now, volume).filter(|&(state, _)| state == GatewayState::Silent).map(|(_, time)| time)
+    }
+
     /// For how long the volume's owner has been silent, if it is and no node hears from it either.
     pub(super) fn owner_silence(&self, now: Time, volume: VolumeId) -> Option<Duration> {
-        let (_, silence) = self.gateway(now, volume).filter(|&(state, _)| state == GatewayState::Silent)?;
+        let silence = self.gateway_silence(now, volume)?;
         let owner = (volume, self.latest_epoch(volume)?);
         // The node may have died together with the owner.
         let mut fresh =

@@ -149,6 +149,12 @@ impl Cluster {
         }
     }
 
+    /// The epoch and the name of the owner of a volume that exists, if it has one.
+    pub fn owner(&self, id: VolumeId) -> Option<(Epoch, String)> {
+        let record = self.with_reported_owner(id);
+        record.owner.map(|owner| (record.epoch, owner.name))
+    }
+
     /// The epoch of the volume's latest owner.
     pub fn latest_epoch(&self, id: VolumeId) -> Option<Epoch> {
         self.volumes.get(&id).map(|volume| volume.record.epoch.max(volume.reported_epoch))

@@ -93,6 +93,7 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
         ("/v1/nodes/{id}/orders", role) => node.is_some_and(|node| role.may_be(node)),
         (_, Role::Admin) => true,
         ("/v1/volumes/{name}/attach" | "/v1/volumes/{name}/identity", Role::Client(_)) => true,
+        ("/v1/volumes/{name}/detach", Role::Client(_)) => true,
         ("/v1/volumes/{name}/identity", _) => false,
         (_, Role::Client(_)) if route.starts_with("/v1/layouts/{volume}") => true,
         ("/v1/volumes/{name}", Role::Client(_)) | (_, Role::Viewer | Role::Node(_)) => method == Method::GET,

@@ -13,6 +13,7 @@ use parvol_types::Time;
 use tokio::sync::watch;
 
 use super::manager_lock::ManagerLock;
+use super::routes::Detaches;
 use super::watch::Watch;
 use crate::cluster::{Change, Cluster, Policy, Topic};
 use crate::metadata::state::{Scan, Stored};
@@ -22,18 +23,22 @@ use crate::metadata::{MetadataStore, StoreError};
 const PLANNING_PAUSE: Duration = Duration::from_millis(5);
 
 /// Why a request was not granted.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Denial {
     #[error(transparent)]
     Rejected(#[from] Rejection),
     /// Another manager, or this one later, may grant it.
     #[error("{0}")]
     Unavailable(String),
+    /// The manager at `holder` has just shown that it is active, and the caller is sent to `location` there.
+    #[error("the active manager is {holder}")]
+    Standby { holder: String, location: String },
 }
 
 pub struct ActiveManager {
     pub manager_lock: ManagerLock,
     pub(super) watch: Watch,
+    pub(super) detaches: Detaches,
     store: Arc<dyn MetadataStore>,
     began: Instant,
     cluster: Mutex<Cluster>,
@@ -66,6 +71,7 @@ impl ActiveManager {
         Ok(Some(Self {
             manager_lock,
             watch: Watch::default(),
+            detaches: Detaches::default(),
             store,
             began: Instant::now(),
             cluster: Mutex::new(cluster),

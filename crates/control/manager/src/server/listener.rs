@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Router, middleware};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -21,6 +21,7 @@ use tokio_rustls::TlsAcceptor;
 use super::access::Caller;
 use super::active_manager::lock;
 use super::holders::Holders;
+use super::json_errors::as_json;
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// How long a connection may take over a request's head. Our own clients drop an idle one sooner.
@@ -89,6 +90,7 @@ pub(super) async fn serve(
     credential: Option<Credential>,
     holders: Arc<Holders>,
 ) {
+    let router = router.layer(middleware::map_response(as_json));
     let crowd = Arc::<Crowd>::default();
     let tls = credential.map(|credential| TlsAcceptor::from(credential.server_config()));
     for serial in 0.. {

@@ -50,6 +50,8 @@ impl ManagerLock {
             Some(entry) => schema::decode(entry)?,
             None => Holder { cluster: ClusterId(rand::random()), address: address.to_owned(), timeline },
         };
+        // Whoever has won a race for the seat is not the holder that was read.
+        let winner = || Ok(Err(Self::inspect(store)?.1.map_or(holder.address.clone(), |(_, winner)| winner)));
         if holder.address != address {
             if Managers::new(vec![holder.address.clone()]).with_credential(credential.cloned()).ping().is_ok()
             {
@@ -63,7 +65,7 @@ impl ManagerLock {
                     store.commit(&Transaction { guards: guards.clone(), ops })?
                 }
             };
-            let Some(challenge) = challenge else { return Ok(Err(holder.address)) };
+            let Some(challenge) = challenge else { return winner() };
             guards.push((CHALLENGE.into(), challenge));
             thread::sleep(GRACE);
         }
@@ -72,7 +74,7 @@ impl ManagerLock {
             schema::put(MANAGER_LOCK.into(), &Holder { cluster, address: address.to_owned(), timeline });
         let ops = vec![taken, Op::Put(CHALLENGE.into(), Vec::new())];
         let manager_term = store.commit(&Transaction { guards, ops })?;
-        Ok(manager_term.map(|manager_term| Self { cluster, manager_term, timeline }).ok_or(holder.address))
+        manager_term.map_or_else(winner, |manager_term| Ok(Ok(Self { cluster, manager_term, timeline })))
     }
 
     /// The seat's revision, and unless it is empty or damaged, its cluster and its holder's address.

@@ -6,6 +6,7 @@ mod checksum;
 mod dashboard_proxy;
 mod exporter;
 mod holders;
+mod json_errors;
 mod listener;
 mod manager_lock;
 mod recovery;
@@ -48,7 +49,7 @@ struct Manager {
     credential: Option<Credential>,
     holders: Arc<holders::Holders>,
     /// Its tenure, or why it has none.
-    state: Mutex<Result<Arc<ActiveManager>, String>>,
+    state: Mutex<Result<Arc<ActiveManager>, Denial>>,
     /// Why its last look at the seat failed, if it did.
     cut_off: Mutex<Option<String>>,
     stopping: AtomicBool,
@@ -63,7 +64,7 @@ impl Server {
         policy: Policy,
         credential: Option<Credential>,
     ) -> io::Result<Self> {
-        let state = Mutex::new(Err("this manager is starting".to_owned()));
+        let state = Mutex::new(Err(Denial::Unavailable("this manager is starting".into())));
         let manager = Arc::new(Manager {
             store,
             policy,
@@ -108,8 +109,13 @@ impl Drop for Server {
 
 impl Manager {
     fn active_manager(&self) -> Result<Arc<ActiveManager>, Denial> {
-        let active_manager = lock(&self.state).clone().map_err(Denial::Unavailable)?;
+        let active_manager = lock(&self.state).clone()?;
         if active_manager.has_ended() { Err(active_manager::deposed()) } else { Ok(active_manager) }
+    }
+
+    /// The start of the URLs of the manager at this address.
+    fn origin(&self, address: &str) -> String {
+        format!("{}://{address}", if self.credential.is_some() { "https" } else { "http" })
     }
 
     /// When each credential in use expires, and whose it is, the earliest first.
@@ -123,7 +129,7 @@ impl Manager {
 
     fn keep_vigil(&self) {
         while !self.stopping.load(Ordering::SeqCst) {
-            let reason = self.take_a_turn().unwrap_or_else(|error| error.to_string());
+            let reason = self.take_a_turn().unwrap_or_else(|error| Denial::Unavailable(error.to_string()));
             let mut state = lock(&self.state);
             if state.as_ref().err() != Some(&reason) && !self.stopping.load(Ordering::SeqCst) {
                 tracing::info!("standing by: {reason}");
@@ -141,10 +147,10 @@ impl Manager {
     }
 
     /// Serves for as long as this manager can hold the seat, and then says why it does not.
-    fn take_a_turn(&self) -> Result<String, StoreError> {
+    fn take_a_turn(&self) -> Result<Denial, StoreError> {
         let manager_lock = match ManagerLock::seek(&*self.store, &self.address, self.credential.as_ref())? {
             Ok(manager_lock) => manager_lock,
-            Err(holder) => return Ok(format!("the active manager is {holder}")),
+            Err(holder) => return Ok(Denial::Standby { location: self.origin(&holder), holder }),
         };
         let (nudge, nudged) = mpsc::sync_channel(1);
         if let Some(active_manager) =
@@ -167,6 +173,6 @@ impl Manager {
                 active_manager.end();
             });
         }
-        Ok(active_manager::deposed().to_string())
+        Ok(active_manager::deposed())
     }
 }

@@ -1,7 +1,8 @@
-//! The HTTP API. A standby answers 503, which sends its caller to the next manager on its list.
+//! The HTTP API. A standby redirects to the active manager, or answers 503 if it knows of none.
 //!
 //! A handler's attribute makes both its route and its part of the OpenAPI description.
 
+mod detach;
 mod nodes;
 mod status_routes;
 mod volumes;
@@ -24,11 +25,13 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(super) use self::detach::Detaches;
 use super::Manager;
 use super::access::{Caller, keep_out_web_pages, keep_to_roles};
 use super::active_manager::{ActiveManager, Denial, deposed, lock};
 use super::checksum;
 use super::holders::{Holder, take_turns};
+use super::json_errors::as_json;
 use super::strictness::refuse_undeclared;
 use super::version::refuse_other_versions;
 use crate::cluster::{Change, Cluster, Topic};
@@ -41,8 +44,9 @@ type Routes = OpenApiRouter<Arc<Manager>>;
 #[openapi(
     info(
         title = "parvol manager",
-        description = "One manager is active. The others answer 503, and the caller tries the next. A cluster with \
-                       credentials asks for mutual TLS, and docs/security.md says which role may call what."
+        description = "One manager is active. The others redirect to it with 307, or answer 503 while they know of \
+                       none. A cluster with credentials asks for mutual TLS, and docs/security.md says which role \
+                       may call what."
     ),
     tags(
         (name = "cluster", description = "Looking at the cluster"),
@@ -57,14 +61,16 @@ struct Api;
 
 pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
     let own = Routes::with_openapi(Api::openapi()).routes(routes!(ping)).routes(routes!(identity));
-    let (router, mut description) =
-        own.merge(status_routes::routes()).merge(volumes::routes()).merge(nodes::routes()).split_for_parts();
+    let parts = [status_routes::routes(), volumes::routes(), detach::routes(), nodes::routes()];
+    let (router, mut description) = parts.into_iter().fold(own, Routes::merge).split_for_parts();
     describe_failures(&mut description);
     let paths = Arc::new(description.paths.clone());
     let description = description.to_pretty_json().expect("it serialises");
     router
         .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
         .route_layer(middleware::from_fn_with_state(paths, refuse_undeclared))
+        // The listener does this too, but the checksum must cover the final body.
+        .route_layer(middleware::map_response(as_json))
         .route_layer(middleware::from_fn(checksum::check_and_add))
         .route_layer(middleware::from_fn(keep_to_roles))
         .layer(DefaultBodyLimit::max(MAX_API_REQUEST_BYTES))
@@ -86,10 +92,11 @@ async fn mark_if_cut_off(State(manager): State<Arc<Manager>>, mut response: Resp
 fn describe_failures(description: &mut openapi::OpenApi) {
     let failure = ResponseBuilder::new()
         .description(
-            "400: an unknown parameter, or a body where none is taken. \
+            "307: ask the active manager, at `Location`. 400: an unknown parameter, or a body where none is taken. \
              403: not for this credential. 404: no such volume or node. 409: refused. 412: it has changed \
-             since it was read. 421: this manager may have another cluster's metadata. 425: ask again shortly. 503: ask another manager. A request that cannot be parsed, \
-             or whose body has an unknown field, gets another 4xx, in plain text.",
+             since it was read. 421: this manager may have another cluster's metadata. 425: ask again shortly. \
+             503: ask another manager. A request that cannot be parsed, or whose body has an unknown field, gets \
+             another 4xx.",
         )
         .content("application/json", Content::new(Some(Ref::from_schema_name("Failure"))))
         .build();
@@ -108,7 +115,13 @@ impl FromRequestParts<Arc<Manager>> for Active {
     type Rejection = Denial;
 
     async fn from_request_parts(parts: &mut Parts, manager: &Arc<Manager>) -> Result<Self, Denial> {
-        Ok(Self(manager.active_manager()?, parts.extensions.get().and_then(Caller::limited).cloned()))
+        let mut active_manager = manager.active_manager();
+        if let (Err(Denial::Standby { location, .. }), Some(path)) =
+            (&mut active_manager, parts.uri.path_and_query())
+        {
+            location.push_str(path.as_str());
+        }
+        Ok(Self(active_manager?, parts.extensions.get().and_then(Caller::limited).cloned()))
     }
 }
 
@@ -169,8 +182,11 @@ impl Active {
 }
 
 /// Succeed if this manager is active and can reach its metadata
+///
+/// A standby answers 503 and does not redirect, so a load balancer can use this as its health check.
 #[utoipa::path(get, path = "/v1/ping", tag = "cluster", responses((status = OK, description = "Done.")))]
-async fn ping(active: Active) -> Answer {
+async fn ping(active: Result<Active, Denial>) -> Answer {
+    let active = active.map_err(|denial| Denial::Unavailable(denial.to_string()))?;
     json(active.block(ActiveManager::confirm).await?)
 }
 
@@ -211,10 +227,19 @@ impl IntoResponse for Denial {
             EmptyMetadata, EpochChanged, ForeignDisk, NoSuchNode, NoSuchVolume, NodeChanged, VolumeGone,
             VolumeUnknown,
         };
-        let status = match self {
+        let status = match &self {
+            Self::Standby { location, .. } => {
+                let redirect = failure(StatusCode::TEMPORARY_REDIRECT, &self);
+                return ([(header::LOCATION, location)], redirect).into_response();
+            }
             Self::Rejected(NoSuchVolume(_) | NoSuchNode(_) | VolumeGone) => StatusCode::NOT_FOUND,
             Self::Rejected(Rejection::Forbidden) => StatusCode::FORBIDDEN,
-            Self::Rejected(Rejection::Unconfirmed | Rejection::NodeIsolated(_)) => StatusCode::TOO_EARLY,
+            Self::Rejected(
+                Rejection::Unconfirmed
+                | Rejection::NodeIsolated(_)
+                | Rejection::OwnerWatched
+                | Rejection::StillFencing(_),
+            ) => StatusCode::TOO_EARLY,
             Self::Rejected(EpochChanged | Rejection::LimitsChanged | NodeChanged(_)) => {
                 StatusCode::PRECONDITION_FAILED
             }

@@ -116,7 +116,9 @@ function show(overview) {
 
 async function refresh() {
   try {
-    const response = await fetch("v1/overview", { signal: AbortSignal.timeout(10_000) });
+    const response = await fetch("v1/overview", { redirect: "manual", signal: AbortSignal.timeout(10_000) });
+    // This manager has become a standby. It redirects the page itself too.
+    if (response.type === "opaqueredirect") return location.reload();
     const answer = await response.json();
     if (!response.ok) throw new Error(answer.error);
     show(answer);

@@ -35,7 +35,11 @@ pub(super) fn routes() -> Routes {
     let routes = Routes::new().routes(routes!(status)).routes(routes!(overview)).routes(routes!(metrics));
     FILES.into_iter().fold(routes, |routes, (path, kind, text)| {
         let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)];
-        routes.route(path, get((headers, text)))
+        let serve = async move |active: Result<Active, Denial>| match active {
+            Err(standby @ Denial::Standby { .. }) => standby.into_response(),
+            _ => (headers, text).into_response(),
+        };
+        routes.route(path, get(serve))
     })
 }
 
@@ -106,8 +110,7 @@ async fn metrics(
 }
 
 fn describe(manager: &Manager, active_manager: &ActiveManager) -> Status {
-    let scheme = if manager.credential.is_some() { "https" } else { "http" };
-    let dashboard = format!("{scheme}://{}/", manager.address);
+    let dashboard = manager.origin(&manager.address) + "/";
     let (now, backlog, mut status) =
         active_manager.read(|cluster, now| (now, cluster.backlog(now), cluster.status(now, dashboard)));
     lock(&active_manager.watch.monitor).annotate(now, backlog, &mut status);

@@ -12,12 +12,12 @@ use parvol_api::{
 };
 use parvol_tls::Grant;
 use parvol_types::access::VolumeKey;
-use parvol_types::ownership::OwnerQuery;
-use parvol_types::{Epoch, VolumeId};
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::{Epoch, Time, VolumeId};
 use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, garbled, json, pack, unpack};
-use crate::cluster::{Cluster, Topic};
+use crate::cluster::{Change, Cluster, Topic};
 use crate::server::Manager;
 use crate::server::access::Caller;
 use crate::server::active_manager::{ActiveManager, Denial, lock};
@@ -69,30 +69,47 @@ async fn identify(active: Active, Extension(caller): Extension<Caller>, Path(nam
 }
 
 /// Make a volume
-#[utoipa::path(post, path = "/v1/volumes", tag = "volumes", responses((status = OK, description = "Done.")))]
+///
+/// It can be attached at once, although its chunks show as unavailable until their first leaders have reported.
+#[utoipa::path(post, path = "/v1/volumes", tag = "volumes", responses((status = OK, body = VolumeView)))]
 async fn create(active: Active, Json(request): Json<Create>) -> Answer {
-    active.informed()?.decide(move |cluster, now| cluster.create(now, &request)).await
+    change(active, request.name.clone(), move |cluster, now, _| cluster.create(now, &request)).await
+}
+
+/// Makes a decision about the volume of this name, and answers with the volume as that leaves it.
+async fn change(
+    active: Active,
+    name: String,
+    decide: impl FnOnce(&Cluster, Time, &str) -> Result<Vec<Change>, Rejection> + Send + 'static,
+) -> Answer {
+    let change = move |active_manager: &ActiveManager| {
+        active_manager.decide(
+            |cluster, now| decide(cluster, now, &name),
+            |cluster, now| cluster.volume_view(now, &name),
+        )
+    };
+    json(active.informed()?.block(change).await?)
 }
 
 /// Grow a volume
 #[utoipa::path(post, path = "/v1/volumes/{name}/resize", tag = "volumes",
-    params(VolumeSeen), responses((status = OK, description = "Done.")))]
+    params(VolumeSeen), responses((status = OK, body = VolumeView)))]
 async fn resize(
     active: Active,
     Path(name): Path<String>,
     Query(seen): Query<VolumeSeen>,
     Json(request): Json<Resize>,
 ) -> Answer {
-    let resize = move |cluster: &Cluster, now| {
-        cluster.check_same_volume(&name, seen)?;
-        cluster.resize(now, &name, request.size)
+    let resize = move |cluster: &Cluster, now, name: &str| {
+        cluster.check_same_volume(name, seen)?;
+        cluster.resize(now, name, request.size)
     };
-    active.informed()?.decide(resize).await
+    change(active, name, resize).await
 }
 
 /// Limit a volume's requests and bytes a second
 #[utoipa::path(post, path = "/v1/volumes/{name}/limits", tag = "volumes",
-    params(VolumeSeen), responses((status = OK, description = "Done.")))]
+    params(VolumeSeen), responses((status = OK, body = VolumeView)))]
 async fn set_limits(
     active: Active,
     Path(name): Path<String>,
@@ -102,11 +119,11 @@ async fn set_limits(
     if let Ok(volume) = active.0.read(|cluster, _| cluster.lookup(&name)) {
         await_confirmation(&active.0, volume).await;
     }
-    let set_limits = move |cluster: &Cluster, _| {
-        cluster.check_same_volume(&name, seen)?;
-        cluster.set_limits(&name, request)
+    let set_limits = move |cluster: &Cluster, _, name: &str| {
+        cluster.check_same_volume(name, seen)?;
+        cluster.set_limits(name, request)
     };
-    active.informed()?.decide(set_limits).await
+    change(active, name, set_limits).await
 }
 
 /// Delete a volume and all its data
@@ -267,6 +284,15 @@ async fn session(
 ) -> Answer {
     caller.check_volume(active.0.manager_lock.cluster, volume)?;
     let Some(query) = unpack::<OwnerQuery>(&body) else { return Ok(garbled()) };
+    pack(continue_session(&active, &manager, volume, query).await?)
+}
+
+pub(super) async fn continue_session(
+    active: &Active,
+    manager: &Manager,
+    volume: VolumeId,
+    query: OwnerQuery,
+) -> Result<OwnerReply, Denial> {
     // Another manager may be granting a takeover, which a restore of the metadata could later hide from this one.
     if let Some(reason) = lock(&manager.cut_off).clone() {
         return Err(Denial::Unavailable(reason));
@@ -278,5 +304,5 @@ async fn session(
     } else if query.wants_confirmation {
         active.block(ActiveManager::confirm).await?;
     }
-    pack(active.0.update(|cluster, now| cluster.answer_owner(now, volume, &query))?)
+    Ok(active.0.update(|cluster, now| cluster.answer_owner(now, volume, &query))?)
 }

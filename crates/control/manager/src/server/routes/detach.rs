@@ -1,0 +1,204 @@
+//! Detaching a volume.
+//!
+//! An owner that seems dead may only be cut off, so forgetting it is not enough. The manager takes the volume over
+//! as a gateway would, which fences the owner (C6), and then releases it. `journal/api-for-scripts.md` has the options.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use axum::Extension;
+use axum::extract::{Path, Query, State};
+use parvol_api::{
+    Attach, Attachment, Detach, GATEWAY_SILENCE, GatewayReport, Owner, Rejection, VolumeSeen, VolumeView,
+};
+use parvol_client::{Options, Volume};
+use parvol_io::Reactor;
+use parvol_tls::{Callers, Grant, TlsTransport};
+use parvol_types::access::VolumeKey;
+use parvol_types::{Epoch, Time, VolumeId};
+use tokio::runtime::Handle;
+use utoipa_axum::routes;
+
+use super::volumes::continue_session;
+use super::{Active, Answer, Routes, json};
+use crate::cluster::{Change, Cluster};
+use crate::server::Manager;
+use crate::server::access::Caller;
+use crate::server::active_manager::{ActiveManager, Denial, lock};
+
+/// Owns a volume while it is fenced. Anyone may replace it, so a detach that a failover has cut short can be repeated.
+const OWNER: &str = "a manager that is detaching it";
+const DEFAULT_WAIT_SECONDS: u16 = 60;
+/// A watch that began longer ago says nothing of the present.
+const WATCH_LAPSES: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(100);
+
+/// The detaches that this manager has begun, each with the epoch that it is about.
+#[derive(Default)]
+pub struct Detaches(Mutex<BTreeMap<VolumeId, (Epoch, Stage)>>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The owner has been watched since then. One look is not enough: to a manager that has just started or was
+    /// cut off, every owner is silent.
+    Watching(Time),
+    Fencing,
+}
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(detach))
+}
+
+/// Fence a volume's owner, and leave the volume with none
+///
+/// Without `force`, the owner must stay silent for four seconds. After a 425, repeat the call.
+#[utoipa::path(post, path = "/v1/volumes/{name}/detach", tag = "volumes",
+    params(Detach, VolumeSeen), responses((status = OK, body = VolumeView)))]
+async fn detach(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    Query(request): Query<Detach>,
+    Query(seen): Query<VolumeSeen>,
+) -> Answer {
+    let deadline = Instant::now() + Duration::from_secs(request.wait.unwrap_or(DEFAULT_WAIT_SECONDS).into());
+    let active = active.current()?;
+    // However long this waits, it is about the attachment that it found.
+    let found = active
+        .0
+        .read(|cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.identify(&name)))?;
+    let seen = VolumeSeen { id: seen.id.or(Some(found.id.0)), epoch: seen.epoch.or(Some(found.epoch)) };
+    let job = Job { active: Active(active.0.clone(), None), manager, name, seen, force: request.force };
+    loop {
+        let job = job.clone();
+        match active.block(move |_| job.advance()).await {
+            Err(Denial::Rejected(
+                Rejection::OwnerWatched | Rejection::StillFencing(_) | Rejection::Unconfirmed,
+            )) if Instant::now() < deadline => tokio::time::sleep(POLL).await,
+            outcome => return json(outcome?),
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Job {
+    active: Active,
+    manager: Arc<Manager>,
+    name: String,
+    seen: VolumeSeen,
+    force: bool,
+}
+
+impl Job {
+    /// Takes the next step, and gives the volume once it has no owner. Blocks.
+    fn advance(&self) -> Result<VolumeView, Denial> {
+        let has_new_epoch = Cell::new(false);
+        self.active.0.decide(
+            |cluster, now| self.take_over(cluster, now).inspect(|it| has_new_epoch.set(!it.is_empty())),
+            |cluster, now| {
+                let volume = cluster.lookup(&self.name)?;
+                if has_new_epoch.get() {
+                    self.start_fencing(cluster.attachment(now, volume)?);
+                }
+                match cluster.owner(volume) {
+                    Some(_) => Err(Rejection::StillFencing(self.name.clone())),
+                    None => cluster.volume_view(now, &self.name),
+                }
+            },
+        )
+    }
+
+    fn take_over(&self, cluster: &Cluster, now: Time) -> Result<Vec<Change>, Rejection> {
+        let (name, volume) = (&self.name, cluster.lookup(&self.name)?);
+        cluster.check_same_volume(name, VolumeSeen { epoch: None, ..self.seen })?;
+        cluster.check_confirmed(volume)?;
+        let Some((epoch, owner)) = cluster.owner(volume) else { return Ok(Vec::new()) };
+        let mut detaches = lock(&self.active.0.detaches.0);
+        let stage = detaches.get(&volume).filter(|(of, _)| *of == epoch).map(|&(_, stage)| stage);
+        if stage == Some(Stage::Fencing) {
+            return Ok(Vec::new());
+        } else if owner != OWNER {
+            cluster.check_same_volume(name, self.seen)?;
+        }
+        if owner != OWNER && !self.force {
+            let silence = cluster.gateway_silence(now, volume);
+            let silence = silence.ok_or(Rejection::OwnerRuns { volume: name.clone(), owner })?;
+            let since = match stage {
+                Some(Stage::Watching(since)) if now - since <= silence.min(WATCH_LAPSES) => since,
+                _ => now,
+            };
+            detaches.insert(volume, (epoch, Stage::Watching(since)));
+            if now - since < GATEWAY_SILENCE {
+                return Err(Rejection::OwnerWatched);
+            }
+        }
+        let owner = Owner { name: OWNER.into(), token: rand::random(), process: None };
+        cluster.attach(name, &Attach { owner, force: true })
+    }
+
+    fn start_fencing(&self, attachment: Attachment) {
+        let (volume, epoch) = (attachment.layout.volume, attachment.epoch);
+        let (job, runtime) = (self.clone(), Handle::current());
+        lock(&self.active.0.detaches.0).insert(volume, (epoch, Stage::Fencing));
+        let fence = move || job.end(volume, epoch, job.fence(attachment, &runtime));
+        if let Err(error) = thread::Builder::new().name("detach".into()).spawn(fence) {
+            self.end(volume, epoch, Err(error.into()));
+        }
+    }
+
+    /// After a failure, the next request begins again in a new epoch.
+    fn end(&self, volume: VolumeId, epoch: Epoch, outcome: Result<(), Box<dyn Error>>) {
+        if let Err(error) = outcome {
+            tracing::warn!("{} was not detached: {error}", self.name);
+        }
+        lock(&self.active.0.detaches.0).retain(|&id, &mut (of, _)| (id, of) != (volume, epoch));
+    }
+
+    /// Returns once the volume is released, or is no longer this manager's to release.
+    fn fence(&self, attachment: Attachment, runtime: &Handle) -> Result<(), Box<dyn Error>> {
+        let active_manager: &ActiveManager = &self.active.0;
+        let Attachment { layout, epoch, .. } = attachment;
+        let (id, credential) = (layout.volume, self.manager.credential.clone());
+        let key = VolumeKey { cluster: layout.cluster, volume: id };
+        let grant = credential.as_ref().and_then(|own| Grant::sign(own, key, epoch, own.certificate()));
+        let (mut reactor, mut tls) = (Reactor::new()?, TlsTransport::new(credential, grant, Callers::Anyone));
+        let mut volume = Volume::attach(layout, epoch, Options::default())?;
+        let (began, mut refresh_at) = (parvol_io::now(), parvol_io::now());
+        while !active_manager.has_ended() {
+            let now = parvol_io::now();
+            if now >= refresh_at {
+                let meters = volume.meters(now);
+                let report = GatewayReport { epoch, uptime: now - began, meters, ..GatewayReport::default() };
+                active_manager.update(|cluster, now| cluster.hear_gateway(now, id, &report));
+                match active_manager.read(|cluster, now| cluster.confirmed_attachment(now, id)) {
+                    Err(Rejection::Unconfirmed) => {}
+                    latest => volume.set_layout(latest?.layout)?,
+                }
+                refresh_at = now + parvol_api::HEARTBEAT;
+            }
+            if let Some(query) = volume.poll_manager_query(now) {
+                let reply = runtime.block_on(continue_session(&self.active, &self.manager, id, query));
+                volume.handle_manager_reply(parvol_io::now(), reply.ok());
+            }
+            volume.step(parvol_io::now(), &mut tls.over(reactor.net()));
+            match volume.state() {
+                parvol_client::State::Attaching => {}
+                parvol_client::State::Ready => {
+                    return Ok(
+                        active_manager.decide(|cluster, _| Ok(cluster.release(id, epoch)), |_, _| Ok(()))?
+                    );
+                }
+                parvol_client::State::Fenced { .. } => return Ok(()),
+                _ => return Err("a chunk refused the takeover".into()),
+            }
+            let deadlines = [volume.deadline(), volume.manager_deadline(), Some(refresh_at)];
+            tls.wait(&mut reactor, deadlines.into_iter().flatten().min());
+        }
+        Ok(())
+    }
+}
