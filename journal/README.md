@@ -76,6 +76,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [old-metadata.md](old-metadata.md): random identities, versions that the nodes check, and rebuilding the metadata from them.
 - [tls.md](tls.md): mutual TLS below the seam, grants that nodes check alone, and what they cost.
 - [api-for-scripts.md](api-for-scripts.md): the manager fences an owner itself, a standby redirects, and one layer makes every error JSON.
+- [guards.md](guards.md): `ok-to-stop` believes only reports that follow the question, and used space is a running count.
 - [health.md](health.md): one assessment of chunks and gateways decides every view of health.
 - [measuring.md](measuring.md): metrics are taken on the event loop and travel in the reports that exist.
 
@@ -295,3 +296,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [215](bugs/215-successor-of-a-restored-gateway.md): A mount that was restored with its memory went on if its gateway then died.
 - [230](bugs/230-restart-gives-qemu-an-error.md): A proper restart of a gateway gave QEMU an I/O error.
 - [173](bugs/173-blocked-log-freezes-a-role.md): A log that nobody read froze the process.
+- [335](bugs/335-drain-of-the-last-empty-disk.md): The empty disk that a drain depended on could be drained too.

@@ -52,6 +52,9 @@ pub enum Command {
         /// First wait up to this long for health to be ok and for copying to end, and fail otherwise
         #[arg(long, value_name = "DURATION", value_parser = duration)]
         wait: Option<Duration>,
+        /// Exit with 0 if health is ok, 1 if degraded, 2 if unavailable, and 3 if unknown or no manager answers
+        #[arg(long, conflicts_with = "wait")]
+        check: bool,
     },
     /// Watch the rates and latencies of volumes and nodes, until Ctrl-C
     Top {
@@ -351,6 +354,11 @@ pub enum NodeCommand {
     },
     /// List the nodes
     List,
+    /// Succeed only if these nodes can be stopped together, now, without stalling any chunk
+    ///
+    /// Replicas that are down, untrusted, catching up or on a full node do not count. Nothing is reserved, so ask
+    /// from one place, and stop the nodes before you ask about others.
+    OkToStop(Nodes),
     /// Move all of a node's replicas to other nodes, and give it no more
     Drain(Evacuation),
     /// Rebuild a node's replicas elsewhere now, whether it is up or not, and forget it

@@ -19,7 +19,10 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         "dev",
         &["parvol dev --dir demo --attach db", "parvol dev --dir large --nodes 12 --disks 2 --racks 3 --tls"],
     ),
-    ("status", &["parvol status", "parvol status --wait 10m", "parvol status --json"]),
+    (
+        "status",
+        &["parvol status", "parvol status --wait 10m", "parvol status --check", "parvol status --json"],
+    ),
     ("top", &["parvol top", "parvol top --once"]),
     (
         "volume create",
@@ -47,6 +50,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         &["parvol node format --config node-7.toml", "parvol node format 7 --config node-7.toml --force"],
     ),
     ("node list", &["parvol node list"]),
+    ("node ok-to-stop", &["parvol node ok-to-stop 7 8", "parvol node ok-to-stop --host storage3"]),
     ("node drain", &["parvol node drain 7", "parvol node drain --host storage3 --no-wait"]),
     ("node remove", &["parvol node remove 7"]),
     ("node resume", &["parvol node resume 7"]),

@@ -30,7 +30,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("parvol: {error:#}");
-            ExitCode::FAILURE
+            error.downcast_ref().map_or(ExitCode::FAILURE, admin::Unhealthy::exit_code)
         }
     }
 }
@@ -47,8 +47,9 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Attach(options) => roles::gateway::run(global, options),
         Command::Mount(options) => mount::run(global, options),
         Command::MountGateway(options) => mount::gateway_process::run(global, options),
-        Command::Status { wait: None } => admin()?.status(),
-        Command::Status { wait: Some(limit) } => admin()?.wait_until_settled(*limit),
+        Command::Status { check: true, .. } => admin::check_health(admin()),
+        Command::Status { wait: None, .. } => admin()?.status().map(drop),
+        Command::Status { wait: Some(limit), .. } => admin()?.wait_until_settled(*limit),
         Command::Top { once } => admin()?.top(*once),
         Command::Volume(command) => match command {
             VolumeCommand::Create { name, size, chunk_size } => admin()?.create(name, *size, *chunk_size),
@@ -66,6 +67,7 @@ fn run(cli: &Cli) -> Result<()> {
             }
             NodeCommand::Format { ids, force } => roles::node::format(global, ids, *force),
             NodeCommand::List => admin()?.list_nodes(),
+            NodeCommand::OkToStop(nodes) => admin()?.ok_to_stop(nodes),
             NodeCommand::Drain(evacuation) => admin()?.drain(evacuation),
             NodeCommand::Remove(evacuation) => admin()?.remove(evacuation),
             NodeCommand::Resume(nodes) => admin()?.resume(nodes),

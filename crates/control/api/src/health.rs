@@ -19,6 +19,18 @@ pub enum Health {
     Unavailable,
 }
 
+impl Health {
+    /// Its number in metrics and as an exit code, which is the one that monitoring plugins use.
+    pub fn level(self) -> u8 {
+        match self {
+            Self::Ok => 0,
+            Self::Degraded => 1,
+            Self::Unavailable => 2,
+            Self::Unknown => 3,
+        }
+    }
+}
+
 /// What the reports of a volume's owner show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]

@@ -10,6 +10,7 @@ mod preconditions;
 mod rejection;
 pub mod remote;
 pub mod reporter;
+mod stop_check;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -26,6 +27,7 @@ pub use self::health::{GatewayState, Health, Obstacle};
 pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
 pub use self::preconditions::{NodeSeen, VolumeIdentity, VolumeSeen};
 pub use self::rejection::Rejection;
+pub use self::stop_check::StopCheck;
 
 /// How often a node reports when nothing changes.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -312,6 +314,8 @@ pub struct Status {
     pub capacity_bytes: u64,
     /// How much of that is in use.
     pub used_bytes: u64,
+    /// What the volumes would take if they were written in full: three times their sizes.
+    pub promised_bytes: u64,
     /// What the copies under way have left to send.
     pub copy_bytes_left: u64,
     /// Present while replicas are being rebuilt, moved or caught up.
@@ -433,6 +437,8 @@ pub struct VolumeSummary {
     pub size: u64,
     /// The size of its chunks in bytes.
     pub chunk_size: u64,
+    /// About how much space one copy of its data takes. The nodes hold three.
+    pub used_bytes: u64,
     /// Its limits.
     pub limits: IoLimits,
     /// Changes whenever they are set. See [`SetLimits`].

@@ -19,8 +19,8 @@ use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 use crate::{
     AdminState, Attach, Attachment, CUT_OFF, Create, Edition, Failure, GatewayReport, Heartbeat,
     HeartbeatReply, LONG_POLL, Location, NodeView, Overview, Owner, Rejection, Release, Reserve, Resize,
-    SetLimits, Status, VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, WatchCursor,
-    check_name, checksum, https, other_version,
+    SetLimits, Status, StopCheck, VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView,
+    WatchCursor, check_name, checksum, https, other_version,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -244,6 +244,12 @@ impl Managers {
     /// One node, removed or not.
     pub fn node(&self, node: NodeId) -> Result<NodeView, CallError> {
         self.get(&format!("nodes/{node}"))
+    }
+
+    /// Whether these nodes can be stopped together. The manager first waits for fresh reports.
+    pub fn check_stop(&self, nodes: &[NodeId]) -> Result<StopCheck, CallError> {
+        let nodes: Vec<_> = nodes.iter().map(NodeId::to_string).collect();
+        self.with_timeout(self.timeout + LONG_POLL).get(&format!("ok-to-stop?nodes={}", nodes.join(",")))
     }
 
     /// Drains a node, removes it, or puts it back to work.

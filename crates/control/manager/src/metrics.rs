@@ -4,7 +4,7 @@
 
 use std::fmt;
 
-use parvol_api::{GatewayState, Health, NodeState, Status, VolumeSummary};
+use parvol_api::{GatewayState, NodeState, Status, VolumeSummary};
 use parvol_types::Histogram;
 use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::meters::VolumeMeters;
@@ -141,7 +141,7 @@ const GATEWAY: &[Metric<VolumeMeters>] = &[
 
 #[rustfmt::skip]
 const CLUSTER: &[Metric<ClusterFigures>] = &[
-    ("cluster_health", "0 is ok, 1 degraded, 2 unavailable and 3 unknown", Gauge(|c| level(c.status.health))),
+    ("cluster_health", "0 is ok, 1 degraded, 2 unavailable and 3 unknown", Gauge(|c| c.status.health.level().into())),
     ("cluster_chunks", "Chunks", Gauge(|c| c.status.chunks.total as f64)),
     ("cluster_chunks_leaderless", "Chunks that do not serve", Gauge(|c| c.status.chunks.leaderless as f64)),
     ("cluster_chunks_unknown", "Chunks whose leader, if any, does not report", Gauge(|c| c.status.chunks.unknown as f64)),
@@ -149,6 +149,7 @@ const CLUSTER: &[Metric<ClusterFigures>] = &[
     ("cluster_chunks_moving", "Chunks having a replica replaced", Gauge(|c| c.status.chunks.moving as f64)),
     ("cluster_capacity_bytes", "The capacity of the nodes that are up", Gauge(|c| c.status.capacity_bytes as f64)),
     ("cluster_used_bytes", "How much of that is used", Gauge(|c| c.status.used_bytes as f64)),
+    ("cluster_promised_bytes", "What the volumes would take if written in full", Gauge(|c| c.status.promised_bytes as f64)),
     ("cluster_repair_replicas", "Replicas yet to be placed anew", Gauge(|c| c.status.repair.map_or(0.0, |r| r.replicas_left as f64))),
     ("cluster_repair_bytes", "About how much is left to copy", Gauge(|c| c.status.repair.map_or(0.0, |r| r.bytes_left as f64))),
     ("cluster_repair_seconds", "About how long that will take; absent while it is blocked",
@@ -172,19 +173,11 @@ const MEMBER: &[Metric<NodeState>] = &[
 
 #[rustfmt::skip]
 const VOLUME: &[Metric<VolumeSummary>] = &[
-    ("cluster_volume_health", "0 is ok, 1 degraded, 2 unavailable and 3 unknown", Gauge(|v| level(v.health))),
+    ("cluster_volume_health", "0 is ok, 1 degraded, 2 unavailable and 3 unknown", Gauge(|v| v.health.level().into())),
+    ("cluster_volume_used_bytes", "About how much space one copy of its data takes", Gauge(|v| v.used_bytes as f64)),
     ("cluster_volume_owner_silent", "Whether it has an owner that does not report",
         Gauge(|v| (v.gateway == Some(GatewayState::Silent)).into())),
 ];
-
-fn level(health: Health) -> f64 {
-    match health {
-        Health::Ok => 0.0,
-        Health::Degraded => 1.0,
-        Health::Unavailable => 2.0,
-        Health::Unknown => 3.0,
-    }
-}
 
 fn known(value: Option<u64>) -> f64 {
     value.map_or(f64::NAN, |value| value as f64)

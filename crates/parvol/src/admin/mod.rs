@@ -1,6 +1,7 @@
 //! The commands that ask a manager something and print its answer.
 
 mod detach;
+mod guards;
 mod nodes;
 mod status;
 mod top;
@@ -16,6 +17,7 @@ use parvol_api::remote::Managers;
 use parvol_manager::server::DashboardProxy;
 use serde_json::json;
 
+pub use self::guards::{Unhealthy, check_health};
 use crate::cli::Global;
 use crate::config::{self, ClientConfig};
 use crate::output::report;

@@ -158,7 +158,7 @@ impl Admin {
         Ok(nodes.iter().map(|node| node.id).collect())
     }
 
-    fn select(&self, nodes: &Nodes) -> Result<Vec<NodeView>> {
+    pub(super) fn select(&self, nodes: &Nodes) -> Result<Vec<NodeView>> {
         let Some(host) = &nodes.host else {
             let ids = BTreeSet::from_iter(&nodes.ids).into_iter();
             return ids.map(|&id| Ok(self.managers.node(NodeId(id))?)).collect();

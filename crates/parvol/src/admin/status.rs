@@ -17,8 +17,9 @@ const POLL: Duration = Duration::from_millis(250);
 const CALM_POLLS: usize = 4;
 
 impl Admin {
-    pub fn status(&self) -> Result<()> {
-        report(self.json, &self.managers.status()?, describe)
+    pub fn status(&self) -> Result<Health> {
+        let status = self.managers.status()?;
+        report(self.json, &status, describe).map(|()| status.health)
     }
 
     pub fn wait_until_settled(&self, limit: Duration) -> Result<()> {
@@ -78,6 +79,15 @@ pub fn forecast(repair: Repair) -> String {
     }
 }
 
+fn promised(status: &Status) -> String {
+    let promised =
+        format!("{} for three copies of every volume in full", Size(status.promised_bytes).roughly());
+    match (100 * u128::from(status.promised_bytes)).checked_div(status.capacity_bytes.into()) {
+        Some(percent) => format!("{promised}, {percent}% of the space"),
+        None => promised,
+    }
+}
+
 fn describe(status: &Status) -> String {
     let Status { chunks, nodes, .. } = status;
     let [used, capacity] = [status.used_bytes, status.capacity_bytes].map(|bytes| Size(bytes).roughly());
@@ -94,6 +104,7 @@ fn describe(status: &Status) -> String {
             unknown(chunks.unknown)
         ),
         format!("space      {used} used of {capacity}"),
+        format!("promised   {}", promised(status)),
     ];
     lines.extend(status.repair.map(|repair| format!("repair     {}", progress(repair))));
     lines.push(format!("dashboard  {}", dashboard(status)));

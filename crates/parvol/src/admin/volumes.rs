@@ -112,11 +112,12 @@ fn summaries(volumes: &[VolumeSummary]) -> String {
         [
             volume.name.clone(),
             size,
+            Size(volume.used_bytes).roughly(),
             chunk_size,
             word(volume.health),
             volume.epoch.to_string(),
             list(&volume.owner),
         ]
     });
-    table(["NAME", "SIZE", "CHUNK SIZE", "HEALTH", "EPOCH", "OWNER"], rows)
+    table(["NAME", "SIZE", "USED", "CHUNK SIZE", "HEALTH", "EPOCH", "OWNER"], rows)
 }

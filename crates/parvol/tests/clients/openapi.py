@@ -78,6 +78,8 @@ call("post", "/v1/layouts/{volume}/session", b"", 400, volume=volume)
 call("post", "/v1/layouts/{volume}/release", {"epoch": epoch}, volume=volume)
 assert call("post", "/v1/volumes/{name}/detach", name="db")["owner"] is None
 
+call("get", "/v1/ok-to-stop", nodes="1,2")
+call("get", "/v1/ok-to-stop", status=400, nodes="one")
 call("post", "/v1/nodes/{id}/trust", id=1)
 call("post", "/v1/nodes/{id}/reserve", "released", id=1)
 call("post", "/v1/nodes/{id}/duty", "drain", id=4)

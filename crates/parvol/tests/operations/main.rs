@@ -3,6 +3,7 @@
 mod api;
 #[path = "../clients/mod.rs"]
 mod clients;
+mod guards;
 #[path = "../harness/mod.rs"]
 mod harness;
 

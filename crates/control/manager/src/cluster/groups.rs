@@ -30,6 +30,13 @@ impl Serving<'_> {
     }
 }
 
+/// Whether those of a leader's voters that count are a majority.
+pub(super) fn is_majority(voters: &[ReplicaId], counts: impl Fn(&ReplicaId) -> bool) -> bool {
+    let count = |among: usize| voters.iter().take(among).filter(|voter| counts(voter)).count();
+    // Of four voters, the two that stay come first. They are a majority of the old three and of the new.
+    2 * count(voters.len()) > voters.len() || count(REPLICAS - 1) == REPLICAS - 1
+}
+
 impl Cluster {
     /// Whether the member's disk has been replaced. If that disk returns, the member is merely late.
     pub(super) fn is_lost(&self, member: &Member) -> bool {
@@ -46,8 +53,8 @@ impl Cluster {
         let claim = claims.filter(|claim| claim.leading.is_some()).max_by_key(|claim| claim.term)?;
         let report = claim.leading.as_ref()?;
         let in_sync = self.in_sync(record, report).count();
-        let votes = |voter: &&ReplicaId| {
-            record.members().filter(|member| member.replica == **voter).any(|member| {
+        let votes = |voter: &ReplicaId| {
+            record.members().filter(|member| member.replica == *voter).any(|member| {
                 if report.in_sync.contains(voter) {
                     !self.is_lost(member)
                 } else {
@@ -55,10 +62,7 @@ impl Cluster {
                 }
             })
         };
-        // Of four voters, the two that stay come first. They are a majority of the old three and of the new.
-        let has_majority = 2 * report.voters.iter().filter(votes).count() > report.voters.len()
-            || report.voters.iter().take(REPLICAS - 1).filter(votes).count() == REPLICAS - 1;
-        has_majority.then_some(Serving { leader: claim.replica.node, report, in_sync })
+        is_majority(&report.voters, votes).then_some(Serving { leader: claim.replica.node, report, in_sync })
     }
 
     /// A voter that is behind because it is full still helps its leader to commit all but writes,

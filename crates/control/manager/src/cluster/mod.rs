@@ -25,12 +25,15 @@ mod reserve;
 mod space;
 mod staleness;
 mod status;
+mod stop_check;
 mod stuck;
 mod succession;
 mod timelines;
+mod usage;
 mod views;
 mod volumes;
 mod waiting;
+mod warnings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -50,6 +53,7 @@ use self::staleness::Staleness;
 pub(crate) use self::status::{plural, roughly};
 pub use self::timelines::Timeline;
 use self::timelines::Timelines;
+use self::usage::Usage;
 
 /// The operator's settings.
 #[derive(Clone, Copy, Debug)]
@@ -94,6 +98,7 @@ struct Volume {
     chunks: Vec<ChunkRecord>,
     /// The latest epoch that any of its replicas has reported. It is not stored.
     reported_epoch: Epoch,
+    usage: Usage,
 }
 
 /// All that the active manager knows.
@@ -227,7 +232,8 @@ impl Cluster {
         if old.as_ref().is_some_and(|old| old.record.size_bytes < record.size_bytes) {
             self.staleness.unconfirmed.insert(id, self.revision);
         }
-        let (chunks, reported_epoch) = old.map(|old| (old.chunks, old.reported_epoch)).unwrap_or_default();
+        let (chunks, reported_epoch, usage) =
+            old.map(|old| (old.chunks, old.reported_epoch, old.usage)).unwrap_or_default();
         // Every replica keeps a copy of the record.
         for (index, chunk) in (0..).zip(&chunks) {
             for node in chunk.members().map(|member| member.replica.node) {
@@ -236,7 +242,7 @@ impl Cluster {
                 self.news.insert(Topic::NodeSpec(node));
             }
         }
-        self.volumes.insert(id, Volume { record, chunks, reported_epoch });
+        self.volumes.insert(id, Volume { record, chunks, reported_epoch, usage });
         self.news.insert(Topic::Layout(id));
     }
 

@@ -124,6 +124,11 @@ impl Node {
         self.targeted.values().sum::<usize>() - self.load()
     }
 
+    /// Whether it has replicas that the operator wants elsewhere.
+    pub fn is_draining(&self) -> bool {
+        self.record.admin_state != AdminState::Serve && !self.chunks.is_empty()
+    }
+
     /// Whether it has left the cluster. Its record stays, so that its disk is recognised if it returns.
     pub fn is_removed(&self) -> bool {
         self.record.admin_state == AdminState::Leave && self.chunks.is_empty()
@@ -259,6 +264,7 @@ impl Cluster {
         node.heard = Some(heard);
         self.note_handovers(now, served);
         self.note_epochs(id, &changed);
+        self.note_usage(id, &changed);
         for chunk in chunks {
             self.review(id, chunk);
             self.note_stuck_members(now, chunk);
@@ -273,7 +279,10 @@ impl Cluster {
     /// Drains a node, removes it, or puts it back to work.
     pub fn set_admin_state(&self, id: NodeId, admin_state: AdminState) -> Result<Vec<Change>, Rejection> {
         let node = self.node(id)?;
-        if admin_state != AdminState::Serve && !node.chunks.is_empty() && !self.can_spare(id, |_| true) {
+        // An empty node may be the only place for the replicas of one that drains.
+        let is_needed = !node.chunks.is_empty()
+            || node.record.admin_state == AdminState::Serve && self.nodes.values().any(Node::is_draining);
+        if admin_state != AdminState::Serve && is_needed && !self.can_spare(id, |_| true) {
             return Err(Rejection::Indispensable(id));
         }
         Ok(vec![Change::Node(id, NodeRecord { admin_state, ..node.record.clone() })])

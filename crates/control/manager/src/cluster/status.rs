@@ -14,7 +14,7 @@ use super::{Cluster, waiting};
 
 /// How many sentences of one kind fit on a screen beside the others.
 const SENTENCES: usize = 4;
-const MAKE_ROOM: &str = "trim, delete volumes or add nodes";
+pub(super) const MAKE_ROOM: &str = "trim, delete volumes or add nodes";
 
 impl Cluster {
     /// The cluster on one screen. This walks every chunk.
@@ -51,10 +51,15 @@ impl Cluster {
             volumes: self.volumes.len(),
             capacity_bytes: live().map(|heard| heard.report.capacity_bytes).fold(0, u64::saturating_add),
             used_bytes: live().map(|heard| heard.report.used_bytes).fold(0, u64::saturating_add),
+            promised_bytes: self
+                .volumes
+                .values()
+                .map(|it| it.record.size_bytes * REPLICAS as u64)
+                .fold(0, u64::saturating_add),
             copy_bytes_left: findings.copy_bytes_left,
             repair: None,
             problems,
-            warnings: self.durability_warning().into_iter().chain(self.space_warnings(now)).collect(),
+            warnings: self.warnings(now),
             waiting: waiting::awaited_nodes(&findings),
         };
         self.add_metadata_problem(now, &mut status);
@@ -204,7 +209,7 @@ impl Cluster {
 
     fn is_troubled(&self, now: Time, node: &Node) -> bool {
         node.live(now).is_none()
-            || is_draining(node)
+            || node.is_draining()
             || node.is_full(now)
             || node.lost() > 0
             || self.does_no_work(now, node)
@@ -241,7 +246,7 @@ impl Cluster {
     fn explain_node(&self, assessment: &Assessment, id: NodeId, node: &Node) -> String {
         let replicas = plural(node.chunks.len(), "replica");
         let Some(downtime) = self.downtime(assessment.now, node) else {
-            return if is_draining(node) {
+            return if node.is_draining() {
                 format!("Node {id} is draining, with {replicas} left.")
             } else if self.does_no_work(assessment.now, node) {
                 self.explain_stuck_node(assessment.now, id, node)
@@ -275,35 +280,13 @@ impl Cluster {
             format!("{down}; its {replicas} will be rebuilt elsewhere in {}.", roughly(wait))
         }
     }
-
-    fn durability_warning(&self) -> Option<String> {
-        let volatile = self.nodes.iter().filter(|(_, node)| !node.is_removed() && node.is_volatile());
-        let volatile: BTreeSet<_> = volatile.map(|(&id, _)| id).collect();
-        let nodes = (!volatile.is_empty()).then(|| name_some_nodes(&volatile))?;
-        Some(format!(
-            "Writes are not durable on {nodes}: a store in memory is lost when its machine stops. For data that \
-             matters, set `data` to a disk."
-        ))
-    }
-
-    /// The fullest nodes first. One that is full already is a problem instead.
-    fn space_warnings(&self, now: Time) -> Vec<String> {
-        let filling = self.nodes.iter().filter(|(_, node)| !node.is_removed() && !node.is_full(now));
-        let mut filling: Vec<_> =
-            filling.filter_map(|(id, node)| Some((Reverse(node.nearly_full_percent(now)?), id))).collect();
-        filling.sort();
-        abridge(filling.into_iter(), |(Reverse(percent), id)| {
-            format!("Node {id} has used {percent}% of its space for writes; {MAKE_ROOM} before it is full.")
-        })
-    }
-}
-
-fn is_draining(node: &Node) -> bool {
-    node.record.admin_state != AdminState::Serve && !node.chunks.is_empty()
 }
 
 /// A sentence for each of the first few subjects, and one that counts the rest.
-fn abridge<T>(mut subjects: impl Iterator<Item = T>, sentence: impl Fn(T) -> String) -> Vec<String> {
+pub(super) fn abridge<T>(
+    mut subjects: impl Iterator<Item = T>,
+    sentence: impl Fn(T) -> String,
+) -> Vec<String> {
     let mut kept: Vec<_> = subjects.by_ref().take(SENTENCES).map(sentence).collect();
     match subjects.count() {
         0 => {}

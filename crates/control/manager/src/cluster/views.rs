@@ -66,6 +66,7 @@ impl Cluster {
             id,
             size: record.size_bytes,
             chunk_size: record.chunk_bytes,
+            used_bytes: self.volumes[&id].usage.bytes(),
             limits: record.limits,
             limits_revision: record.limits_revision,
             epoch: record.epoch,

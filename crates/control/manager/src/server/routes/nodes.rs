@@ -1,21 +1,33 @@
 //! Nodes, for operators and for the nodes themselves.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query};
+use axum::http::StatusCode;
 use axum::{Extension, Json};
-use parvol_api::{AdminState, Heartbeat, NodeSeen, NodeView, Rejection, Reserve, WatchCursor};
+use parvol_api::{
+    AdminState, HEARTBEAT, Heartbeat, NodeSeen, NodeView, Rejection, Reserve, StopCheck, WatchCursor,
+};
 use parvol_types::NodeId;
 use parvol_types::limits::MAX_CONTROL_BYTES;
+use serde::Deserialize;
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Active, Answer, Routes, garbled, json, pack, unpack};
+use super::{Active, Answer, Routes, failure, garbled, json, pack, unpack};
 use crate::cluster::{Cluster, Topic};
 use crate::server::access::Caller;
+
+/// How long `ok-to-stop` waits for a node to report. One that has not by then does not count.
+const FRESH_REPORTS: Duration = HEARTBEAT.saturating_mul(2);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_nodes))
         .routes(routes!(show_node))
+        .routes(routes!(ok_to_stop))
         .routes(routes!(set_admin_state))
         .routes(routes!(set_reserve))
         .routes(routes!(trust))
@@ -34,6 +46,36 @@ async fn list_nodes(active: Active) -> Answer {
     responses((status = OK, body = NodeView)))]
 async fn show_node(active: Active, Path(id): Path<NodeId>) -> Answer {
     json(active.informed()?.0.read(|cluster, now| cluster.node_view(now, id))?)
+}
+
+#[derive(Deserialize, IntoParams)]
+struct Stopping {
+    /// Their ids, with commas between them.
+    nodes: String,
+}
+
+/// Whether these nodes can be stopped together without stalling a chunk
+///
+/// It goes by reports that come after the request, so the answer takes a second or two.
+#[utoipa::path(get, path = "/v1/ok-to-stop", tag = "nodes", params(Stopping),
+    responses((status = OK, body = StopCheck)))]
+async fn ok_to_stop(active: Active, Query(stopping): Query<Stopping>) -> Answer {
+    let ids = stopping.nodes.split(',').map(|id| id.parse().map(NodeId));
+    let Ok(ids) = ids.collect::<Result<BTreeSet<_>, _>>() else {
+        return Ok(failure(
+            StatusCode::BAD_REQUEST,
+            "`nodes` must be ids with commas between them, such as 3,4",
+        ));
+    };
+    let active = active.current()?;
+    let asked = active.0.read(|_, now| now);
+    while active
+        .0
+        .read(|cluster, now| now - asked < FRESH_REPORTS && !cluster.has_heard_around(now, asked, &ids))
+    {
+        tokio::time::sleep(HEARTBEAT / 20).await;
+    }
+    json(active.block(move |it| Ok(it.read(|cluster, now| cluster.check_stop(now, asked, &ids))?)).await?)
 }
 
 /// Drain a node, remove it, or put it back to work

@@ -1,0 +1,124 @@
+//! What keeps an operator from a mistake: `ok-to-stop`, the refusal of a drain, warnings, and the figures of space.
+
+mod world;
+
+use std::time::Duration;
+
+use parvol_api::{AdminState, Location, Rejection, StopCheck};
+use parvol_types::NodeId;
+use parvol_types::limits::GIB;
+use world::{World, location};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn with_volume(nodes: u32, chunks: u64) -> World {
+    let mut world = World::new(nodes);
+    world.create("db", chunks).unwrap();
+    world.settle();
+    world
+}
+
+/// Asks, and lets the nodes that are up report.
+fn check_stop(world: &mut World, ids: &[u32]) -> StopCheck {
+    world.pass(SECOND);
+    world.cluster.check_stop(world.now, world.now, &ids.iter().copied().map(NodeId).collect()).unwrap()
+}
+
+fn set_admin_state(world: &mut World, id: u32, state: AdminState) -> Result<(), Rejection> {
+    world.decide(|cluster, _| cluster.set_admin_state(NodeId(id), state))
+}
+
+#[test]
+fn nodes_may_stop_together_only_if_they_share_no_chunk() {
+    let mut world = with_volume(9, 4);
+    let chunks = world.chunks("db");
+    for (a, b) in (1..=9).flat_map(|a| (1..a).map(move |b| (a, b))) {
+        let shared =
+            chunks.iter().filter(|it| [a, b].iter().all(|&id| it.replicas.contains(&NodeId(id)))).count();
+        let check = check_stop(&mut world, &[a, b]);
+        assert_eq!((check.ok, check.chunks, check.shared_chunks), (shared == 0, shared, shared));
+    }
+    let unknown = world.cluster.check_stop(world.now, world.now, &[NodeId(10)].into());
+    assert_eq!(unknown, Err(Rejection::NoSuchNode(NodeId(10))));
+}
+
+#[test]
+fn a_replica_that_has_just_died_or_is_untrusted_behind_or_full_does_not_count() {
+    let faults: [fn(&mut world::Node, bool); 4] = [
+        |node, is_on| node.up = !is_on,
+        |node, is_on| node.untrusted = is_on,
+        |node, is_on| node.hung = is_on,
+        |node, is_on| node.full = is_on,
+    ];
+    for set_fault in faults {
+        let mut world = with_volume(3, 3);
+        set_fault(world.node(3), true);
+        let check = check_stop(&mut world, &[1]);
+        assert_eq!((check.ok, check.chunks, check.shared_chunks), (false, 3, 0));
+        assert_eq!((check.volumes, check.unready), (vec!["db".into()], vec![NodeId(3)]));
+        assert!(check_stop(&mut world, &[3]).ok, "the node that is no help may go");
+        set_fault(world.node(3), false);
+        assert!(check_stop(&mut world, &[1]).ok);
+    }
+}
+
+#[test]
+fn a_chunk_that_is_moving_needs_a_majority_before_the_move_and_after_it() {
+    let mut world = with_volume(4, 1);
+    let [leaving, staying, _] = Vec::from_iter(world.chunks("db")[0].replicas.iter().map(|it| it.0))[..]
+    else {
+        panic!("a chunk has three replicas");
+    };
+    world.copying = false;
+    set_admin_state(&mut world, leaving, AdminState::Drain).unwrap();
+    world.settle();
+    let new =
+        (1..=4).find(|&id| id != leaving && !world.chunks("db")[0].in_sync.contains(&NodeId(id))).unwrap();
+    for (ids, ok) in
+        [([leaving, new], true), ([leaving, staying], false), ([staying, new], false), ([staying; 2], true)]
+    {
+        assert_eq!(check_stop(&mut world, &ids).ok, ok, "{ids:?}");
+    }
+}
+
+#[test]
+fn the_empty_disk_that_a_drain_depends_on_cannot_be_drained_too() {
+    let mut world = with_volume(3, 1);
+    world.add(4, Location { host: "host-3".into(), ..location(4, None) }, 4000 * GIB);
+    set_admin_state(&mut world, 3, AdminState::Drain).unwrap();
+    assert_eq!(set_admin_state(&mut world, 4, AdminState::Drain), Err(Rejection::Indispensable(NodeId(4))));
+    world.settle();
+    assert_eq!(world.chunks("db")[0].replicas, [1, 2, 4].map(NodeId));
+    set_admin_state(&mut world, 3, AdminState::Leave).unwrap();
+}
+
+#[test]
+fn status_warns_while_the_serving_nodes_are_in_two_racks() {
+    let warns = |world: &World| world.status().warnings.iter().any(|it| it.contains("only two racks"));
+    assert!(!warns(&World::new(2)) && !warns(&World::in_racks(1, 3)));
+    let mut world = World::in_racks(2, 2);
+    assert!(warns(&world));
+    world.add_rack(2, 1);
+    assert!(!warns(&world));
+    set_admin_state(&mut world, 5, AdminState::Drain).unwrap();
+    assert!(warns(&world));
+}
+
+#[test]
+fn used_space_follows_writes_and_trims_through_failures_moves_and_growth() {
+    let mut world = with_volume(4, 2);
+    let used = |world: &mut World| {
+        world.pass_slowly(5 * SECOND);
+        world.cluster.volume_summaries(world.now)[0].used_bytes
+    };
+    assert_eq!((used(&mut world), world.status().promised_bytes), (0, 60 * GIB));
+    assert!(world.write("db", 0, 3 * GIB) && world.write("db", 1, GIB));
+    assert_eq!(used(&mut world), 4 * GIB);
+    let leader = world.chunks("db")[0].leader.unwrap().0;
+    world.node(leader).up = false;
+    set_admin_state(&mut world, leader, AdminState::Leave).unwrap();
+    assert_eq!(used(&mut world), 4 * GIB);
+    world.decide(|cluster, now| cluster.resize(now, "db", 30 * GIB)).unwrap();
+    world.trim("db", 0);
+    assert_eq!((used(&mut world), world.status().promised_bytes), (GIB, 90 * GIB));
+}
