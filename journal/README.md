@@ -11,6 +11,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [recovery.md](recovery.md): a new leader chooses a lineage, not a value for each hole.
 - [space-in-the-protocol.md](space-in-the-protocol.md): a write gets a slot only when a majority has room, and what a full replica can still do.
 - [restored-disks.md](restored-disks.md): only a process that has run without a break counts, unless the owner vouches for it.
+- [evidence-of-a-restore.md](evidence-of-a-restore.md): how nodes show a gateway or a manager that it was restored, where a partition shows nothing.
 - [restore-review.md](restore-review.md): an independent review of the rule for restored disks, and why a manager stores each vouch's term.
 - [look-behind.md](look-behind.md): how an entry says which earlier ones it must wait for.
 
@@ -261,7 +262,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [264](bugs/264-long-wait-outlives-a-vouch.md): A wait for votes that had grown to minutes outlived a vouch.
 - [265](bugs/265-one-peer-hides-a-restore.md): One peer that notices nothing hides a node's restore.
 - [266](bugs/266-nodes-restored-together.md): Two nodes that are restored together prove each other.
-- [267](bugs/267-restored-gateway-and-manager.md): A gateway whose manager does not notice its restore vouches with old knowledge.
+- [267](bugs/267-restored-gateway-and-manager.md): A gateway whose manager did not notice its restore vouched with old knowledge.
+- [280](bugs/280-new-node-restored-with-its-manager.md): A new node that was restored together with the manager was trusted.
 - [268](bugs/268-restored-leader-ignores-its-follower.md): A restored leader ignored the follower that held what it had forgotten.
 - [250](bugs/250-scrub-starts-over.md): A node that restarted every few days never scrubbed its last chunks.
 - [139](bugs/139-metrics-after-a-pause.md): Just after a pause, a node's metrics said that it could vote.

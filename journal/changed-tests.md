@@ -704,3 +704,13 @@ A second review read that code. It found the old test lucky but not wrong, so th
 |---|---|---|
 | `a_grant_lets_an_attachment_reconnect_and_fail_over_with_no_manager` | It stalled once, when it stopped a node 200 ms after the last had restarted. It now waits for that one's readmission. | The old test asked for more than C9 promises. The new one is as strict. |
 | The node scenarios' stand-in for a manager | It echoes a new node's first contact, also while a test has stopped it. | No assertion changed, but it could hide a fault against C12. It should obey those switches, and a manager that dies before it confirms needs a test. Neither is done. |
+
+## A restored gateway between two queries
+`known_issue_a_gateway_that_is_restored_between_two_queries_vouches` restored a machine in no time, with no ping in between, and reset its connections by hand so that its node would be untrusted.
+Nothing that still runs can tell that from the same reset with no restore and no write, after which C9 wants the vouch. So it lay inside C8's exception, and no fix could pass it.
+`restored_owners.rs` has three cases in its place: one real ping and no reset, with either clock, and the same reset after 2 s. Another test demands service after the reset alone.
+The other two tests of bug 267 moved there with their faults. All now also switch off the first life's gateway and manager, set their clocks back, and check the data once the lost node returns.
+
+The scenarios' stand-in for the manager confirmed new nodes while it was meant to be down, cut off from them, or while they were paused. It no longer does, and its sessions are the real manager's code.
+
+The known issue of bug 265 with two writes for one slot depended on which connection the leader read first. It now tries the fourth write on each.

@@ -67,11 +67,11 @@ A second review found two more holes in the fix of bug 135 ([240](bugs/240-repea
 
 ## What else remains
 
-Each needs a restore with memory that the machine's own clock does not show. The first three were written down as limits, from reading. A scenario then reproduced each,
+Each needs a restore with memory that the machine's own clock does not show. They were written down as limits, from reading. A scenario then reproduced each,
 and none falls under C8's exception, so they are open bugs.
 
 - **One peer that notices nothing hides a restore** ([265](bugs/265-one-peer-hides-a-restore.md)).
 - **Nodes that are restored together prove each other** ([266](bugs/266-nodes-restored-together.md)).
-- **"Armed" rests on the session alone** ([267](bugs/267-restored-gateway-and-manager.md)).
-- **A node that is restored to the millisecond in which it was new** is trusted if the active manager is restored with it ([260](bugs/260-new-node-restored-beside-a-stranger.md)),
-  and the first peer to answer has restarted since, or never heard from it.
+
+[Cookies](evidence-of-a-restore.md) have since closed two more: "armed" rested on the session alone ([267](bugs/267-restored-gateway-and-manager.md)), and a new node
+was trusted if the manager was restored with it ([280](bugs/280-new-node-restored-with-its-manager.md)).

@@ -10,7 +10,7 @@ A restore ends the owner's session because its token has been used since, or bec
 The manager, whose clock did show the gap, kept a token for ever.
 
 ## Fix
-The manager also ends a session after 5 s without a query. The gateway then needs a new answer from each chunk before it vouches. What remains is a restore within those 5 s with no query in between, which is part of [bug 267](267-restored-gateway-and-manager.md).
+The manager also ends a session after 5 s without a query. The gateway then needs a new answer from each chunk before it vouches. A restore within those 5 s with no query in between was part of [bug 267](267-restored-gateway-and-manager.md).
 
 ## Test
 `a_restored_gateway_cannot_vouch_although_its_session_token_is_unused` in `sim/tests/rollbacks.rs`, which read stale data before the fix. Seeds play it as `Rollback::MemoryAndGateways`.

@@ -27,7 +27,7 @@ C9 makes them serve in that case, and C8 forbids a timeout to tell the two apart
 | A node is untrusted when any peer resets a connection | One crash would leave all three untrusted (C9). |
 | One witness for each term, and an election to change it | No slot gets two entries. But A and C elect without the write, so it is lost all the same, and a follower's failure costs an election. |
 | After losing a peer, a node admits nothing and votes for nobody until an owner has answered a challenge | It would close the first scenario only. A chunk with no owner could not be repaired. |
-| A counter that the hypervisor raises at each restore, such as a generation id | Exact where there is one. It would close 266 and 267 too, and is the one to build. |
+| A counter that the hypervisor raises at each restore, such as a generation id | Exact where there is one. It would close 266 too, and is the one to build. |
 
 ## What to do
 Boot a restored machine. Or leave it off for 5 s while its peers run.

@@ -1,33 +1,21 @@
-# 267. A gateway whose manager does not notice its restore vouches with old knowledge
-
-**This bug is open.**
+# 267. A gateway whose manager did not notice its restore vouched with old knowledge
 
 ## How it showed
-By reading, and then in two scenarios. One machine runs B and the gateway. After a snapshot of it, a write is committed on A and B, and C misses it. A is lost, and the machine is
-resumed with its memory and its clock. C notices, so B is untrusted. But the gateway vouches for B and C, and reads the old data. Its session with the manager has survived, in one of two ways:
+By reading, and then in scenarios. One machine runs B and the gateway. After a snapshot of it, a write is committed on A and B, and C misses it. A is lost, and the machine is
+resumed with its memory. C notices, so B is untrusted. But the gateway vouched for B and C, and read the old data. Its session with the manager had survived, in one of two ways:
 
-- The active manager was restored with it. The snapshot can then be of any age.
-- No query has used the snapshot's token, and it is under 5 s old. This is what [bug 150](150-restored-gateway-vouches.md) left.
+- The active manager was restored with it. The snapshot could then be of any age.
+- No query had used the snapshot's token, and it was under 5 s old. This is what [bug 150](150-restored-gateway-vouches.md) left.
 
-Nothing is left that knows of the write. Still this is more than C8 excepts: a peer did notice, and without the vouch the chunk would have waited for A.
+It was in no release.
 
 ## Cause
-A chunk stays armed for as long as the session lasts, so the manager is the gateway's only witness.
+A chunk stays armed for as long as the session lasts, so the manager was the gateway's only witness. What C had noticed went no further than B's trust.
 
-## Why no rule was built
-C sees its connections to that machine break, and B return untrusted. It sees the same when it has been cut off for a while and A has died, and then the vouch is right and C7 wants it.
-These were judged on paper.
-
-| Option | Verdict |
-|---|---|
-| A vouch needs an unbroken connection to a voter | It ends vouching after a power cut of the nodes, or a partition. Clients' connections would need pings and leases, and the 5 s would remain. |
-| No vouch for a replica on the host of both the gateway and the manager | It closes the first way only, and only for one machine. Three machines that run everything would often lose vouching. |
-| Nodes' reports carry tokens too, and a manager that is shown one that it never gave ends all sessions | It closes the first way, if a confirmation also waits for a fresh report of each voter. It costs no availability, but is a second session protocol. |
-| A hypervisor's counter | As in [bug 265](265-one-peer-hides-a-restore.md). |
-
-## What to do
-Boot a restored machine.
+## Fix
+Pings and the manager's replies carry [cookies](../evidence-of-a-restore.md), which a node keeps and shows back. A process that is shown one of another life, or that its clock has
+fallen behind, knows that its machine was set back. The manager then ends the sessions of that machine. The gateway passes on what the replicas' nodes know, so no vouch can outrun it.
 
 ## Test
-The two `known_issue_a_gateway_that_is_restored_...` in `node/tests/scenarios/unnoticed_restores.rs`. They run the shipping nodes and client beside a stand-in for the manager, which keeps
-the token as the real one does. A third test shows that the chunk waits if that token has moved on.
+`node/tests/scenarios/restored_owners.rs` has ten ways to restore the machine, each with and without the nodes' own reports. Each of five planted faults makes some of them read
+old data. `manager/tests/set_backs.rs` has the real manager's part, and `types/src/set_back/tests.rs` every order of seven harmless events, none of which is taken for a restore.

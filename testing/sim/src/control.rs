@@ -276,6 +276,9 @@ impl Control {
                 Some(HeartbeatReply::Resend) => self.hear(now, running.reporter.complete(beat)),
                 heard => heard,
             };
+            if let Some(HeartbeatReply::Current(Some(cookie))) = heard {
+                running.node.call(move |node, _| node.keep_cookie(cookie));
+            }
             running.is_superseded |= heard == Some(HeartbeatReply::Superseded);
             let is_refused = matches!(heard, Some(HeartbeatReply::Duplicate(_) | HeartbeatReply::Wait(_)));
             assert!(!is_refused, "node {} has one address, so it is no duplicate", machine.id);

@@ -16,6 +16,7 @@ pub use buffer::{ALIGN_BYTES, Buffer};
 pub use disk::{Completion, Disk, DiskOp, is_out_of_space};
 pub use linux::{
     AllocationError, Blocks, ByteCount, DetachedSocket, DirectDisk, OpenError, Outbox, Polling, Reactor,
-    SharedMemory, Sockets, Waker, Watched, block_stop_signals, now, shut_down_file_system, volatile_backing,
+    SharedMemory, Sockets, Waker, Watched, block_stop_signals, boot_id, now, shut_down_file_system,
+    volatile_backing,
 };
 pub use net::{Conn, Framing, Net, NetEvent, Remote, Scan};

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::meters::NodeMeters;
+use crate::set_back::Testimony;
 use crate::{
     ChunkId, ClusterId, DiskId, Epoch, Index, MetadataVersion, NodeId, ReplicaId, ServerId, Term, TrustId,
     VolumeId,
@@ -176,6 +177,8 @@ pub struct NodeReport {
     pub is_isolated: bool,
     /// Whether its first replicas have yet to take part in their groups.
     pub newness: Newness,
+    /// Its own, and while it is new those of the peers that have answered it.
+    pub testimonies: Vec<Testimony>,
     /// What it has done since it started.
     pub counters: NodeCounters,
     /// How that went.

@@ -62,6 +62,8 @@ newtypes! {
     NodeId(u32);
     /// Drawn at random by a server's process, and shared by the nodes that it runs.
     ServerId(u64);
+    /// One boot of a machine. Its processes share a clock, and a snapshot of it holds them all.
+    BootId(u64);
     /// A volume. It is counted from a random [`TimelineId`], so it is not used twice even if the
     /// metadata is restored from a backup.
     VolumeId(u64);

@@ -2,14 +2,19 @@
 //!
 //! The queries form a *session*. Each reply carries a token that the manager keeps only in memory and that the
 //! next query must show. So a session ends if either side restarts or is restored from a snapshot, or if another
-//! manager answers, whatever connections and proxies lie between the two.
+//! manager answers, whatever connections and proxies lie between the two. If the two were restored together, or between
+//! two queries, it ends on the [testimony](crate::set_back) of the nodes.
+
+mod sessions;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::sessions::Sessions;
 use crate::control::Target;
-use crate::{Epoch, Term};
+use crate::set_back::Testimony;
+use crate::{BootId, Epoch, Term};
 
 /// Either side ends a session if two exchanges in a row span this long by its own clock. The other side could have been
 /// snapshotted and restored in between, together with its clock.
@@ -32,6 +37,10 @@ pub struct OwnerQuery {
     pub chunks: Vec<u32>,
     /// The term of each vouch that is about to be sent, for the manager to store. At most `TRANSACTION_OPS`.
     pub floors: Vec<(u32, Term)>,
+    /// The caller's.
+    pub machine: Option<BootId>,
+    /// What came with the identities of the replicas that it means to vouch for.
+    pub testimonies: Vec<Testimony>,
 }
 
 /// From the manager to an owner.
@@ -41,7 +50,8 @@ pub struct OwnerReply {
     pub epoch: Epoch,
     /// For the next query.
     pub token: SessionToken,
-    /// Whether the query showed the last token that this manager gave out for the volume.
+    /// Whether the query showed the last token that this manager gave out for the volume, and neither side is
+    /// known to have been set back since.
     pub is_continued: bool,
     /// The target of each chunk that was asked about, unless the manager cannot be sure of it.
     pub targets: Vec<(u32, Target)>,

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use parvol_types::freshness::{Freshness, Tick};
 use parvol_types::limits::{DISPLACED_TRUST_IDS, HELLO_TRUST_IDS};
 use parvol_types::request::{Applied, Command, Outcome, RequestError};
+use parvol_types::set_back::Testimony;
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, Term, TrustId, VolumeId,
@@ -189,6 +190,6 @@ pub enum ResponseBody {
     Pong,
     /// The chunk serves this owner.
     Checked(Box<ChunkStatus>),
-    /// The replica that answers.
-    Identity(Identity),
+    /// The replica that answers, and its node's testimony for the manager.
+    Identity(Identity, Box<Testimony>),
 }

@@ -18,6 +18,7 @@ use std::time::Duration;
 use parvol_tls::Grant;
 use parvol_types::control::{IoLimits, Layout, NodeCounters, NodeReport};
 use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MAX_NAME_BYTES};
+use parvol_types::set_back::Cookie;
 use parvol_types::text::escape;
 use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, NodeId, ReplicaId, VolumeId};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -99,8 +100,8 @@ pub struct Heartbeat {
 /// Answers a [`Heartbeat`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HeartbeatReply {
-    /// The manager knows this version of the replicas.
-    Current,
+    /// The manager knows this version of the replicas. The node keeps the cookie.
+    Current(Option<Cookie>),
     /// It does not know the version that the changes are from: send a complete report.
     Resend,
     /// Another copy of this disk has run as the node since, so this one may lack acknowledged writes. It

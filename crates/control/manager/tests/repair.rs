@@ -350,12 +350,12 @@ fn a_copy_of_a_disk_is_refused_while_another_runs_or_once_another_has_run() {
     };
     let (second, other_disk) = (TrustId(2222), DiskId(3333));
     assert_eq!(hear(disk, second, 9, true), HeartbeatReply::Duplicate(world::location(1, None).address));
-    assert_eq!(hear(disk, second, 9, false), HeartbeatReply::Current);
+    assert!(matches!(hear(disk, second, 9, false), HeartbeatReply::Current(_)));
     assert_eq!(hear(disk, first, 1, false), HeartbeatReply::Superseded);
     // Running on another disk in between neither hides that, nor counts against the latest copy.
-    assert_eq!(hear(other_disk, TrustId(4444), 1, false), HeartbeatReply::Current);
+    assert!(matches!(hear(other_disk, TrustId(4444), 1, false), HeartbeatReply::Current(_)));
     assert_eq!(hear(disk, first, 1, false), HeartbeatReply::Superseded);
-    assert_eq!(hear(disk, second, 1, false), HeartbeatReply::Current);
+    assert!(matches!(hear(disk, second, 1, false), HeartbeatReply::Current(_)));
 }
 
 /// The world checks every order on the way. Disks are swapped only while the others hold all the data.
@@ -525,7 +525,7 @@ fn status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_sa
         beat.report.replicas[0].leading = None;
         let newest = &mut beat.report.replicas[0].newest;
         (newest.voter_serial, newest.is_replacing) = (successor.serial, true);
-        assert_eq!(ask(world, &beat), HeartbeatReply::Current);
+        assert!(matches!(ask(world, &beat), HeartbeatReply::Current(_)));
     };
     // Only the new disk has the promotion, and node 1 has gone on to a later term without it.
     let mut beat = world.heartbeat(rebuilt);
@@ -536,7 +536,7 @@ fn status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_sa
 
     let new = std::mem::replace(&mut world.node(2).disk, old);
     let on_old_disk = world::heartbeat(rebuilt, world::location(2, None), world.node(2).disk.id);
-    assert_eq!(ask(&mut world, &on_old_disk), HeartbeatReply::Current);
+    assert!(matches!(ask(&mut world, &on_old_disk), HeartbeatReply::Current(_)));
     report_promotion(&mut world);
     assert_says(&world, &format!("waiting for node 3, or for disk {:016x} of node 2", new.id.0));
     assert_eq!(trust(&mut world), None);
@@ -757,7 +757,7 @@ fn a_new_disk_gets_its_share_although_the_replicas_of_the_old_one_were_stuck() {
     let beat = reporter.complete(beat);
     world.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
     let repair = world.cluster.repair(world.now);
-    assert_eq!((repair.len(), world.cluster.hear(world.now, beat)), (3, HeartbeatReply::Current));
+    assert!(matches!((repair.len(), world.cluster.hear(world.now, beat)), (3, HeartbeatReply::Current(_))));
     world.decide(|_, _| Ok(repair.clone())).unwrap();
     world.pass_slowly(3 * A_WHILE);
     assert_whole(&world);

@@ -261,7 +261,9 @@ fn a_node_cannot_make_the_manager_keep_ever_more_of_its_reports() {
         lie.report.replicas =
             (0..1024).map(|index| ReplicaReport { chunk: chunk(index), ..real.clone() }).collect();
         let refusal = world.cluster.admit(world.now, &lie).err();
-        refusal.is_none().then(|| assert_eq!(world.cluster.hear(world.now, lie), HeartbeatReply::Current));
+        refusal
+            .is_none()
+            .then(|| assert!(matches!(world.cluster.hear(world.now, lie), HeartbeatReply::Current(_))));
         refusal
     });
     assert!(refusal.is_some_and(|it| it.to_string().contains("more than a node can have")));
@@ -311,7 +313,7 @@ fn only_a_new_nodes_first_contact_is_confirmed_and_only_at_once() {
             let mut beat = world.heartbeat(NodeId(1));
             (beat.report.newness, beat.report.replicas) =
                 (newness, later.heartbeat(NodeId(1)).report.replicas);
-            assert_eq!(world.cluster.hear(world.now, beat), HeartbeatReply::Current);
+            assert!(matches!(world.cluster.hear(world.now, beat), HeartbeatReply::Current(_)));
         }
         let node_spec = world.cluster.node_spec(NodeId(1), 0).unwrap();
         assert_eq!((node_spec.contact, node_spec.is_first), (Some(7), is_first), "after {earlier:?}");

@@ -5,9 +5,9 @@
 use std::time::Duration;
 
 use parvol_types::ownership::{OwnerQuery, OwnerReply, SESSION_LAPSE, SessionToken};
-use parvol_types::{Epoch, Term, Time};
+use parvol_types::{BootId, Epoch, Time};
 
-/// A restore of either side goes unnoticed only if no query has passed since its snapshot.
+/// The tokens show a restore of one side once a query has passed since its snapshot.
 const QUERY_EVERY: Duration = Duration::from_secs(1);
 /// The pause after a query that failed, or whose reply named another owner.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -23,6 +23,7 @@ pub(crate) enum Continuity {
 
 #[derive(Debug)]
 pub(crate) struct ManagerSession {
+    pub machine: Option<BootId>,
     epoch: Epoch,
     /// The last reply's token, and when its query was made. Showing a token uses it up.
     token: Option<(SessionToken, Time)>,
@@ -34,7 +35,8 @@ pub(crate) struct ManagerSession {
 
 impl ManagerSession {
     pub fn new(epoch: Epoch) -> Self {
-        Self { epoch, token: None, asked_at: None, routine_at: Time::default(), urgent_at: Time::default() }
+        let (routine_at, urgent_at) = Default::default();
+        Self { machine: None, epoch, token: None, asked_at: None, routine_at, urgent_at }
     }
 
     /// When the next query is due. `None` while one is unanswered.
@@ -42,21 +44,10 @@ impl ManagerSession {
         self.asked_at.is_none().then_some(if wants_confirmation { self.urgent_at } else { self.routine_at })
     }
 
-    pub fn query(
-        &mut self,
-        now: Time,
-        wants_confirmation: bool,
-        chunks: Vec<u32>,
-        floors: Vec<(u32, Term)>,
-    ) -> OwnerQuery {
+    pub fn query(&mut self, now: Time, wants_confirmation: bool) -> OwnerQuery {
         self.asked_at = Some(now);
-        OwnerQuery {
-            epoch: self.epoch,
-            token: self.token.map(|(token, _)| token),
-            wants_confirmation,
-            chunks,
-            floors,
-        }
+        let (epoch, machine, token) = (self.epoch, self.machine, self.token.map(|(token, _)| token));
+        OwnerQuery { epoch, machine, token, wants_confirmation, ..OwnerQuery::default() }
     }
 
     pub fn answered(&mut self, now: Time, reply: Option<&OwnerReply>) -> Continuity {

@@ -11,6 +11,8 @@ pub enum Fault {
     VouchWithoutFloor,
     /// A chunk stays armed when the session with the manager breaks.
     VouchUnarmed,
+    /// An owner does not pass on to the manager what the replicas' nodes know of set-backs.
+    VouchWithoutTestimony,
     /// A duplicate's answer counts unless the chunk has applied a number that the owner has yet to issue.
     IgnoreFingerprints,
     /// An owner never compares the chunk's commands with its own.

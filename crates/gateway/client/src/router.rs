@@ -292,8 +292,13 @@ impl Router {
             return self.probe_answered(now, net, node, chunk, &answer);
         }
         if tag & IDENTIFY_TAG != 0 {
-            let identity =
-                if let Ok(ResponseBody::Identity(identity)) = answer { Some(identity) } else { None };
+            let identity = match answer {
+                Ok(ResponseBody::Identity(identity, _)) if planted!(self, VouchWithoutTestimony) => {
+                    Some((identity, Default::default()))
+                }
+                Ok(ResponseBody::Identity(identity, testimony)) => Some((identity, *testimony)),
+                _ => None,
+            };
             return self.vouching.identified((tag & !IDENTIFY_TAG) as usize, node, identity);
         }
         let Some(call) = self.calls.get_mut(&CallId(tag)) else { return };

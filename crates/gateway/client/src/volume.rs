@@ -10,7 +10,7 @@ use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES,
 use parvol_types::meters::VolumeMeters;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::request::RequestError;
-use parvol_types::{Epoch, Time, TrafficClass};
+use parvol_types::{BootId, Epoch, Time, TrafficClass};
 use parvol_wire::{RequestBody, ResponseBody, Transport};
 use smallvec::{SmallVec, smallvec};
 use tracing::debug;
@@ -164,6 +164,12 @@ impl Volume {
         self.sessions.router.record = Some(CommandRecord::open(memory, self.sessions.epoch()));
     }
 
+    /// Names the machine that it runs on. If a node there learns of a set-back, this attachment vouches for no chunk
+    /// until that chunk has answered it again (C8).
+    pub fn set_machine(&mut self, machine: Option<BootId>) {
+        self.manager.machine = machine;
+    }
+
     /// Where the attachment stands.
     pub fn state(&self) -> State {
         self.stopped.unwrap_or(if self.takeover.is_complete() { State::Ready } else { State::Attaching })
@@ -235,8 +241,9 @@ impl Volume {
         self.manager_deadline().filter(|&due| due <= now)?;
         let wants_confirmation = self.wants_confirmation();
         self.is_confirming_takeover = self.takeover_awaits_manager();
-        let (chunks, floors) = self.sessions.router.vouching.begin_confirmation();
-        Some(self.manager.query(now, wants_confirmation, chunks, floors))
+        let mut query = self.manager.query(now, wants_confirmation);
+        self.sessions.router.vouching.begin_confirmation(&mut query);
+        Some(query)
     }
 
     /// Takes the reply to the last query, or `None` if the call failed. The volume then needs a step.

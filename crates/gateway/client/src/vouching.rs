@@ -7,8 +7,8 @@
 //! 1. A session with the manager begins.
 //! 2. The chunk's leader answers a *check*, which shows that no later owner has fenced the chunk. The chunk is
 //!    then *armed* until the session ends, because the manager would know of any takeover since.
-//! 3. The chunk stalls, and its replicas identify their present incarnations.
-//! 4. In the same session, the manager confirms the epoch and names the chunk's target.
+//! 3. The chunk stalls, and its replicas identify their present incarnations. Their nodes add what they know of set-backs.
+//! 4. Given that testimony, the manager goes on with the same session, and confirms the epoch and names the chunk's target.
 //! 5. The manager stores the vouch's term, below which no later owner takes an answer.
 //! 6. The replicas are sent the [`Vouch`], which is void for later incarnations.
 //!
@@ -20,7 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parvol_types::limits::{OWNER_QUERY_CHUNKS, TRANSACTION_OPS};
-use parvol_types::ownership::OwnerReply;
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::set_back::Testimony;
 use parvol_types::vouch::{Expected, Identity, Receipts, Vouch};
 use parvol_types::{Epoch, NodeId, Term, Time};
 use parvol_wire::{RequestBody, ResponseBody};
@@ -49,6 +50,7 @@ struct Chunk {
 struct Attempt {
     began: Time,
     identities: Vec<Identity>,
+    testimonies: Vec<Testimony>,
     stage: Stage,
     /// It passes from each attempt to the next.
     selection: Selection,
@@ -187,7 +189,8 @@ impl Vouching {
         }
         let stage = Stage::Identifying(reachable.clone());
         let selection = self.attempts.get(&chunk).map(|last| last.selection).unwrap_or_default();
-        self.attempts.insert(chunk, Attempt { began: now, identities: Vec::new(), stage, selection });
+        let (identities, testimonies) = Default::default();
+        self.attempts.insert(chunk, Attempt { began: now, identities, testimonies, stage, selection });
         reachable
     }
 
@@ -197,11 +200,14 @@ impl Vouching {
     }
 
     /// A node has said which replica of the chunk it holds, if any.
-    pub fn identified(&mut self, chunk: usize, node: NodeId, identity: Option<Identity>) {
+    pub fn identified(&mut self, chunk: usize, node: NodeId, answer: Option<(Identity, Testimony)>) {
         if let Some(attempt) = self.attempts.get_mut(&chunk)
             && matches!(&attempt.stage, Stage::Identifying(awaited) if awaited.contains(&node))
         {
-            attempt.identities.extend(identity.filter(|it| it.replica.node == node));
+            if let Some((identity, testimony)) = answer.filter(|(it, _)| it.replica.node == node) {
+                attempt.identities.push(identity);
+                attempt.testimonies.push(testimony);
+            }
             attempt.await_only(|&other| other != node);
         }
     }
@@ -211,13 +217,13 @@ impl Vouching {
         self.attempts.values().any(|attempt| matches!(attempt.stage, Stage::Identified | Stage::Confirmed(_)))
     }
 
-    /// The manager is about to be asked. Returns the chunks whose targets are wanted, and the floors to store.
-    pub fn begin_confirmation(&mut self) -> (Vec<u32>, Vec<(u32, Term)>) {
-        let (mut chunks, mut floors) = (Vec::new(), Vec::new());
+    /// The manager is about to be asked. Adds what the attempts have to say to the query.
+    pub fn begin_confirmation(&mut self, OwnerQuery { chunks, floors, testimonies, .. }: &mut OwnerQuery) {
         for (&chunk, attempt) in &mut self.attempts {
             attempt.stage = match std::mem::replace(&mut attempt.stage, Stage::Ended) {
                 Stage::Identified if chunks.len() < OWNER_QUERY_CHUNKS => {
                     chunks.push(chunk as u32);
+                    testimonies.append(&mut attempt.testimonies);
                     Stage::Confirming
                 }
                 Stage::Confirmed(vouch)
@@ -230,7 +236,6 @@ impl Vouching {
                 stage => stage,
             };
         }
-        (chunks, floors)
     }
 
     /// Takes the manager's reply if it names this owner. The session has been updated from it. Returns what

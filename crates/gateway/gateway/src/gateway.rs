@@ -139,6 +139,7 @@ impl Gateway {
         let served = start_threads(&managers, config.name.clone(), key, owner, mailbox).and_then(|queries| {
             let mut volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
             volume.set_limits(limits);
+            volume.set_machine(parvol_io::boot_id());
             if let Some(memory) = command_record {
                 volume.record_commands(memory);
             }

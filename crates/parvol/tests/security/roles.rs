@@ -141,7 +141,7 @@ fn only_a_node_speaks_as_that_node() {
         let from = Caller::Node { node: NodeId(id), disk: Default::default() };
         let hello = Hello { cluster: mine.cluster, from };
         let mut peer = Intruder::call(&cluster, load(credential).client_config(), grant, hello);
-        peer.send(&PeerMessage::Ping(Default::default()));
+        peer.send(&PeerMessage::Ping { claim: Default::default(), cookie: None, is_new: false });
         peer.receive::<PeerMessage>().is_some()
     };
     let second = cluster.path("tls/node-2");
@@ -170,6 +170,7 @@ fn only_a_node_speaks_as_that_node() {
         running_owners: Vec::new(),
         is_isolated: false,
         newness: Default::default(),
+        testimonies: Vec::new(),
         server: None,
         is_saving_node_spec: false,
         is_volatile: false,

@@ -139,6 +139,7 @@ fn first_beat(id: u32) -> Heartbeat {
         running_owners: Vec::new(),
         is_isolated: false,
         newness: Default::default(),
+        testimonies: Vec::new(),
         server: None,
         is_saving_node_spec: false,
         is_volatile: false,
@@ -167,7 +168,7 @@ fn report_as_node(managers: &Managers, beat: &mut Heartbeat, placed: bool, uptim
     report.meters.uptime = uptime;
     report.counters.write_bytes += record(&mut report.meters.writes, writes, 300);
     report.meters.store.written_bytes += record(&mut report.meters.store.syncs, writes, 120);
-    assert_eq!(managers.heartbeat(beat).unwrap(), HeartbeatReply::Current);
+    assert!(matches!(managers.heartbeat(beat).unwrap(), HeartbeatReply::Current(_)));
     (beat.since, beat.report.replicas) = (Some(beat.version), Vec::new());
 }
 

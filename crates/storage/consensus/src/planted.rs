@@ -83,6 +83,16 @@ pub enum Fault {
     KeepSilentConnections,
     /// A node keeps its connections although it was held up for longer than its peers wait.
     ForgiveHoldUp,
+    /// A pong shows no cookie.
+    HidePeersCookies,
+    /// A node shows none of the managers'.
+    HideManagersCookies,
+    /// A node does not say how long it has held a cookie.
+    HideLostTime,
+    /// A node's cookies depend on nothing that a restore leaves alone.
+    RepeatCookies,
+    /// A new node does not pass on what its peers hold of the manager.
+    RelayNoTestimony,
     /// A replica stays trusted in the era of a vouch that may have named its clone.
     TrustedInEveryEra,
     /// A vouch holds in the era of a later one.

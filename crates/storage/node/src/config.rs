@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parvol_consensus::{Ordering, Settings};
 use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MIB, REPLICA_METADATA_BYTES};
-use parvol_types::{NodeId, ServerId};
+use parvol_types::{BootId, NodeId, ServerId};
 use serde::{Deserialize, Serialize};
 
 /// Stands for the name of a machine.
@@ -32,6 +32,8 @@ pub struct Config {
     pub host: Option<HostId>,
     /// Its process, if another node may share that.
     pub server: Option<ServerId>,
+    /// Its machine's, if the times that it is given are those of that machine's clock.
+    pub boot: Option<BootId>,
     /// The settings of every group, but for the chunk's size.
     pub group: Settings,
     /// A peer that leaves a ping unanswered this long is taken to be down.
@@ -56,6 +58,7 @@ impl Config {
             address: None,
             host: None,
             server: None,
+            boot: None,
             is_volatile: false,
             group: Settings::new(DEFAULT_CHUNK_BYTES, ordering),
             peer_timeout: Duration::from_millis(350),

@@ -11,7 +11,9 @@
 //!   Once a peer answers, it draws a number. A manager confirms only one such number, and the connection proves the rest.
 //! - Both ends give up a silent connection, and a node that was itself held up gives up all of them.
 //! - Until a restored node notices, it must write nothing that it has decided (`decisions`).
+//! - A peer can also show it that its machine was restored, which the managers must then hear of (`cookies`).
 
+mod cookies;
 mod decisions;
 mod leases;
 
@@ -24,6 +26,7 @@ use parvol_types::control::Newness;
 use parvol_types::{NodeId, ServerId, Time, TrustId};
 use parvol_wire::{Payload, Transport};
 
+pub(crate) use self::cookies::Cookies;
 pub(crate) use self::decisions::Decisions;
 use self::leases::Leases;
 use crate::{Config, HostId, PeerMessage};

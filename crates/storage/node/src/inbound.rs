@@ -344,12 +344,12 @@ fn from_peer(
     let recognition = turn.context.stale_disk_detector.recognise(node, disk, trust);
     let is_old_copy = recognition == Recognition::Superseded;
     match frame.header {
-        PeerMessage::Ping(_) | PeerMessage::Prove
+        PeerMessage::Ping { .. } | PeerMessage::Prove
             if turn.net.unsent_bytes(conn) as u64 > SMALL_WRITE_BYTES =>
         {
             return Err(CloseReason::Deaf);
         }
-        PeerMessage::Ping(claim) => {
+        PeerMessage::Ping { claim, cookie, is_new } => {
             let context = &mut *turn.context;
             context.peers.continuity.on_ping(conn, node, context.now);
             let grant = if context.peers.knows(node) && !is_old_copy {
@@ -359,6 +359,9 @@ fn from_peer(
             };
             let has_called_before =
                 context.peers.knows(node) && context.peers.continuity.has_called_before(node, trust, conn);
+            let cookie = cookie.filter(|_| !is_old_copy);
+            let shown =
+                context.peers.knows(node).then(|| context.peers.cookies.on_ping(context.now, node, cookie));
             let pong = PeerMessage::Pong {
                 node: context.config.id,
                 host: context.config.host,
@@ -368,6 +371,8 @@ fn from_peer(
                 recognition,
                 has_called_before,
                 unnamed: context.stale_disk_detector.unnamed(node),
+                shown: shown.flatten(),
+                testimony: is_new.then(|| Box::new(context.peers.cookies.testimony(context.now))),
             };
             parvol_wire::send(turn.net, conn, &pong);
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use parvol_consensus::{Body, Checkpoint, Message, Provenance};
+use parvol_types::set_back::{Cookie, Sighting, Testimony};
 use parvol_types::{ChunkId, Index, NodeId, Range, ReplicaId, ServerId, Term, TrustId};
 use parvol_wire::DiskIdentity;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,14 @@ use crate::HostId;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// Are you there?
-    Ping(CreditRequest),
+    Ping {
+        /// What the caller needs of the disk.
+        claim: CreditRequest,
+        /// To keep for the caller.
+        cookie: Option<Cookie>,
+        /// Whether the caller waits for a manager to confirm that it is new.
+        is_new: bool,
+    },
     /// I am.
     Pong {
         /// Who answers, in case the address has changed hands.
@@ -32,6 +40,10 @@ pub enum PeerMessage {
         has_called_before: bool,
         /// The latest of that disk's trust ids that it knows and the caller has not named.
         unnamed: Option<TrustId>,
+        /// The latest cookie that it holds of the caller's.
+        shown: Option<Sighting>,
+        /// For a caller that is new to pass on.
+        testimony: Option<Box<Testimony>>,
     },
     /// You have more credit than I can spare: ping me now.
     RecallCredit,

@@ -101,7 +101,7 @@ impl Node {
                 trust: found.trust,
                 has_run_replicas: false,
                 stale_disk_detector: StaleDiskDetector::new(disks, config.id, found.disk, found.trust),
-                peers: Peers::new(&config),
+                peers: Peers::new(&config, found.trust, now),
                 health: NodeHealth::new(config.disk_timeout),
                 scheduler: Scheduler::new(now),
                 space: Default::default(),
@@ -158,13 +158,13 @@ impl Node {
     /// Does all that can be done now. An error means that a write or a sync failed: the disk is
     /// retired, and the node must be dropped.
     ///
-    /// `now` must go on while the machine is suspended. `fresh_seed` is called only when the node joins or rejoins its peers,
+    /// `now` must go on while the machine is suspended. `fresh_seed` is called when the node pings or rejoins its peers,
     /// and must not repeat itself even if the machine has been set back with its memory.
     pub fn step(
         &mut self,
         now: Time,
         net: &mut dyn Transport,
-        fresh_seed: impl FnOnce() -> u64,
+        fresh_seed: impl Fn() -> u64,
     ) -> io::Result<()> {
         self.context.now = now;
         let cluster = self.cluster();
@@ -199,7 +199,14 @@ impl Node {
         }
         let reservations =
             || turn.context.reservations.totals(|chunk| self.replicas.get(chunk).map(Replica::group));
-        turn.context.peers.advance(turn.net, now, turn.context.config.peer_timeout, reservations);
+        turn.context.peers.advance(
+            turn.net,
+            now,
+            turn.context.config.peer_timeout,
+            reservations,
+            &fresh_seed,
+        );
+        self.report_version += u64::from(std::mem::take(&mut turn.context.peers.cookies.has_news));
         if let Some(saved) = &mut self.saved
             && self.activity.advance(turn, &mut self.replicas, saved, fresh_seed)
         {

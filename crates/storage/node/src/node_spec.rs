@@ -6,6 +6,7 @@ use parvol_consensus::HardState;
 use parvol_types::ReplicaId;
 use parvol_types::control::{Assignment, Inventory, Newness, NodeReport, NodeSpec};
 use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES};
+use parvol_types::set_back::{Cookie, Testimony};
 
 use crate::Node;
 use crate::replica::Replica;
@@ -182,6 +183,16 @@ impl Node {
         self.context.peers.continuity.newness()
     }
 
+    /// What it can tell a manager about set-backs.
+    pub fn testimonies(&self) -> Vec<Testimony> {
+        self.context.peers.cookies.testimonies(self.context.now, self.newness() != Newness::None)
+    }
+
+    /// Takes the cookie in a manager's reply to a report. Its age counts from the next step.
+    pub fn keep_cookie(&mut self, cookie: Cookie) {
+        self.context.peers.cookies.on_managers_cookie(cookie);
+    }
+
     /// Changes whenever the report has news other than counters, space used or a copy's progress.
     pub fn report_version(&self) -> u64 {
         self.report_version
@@ -207,6 +218,7 @@ impl Node {
             server: self.context.config.server,
             is_isolated: self.context.peers.continuity.is_isolated() && !self.replicas.is_empty(),
             newness: self.newness(),
+            testimonies: self.testimonies(),
             running_owners: self.inbound.running_owners(self.context.now),
             reachable_peers: self.context.peers.reachable().collect(),
             counters: self.context.meters.counters,

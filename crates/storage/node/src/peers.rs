@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use parvol_consensus::{Body, Message};
 use parvol_io::Conn;
-use parvol_types::control::NodeAddress;
+use parvol_types::control::{Newness, NodeAddress};
 use parvol_types::limits::PEER_BACKLOG_BYTES;
 use parvol_types::{ChunkId, NodeId, Time, TrafficClass, TrustId};
 use parvol_wire::{Caller, DiskIdentity, Hello, Payload, Transport};
@@ -23,7 +23,7 @@ use parvol_wire::{Caller, DiskIdentity, Hello, Payload, Transport};
 pub(crate) use self::channels::Channel;
 use self::channels::PeerChannels;
 use self::pings::{IDLE_PING, PingSchedule, hang_up_after};
-use crate::continuity::Continuity;
+use crate::continuity::{Continuity, Cookies};
 use crate::health::{PeerChange, PeerHealth};
 use crate::space::Credit;
 use crate::{Config, GroupMessage, PeerMessage, Recognition};
@@ -52,6 +52,7 @@ struct Peer {
 
 pub(crate) struct Peers {
     pub continuity: Continuity,
+    pub cookies: Cookies,
     /// Nothing is dialled until the node knows its cluster.
     hello: Option<Hello>,
     peers: BTreeMap<NodeId, Peer>,
@@ -69,9 +70,10 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, trust: TrustId, now: Time) -> Self {
         Self {
             continuity: Continuity::new(config, IDLE_PING, hang_up_after(config.peer_timeout)),
+            cookies: Cookies::new(config, trust, now),
             hello: None,
             peers: BTreeMap::new(),
             unknown: PeerHealth::unknown(),
@@ -87,6 +89,7 @@ impl Peers {
     /// Hangs up on every peer if this process has been held up for as long as they wait. It may have been
     /// restored meanwhile.
     pub fn begin_step(&mut self, net: &mut dyn Transport, now: Time) {
+        self.cookies.begin_step(now);
         if self.continuity.begin_step(net, now) {
             for node in Vec::from_iter(self.peers.keys().copied()) {
                 self.hang_up(net, now, node);
@@ -398,6 +401,8 @@ impl Peers {
                     recognition,
                     has_called_before,
                     unnamed,
+                    shown,
+                    testimony,
                 }),
                 Some(peer),
             ) = (message, self.peers.get_mut(&from))
@@ -412,6 +417,8 @@ impl Peers {
                 peer.has_stored_trust_id = recognition == Recognition::Stored;
                 self.is_superseded |= recognition == Recognition::Superseded;
             }
+            self.cookies.on_pong(now, from, shown);
+            testimony.into_iter().for_each(|it| self.cookies.relay(from, *it));
             if has_called_before {
                 self.continuity.note_earlier_call();
             }
@@ -462,6 +469,7 @@ impl Peers {
         now: Time,
         timeout: Duration,
         reservations: impl FnOnce() -> BTreeMap<NodeId, u64>,
+        fresh_seed: &dyn Fn() -> u64,
     ) {
         self.ping_for_proof(now);
         let Some(due) = self.next_due.filter(|&due| due <= now) else { return };
@@ -480,7 +488,7 @@ impl Peers {
             overdue.map(|(&node, peer)| (node, peer.pings.unanswered_since())).collect::<Vec<_>>()
         {
             match asked {
-                None => self.ping(net, now, node, reservations.get(&node).copied().unwrap_or(0)),
+                None => self.ping(net, now, node, reservations.get(&node).copied().unwrap_or(0), fresh_seed),
                 Some(asked) if now - asked < hang_up_after(timeout) => self.note_silence(now, node),
                 Some(_) => self.hang_up(net, now, node),
             }
@@ -529,11 +537,21 @@ impl Peers {
         net.close(conn);
     }
 
-    fn ping(&mut self, net: &mut dyn Transport, now: Time, node: NodeId, reserved_bytes: u64) {
+    fn ping(
+        &mut self,
+        net: &mut dyn Transport,
+        now: Time,
+        node: NodeId,
+        reserved_bytes: u64,
+        fresh_seed: &dyn Fn() -> u64,
+    ) {
         if let Some(conn) = self.dial(net, node, Channel::Control)
             && let Some(peer) = self.peers.get_mut(&node)
         {
-            parvol_wire::send(net, conn, &PeerMessage::Ping(peer.credit.claim(reserved_bytes)));
+            let (claim, cookie) =
+                (peer.credit.claim(reserved_bytes), self.cookies.offer(now, node, fresh_seed));
+            let is_new = self.continuity.newness() != Newness::None;
+            parvol_wire::send(net, conn, &PeerMessage::Ping { claim, cookie, is_new });
             peer.pings.on_ping_sent(now);
             peer.was_asked_too_early = false;
             self.continuity.on_ping_sent(node);

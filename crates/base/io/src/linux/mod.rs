@@ -1,6 +1,7 @@
 //! The seam's Linux side: sockets under epoll, disks under io_uring, one thread waiting for both.
 
 mod allocation;
+mod boot;
 mod byte_count;
 mod connection;
 mod direct;
@@ -22,6 +23,7 @@ mod volatile;
 mod watch;
 
 pub use allocation::AllocationError;
+pub use boot::boot_id;
 pub use byte_count::ByteCount;
 pub use direct::DirectDisk;
 pub use error::OpenError;

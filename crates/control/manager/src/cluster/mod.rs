@@ -40,13 +40,13 @@ use std::mem;
 use std::time::Duration;
 
 use parvol_types::limits::CAPACITY_PER_REPLICA_BYTES;
-use parvol_types::{ChunkId, ClusterId, Epoch, NodeId, Time, VolumeId};
+use parvol_types::ownership::Sessions;
+use parvol_types::{BootId, ChunkId, ClusterId, Epoch, NodeId, Time, VolumeId};
 
 pub use self::cluster_summary::{Backlog, ClusterSummary, VolumeSummary};
 use self::gateways::Gateways;
 use self::handovers::Handovers;
 use self::nodes::Node;
-use self::owners::OwnerSessions;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
 pub use self::recovery::{Findings, Rebuilt, Survey};
 use self::staleness::Staleness;
@@ -116,7 +116,8 @@ pub struct Cluster {
     volumes: BTreeMap<VolumeId, Volume>,
     names: BTreeMap<String, VolumeId>,
     gateways: Gateways,
-    owner_sessions: OwnerSessions,
+    machine: Option<BootId>,
+    owner_sessions: Sessions,
     handovers: Handovers,
     /// Each with the token of the request that made it.
     deleted: BTreeMap<VolumeId, u64>,
@@ -147,7 +148,8 @@ impl Cluster {
             volumes: BTreeMap::new(),
             names: BTreeMap::new(),
             gateways: Gateways::default(),
-            owner_sessions: OwnerSessions::default(),
+            machine: None,
+            owner_sessions: Sessions::new(Default::default(), None, now),
             handovers: Handovers::default(),
             deleted: BTreeMap::new(),
             moving: BTreeSet::new(),
@@ -174,6 +176,7 @@ impl Cluster {
             }
         }
         if self.timelines.starts_at(revision) {
+            self.owner_sessions = Sessions::new(self.timelines.current(), self.machine, self.started);
             self.staleness.unconfirmed = self.volumes.keys().map(|&volume| (volume, revision)).collect();
         }
     }

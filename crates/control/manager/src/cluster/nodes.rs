@@ -189,10 +189,12 @@ impl Cluster {
         kept.map_or(0, BTreeMap::len) + report.replicas.iter().filter(is_new).count() > REPORTED_REPLICAS
             || report.replicas.iter().filter_map(|replica| replica.leading.as_ref()).any(is_long)
             || report.reachable_peers.len().max(report.running_owners.len()) > NODE_CONNECTIONS
+            || report.testimonies.len() > NODE_CONNECTIONS
     }
 
     /// Takes in a heartbeat whose changes have been applied.
     pub fn hear(&mut self, now: Time, beat: Heartbeat) -> HeartbeatReply {
+        self.hear_testimonies(now, &beat.report);
         if let Some(refusal) = self.refusal(now, &beat) {
             self.note_claim(now, &beat);
             return refusal;
@@ -273,7 +275,7 @@ impl Cluster {
         stirred |= self.judge_work_of(now, id);
         self.confirm_volumes(now);
         self.stirs += u64::from(stirred);
-        HeartbeatReply::Current
+        HeartbeatReply::Current(self.owner_sessions.cookie(now, id))
     }
 
     /// Drains a node, removes it, or puts it back to work.

@@ -6,27 +6,28 @@
 use std::collections::BTreeMap;
 
 use parvol_api::Rejection;
+use parvol_types::control::NodeReport;
 use parvol_types::limits::{OWNER_QUERY_CHUNKS, TRANSACTION_OPS};
-use parvol_types::ownership::{OwnerQuery, OwnerReply, SESSION_LAPSE, SessionToken};
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::vouch::terms_of;
-use parvol_types::{ChunkId, Time, VolumeId};
+use parvol_types::{BootId, ChunkId, Time, VolumeId};
 
 use super::{Change, ChunkRecord, Cluster};
 
-/// The last token that each volume's owner was given, and when.
-#[derive(Debug, Default)]
-pub(super) struct OwnerSessions {
-    tokens: BTreeMap<VolumeId, (SessionToken, Time)>,
-    issued: u64,
-}
-
-impl OwnerSessions {
-    pub fn forget(&mut self, volume: VolumeId) {
-        self.tokens.remove(&volume);
-    }
-}
-
 impl Cluster {
+    /// Names the machine that this manager runs on, before its timeline begins.
+    pub fn set_machine(&mut self, machine: Option<BootId>) {
+        self.machine = machine;
+    }
+
+    /// Takes what a node knows of set-backs, even if it runs on an old copy of its disk.
+    pub(super) fn hear_testimonies(&mut self, now: Time, report: &NodeReport) {
+        if self.owner_sessions.hear(now, report.node, &report.testimonies) {
+            // It may have forgotten that a new node was confirmed.
+            self.nodes.values_mut().for_each(|node| node.unused_at = None);
+        }
+    }
+
     /// Stores the terms of the vouches that the latest owner is about to send. [`Self::answer_owner`] follows.
     ///
     /// The voters that a vouch leaves out may still serve, if it names a clone of one. So every later owner, and every
@@ -59,12 +60,7 @@ impl Cluster {
         if epoch != query.epoch {
             return Ok(OwnerReply { epoch, ..OwnerReply::default() });
         }
-        // The timeline is random, so no other manager has given out this token.
-        self.owner_sessions.issued += 1;
-        let token = SessionToken(self.timelines.current().0.wrapping_add(self.owner_sessions.issued));
-        let last = self.owner_sessions.tokens.insert(volume, (token, now));
-        let is_continued =
-            last.is_some_and(|(last, given_at)| Some(last) == query.token && now - given_at < SESSION_LAPSE);
+        let (token, is_continued) = self.owner_sessions.answer(now, volume, query);
         let records = &self.volumes[&volume].chunks;
         let floors = query.floors.iter().take(TRANSACTION_OPS);
         let floors =

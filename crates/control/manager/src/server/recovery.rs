@@ -195,7 +195,7 @@ async fn heartbeat(
     let (mut gathered, edition) = (lock(&gathered), (beat.incarnation, beat.version));
     let is_same = gathered.asked.insert(beat.report.node, edition) == Some(edition);
     pack(if is_same && gathered.arrivals.contains_key(&beat.report.node) {
-        HeartbeatReply::Current
+        HeartbeatReply::Current(None)
     } else {
         HeartbeatReply::SendInventory
     })

@@ -136,7 +136,7 @@ fn a_late_heartbeat_of_an_ended_run_does_not_stop_the_running_one() {
     rig.relayed.with_retry_for(Duration::ZERO).heartbeat(&run_under(5)).unwrap_err();
     rig.direct.heartbeat(&run_under(6)).unwrap();
     rig.relay.deliver_late();
-    assert_eq!(rig.direct.heartbeat(&run_under(6)), Ok(HeartbeatReply::Current));
+    assert!(matches!(rig.direct.heartbeat(&run_under(6)), Ok(HeartbeatReply::Current(_))));
 }
 
 #[test]

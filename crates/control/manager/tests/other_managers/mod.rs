@@ -54,7 +54,10 @@ fn a_node_passes_over_a_manager_of_another_cluster() {
     beat.report.cluster = Some(own.direct.cluster().unwrap());
     let refusal = other.direct.heartbeat(&beat).unwrap_err();
     assert!(matches!(refusal, CallError::Rejected(why) if why.contains("another cluster")));
-    assert_eq!(reach(&[&other.address, &own.address]).heartbeat(&beat), Ok(HeartbeatReply::Current));
+    assert!(matches!(
+        reach(&[&other.address, &own.address]).heartbeat(&beat),
+        Ok(HeartbeatReply::Current(_))
+    ));
 }
 
 #[test]
@@ -65,6 +68,9 @@ fn a_caller_waits_for_its_own_manager_beside_one_of_another_cluster() {
     let relay = Relay::to(&own.address);
     // The first request to the cluster's own manager fails, and must be sent again.
     *relay.damage.lock().unwrap() = Some(("heartbeats", "heartbeatr"));
-    assert_eq!(reach(&[&other.address, &relay.address]).heartbeat(&beat), Ok(HeartbeatReply::Current));
+    assert!(matches!(
+        reach(&[&other.address, &relay.address]).heartbeat(&beat),
+        Ok(HeartbeatReply::Current(_))
+    ));
     assert!(relay.damage.lock().unwrap().is_none());
 }

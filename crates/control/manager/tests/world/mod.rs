@@ -121,6 +121,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         running_owners: Vec::new(),
         is_isolated: false,
         newness: Default::default(),
+        testimonies: Vec::new(),
         server: None,
         is_saving_node_spec: false,
         is_volatile: false,
@@ -514,10 +515,8 @@ impl World {
         let beat = self.node(id.0).reporter.next(report);
         self.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
         if self.cluster.hear(self.now, beat.clone()) == HeartbeatReply::Resend {
-            assert_eq!(
-                self.cluster.hear(self.now, self.nodes[&id].reporter.complete(beat)),
-                HeartbeatReply::Current
-            );
+            let reply = self.cluster.hear(self.now, self.nodes[&id].reporter.complete(beat));
+            assert!(matches!(reply, HeartbeatReply::Current(_)));
         }
     }
 }

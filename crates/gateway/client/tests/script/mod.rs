@@ -175,7 +175,7 @@ impl Script {
                         term: self.term,
                         untrusted: is_untrusted,
                     };
-                    (Ok(ResponseBody::Identity(identity)), Vec::new())
+                    (Ok(ResponseBody::Identity(identity, Box::default())), Vec::new())
                 }
                 None if leader != Some(*node) => (Err(RequestError::NotLeader { leader }), Vec::new()),
                 None => match self.chunks[chunk].serve(ask, payload.bytes()) {

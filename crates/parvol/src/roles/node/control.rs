@@ -15,6 +15,7 @@ use parvol_api::{HEARTBEAT, Heartbeat, HeartbeatReply, WatchCursor};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_types::NodeId;
 use parvol_types::control::{Inventory, NodeReport, NodeSpec};
+use parvol_types::set_back::Cookie;
 use tracing::{Span, info, warn};
 
 /// The least pause between two reports, in which changes gather.
@@ -31,6 +32,8 @@ pub enum Request {
     Report,
     /// The same, for a scrape.
     Measure(SyncSender<NodeReport>),
+    /// The manager's reply had this.
+    Keep(Cookie),
     /// For a recovery of the metadata.
     Inventory(SyncSender<Inventory>),
     /// The manager knows another copy of this disk as the node. Stop at once.
@@ -105,6 +108,10 @@ fn report(
     {
         let id = report.node;
         let error = match send(managers, &mut reporter, report) {
+            Ok(HeartbeatReply::Current(Some(cookie))) => {
+                mailbox.send(Request::Keep(cookie));
+                None
+            }
             Ok(HeartbeatReply::Superseded) => {
                 mailbox.send(Request::Replaced);
                 return;

@@ -80,6 +80,10 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
         drop(reactor);
         return start::stop_duplicate(node, address);
     } else if let End::Replaced = end {
+        // Its next run will not know that the machine was set back.
+        if node.testimonies().iter().any(|it| it.set_back.is_some()) {
+            control::send_last(managers, Reporter::new(location.clone(), incarnation), node.report());
+        }
         bail!(
             "another copy of this disk has taken over as node {}; run only one of them, and if you start this one \
              again it catches up before it votes",
@@ -121,6 +125,7 @@ fn serve(
                 Request::Reconcile(node_spec, sender) => pending_node_spec = Some((node_spec, sender)),
                 Request::Report => control.deliver(node.report()),
                 Request::Measure(reply) => measurements.push(reply),
+                Request::Keep(cookie) => node.keep_cookie(cookie),
                 Request::Inventory(reply) => _ = reply.send(node.inventory()),
                 Request::Replaced => return Ok(End::Replaced),
                 Request::Duplicate(address) => return Ok(End::Duplicate(address)),

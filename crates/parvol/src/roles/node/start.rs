@@ -106,6 +106,7 @@ fn settings(plan: &NodePlan) -> Config {
     let mut settings = Config::new(plan.disk.id, ordering);
     settings.address = Some(plan.location.address);
     settings.host = Some(HostId::of(&plan.location.host));
+    settings.boot = parvol_io::boot_id();
     settings.server = Some(plan.shared.id);
     settings.peer_timeout = config.peer_timeout.unwrap_or(settings.peer_timeout);
     settings.disk_timeout = config.disk_timeout.unwrap_or(settings.disk_timeout);

@@ -194,15 +194,19 @@ impl Replica {
                 }
                 // The pre-votes that failed for want of this have backed off to seconds.
                 self.timer.forget_failures();
-                Ok(ResponseBody::Identity(self.group.identity()))
+                Ok(self.identify(turn.context))
             }
             RequestBody::Identify if !disk_history::may_be_vouched_for(turn, &self.group) => {
                 Err(RequestError::Busy)
             }
             RequestBody::Identify if self.is_hung_during_a_move(turn.context) => Err(RequestError::Busy),
-            RequestBody::Identify => Ok(ResponseBody::Identity(self.group.identity())),
+            RequestBody::Identify => Ok(self.identify(turn.context)),
             _ => Ok(ResponseBody::Pong),
         }
+    }
+
+    fn identify(&self, context: &NodeContext) -> ResponseBody {
+        ResponseBody::Identity(self.group.identity(), Box::new(context.peers.cookies.testimony(context.now)))
     }
 
     /// A vouch that names all four members of a move would make the others wait for this one.

@@ -11,9 +11,10 @@ use parvol_types::control::{
     Assignment, InitialConfig, Layout, NodeAddress, NodeCounters, NodeReport, NodeSpec, Target,
 };
 use parvol_types::limits::{INDEX_MEMORY_BYTES, MIB, MIN_CHUNK_BYTES};
-use parvol_types::ownership::{OwnerQuery, OwnerReply, SessionToken};
+use parvol_types::ownership::{OwnerQuery, OwnerReply, Sessions};
 use parvol_types::{
-    ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, Term, Time, TrustId, VolumeId,
+    BootId, ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, Term, Time, TrustId,
+    VolumeId,
 };
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -30,6 +31,7 @@ pub struct Machine {
     pub running: Option<Recorded<Node>>,
     /// What the running node was opened with, if the cluster takes snapshots.
     pub opened_with: Option<(Config, StoreOptions, Time)>,
+    pub boot: BootId,
     /// How far its clock is behind the world's.
     pub clock_lag: Duration,
     pub is_paused: bool,
@@ -42,7 +44,9 @@ pub struct Machine {
     /// Whether its disk has yet to get orders.
     is_new: bool,
     /// The only contact of its disk that the manager confirms.
-    first_contact: Option<u64>,
+    pub first_contact: Option<u64>,
+    /// When its node next reports.
+    report_at: Time,
     pub capacity_bytes: u64,
     /// The member that it is in every group, and its trust when it became that.
     member: ReplicaId,
@@ -67,6 +71,7 @@ impl Machine {
             host: world.host([10, 0, 0, at as u8 + 1]),
             running: None,
             opened_with: None,
+            boot: BootId(at as u64 + 1),
             clock_lag: Duration::ZERO,
             is_paused: false,
             gets_node_spec: true,
@@ -75,6 +80,7 @@ impl Machine {
             awaits_trust: false,
             is_new: true,
             first_contact: None,
+            report_at: Time::default(),
             index_memory_bytes: INDEX_MEMORY_BYTES,
             capacity_bytes,
             member: founder(at),
@@ -93,8 +99,12 @@ impl Machine {
     }
 
     pub fn clock(&self, world: &World) -> Time {
-        Time { nanos: world.now().nanos - self.clock_lag.as_nanos() as u64 }
+        behind(world, self.clock_lag)
     }
+}
+
+fn behind(world: &World, lag: Duration) -> Time {
+    Time { nanos: world.now().nanos - lag.as_nanos() as u64 }
 }
 
 pub struct Cluster {
@@ -111,8 +121,11 @@ pub struct Cluster {
     /// The chunks that prefer another leader than machine 0.
     preferred: BTreeMap<u32, usize>,
     owners: u64,
-    /// What the manager last gave the owner.
-    pub token: SessionToken,
+    /// The manager's, as it ships.
+    pub sessions: Sessions,
+    /// How far the clocks of the manager and the gateway are behind the world's.
+    pub manager_lag: Duration,
+    pub gateway_lag: Duration,
     takes_snapshots: bool,
     /// The term of each chunk's last vouch.
     floors: BTreeMap<u32, Term>,
@@ -177,8 +190,8 @@ impl Cluster {
     }
 
     /// The same just after the machines have been given their first replicas.
-    pub fn new_with_snapshots() -> Self {
-        let mut cluster = Self::new(1, |_| {});
+    pub fn new_with_snapshots(tune: impl FnOnce(&mut Config)) -> Self {
+        let mut cluster = Self::new(1, tune);
         cluster.takes_snapshots = true;
         cluster.machines = (0..4).map(|at| Machine::new(&cluster.world, at, 512 * MIB)).collect();
         cluster.machines[3].chunks = 0..0;
@@ -216,7 +229,9 @@ impl Cluster {
             generation: 0,
             preferred: BTreeMap::new(),
             owners: 1,
-            token: SessionToken::default(),
+            sessions: Sessions::default(),
+            manager_lag: Duration::ZERO,
+            gateway_lag: Duration::ZERO,
             takes_snapshots: false,
             floors: BTreeMap::new(),
             rng: ChaCha8Rng::seed_from_u64(2),
@@ -228,7 +243,7 @@ impl Cluster {
 
     pub fn boot(&mut self, at: usize) {
         let machine = &mut self.machines[at];
-        let config = Config { id: machine.member.node, ..self.config };
+        let config = Config { id: machine.member.node, boot: Some(machine.boot), ..self.config };
         let options = StoreOptions {
             initial_bytes: 8 * MIB,
             index_memory_bytes: machine.index_memory_bytes,
@@ -373,10 +388,26 @@ impl Cluster {
         }
     }
 
-    /// Does what a manager does when a new node has reached a peer.
-    fn echo_contact(&mut self, at: usize) {
+    /// Does what a manager does with a node's report, which comes each second, and at once from a new node that has
+    /// reached a peer.
+    fn hear_report(&mut self, at: usize) {
         let machine = &mut self.machines[at];
-        let Some(number) = machine.running.as_ref().and_then(|node| node.newness().contact()) else { return };
+        let is_heard = self.has_manager && machine.gets_node_spec && !machine.is_paused;
+        let Some(node) = machine.running.as_mut().filter(|_| is_heard) else { return };
+        let contact = node.newness().contact();
+        if contact.is_none() && self.world.now() < machine.report_at {
+            return;
+        }
+        machine.report_at = self.world.now() + Duration::from_secs(1);
+        let (now, id) = (behind(&self.world, self.manager_lag), machine.member.node);
+        let is_set_back = self.sessions.hear(now, id, &node.testimonies());
+        if let Some(cookie) = self.sessions.cookie(now, id) {
+            node.call(move |node, _| node.keep_cookie(cookie));
+        }
+        if is_set_back {
+            self.machines.iter_mut().for_each(|machine| machine.first_contact = Some(0));
+        }
+        let (Some(number), machine) = (contact, &mut self.machines[at]) else { return };
         let is_first = *machine.first_contact.get_or_insert(number) == number;
         let node_spec = self.node_spec(at, &self.layout()).unwrap();
         self.reconcile(
@@ -464,31 +495,32 @@ impl Cluster {
             .iter()
             .filter(|machine| !machine.is_paused)
             .filter_map(|machine| Some(machine.running.as_ref()?.deadline()? + machine.clock_lag))
-            .chain(self.volume.deadline())
-            .chain(self.volume.manager_deadline());
+            .chain(self.volume.deadline().map(|due| due + self.gateway_lag))
+            .chain(self.volume.manager_deadline().map(|due| due + self.gateway_lag));
         self.world.wait(Some(deadlines.fold(deadline, Time::min)));
         for machine in self.machines.iter_mut().filter(|machine| !machine.is_paused) {
             machine.step(&self.world);
         }
         for at in 0..self.machines.len() {
-            self.echo_contact(at);
+            self.hear_report(at);
             let machine = &self.machines[at];
             if machine.awaits_trust && machine.running.is_some() && !self.report(at).is_isolated {
                 self.trust(at);
             }
         }
-        self.volume.step(self.world.now(), &mut self.net);
-        if let Some(query) = self.volume.poll_manager_query(self.world.now()) {
+        let now = behind(&self.world, self.gateway_lag);
+        self.volume.step(now, &mut self.net);
+        if let Some(query) = self.volume.poll_manager_query(now) {
             let is_heard =
                 self.has_manager && self.gateway_has_manager || self.volume.state() == State::Attaching;
             let reply = is_heard.then(|| {
-                let is_continued = query.token == Some(self.token);
-                self.token.0 += 1;
+                let heard_at = behind(&self.world, self.manager_lag);
+                let (token, is_continued) = self.sessions.answer(heard_at, VolumeId(1), &query);
                 self.store_floors(&query.floors);
-                OwnerReply { is_continued, token: self.token, ..self.answer_owner(&query) }
+                OwnerReply { is_continued, token, ..self.answer_owner(&query) }
             });
-            self.volume.handle_manager_reply(self.world.now(), reply);
-            self.volume.step(self.world.now(), &mut self.net);
+            self.volume.handle_manager_reply(now, reply);
+            self.volume.step(now, &mut self.net);
         }
     }
 
@@ -550,8 +582,9 @@ impl Cluster {
     }
 
     pub fn submit(&mut self, request: Request) {
-        self.volume.submit(self.world.now(), request).unwrap();
-        self.volume.step(self.world.now(), &mut self.net);
+        let now = behind(&self.world, self.gateway_lag);
+        self.volume.submit(now, request).unwrap();
+        self.volume.step(now, &mut self.net);
     }
 
     pub fn reply_within(&mut self, limit: Duration) -> Option<Reply> {

@@ -18,6 +18,7 @@ mod replaced_disk;
 mod restarts;
 mod restored_gateway;
 mod restored_machines;
+mod restored_owners;
 mod scrub;
 mod slow_disks;
 mod slow_links;

@@ -159,7 +159,7 @@ fn a_resumed_node_whose_clock_shows_the_gap_hangs_up_by_itself() {
 /// Bug 190.
 #[test]
 fn a_node_that_is_resumed_to_when_it_was_new_is_not_taken_for_new() {
-    let mut cluster = Cluster::new_with_snapshots();
+    let mut cluster = Cluster::new_with_snapshots(|_| {});
     let snapshot = Snapshot::take(&mut cluster);
     cluster.write([0]);
     cluster.settle();
@@ -174,7 +174,7 @@ fn a_node_that_is_resumed_to_when_it_was_new_is_not_taken_for_new() {
 /// Bug 260.
 #[test]
 fn nor_is_it_if_the_peer_that_answers_never_heard_its_first_life() {
-    let mut cluster = Cluster::new_with_snapshots();
+    let mut cluster = Cluster::new_with_snapshots(|_| {});
     let snapshot = Snapshot::take(&mut cluster);
     cut_apart(&cluster, RESTORED, BEHIND);
     cluster.write([0]);
@@ -185,6 +185,40 @@ fn nor_is_it_if_the_peer_that_answers_never_heard_its_first_life() {
     cluster.world.heal_net();
     snapshot.resume(&mut cluster, Clock::SetBack);
     assert_waits_for_the_other_holder(cluster, true);
+}
+
+/// Bug 280. The third voter has heard from the manager's first life, but not from the node's. The manager hears nothing
+/// from it in the second.
+fn resume_a_new_node_with_its_manager(tune: fn(&mut Config)) {
+    let mut cluster = Cluster::new_with_snapshots(tune);
+    let (snapshot, sessions) = (Snapshot::take(&mut cluster), cluster.sessions.clone());
+    let taken_at = cluster.world.now();
+    [BEHIND, 3].into_iter().for_each(|at| cut_apart(&cluster, RESTORED, at));
+    cluster.write([0]);
+    cut_apart(&cluster, HOLDER, BEHIND);
+    cluster.write([0]);
+    [HOLDER, RESTORED].into_iter().for_each(|at| cluster.cut_power(at));
+    idle(&mut cluster, 10);
+    cluster.world.heal_net();
+    snapshot.resume(&mut cluster, Clock::SetBack);
+    (cluster.sessions, cluster.manager_lag) = (sessions, cluster.world.now() - taken_at);
+    cluster.machines[RESTORED].first_contact = None;
+    cluster.machines[BEHIND..].iter_mut().for_each(|machine| machine.gets_node_spec = false);
+    assert_waits_for_the_other_holder(cluster, true);
+}
+
+#[test]
+fn nor_is_it_if_the_manager_is_restored_with_it() {
+    resume_a_new_node_with_its_manager(|_| {});
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+#[should_panic(expected = "a stale page was read")]
+fn without_its_peers_testimony_a_restored_manager_confirms_a_new_node_again() {
+    resume_a_new_node_with_its_manager(|config| {
+        config.group.planted = Some(parvol_consensus::Fault::RelayNoTestimony);
+    });
 }
 
 /// Otherwise the operator's word, or a vouch, for its first life would hold for its second.

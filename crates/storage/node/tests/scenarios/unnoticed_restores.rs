@@ -7,7 +7,7 @@ use parvol_types::limits::MIB;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
-use crate::full_and_failed::{group, idle};
+use crate::full_and_failed::idle;
 use crate::restored_machines::{Clock, Snapshot, cut_apart};
 
 /// It leads at first.
@@ -42,6 +42,10 @@ fn restore_the_leader(cluster: &mut Cluster, snapshot: &Snapshot) {
 #[test]
 #[should_panic(expected = "Difference")]
 fn known_issue_a_restored_leader_gives_one_slot_to_two_writes_with_another_peer_each_time() {
+    (0..3).for_each(give_one_slot_twice);
+}
+
+fn give_one_slot_twice(late: usize) {
     let lengths = [512, PAGE, 16 * PAGE];
     let mut cluster = Cluster::with_snapshots(|_| {});
     // Each length has its own connection.
@@ -55,7 +59,7 @@ fn known_issue_a_restored_leader_gives_one_slot_to_two_writes_with_another_peer_
     (0..lengths.len()).for_each(|n| submit(&mut cluster, n, 2));
     let snapshot = Snapshot::of(&mut cluster, A);
     cut_apart(&cluster, A, C);
-    submit(&mut cluster, 0, 3);
+    submit(&mut cluster, late, 3);
     cluster.machines[A].is_paused = false;
     (0..7).for_each(|_| assert_eq!(cluster.reply_within(SECOND), Some(Reply::Done)));
     restore_the_leader(&mut cluster, &snapshot);
@@ -123,45 +127,4 @@ fn a_restored_leader_gives_way_to_a_follower_that_holds_what_it_has_forgotten() 
             cluster.check();
         }
     }
-}
-
-/// B and the gateway forget a write that C missed, so many seconds after it. A is lost.
-fn with_a_forgetful_owner(seconds: u32, is_manager_restored: bool) -> Cluster {
-    // Runs are deterministic, so the twin has what the gateway and the manager knew at the snapshot.
-    let (mut cluster, twin) = (with_a_page(), with_a_page());
-    let snapshot = Snapshot::of(&mut cluster, B);
-    cut_apart(&cluster, A, C);
-    cluster.write([0]);
-    [A, B].into_iter().for_each(|at| cluster.cut_power(at));
-    idle(&mut cluster, seconds);
-
-    snapshot.resume(&mut cluster, Clock::SetBack);
-    cluster.volume = twin.volume;
-    // Every node notices the restore.
-    cluster.gateway().reset_all();
-    cluster.machines[B].host.reset_all();
-    if is_manager_restored {
-        cluster.token = twin.token;
-    }
-    cluster.run_until(|cluster| group(cluster, B, 0).is_untrusted());
-    cluster
-}
-
-#[test]
-fn a_restored_gateway_does_not_vouch_if_its_manager_has_answered_it_since_the_snapshot() {
-    assert!(!reads(&mut with_a_forgetful_owner(2, false)));
-}
-
-/// Bug 267.
-#[test]
-#[should_panic(expected = "a stale page was read")]
-fn known_issue_a_gateway_that_is_restored_with_its_manager_vouches() {
-    reads(&mut with_a_forgetful_owner(2, true));
-}
-
-/// Bug 267.
-#[test]
-#[should_panic(expected = "a stale page was read")]
-fn known_issue_a_gateway_that_is_restored_between_two_queries_vouches() {
-    reads(&mut with_a_forgetful_owner(0, false));
 }

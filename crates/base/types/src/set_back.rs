@@ -1,0 +1,147 @@
+//! Evidence that a machine has been set back with its memory, which no partition, crash or restart can give (C8).
+//!
+//! A process gives each node that it talks to a [`Cookie`], and the next one once that node has shown it back. The node
+//! keeps the latest, over any loss of connections. So a restored process is shown a cookie that it never issued, or that
+//! its clock has fallen behind, however long it has run since.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BootId, NodeId, Time};
+
+#[cfg(test)]
+mod tests;
+
+/// How far a clock may fall behind between two cookies. It is less than any silence after which a peer hangs up.
+const CLOCK_SLACK: Duration = Duration::from_secs(1);
+/// A holder's clock may gain one part in this many on the issuer's.
+const CLOCK_DRIFT: u32 = 1000;
+
+/// Marks a moment in its issuer's life.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cookie {
+    /// Counts the cookies that one holder has taken, over all runs of their issuer.
+    serial: u64,
+    /// Names the clock that `nanos` was read from.
+    clock: u64,
+    nanos: u64,
+    /// Tells it from the cookie of another life with the same serial and time.
+    nonce: u64,
+}
+
+/// A cookie as its holder shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// The latest that it has taken.
+    pub cookie: Cookie,
+    /// The least that the cookie's clock can read by now, if it has kept pace with the holder's.
+    pub least_nanos: u64,
+}
+
+/// What a [`Sighting`] tells its issuer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Evidence {
+    /// Another life of this process issued the cookie.
+    ForeignCookie,
+    /// Its machine was set back, or was frozen with its clock. Nothing tells the two apart.
+    LostTime,
+}
+
+/// A node has had [`Evidence`] about its machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetBack {
+    /// The machine.
+    pub machine: BootId,
+    /// Differs each time.
+    pub number: u64,
+}
+
+/// What one node can tell a manager about set-backs. It sends this itself, and through whoever needs the manager's word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Testimony {
+    /// The node.
+    pub node: NodeId,
+    /// The latest of its own machine.
+    pub set_back: Option<SetBack>,
+    /// The cookie that it holds of the managers.
+    pub manager: Option<Sighting>,
+}
+
+/// One run's cookies.
+#[derive(Clone, Debug, Default)]
+pub struct Issuer {
+    clock: u64,
+    started: Time,
+    /// The latest cookie of each node that has answered, and whether it has shown that one.
+    latest: BTreeMap<NodeId, (Cookie, bool)>,
+}
+
+impl Issuer {
+    /// Runs with the same `clock` must read the same one.
+    pub fn new(clock: u64, now: Time) -> Self {
+        Self { clock, started: now, latest: BTreeMap::new() }
+    }
+
+    /// The cookie to send to a node, which is the same until the node has shown it. There is none before its first answer.
+    /// `nonce` must differ between the lives of a restored process, unless the nanoseconds of `now` do.
+    pub fn offer(&mut self, now: Time, holder: NodeId, nonce: impl FnOnce() -> u64) -> Option<Cookie> {
+        let (cookie, is_shown) = self.latest.get_mut(&holder)?;
+        if std::mem::take(is_shown) {
+            let serial = cookie.serial.saturating_add(1);
+            *cookie = Cookie { serial, clock: self.clock, nanos: now.nanos, nonce: nonce() };
+        }
+        Some(*cookie)
+    }
+
+    /// Judges what a node has shown, however late that arrives.
+    pub fn judge(&self, now: Time, holder: NodeId, sighting: Option<Sighting>) -> Option<Evidence> {
+        let Sighting { cookie, least_nanos } = sighting?;
+        let is_own_clock = cookie.clock == self.clock;
+        let is_of_this_run = is_own_clock && cookie.nanos >= self.started.nanos;
+        let is_foreign = match self.latest.get(&holder) {
+            // A later run may have had another clock. An earlier one's last cookie may have arrived late.
+            Some(&(own, _)) => {
+                cookie.serial >= own.serial && cookie != own && (is_of_this_run || !is_own_clock)
+            }
+            None => is_of_this_run,
+        };
+        if is_foreign {
+            Some(Evidence::ForeignCookie)
+        } else {
+            (is_own_clock && (now + CLOCK_SLACK).nanos < least_nanos).then_some(Evidence::LostTime)
+        }
+    }
+
+    /// Goes on from what a node has shown, once that has been [judged](Self::judge).
+    pub fn note(&mut self, holder: NodeId, sighting: Option<Sighting>) {
+        let cookie = sighting.map(|it| it.cookie).unwrap_or_default();
+        if self.latest.get(&holder).is_none_or(|(own, _)| own.serial <= cookie.serial) {
+            self.latest.insert(holder, (cookie, true));
+        }
+    }
+}
+
+/// The last two cookies that a node has taken from one issuer, each with the time of its arrival. An issuer has seen the
+/// earlier one's age before it can displace it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Holder([Option<(Cookie, Time)>; 2]);
+
+impl Holder {
+    /// Takes a cookie that has arrived by `now`, if its issuer has seen the one before.
+    pub fn take(&mut self, now: Time, cookie: Cookie) {
+        if self.0[0].is_none_or(|(held, _)| held.serial < cookie.serial) {
+            self.0 = [Some((cookie, now)), self.0[0].filter(|(held, _)| held.clock == cookie.clock)];
+        }
+    }
+
+    /// What to show the issuer.
+    pub fn show(&self, now: Time) -> Option<Sighting> {
+        let least = |&(cookie, taken_at): &(Cookie, Time)| {
+            let age = now - taken_at;
+            (Time { nanos: cookie.nanos } + (age - age / CLOCK_DRIFT)).nanos
+        };
+        Some(Sighting { cookie: self.0[0]?.0, least_nanos: self.0.iter().flatten().map(least).max()? })
+    }
+}

@@ -1,0 +1,125 @@
+//! What a manager does when the nodes show that its machine, or a gateway's, has been set back (C8).
+
+mod world;
+
+use std::time::Duration;
+
+use parvol_api::{Attach, HeartbeatReply, Owner};
+use parvol_types::control::Newness;
+use parvol_types::ownership::{OwnerQuery, SessionToken};
+use parvol_types::set_back::{Holder, SetBack, Testimony};
+use parvol_types::{BootId, NodeId, TimelineId};
+use world::World;
+
+const NODE: NodeId = NodeId(1);
+const MANAGERS: BootId = BootId(1);
+/// Each has the gateway of the volume with its name.
+const GATEWAYS: [(&str, BootId); 2] = [("db", BootId(2)), ("other", BootId(3))];
+const MOMENT: Duration = Duration::from_millis(1);
+
+struct Rig {
+    world: World,
+    tokens: [Option<SessionToken>; 2],
+}
+
+impl Rig {
+    /// Each call gives the same, so a second stands for a snapshot of the first. It comes with what a node holds then.
+    fn new() -> (Self, Holder) {
+        let mut world = World::new(3);
+        world.cluster.set_machine(Some(MANAGERS));
+        world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(9)))).unwrap();
+        for (name, machine) in GATEWAYS {
+            world.create(name, 1).unwrap();
+            world.settle();
+            let request =
+                Attach { owner: Owner { name: name.into(), token: machine.0, process: None }, force: false };
+            world.decide(|cluster, _| cluster.attach(name, &request)).unwrap();
+        }
+        let (mut rig, mut holder) = (Self { world, tokens: [None; 2] }, Holder::default());
+        assert_eq!(rig.continues(None), [false; 2]);
+        (0..3).for_each(|_| rig.report(&mut holder, None));
+        assert_eq!(rig.continues(None), [true; 2]);
+        (rig, holder)
+    }
+
+    fn report(&mut self, holder: &mut Holder, set_back: Option<SetBack>) {
+        let world = &mut self.world;
+        world.now = world.now + MOMENT;
+        let mut beat = world.heartbeat(NODE);
+        beat.report.testimonies = vec![Testimony { node: NODE, set_back, manager: holder.show(world.now) }];
+        let HeartbeatReply::Current(Some(cookie)) = world.cluster.hear(world.now, beat) else {
+            panic!("no cookie")
+        };
+        holder.take(world.now, cookie);
+    }
+
+    /// Whether each gateway's next query continues its session. The first passes on the testimony.
+    fn continues(&mut self, mut testimony: Option<Testimony>) -> [bool; 2] {
+        let World { cluster, now, .. } = &mut self.world;
+        [0, 1].map(|at| {
+            let volume = cluster.lookup(GATEWAYS[at].0).unwrap();
+            let query = OwnerQuery {
+                epoch: cluster.attachment(*now, volume).unwrap().epoch,
+                token: self.tokens[at],
+                machine: Some(GATEWAYS[at].1),
+                testimonies: Vec::from_iter(testimony.take()),
+                ..OwnerQuery::default()
+            };
+            let reply = cluster.answer_owner(*now, volume, &query).unwrap();
+            self.tokens[at] = Some(reply.token);
+            reply.is_continued
+        })
+    }
+}
+
+#[test]
+fn a_manager_that_is_shown_a_cookie_of_another_life_ends_every_session_once() {
+    let ((mut first, mut holder), (mut second, _)) = (Rig::new(), Rig::new());
+    first.report(&mut holder, None);
+    second.world.now = second.world.now + MOMENT;
+    let passed_on = Testimony { node: NODE, set_back: None, manager: holder.show(first.world.now) };
+    assert_eq!(first.continues(Some(passed_on)), [true; 2]);
+    assert_eq!(second.continues(Some(passed_on)), [false, true], "a gateway ends only its own session");
+    for continues in [false, true] {
+        second.report(&mut holder, None);
+        assert_eq!(second.continues(None), [continues; 2]);
+    }
+}
+
+#[test]
+fn a_nodes_set_back_ends_the_sessions_that_its_machine_has_a_side_of() {
+    for (machine, continues) in [(MANAGERS, [false; 2]), (BootId(2), [false, true]), (BootId(4), [true; 2])] {
+        let (mut rig, mut holder) = Rig::new();
+        for number in [5, 6] {
+            let set_back = Some(SetBack { machine, number });
+            let passed_on = Some(Testimony { node: NODE, set_back, manager: None });
+            assert_eq!(rig.continues(passed_on), [continues[0], true]);
+            rig.report(&mut holder, set_back);
+            assert_eq!(rig.continues(None), continues);
+            rig.report(&mut holder, set_back);
+            assert_eq!(rig.continues(passed_on), [true; 2], "it has been acted on");
+        }
+    }
+}
+
+/// Bug 280.
+#[test]
+fn a_manager_that_has_been_set_back_confirms_no_new_node() {
+    for is_set_back in [false, true] {
+        let (mut world, mut holder) = (World::new(3), Holder::default());
+        world.create("db", 1).unwrap();
+        let mut beat = world.heartbeat(NodeId(2));
+        beat.report.testimonies = vec![Testimony { node: NodeId(2), ..Testimony::default() }];
+        let HeartbeatReply::Current(Some(cookie)) = world.cluster.hear(world.now, beat) else {
+            panic!("no cookie")
+        };
+        holder.take(world.now, cookie);
+        let peers_clock = world.now + Duration::from_secs(if is_set_back { 10 } else { 0 });
+        let mut beat = world.heartbeat(NODE);
+        beat.report.newness = Newness::Contact(7);
+        beat.report.testimonies =
+            vec![Testimony { node: NodeId(2), set_back: None, manager: holder.show(peers_clock) }];
+        world.cluster.hear(world.now, beat);
+        assert_eq!(world.cluster.node_spec(NODE, 0).unwrap().is_first, !is_set_back);
+    }
+}
