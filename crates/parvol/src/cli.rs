@@ -62,6 +62,8 @@ pub enum Command {
         #[arg(long)]
         once: bool,
     },
+    /// List who created, deleted, resized, took over, trusted or drained what
+    Events(Events),
     /// Make, inspect and delete volumes
     #[command(subcommand)]
     Volume(VolumeCommand),
@@ -105,6 +107,22 @@ impl Command {
                 | Self::Manager(ManagerCommand::Run)
         )
     }
+}
+
+#[derive(Debug, Args)]
+pub struct Events {
+    /// Only those of this kind, such as delete or takeover
+    #[arg(long)]
+    pub kind: Option<String>,
+    /// Only those about this volume, or about a node as 'node 7'
+    #[arg(long)]
+    pub subject: Option<String>,
+    /// The first ones with a higher id [default: the latest ones]
+    #[arg(long, value_name = "ID")]
+    pub after: Option<u64>,
+    /// At most so many; 0 lists all
+    #[arg(long, value_name = "N", default_value_t = 50)]
+    pub limit: usize,
 }
 
 /// A setting that is left out keeps the value that it had in the directory.
@@ -464,6 +482,9 @@ pub struct Issue {
     /// The directory to write, which a configuration then names as its `credential`
     #[arg(long, global = true, value_name = "DIR")]
     pub out: Option<PathBuf>,
+    /// Whose it is, as `parvol events` will say [default: for an admin, a viewer or a client, the directory's name]
+    #[arg(long, global = true)]
+    pub name: Option<String>,
     /// How long it lasts [default: 365d]
     #[arg(long, global = true, value_name = "DURATION", value_parser = duration)]
     pub valid_for: Option<Duration>,

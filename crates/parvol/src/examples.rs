@@ -23,6 +23,14 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         "status",
         &["parvol status", "parvol status --wait 10m", "parvol status --check", "parvol status --json"],
     ),
+    (
+        "events",
+        &[
+            "parvol events",
+            "parvol events --kind delete --subject db",
+            "parvol events --after 0 --limit 0 --json",
+        ],
+    ),
     ("top", &["parvol top", "parvol top --once"]),
     (
         "volume create",
@@ -67,6 +75,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         &[
             "parvol tls issue node 7 --authority ca --out node-7",
             "parvol tls issue node 11 12 13 14 --authority ca --out server-1",
+            "parvol tls issue admin --name alice --authority ca --out admin-tls",
             "parvol tls issue client db --authority ca --out db-tls",
         ],
     ),

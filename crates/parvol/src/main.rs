@@ -50,6 +50,7 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Status { check: true, .. } => admin::check_health(admin()),
         Command::Status { wait: None, .. } => admin()?.status().map(drop),
         Command::Status { wait: Some(limit), .. } => admin()?.wait_until_settled(*limit),
+        Command::Events(options) => admin()?.events(options),
         Command::Top { once } => admin()?.top(*once),
         Command::Volume(command) => match command {
             VolumeCommand::Create { name, size, chunk_size } => admin()?.create(name, *size, *chunk_size),

@@ -1,6 +1,7 @@
 //! What commands print: text for people, or JSON for programs.
 
 use std::io::{self, Write};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use comfy_table::{Table, presets};
@@ -35,6 +36,13 @@ pub fn table<const N: usize>(heads: [&str; N], rows: impl IntoIterator<Item = [S
 /// A state, spelt as in JSON.
 pub fn word(state: impl Serialize) -> String {
     serde_json::json!(state).as_str().unwrap_or_default().to_owned()
+}
+
+/// In UTC, to the second.
+pub fn date(time: SystemTime) -> String {
+    // The formatter fails after the year 9999.
+    let last = SystemTime::UNIX_EPOCH + Duration::from_secs(253_402_300_799);
+    humantime::format_rfc3339_seconds(time.min(last)).to_string()
 }
 
 /// A dash if there are none.

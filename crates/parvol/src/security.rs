@@ -5,10 +5,11 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use humantime::format_rfc3339_seconds;
-use parvol_tls::{Authority, Credential, RENEW_WITHIN, Role, Terms};
+use parvol_tls::{Authority, Credential, Identity, RENEW_WITHIN, Role, Terms};
 use parvol_types::NodeId;
 use parvol_types::access::VolumeKey;
-use parvol_types::limits::SERVER_DISKS;
+use parvol_types::limits::{MAX_CREDENTIAL_NAME_BYTES, SERVER_DISKS};
+use parvol_types::text::printable;
 use serde_json::json;
 
 use crate::admin::Admin;
@@ -42,11 +43,34 @@ pub fn issue(global: &Global, options: &Issue) -> Result<()> {
         }
     };
     let expires = SystemTime::now() + options.valid_for.unwrap_or(YEAR).min(20 * YEAR);
-    authority.issue(&Terms { role: role.clone(), hosts: options.host.clone(), expires }, out)?;
-    let expires = format_rfc3339_seconds(expires).to_string();
-    report(global.json, &json!({ "credential": out, "role": role.to_string(), "expires": expires }), |_| {
-        format!("Issued the {role} credential {}, valid until {expires}.", out.display())
+    let name = name_for(&role, options, out)?;
+    authority.issue(&Terms { role, name, hosts: options.host.clone(), expires }, out)?;
+    let issued =
+        Identity::of(Credential::load(out)?.certificate()).context("the credential states no role")?;
+    let (Identity { id, role, name, .. }, expires) = (&issued, format_rfc3339_seconds(expires).to_string());
+    let outcome =
+        json!({ "credential": out, "id": id, "role": role.to_string(), "name": name, "expires": expires });
+    report(global.json, &outcome, |_| {
+        format!(
+            "Issued the credential {} to {issued}, with the id {id}, valid until {expires}.",
+            out.display()
+        )
     })
+}
+
+fn name_for(role: &Role, options: &Issue, out: &Path) -> Result<Option<String>> {
+    let shown = |name: &str| printable(name, MAX_CREDENTIAL_NAME_BYTES);
+    match (&options.name, role) {
+        (Some(name), _) => {
+            ensure!(
+                !name.is_empty() && shown(name) == *name,
+                "a name must be 1 to {MAX_CREDENTIAL_NAME_BYTES} bytes of printable text; give another --name"
+            );
+            Ok(Some(name.clone()))
+        }
+        (None, Role::Node(_) | Role::Manager) => Ok(None),
+        (None, _) => Ok(std::path::absolute(out)?.file_name().map(|name| shown(&name.to_string_lossy()))),
+    }
 }
 
 /// A credential names a volume by number, so that it does not open a later one of the same name.

@@ -12,6 +12,7 @@ use rustls::pki_types::DnsName;
 
 use crate::Role;
 use crate::files::{self, AUTHORITY_CERTIFICATE, AUTHORITY_KEY, CERTIFICATE, FileError, KEY};
+use crate::identity::NAME_ATTRIBUTE;
 use crate::role::DOMAIN;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -22,6 +23,8 @@ const AUTHORITY_LIFE: Duration = DAY.saturating_mul(20 * 365);
 pub struct Terms {
     /// What its holder is.
     pub role: Role,
+    /// Who its holder is, for the audit log.
+    pub name: Option<String>,
     /// Names and addresses by which other programs, such as libnbd or curl, will call its holder.
     pub hosts: Vec<String>,
     /// When it stops opening new connections.
@@ -69,6 +72,9 @@ impl Authority {
             return Err(FileError::Exists(dir.to_owned()));
         }
         let mut params = params(&terms.role.to_string(), terms.expires);
+        if let Some(name) = &terms.name {
+            params.distinguished_name.push(DnType::from_oid(NAME_ATTRIBUTE), name.as_str());
+        }
         let ascii = |text: &str| text.try_into().expect("roles are written in ASCII");
         let names = &mut params.subject_alt_names;
         names.extend(terms.role.uris().iter().map(|uri| SanType::URI(ascii(uri))));

@@ -8,6 +8,7 @@ mod authority;
 mod credential;
 mod files;
 mod grant;
+mod identity;
 mod role;
 mod tls_transport;
 
@@ -15,5 +16,6 @@ pub use authority::{Authority, Terms};
 pub use credential::{Credential, RENEW_WITHIN, expiry};
 pub use files::FileError;
 pub use grant::Grant;
+pub use identity::Identity;
 pub use role::{Role, manager_name, node_name};
 pub use tls_transport::{Callers, Detached, TlsNet, TlsTransport};

@@ -41,7 +41,7 @@ impl End {
 
 fn terms(role: Role, hosts: &[&str]) -> Terms {
     let hosts = hosts.iter().map(|&host| host.into()).collect();
-    Terms { role, hosts, expires: SystemTime::now() + Duration::from_secs(3600) }
+    Terms { role, name: None, hosts, expires: SystemTime::now() + Duration::from_secs(3600) }
 }
 
 /// Node 1 calls node 2 in the belief that it is `meant`.

@@ -14,6 +14,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use crate::access::CredentialId;
 use crate::control::NodeAddress;
 use crate::{
     ChunkId, ClusterId, DiskId, EntryId, Epoch, Incarnation, Index, MetadataVersion, NodeId, ReplicaId, Seq,
@@ -155,6 +156,7 @@ layout!(every format {
     struct DiskId { 0: u64 };
     struct TrustId { 0: u64 };
     struct Incarnation { 0: u64 };
+    struct CredentialId { 0: u64 };
     struct Epoch { number: u64, timeline: TimelineId };
     struct MetadataVersion { timeline: TimelineId, revision: u64 };
     struct ChunkId { volume: VolumeId, index: u32 };

@@ -303,6 +303,10 @@ pub const HISTOGRAM_BUCKETS: usize = 92;
 pub const HISTORY_SECONDS: usize = 300;
 /// How many recent events it keeps.
 pub const RECENT_EVENTS: usize = 100;
+/// How many events of each kind the audit log keeps in the metadata.
+pub const AUDIT_EVENTS_PER_KIND: u64 = 4096;
+/// The longest name of a credential.
+pub const MAX_CREDENTIAL_NAME_BYTES: usize = 64;
 /// How many health checks a gateway may have unanswered.
 pub const HEALTH_CHECKS: usize = 4;
 /// How many chunks an owner may ask the manager about in one query.

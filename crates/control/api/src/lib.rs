@@ -2,6 +2,7 @@
 //!
 //! Nodes, gateways and the command line call the managers through [`remote`]. Nothing here depends on the server.
 
+mod audit;
 pub mod checksum;
 mod health;
 pub mod https;
@@ -24,6 +25,7 @@ use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, NodeId, ReplicaId, Vo
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+pub use self::audit::{AuditEvent, AuditQuery};
 pub use self::health::{GatewayState, Health, Obstacle};
 pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
 pub use self::preconditions::{NodeSeen, VolumeIdentity, VolumeSeen};

@@ -17,9 +17,9 @@ use serde::de::DeserializeOwned;
 use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
 use crate::{
-    AdminState, Attach, Attachment, CUT_OFF, Create, Edition, Failure, GatewayReport, Heartbeat,
-    HeartbeatReply, LONG_POLL, Location, NodeView, Overview, Owner, Rejection, Release, Reserve, Resize,
-    SetLimits, Status, StopCheck, VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView,
+    AdminState, Attach, Attachment, AuditEvent, AuditQuery, CUT_OFF, Create, Edition, Failure, GatewayReport,
+    Heartbeat, HeartbeatReply, LONG_POLL, Location, NodeView, Overview, Owner, Rejection, Release, Reserve,
+    Resize, SetLimits, Status, StopCheck, VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView,
     WatchCursor, check_name, checksum, https, other_version,
 };
 
@@ -130,6 +130,12 @@ impl Managers {
     /// The status, the rates of every node and volume, and recent events.
     pub fn overview(&self) -> Result<Overview, CallError> {
         self.get("overview")
+    }
+
+    /// Part of the audit log, the oldest first.
+    pub fn events(&self, query: &AuditQuery) -> Result<Vec<AuditEvent>, CallError> {
+        let query = serde_urlencoded::to_string(query).expect("requests serialise");
+        self.get(format!("events?{query}").trim_end_matches('?'))
     }
 
     /// Every volume.

@@ -1,5 +1,6 @@
 //! The same tests over both metadata stores: the store itself, and real managers on top of it.
 
+mod audit_log;
 mod late_requests;
 mod other_managers;
 mod strict_requests;

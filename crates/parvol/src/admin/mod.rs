@@ -1,6 +1,7 @@
 //! The commands that ask a manager something and print its answer.
 
 mod detach;
+mod events;
 mod guards;
 mod nodes;
 mod status;

@@ -33,7 +33,12 @@ impl Credentials {
         if !self.dir.join(&path).exists() || Credential::load(&self.dir.join(&path)).is_ok_and(is_outgrown) {
             let hosts = vec!["localhost".into(), "127.0.0.1".into()];
             authority.issue(
-                &Terms { role, hosts, expires: SystemTime::now() + 10 * YEAR },
+                &Terms {
+                    name: (role == Role::Admin).then(|| "dev".into()),
+                    role,
+                    hosts,
+                    expires: SystemTime::now() + 10 * YEAR,
+                },
                 &self.dir.join(&path),
             )?;
         }

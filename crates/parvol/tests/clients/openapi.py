@@ -91,6 +91,7 @@ while not call("get", "/v1/overview")["events"]:
     assert time.monotonic() < deadline
     time.sleep(0.1)
 call("delete", "/v1/volumes/{name}", name="db", force="true")
+assert [each["kind"] for each in call("get", "/v1/events", subject="db")] == ["create", "resize", "limit", "delete"]
 assert not uncalled, uncalled
 
 for path, item in API["paths"].items():

@@ -3,6 +3,7 @@
 mod api;
 #[path = "../clients/mod.rs"]
 mod clients;
+mod events;
 mod guards;
 #[path = "../harness/mod.rs"]
 mod harness;
@@ -15,6 +16,19 @@ impl Cluster {
         let first_is_active =
             self.json("status")["dashboard"].as_str().unwrap().contains(&self.listen("manager"));
         if first_is_active { ["manager", "manager-2"] } else { ["manager-2", "manager"] }
+    }
+
+    /// Runs `parvol tls issue HOLDER` into `tls/NAME`. Gives the credential's id, and the option that uses it.
+    fn issue(&self, name: &str, holder: &str) -> (String, String) {
+        let (out, authority) = (self.path("tls").join(name), self.path("tls/authority"));
+        let (out, authority) = (out.display(), authority.display());
+        let issued =
+            self.json(&format!("tls issue {holder} --host 127.0.0.1 --out {out} --authority {authority}"));
+        let mut config: toml::Table =
+            std::fs::read_to_string(self.path("client.toml")).unwrap().parse().unwrap();
+        config["credential"] = name.into();
+        std::fs::write(format!("{out}.toml"), config.to_string()).unwrap();
+        (issued["id"].as_str().unwrap().into(), format!("--config {out}.toml"))
     }
 
     fn listen(&self, name: &str) -> String {

@@ -44,7 +44,12 @@ impl Cluster {
 
     /// A credential that ran out a minute ago.
     pub fn expired(&self, name: &str, role: Role) -> PathBuf {
-        let terms = Terms { role, hosts: Vec::new(), expires: SystemTime::now() - Duration::from_secs(60) };
+        let terms = Terms {
+            role,
+            name: None,
+            hosts: Vec::new(),
+            expires: SystemTime::now() - Duration::from_secs(60),
+        };
         let out = self.path("tls").join(name);
         Authority::open(&self.path("tls/authority")).unwrap().issue(&terms, &out).unwrap();
         out
@@ -52,7 +57,12 @@ impl Cluster {
 
     /// A credential of another authority, whose holder is content with our certificates.
     pub fn foreign(&self, name: &str, role: Role) -> PathBuf {
-        let terms = Terms { role, hosts: Vec::new(), expires: SystemTime::now() + Duration::from_secs(3600) };
+        let terms = Terms {
+            role,
+            name: None,
+            hosts: Vec::new(),
+            expires: SystemTime::now() + Duration::from_secs(3600),
+        };
         let out = self.path("tls").join(name);
         Authority::create(&out.with_extension("authority")).unwrap().issue(&terms, &out).unwrap();
         fs::copy(self.path("tls/authority/ca-cert.pem"), out.join("ca-cert.pem")).unwrap();

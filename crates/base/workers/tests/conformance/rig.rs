@@ -135,7 +135,10 @@ impl Rig {
         let [caller, mut callee] = [CALLER, CALLEE].map(|id| {
             let (dir, expires) = (TempDir::new().unwrap(), SystemTime::now() + Duration::from_secs(3600));
             authority
-                .issue(&Terms { role: Role::Node([id].into()), hosts: Vec::new(), expires }, dir.path())
+                .issue(
+                    &Terms { role: Role::Node([id].into()), name: None, hosts: Vec::new(), expires },
+                    dir.path(),
+                )
                 .unwrap();
             End::new(mode, tls.then(|| Credential::load(dir.path()).unwrap()), policy)
         });

@@ -4,7 +4,8 @@
 
 use std::net::SocketAddr;
 
-use parvol_api::{AdminState, Location, Owner, OwnerProcess, Reserve};
+use parvol_api::{AdminState, AuditEvent, Location, Owner, OwnerProcess, Reserve};
+use parvol_types::access::CredentialId;
 use parvol_types::control::{InitialConfig, IoLimits};
 use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::{
@@ -137,6 +138,16 @@ layout!([V3, V4] {
         4 => Deleted(id: VolumeId, token: u64),
         5 => Timeline(timeline: Timeline),
         6 => Outdated(node: NodeId),
+        7 => Audited(ordinal: u64, event: AuditEvent),
+    };
+    struct AuditEvent {
+        id: u64,
+        unix_millis: u64,
+        by: String,
+        credential: Option<CredentialId>,
+        kind: String,
+        subject: String,
+        detail: String,
     };
     struct Timeline { id: TimelineId, first_revision: u64, is_recovery: bool };
 

@@ -3,6 +3,7 @@
 //! A decision reads a [`Cluster`] and returns [`Change`]s. Its caller stores them and then passes them
 //! to [`Cluster::apply`], before it asks for another. Reports are never stored: nodes send them again.
 
+mod audit_log;
 mod balance;
 mod cells;
 mod claims;
@@ -43,6 +44,7 @@ use parvol_types::limits::CAPACITY_PER_REPLICA_BYTES;
 use parvol_types::ownership::Sessions;
 use parvol_types::{BootId, ChunkId, ClusterId, Epoch, NodeId, Time, VolumeId};
 
+use self::audit_log::AuditLog;
 pub use self::cluster_summary::{Backlog, ClusterSummary, VolumeSummary};
 use self::gateways::Gateways;
 use self::handovers::Handovers;
@@ -119,6 +121,7 @@ pub struct Cluster {
     machine: Option<BootId>,
     owner_sessions: Sessions,
     handovers: Handovers,
+    audit_log: AuditLog,
     /// Each with the token of the request that made it.
     deleted: BTreeMap<VolumeId, u64>,
     /// The chunks with a member leaving.
@@ -151,6 +154,7 @@ impl Cluster {
             machine: None,
             owner_sessions: Sessions::new(Default::default(), None, now),
             handovers: Handovers::default(),
+            audit_log: AuditLog::default(),
             deleted: BTreeMap::new(),
             moving: BTreeSet::new(),
             moved: 0,
@@ -173,6 +177,7 @@ impl Cluster {
                 Change::Deleted(id, token) => self.drop_volume(id, token),
                 Change::Timeline(timeline) => self.timelines.push(timeline),
                 Change::Outdated(node) => self.staleness.outdated = Some(node),
+                Change::Audited(ordinal, event) => self.audit_log.insert(ordinal, event),
             }
         }
         if self.timelines.starts_at(revision) {

@@ -1,6 +1,6 @@
 //! What a manager remembers. The metadata store holds exactly the latest [`Change`] to each thing.
 
-use parvol_api::{AdminState, Location, Owner, Reserve};
+use parvol_api::{AdminState, AuditEvent, Location, Owner, Reserve};
 use parvol_types::control::{InitialConfig, IoLimits, NodeReport, Target};
 use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
 use parvol_types::text::escape;
@@ -29,6 +29,8 @@ pub enum Change {
     Timeline(Timeline),
     /// This node has seen a decision that the metadata lacks. No decision follows this one.
     Outdated(NodeId),
+    /// Who asked for this decision, and how many events of that kind came before.
+    Audited(u64, AuditEvent),
 }
 
 /// A node.

@@ -49,7 +49,8 @@ impl Cluster {
             && self.serving(now, chunk, record).is_none()
     }
 
-    /// What `parvol node trust` does for those chunks. It leaves room in the transaction for the node's record.
+    /// What `parvol node trust` does for those chunks. It leaves room in the transaction for the node's record
+    /// and the audit log's.
     ///
     /// The old disk and the lost voter would be a majority that lacks every write from now on. So that
     /// record marks the old disk as an old copy, which does not vote if it returns.
@@ -63,7 +64,7 @@ impl Cluster {
             node.supersede(self.predecessor(now, chunk, record)?.disk);
             Some(Change::Chunk(chunk, ChunkRecord { vouched_successor: Some(successor), ..record.clone() }))
         };
-        self.moving.iter().filter_map(vouch).take(TRANSACTION_OPS - 1).collect()
+        self.moving.iter().filter_map(vouch).take(TRANSACTION_OPS - 2).collect()
     }
 
     fn promotion_reports(

@@ -71,6 +71,9 @@ impl Cluster {
             return Err(Rejection::Shrinks(volume.record.size_bytes));
         }
         self.check_confirmed(id)?;
+        if size_bytes == volume.record.size_bytes {
+            return Ok(Vec::new());
+        }
         let grown_from_bytes = Some(volume.record.first_size_bytes()).filter(|&first| first < size_bytes);
         let record = VolumeRecord { size_bytes, grown_from_bytes, ..volume.record.clone() };
         self.grow(now, id, record, volume.chunks.len() as u32)

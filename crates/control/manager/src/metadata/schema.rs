@@ -5,6 +5,7 @@
 //! challenge                         a standby's doubt that the active manager lives
 //! head                              the revision, and a checksum of all under state/
 //! state/deleted/VOLUME
+//! state/event/KIND/SLOT             the audit log, a ring for each kind
 //! state/node/NODE
 //! state/outdated                    present once a node has shown that the metadata is old
 //! state/timeline/FIRST_REVISION
@@ -17,6 +18,7 @@
 //! Each value keeps the format in which it was last written, so nothing is migrated. A manager writes `manager_lock` before
 //! anything else and `head` with every decision, and an older program refuses the metadata when it sees either.
 
+use parvol_types::limits::AUDIT_EVENTS_PER_KIND;
 use parvol_types::{ClusterId, TimelineId, VolumeId};
 
 use super::{Entry, MetadataStore, Op, StoreError};
@@ -103,6 +105,9 @@ pub fn ops(changes: &[Change]) -> Vec<Op> {
             Change::Chunk(chunk, _) => format!("{}2/{:010}", under(chunk.volume), chunk.index),
             Change::Timeline(timeline) => format!("{STATE}timeline/{:020}", timeline.first_revision),
             Change::Outdated(_) => format!("{STATE}outdated"),
+            Change::Audited(ordinal, event) => {
+                format!("{STATE}event/{}/{:05}", event.kind, ordinal % AUDIT_EVENTS_PER_KIND)
+            }
             Change::Deleted(id, _) => {
                 ops.push(Op::Clear(under(*id)));
                 format!("{STATE}deleted/{:020}", id.0)

@@ -9,14 +9,17 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use parvol_api::Rejection;
-use parvol_tls::Role;
+use parvol_api::{AuditEvent, Rejection};
+use parvol_tls::{Identity, Role};
 use parvol_types::access::VolumeKey;
+use parvol_types::limits::MAX_MESSAGE_BYTES;
+use parvol_types::text::printable;
 use parvol_types::{ClusterId, NodeId, VolumeId};
 use rustls::pki_types::CertificateDer;
 
 use super::holders::Holder;
 use super::routes::failure;
+use super::unix_millis;
 use crate::cluster::Cluster;
 
 /// Who made a request.
@@ -28,9 +31,26 @@ pub(super) enum Caller {
 }
 
 impl Caller {
-    fn role(&self) -> Option<&Role> {
+    pub fn identity(&self) -> Option<&Identity> {
         let Self::Holder(holder) = self else { return None };
-        Some(&holder.role)
+        Some(&holder.identity)
+    }
+
+    fn role(&self) -> Option<&Role> {
+        self.identity().map(|identity| &identity.role)
+    }
+
+    /// The event for [`Cluster::audited`]. The kind is one lower-case word, which becomes part of a key.
+    pub fn did(&self, kind: &'static str, subject: &str, detail: &str) -> AuditEvent {
+        AuditEvent {
+            id: 0,
+            unix_millis: unix_millis(),
+            by: self.identity().map_or("anonymous".into(), Identity::to_string),
+            credential: self.identity().map(|identity| identity.id),
+            kind: kind.into(),
+            subject: printable(subject, MAX_MESSAGE_BYTES),
+            detail: printable(detail, MAX_MESSAGE_BYTES),
+        }
     }
 
     pub fn certificate(&self) -> Option<&CertificateDer<'static>> {
@@ -41,7 +61,7 @@ impl Caller {
     /// The holder, if its share of the manager is limited. An admin's is not, since it is trusted wholly.
     pub fn limited(&self) -> Option<&Arc<Holder>> {
         let Self::Holder(holder) = self else { return None };
-        (holder.role != Role::Admin).then_some(holder)
+        (holder.identity.role != Role::Admin).then_some(holder)
     }
 
     pub fn is_operator(&self) -> bool {

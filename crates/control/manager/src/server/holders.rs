@@ -14,7 +14,7 @@ use axum::Extension;
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
-use parvol_tls::Role;
+use parvol_tls::{Identity, Role};
 use rustls::pki_types::CertificateDer;
 use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
 
@@ -26,9 +26,8 @@ const REMEMBERED: Duration = Duration::from_secs(5);
 
 /// The holder of one credential.
 pub(super) struct Holder {
-    pub role: Role,
+    pub identity: Identity,
     pub certificate: CertificateDer<'static>,
-    expires: SystemTime,
     running: Queue<()>,
     blocking: Arc<Queue<()>>,
 }
@@ -51,9 +50,8 @@ impl Holders {
     /// The holder of a certificate that has just been verified, unless that gives no role.
     pub fn admit(&self, certificate: &CertificateDer<'static>) -> Option<Arc<Holder>> {
         let new = Arc::new(Holder {
-            role: Role::of(certificate)?,
+            identity: Identity::of(certificate)?,
             certificate: certificate.clone(),
-            expires: parvol_tls::expiry(certificate),
             running: Queue::default(),
             blocking: Arc::default(),
         });
@@ -66,15 +64,15 @@ impl Holders {
 
     /// When each credential in use expires, and whose it is. Every node and gateway is always connected.
     pub fn expiries(&self) -> Vec<(SystemTime, String)> {
-        let name = |role: &Role| match role {
+        let name = |identity: &Identity| match &identity.role {
             Role::Client(volumes) if !volumes.is_empty() => {
                 format!("a client of volume number {}", volumes[0].volume)
             }
-            role => role.to_string(),
+            _ => identity.to_string(),
         };
         let holders = lock(&self.0);
         let in_use = holders.values().filter(|(holder, at)| is_in_use(holder, *at));
-        in_use.map(|(holder, _)| (holder.expires, name(&holder.role))).collect()
+        in_use.map(|(holder, _)| (holder.identity.expires, name(&holder.identity))).collect()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use parvol_api::HEARTBEAT;
@@ -67,7 +67,6 @@ pub(super) fn keep(active_manager: &ActiveManager) {
             walk_after = start + REST * start.elapsed();
             (edition, status)
         });
-        let unix_millis = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        lock(&active_manager.watch.monitor).observe(now, unix_millis, cluster_summary, status);
+        lock(&active_manager.watch.monitor).observe(now, super::unix_millis(), cluster_summary, status);
     }
 }

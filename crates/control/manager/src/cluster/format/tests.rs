@@ -61,6 +61,14 @@ fn records_of_the_cluster() {
 }
 
 #[test]
+fn records_of_who_did_what() {
+    let [by, kind, subject, detail] = ["a", "k", "s", "d"].map(String::from);
+    let event =
+        AuditEvent { id: 2, unix_millis: 3, by, credential: Some(CredentialId(4)), kind, subject, detail };
+    assert_golden(V4, Change::Audited(1, event), "0701020301610104016b01730164");
+}
+
+#[test]
 fn records_of_a_node() {
     let node = NodeRecord {
         location: Location {

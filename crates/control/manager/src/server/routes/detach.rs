@@ -73,7 +73,8 @@ async fn detach(
         .0
         .read(|cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.identify(&name)))?;
     let seen = VolumeSeen { id: seen.id.or(Some(found.id.0)), epoch: seen.epoch.or(Some(found.epoch)) };
-    let job = Job { active: Active(active.0.clone(), None), manager, name, seen, force: request.force };
+    let job =
+        Job { active: Active(active.0.clone(), None), manager, caller, name, seen, force: request.force };
     loop {
         let job = job.clone();
         match active.block(move |_| job.advance()).await {
@@ -89,6 +90,7 @@ async fn detach(
 struct Job {
     active: Active,
     manager: Arc<Manager>,
+    caller: Caller,
     name: String,
     seen: VolumeSeen,
     force: bool,
@@ -127,7 +129,8 @@ impl Job {
         }
         if owner != OWNER && !self.force {
             let silence = cluster.gateway_silence(now, volume);
-            let silence = silence.ok_or(Rejection::OwnerRuns { volume: name.clone(), owner })?;
+            let silence =
+                silence.ok_or(Rejection::OwnerRuns { volume: name.clone(), owner: owner.clone() })?;
             let since = match stage {
                 Some(Stage::Watching(since)) if now - since <= silence.min(WATCH_LAPSES) => since,
                 _ => now,
@@ -137,8 +140,10 @@ impl Job {
                 return Err(Rejection::OwnerWatched);
             }
         }
-        let owner = Owner { name: OWNER.into(), token: rand::random(), process: None };
-        cluster.attach(name, &Attach { owner, force: true })
+        let successor = Owner { name: OWNER.into(), token: rand::random(), process: None };
+        let changes = cluster.attach(name, &Attach { owner: successor, force: true })?;
+        let event = self.caller.did("detach", name, &format!("from {owner}"));
+        Ok(if owner == OWNER { changes } else { cluster.audited(changes, event) })
     }
 
     fn start_fencing(&self, attachment: Attachment) {

@@ -8,16 +8,17 @@ use axum::extract::{DefaultBodyLimit, Path, Query};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use parvol_api::{
-    AdminState, HEARTBEAT, Heartbeat, NodeSeen, NodeView, Rejection, Reserve, StopCheck, WatchCursor,
+    AdminState, AuditEvent, HEARTBEAT, Heartbeat, NodeSeen, NodeView, Rejection, Reserve, StopCheck,
+    WatchCursor,
 };
-use parvol_types::NodeId;
 use parvol_types::limits::MAX_CONTROL_BYTES;
+use parvol_types::{NodeId, Time};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, failure, garbled, json, pack, unpack};
-use crate::cluster::{Cluster, Topic};
+use crate::cluster::{Change, Cluster, Topic};
 use crate::server::access::Caller;
 
 /// How long `ok-to-stop` waits for a node to report. One that has not by then does not count.
@@ -83,13 +84,31 @@ async fn ok_to_stop(active: Active, Query(stopping): Query<Stopping>) -> Answer 
     responses((status = OK, description = "Done.")))]
 async fn set_admin_state(
     active: Active,
+    Extension(caller): Extension<Caller>,
     Path(id): Path<NodeId>,
     Query(seen): Query<NodeSeen>,
     Json(admin_state): Json<AdminState>,
 ) -> Answer {
-    active
-        .decide(move |cluster, _| cluster.command_node(id, seen, cluster.set_admin_state(id, admin_state)?))
-        .await
+    let kind = match admin_state {
+        AdminState::Serve => "resume",
+        AdminState::Drain => "drain",
+        AdminState::Leave => "remove",
+    };
+    let event = caller.did(kind, &format!("node {id}"), "");
+    command(active, id, seen, event, move |cluster, _| cluster.set_admin_state(id, admin_state)).await
+}
+
+async fn command(
+    active: Active,
+    id: NodeId,
+    seen: NodeSeen,
+    event: AuditEvent,
+    decide: impl FnOnce(&Cluster, Time) -> Result<Vec<Change>, Rejection> + Send + 'static,
+) -> Answer {
+    let command = move |cluster: &Cluster, now| {
+        Ok(cluster.audited(cluster.command_node(id, seen, decide(cluster, now)?)?, event))
+    };
+    active.decide(command).await
 }
 
 /// Release a node's reserve to clients' writes, or hold it again
@@ -99,13 +118,18 @@ async fn set_admin_state(
     responses((status = OK, description = "Done.")))]
 async fn set_reserve(
     active: Active,
+    Extension(caller): Extension<Caller>,
     Path(id): Path<NodeId>,
     Query(seen): Query<NodeSeen>,
     Json(reserve): Json<Reserve>,
 ) -> Answer {
-    let set =
-        move |cluster: &Cluster, now| cluster.command_node(id, seen, cluster.set_reserve(now, id, reserve)?);
-    active.informed()?.decide(set).await
+    let event = caller.did(
+        "reserve",
+        &format!("node {id}"),
+        if reserve == Reserve::Held { "hold" } else { "release" },
+    );
+    command(active.informed()?, id, seen, event, move |cluster, now| cluster.set_reserve(now, id, reserve))
+        .await
 }
 
 /// Vouch that a node's disk has forgotten nothing
@@ -113,11 +137,14 @@ async fn set_reserve(
 /// Vouching for a disk that is in fact old can lose acknowledged writes.
 #[utoipa::path(post, path = "/v1/nodes/{id}/trust", tag = "nodes", params(("id" = NodeId, Path), NodeSeen),
     responses((status = OK, description = "Done.")))]
-async fn trust(active: Active, Path(id): Path<NodeId>, Query(seen): Query<NodeSeen>) -> Answer {
-    active
-        .informed()?
-        .decide(move |cluster, now| cluster.command_node(id, seen, cluster.trust(now, id)?))
-        .await
+async fn trust(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<NodeId>,
+    Query(seen): Query<NodeSeen>,
+) -> Answer {
+    let event = caller.did("trust", &format!("node {id}"), "");
+    command(active.informed()?, id, seen, event, move |cluster, now| cluster.trust(now, id)).await
 }
 
 /// Report as a node

@@ -7,7 +7,7 @@ use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use parvol_api::{Health, NodeState, Overview, Status};
+use parvol_api::{AuditEvent, AuditQuery, Health, NodeState, Overview, Status};
 use parvol_tls::RENEW_WITHIN;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -32,7 +32,11 @@ const FILES: [(&str, &str, &str); 6] = [
 ];
 
 pub(super) fn routes() -> Routes {
-    let routes = Routes::new().routes(routes!(status)).routes(routes!(overview)).routes(routes!(metrics));
+    let routes = Routes::new()
+        .routes(routes!(status))
+        .routes(routes!(overview))
+        .routes(routes!(events))
+        .routes(routes!(metrics));
     FILES.into_iter().fold(routes, |routes, (path, kind, text)| {
         let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)];
         let serve = async move |active: Result<Active, Denial>| match active {
@@ -63,6 +67,18 @@ async fn overview(active: Active, State(manager): State<Arc<Manager>>) -> Answer
         Ok(([(header::CONTENT_TYPE, "application/json")], overview).into_response())
     };
     active.informed()?.block(make).await
+}
+
+/// The audit log: who changed what, the oldest first
+#[utoipa::path(get, path = "/v1/events", tag = "cluster", params(AuditQuery),
+    responses((status = OK, body = Vec<AuditEvent>)))]
+async fn events(active: Active, Query(query): Query<AuditQuery>) -> Answer {
+    let list = move |active_manager: &ActiveManager| {
+        // A manager that has been deposed would leave out its successor's.
+        active_manager.confirm()?;
+        Ok(active_manager.read(|cluster, _| cluster.events(&query)))
+    };
+    json(active.current()?.block(list).await?)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -72,8 +72,12 @@ async fn identify(active: Active, Extension(caller): Extension<Caller>, Path(nam
 ///
 /// It can be attached at once, although its chunks show as unavailable until their first leaders have reported.
 #[utoipa::path(post, path = "/v1/volumes", tag = "volumes", responses((status = OK, body = VolumeView)))]
-async fn create(active: Active, Json(request): Json<Create>) -> Answer {
-    change(active, request.name.clone(), move |cluster, now, _| cluster.create(now, &request)).await
+async fn create(active: Active, Extension(caller): Extension<Caller>, Json(request): Json<Create>) -> Answer {
+    let (name, detail) = (request.name.clone(), format!("{} bytes", request.size));
+    let create = move |cluster: &Cluster, now, name: &str| {
+        Ok(cluster.audited(cluster.create(now, &request)?, caller.did("create", name, &detail)))
+    };
+    change(active, name, create).await
 }
 
 /// Makes a decision about the volume of this name, and answers with the volume as that leaves it.
@@ -96,13 +100,15 @@ async fn change(
     params(VolumeSeen), responses((status = OK, body = VolumeView)))]
 async fn resize(
     active: Active,
+    Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     Query(seen): Query<VolumeSeen>,
     Json(request): Json<Resize>,
 ) -> Answer {
     let resize = move |cluster: &Cluster, now, name: &str| {
         cluster.check_same_volume(name, seen)?;
-        cluster.resize(now, name, request.size)
+        let event = caller.did("resize", name, &format!("to {} bytes", request.size));
+        Ok(cluster.audited(cluster.resize(now, name, request.size)?, event))
     };
     change(active, name, resize).await
 }
@@ -112,6 +118,7 @@ async fn resize(
     params(VolumeSeen), responses((status = OK, body = VolumeView)))]
 async fn set_limits(
     active: Active,
+    Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     Query(seen): Query<VolumeSeen>,
     Json(request): Json<SetLimits>,
@@ -121,7 +128,10 @@ async fn set_limits(
     }
     let set_limits = move |cluster: &Cluster, _, name: &str| {
         cluster.check_same_volume(name, seen)?;
-        cluster.set_limits(name, request)
+        let given = [("iops", request.iops), ("bandwidth", request.bandwidth)];
+        let given =
+            Vec::from_iter(given.iter().filter_map(|(what, limit)| Some(format!("{what} {}", (*limit)?))));
+        Ok(cluster.audited(cluster.set_limits(name, request)?, caller.did("limit", name, &given.join(", "))))
     };
     change(active, name, set_limits).await
 }
@@ -131,11 +141,18 @@ async fn set_limits(
     params(Delete, VolumeSeen), responses((status = OK, description = "Done.")))]
 async fn delete(
     active: Active,
+    Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     Query(request): Query<Delete>,
     Query(seen): Query<VolumeSeen>,
 ) -> Answer {
-    active.informed()?.decide(move |cluster, _| cluster.delete_seen(&name, seen, request.force)).await
+    let delete = move |cluster: &Cluster, _| {
+        let owner = cluster.lookup(&name).ok().and_then(|volume| cluster.owner(volume));
+        let detail = owner.map(|(_, owner)| format!("while attached by {owner}")).unwrap_or_default();
+        Ok(cluster
+            .audited(cluster.delete_seen(&name, seen, request.force)?, caller.did("delete", &name, &detail)))
+    };
+    active.informed()?.decide(delete).await
 }
 
 /// Take a volume's next epoch
@@ -161,7 +178,10 @@ async fn attach(
             |cluster, _| {
                 caller.check_name(cluster, &name)?;
                 cluster.check_same_epoch(&name, seen, &request.owner)?;
-                cluster.attach(&name, &request)
+                let changes = cluster.attach(&name, &request)?;
+                let Some((_, last)) = cluster.owner(cluster.lookup(&name)?) else { return Ok(changes) };
+                let detail = format!("from {last} to {}", request.owner.name);
+                Ok(cluster.audited(changes, caller.did("takeover", &name, &detail)))
             },
             |cluster, now| {
                 let attachment = cluster.attachment(now, cluster.lookup(&name)?)?;
