@@ -25,6 +25,7 @@ mod owners;
 pub mod search;
 mod shared;
 mod sight;
+pub mod snapshots;
 pub mod walk;
 mod world;
 
