@@ -480,7 +480,7 @@ impl Process {
         };
         Ok(match effect {
             Effect::Store { entry, range, stamp } => put(records.get(&entry).ok_or(entry)?, range, stamp),
-            Effect::Zero { range, stamp: Index(0) } => Change::Put(range, Block::default()),
+            Effect::Erase => Change::Put(crate::sectors(0, blocks.len() as u64), Block::default()),
             Effect::Zero { range, stamp } => {
                 let in_slot = records.values().find(|record| record.entry.id.index == stamp);
                 put(in_slot.ok_or(EntryId { index: stamp, term: Term(0) })?, range, stamp)

@@ -45,9 +45,13 @@ fn a_snapshot_is_one_instant_or_leaves_nothing() {
 #[test]
 fn each_rule_of_the_cut_is_needed() {
     use CutMistake::*;
-    for mistake in
-        [WritePassesFreeze, FreezePassesWrite, FreezeBeforeResolving, SuccessorFinishes, DeletionLeavesNoTrace]
-    {
+    for mistake in [
+        WritePassesFreeze,
+        FreezePassesWrite,
+        FreezeBeforeResolving,
+        SuccessorFinishes,
+        DeletionLeavesNoTrace,
+    ] {
         assert_breaks(mistake, search(Cut { writes: 2, mistake: Some(mistake) }));
     }
 }

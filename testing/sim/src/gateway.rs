@@ -349,7 +349,7 @@ impl Gateway {
             }
             State::Restored { chunk } => panic!("chunk {chunk} has commands that its owner did not send"),
             State::Broken { chunk } => panic!("a node refused a command for chunk {chunk} as invalid"),
-            State::Attaching | State::Fenced { .. } => {}
+            State::Attaching | State::Fenced { .. } | State::SnapshotDeleted => {}
         }
         while let Some(completion) = self.volume.call(|volume, _| volume.poll()) {
             let InFlight { turn, range, is_write, is_read } =
@@ -406,7 +406,7 @@ fn kind(request: &Request) -> &'static str {
         Request::Read(_) => "read",
         Request::Write { .. } => "write",
         Request::Zero(_) => "trim",
-        Request::Extents(_) => "block status",
+        Request::Extents(_) | Request::Changes { .. } => "block status",
     }
 }
 

@@ -149,7 +149,7 @@ impl History {
                     chunks.map(|chunk| common(range, Range::new(chunk * self.chunk_bytes, self.chunk_bytes)));
                 self.changes.splice(at..at, parts.map(|part| change(part, Content::Zeroes)));
             }
-            Request::Read(_) | Request::Extents(_) => {}
+            Request::Read(_) | Request::Extents(_) | Request::Changes { .. } => {}
         }
         turn
     }
@@ -176,7 +176,13 @@ impl History {
                 self.settle(turn, Outcome::Refused)
             }
             Err(Failure::Fenced { .. } | Failure::TimedOut { .. }) => Ok(()),
-            Err(Failure::Malformed | Failure::BeyondEnd | Failure::Refused) => Err(Violation::Refused(turn)),
+            Err(
+                Failure::Malformed
+                | Failure::BeyondEnd
+                | Failure::Refused
+                | Failure::ReadOnly
+                | Failure::SnapshotDeleted,
+            ) => Err(Violation::Refused(turn)),
         }
     }
 

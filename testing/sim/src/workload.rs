@@ -132,7 +132,7 @@ pub(crate) fn cost(request: &Request) -> u64 {
     match request {
         Request::Write { data, .. } => 1 + data.len() as u64 / (24 * KIB),
         Request::Read(range) => 1 + range.len / (96 * KIB),
-        Request::Zero(_) | Request::Extents(_) => 1,
+        Request::Zero(_) | Request::Extents(_) | Request::Changes { .. } => 1,
     }
 }
 

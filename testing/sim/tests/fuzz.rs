@@ -146,7 +146,7 @@ impl Liar {
         let conn = self.probe.connect(cluster, node, caller);
         for _ in 0..self.rng.random_range(1..40) {
             match caller {
-                Some(Caller::Client { .. }) => _ = self.lie_as_a_client(conn),
+                Some(Caller::Client { .. } | Caller::Reader { .. }) => _ = self.lie_as_a_client(conn),
                 Some(Caller::Node { .. }) => {
                     let Some((group_message, bytes)) = self.group_message() else { continue };
                     let (message, payload) =

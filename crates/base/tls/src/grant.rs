@@ -4,7 +4,7 @@
 //! over with every manager down (C12). It is of no use to anyone who lacks the holder's key.
 
 use parvol_types::Epoch;
-use parvol_types::access::VolumeKey;
+use parvol_types::access::{Principal, VolumeKey};
 use rustls::SignatureScheme;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ const SCHEME: SignatureScheme = SignatureScheme::ECDSA_NISTP256_SHA256;
 pub struct Grant {
     /// The volume.
     pub volume: VolumeKey,
-    /// The epoch.
+    /// The epoch, or [`Self::READER`].
     pub epoch: Epoch,
     /// The certificate of the manager that signed.
     manager: Vec<u8>,
@@ -29,6 +29,17 @@ pub struct Grant {
 }
 
 impl Grant {
+    /// No owner has this epoch. A grant for it gives only the right to read.
+    pub const READER: Epoch = Epoch::new(0);
+
+    pub(crate) fn principal(&self) -> Principal {
+        if self.epoch == Self::READER {
+            Principal::Reader(self.volume)
+        } else {
+            Principal::Owner(self.volume, self.epoch)
+        }
+    }
+
     /// Signs for `holder`. `None` if the manager's key is not of the kind that the authority issues.
     pub fn sign(
         manager: &Credential,

@@ -62,6 +62,8 @@ pub enum Principal {
     Node(NodeId),
     /// A manager made it the owner of this volume in this epoch.
     Owner(VolumeKey, Epoch),
+    /// A manager has let it read this volume's snapshots.
+    Reader(VolumeKey),
     /// It may compare the replicas of any volume.
     Admin,
     /// It may use the volume that this gateway serves.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::meters::NodeMeters;
 use crate::set_back::Testimony;
 use crate::{
-    ChunkId, ClusterId, DiskId, Epoch, Index, MetadataVersion, NodeId, ReplicaId, ServerId, Term, TrustId,
-    VolumeId,
+    ChunkId, ClusterId, DiskId, Epoch, Index, MetadataVersion, NodeId, ReplicaId, ServerId, SnapshotId, Term,
+    TrustId, VolumeId,
 };
 
 /// Where a node listens.
@@ -113,6 +113,8 @@ pub struct Assignment {
     pub preferred_leader: Option<ReplicaId>,
     /// A new voter that, on the operator's word, counts without the one that it replaces on the same node.
     pub vouched_successor: Option<ReplicaId>,
+    /// Snapshots that the chunk must drop, and never make. They are named, like [`NodeSpec::removals`].
+    pub deleted_snapshots: Vec<SnapshotId>,
     /// The size of the whole volume.
     pub volume_bytes: u64,
     /// A copy of the manager's records of the volume and the chunk. See [`Inventory`].
@@ -282,6 +284,10 @@ pub struct LeaderReport {
     pub stuck: Vec<ReplicaId>,
     /// What streamed copies from this leader have left to send, roughly.
     pub copy_bytes_left: u64,
+    /// The chunk's snapshots, oldest first, each with about how much was written between the one before and it.
+    pub snapshots: Vec<(SnapshotId, u64)>,
+    /// The chunk will make no further snapshot with an id up to this one.
+    pub last_deleted_snapshot: SnapshotId,
 }
 
 /// What a node has done since it started.

@@ -18,7 +18,7 @@ use crate::access::CredentialId;
 use crate::control::NodeAddress;
 use crate::{
     ChunkId, ClusterId, DiskId, EntryId, Epoch, Incarnation, Index, MetadataVersion, NodeId, ReplicaId, Seq,
-    Term, TimelineId, TrustId, VolumeId,
+    SnapshotId, Term, TimelineId, TrustId, VolumeId,
 };
 
 /// A list's stated length is believed up to here before its items have been read.
@@ -151,6 +151,7 @@ layout!(every format {
     struct Seq { 0: u64 };
     struct NodeId { 0: u32 };
     struct VolumeId { 0: u64 };
+    struct SnapshotId { 0: u64 };
     struct TimelineId { 0: u64 };
     struct ClusterId { 0: u64 };
     struct DiskId { 0: u64 };

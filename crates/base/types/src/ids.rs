@@ -67,6 +67,8 @@ newtypes! {
     /// A volume. It is counted from a random [`TimelineId`], so it is not used twice even if the
     /// metadata is restored from a backup.
     VolumeId(u64);
+    /// One of a volume's snapshots. Later ones have greater ids, and none is used twice.
+    SnapshotId(u64);
     /// Names the decisions that one manager makes between loading the metadata and ceasing to be
     /// active. It is drawn at random, so metadata that is loaded twice continues under two names.
     TimelineId(u64);

@@ -100,6 +100,19 @@ pub const SESSION_WRITES: u64 = SESSION_COMMANDS / 4 * 3;
 /// The most predecessors that one command may name.
 pub const MAX_PREDECESSORS: usize = 64;
 
+// Snapshots
+
+/// The most snapshots of a volume.
+pub const MAX_SNAPSHOTS: usize = 256;
+/// The most that a chunk holds, which leaves room for some that are being deleted.
+pub const MAX_CHUNK_SNAPSHOTS: usize = MAX_SNAPSHOTS + 32;
+/// The longest name of one. The replicas of a volume's first chunk store all the names.
+pub const MAX_SNAPSHOT_NAME_BYTES: usize = 64;
+/// The most chunks that a gateway is freezing before a write has asked for it.
+pub const BACKGROUND_FREEZES: usize = 8;
+/// The most connections to a node from all the readers of one volume.
+pub const READER_CONNECTIONS: usize = 8 * CALLER_CONNECTIONS;
+
 // Nodes
 
 /// The most disks of one server. Its certificate names them all, and must fit a TLS handshake.
@@ -278,7 +291,7 @@ pub const NODE_TRUST_IDS: usize = 4096;
 /// The longest error message from another process that is shown in full.
 pub const MAX_MESSAGE_BYTES: usize = 2048;
 /// The copy of a manager's record that a node stores.
-pub const MAX_RECORD_BYTES: usize = 16 << 10;
+pub const MAX_RECORD_BYTES: usize = 48 << 10;
 /// The most members that an assignment names, leaving ones included. A record has no room for more.
 pub const MAX_ASSIGNED_MEMBERS: usize = 1024;
 /// The most records that one decision changes: etcd's default limit on a transaction, less one for the head.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::sessions::Sessions;
 use crate::control::Target;
 use crate::set_back::Testimony;
-use crate::{BootId, Epoch, Term};
+use crate::{BootId, Epoch, SnapshotId, Term};
 
 /// Either side ends a session if two exchanges in a row span this long by its own clock. The other side could have been
 /// snapshotted and restored in between, together with its clock.
@@ -41,6 +41,19 @@ pub struct OwnerQuery {
     pub machine: Option<BootId>,
     /// What came with the identities of the replicas that it means to vouch for.
     pub testimonies: Vec<Testimony>,
+    /// What came of the last snapshot that it was asked for: the volume's size at that instant, or a failure.
+    pub snapshot: Option<(SnapshotId, Result<u64, SnapshotFailure>)>,
+}
+
+/// Why an owner has given a snapshot up. Each names a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotFailure {
+    /// It kept refusing a write that the snapshot had to wait for, as it does when its nodes are full.
+    WriteStalled(u32),
+    /// It did not answer in time.
+    Unanswered(u32),
+    /// It would not make the snapshot.
+    Refused(u32),
 }
 
 /// From the manager to an owner.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Epoch, Fingerprint, IndexSet, NodeId, Range, Seq};
+use crate::{Epoch, Fingerprint, IndexSet, NodeId, Range, Seq, SnapshotId};
 
 /// A change to a chunk. It may be sent any number of times, to any replica, and takes effect once.
 ///
@@ -60,6 +60,8 @@ pub enum Op {
     /// Changes nothing, and is ordered like a write of the range. Later commands may have named the
     /// cancelled write in place of the earlier ones that it follows, so it must still follow them.
     Cancel(Range),
+    /// Keeps the blocks as they are under this id. It follows every earlier entry, and every later one follows it.
+    Freeze(SnapshotId),
 }
 
 impl Op {
@@ -67,7 +69,7 @@ impl Op {
     pub fn payload_bytes(&self) -> u64 {
         match self {
             Self::Write(range) | Self::Prepare(_, range) | Self::Decide(_, range) => range.len,
-            Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) => 0,
+            Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) | Self::Freeze(_) => 0,
         }
     }
 
@@ -76,7 +78,7 @@ impl Op {
         match *self {
             Self::Write(range) | Self::Zero(range) | Self::Cancel(range) => Some(range),
             Self::Prepare(_, range) | Self::Decide(_, range) => Some(range),
-            Self::Abort(_) | Self::Resolve(..) => None,
+            Self::Abort(_) | Self::Resolve(..) | Self::Freeze(_) => None,
         }
     }
 
@@ -88,7 +90,7 @@ impl Op {
             Self::Write(range) | Self::Prepare(_, range) => Some(Self::Cancel(range)),
             Self::Zero(range) if crate::limits::space_for_trim(range) > 0 => Some(Self::Cancel(range)),
             Self::Decide(border, _) => Some(Self::Abort(border)),
-            Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) => None,
+            Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) | Self::Freeze(_) => None,
         }
     }
 }
@@ -114,7 +116,7 @@ pub enum Decision {
 /// A command or a fence has taken effect, durably.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
-    /// Answers `Write`, `Zero`, `Prepare`, `Resolve` and `Cancel`.
+    /// Answers `Write`, `Zero`, `Prepare`, `Resolve`, `Cancel` and `Freeze`.
     Done,
     /// Answers `Decide` and `Abort`: the first decision, whichever command made it.
     Decided(Decision),
@@ -124,6 +126,8 @@ pub enum Outcome {
         /// new owner sends `Abort` to the next chunk, and `Resolve` here with what that answers.
         intent: Option<CrossChunkId>,
     },
+    /// Answers a `Freeze` if the chunk does not hold that snapshot: it has been deleted, or there was no place for it.
+    NotFrozen,
 }
 
 /// Why a request was not served.

@@ -11,7 +11,7 @@ mod payload;
 mod transport;
 
 pub use frame::{Decoded, Frame, FrameError, PREFIX_BYTES, RawFrame, VERSION, decode, encode_head};
-pub use message::{Caller, DiskIdentity, Hello, Request, RequestBody, Response, ResponseBody};
+pub use message::{Caller, DiskIdentity, Hello, Request, RequestBody, Response, ResponseBody, SnapshotQuery};
 pub use path_check::PathCheck;
 pub use payload::Payload;
 pub use transport::{Transport, receive, receive_hello, send, send_with};

@@ -8,7 +8,7 @@ use parvol_types::request::{Applied, Command, Outcome, RequestError};
 use parvol_types::set_back::Testimony;
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
 use parvol_types::{
-    ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, Term, TrustId, VolumeId,
+    ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, SnapshotId, Term, TrustId, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,11 @@ pub enum Caller {
     },
     /// A gateway, or a tool such as `volume verify`.
     Client {
+        /// The only volume that its requests may name.
+        volume: VolumeId,
+    },
+    /// A client that only reads. Its connections never displace those of the volume's owner.
+    Reader {
         /// The only volume that its requests may name.
         volume: VolumeId,
     },
@@ -117,6 +122,22 @@ pub enum RequestBody {
     /// The owner's word that some replicas may elect without the others. Each of them answers at once, by
     /// [`ResponseBody::Identity`].
     Vouch(Box<Vouch>),
+    /// A question about a snapshot, which needs no epoch. It may be answered by [`ResponseBody::NoSuchSnapshot`].
+    Snapshot(SnapshotId, SnapshotQuery),
+}
+
+/// What a client wants of a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotQuery {
+    /// Like [`RequestBody::Read`].
+    Read(Range),
+    /// Like [`RequestBody::Extents`].
+    Extents(Range),
+    /// Which parts of a range may differ from an earlier snapshot, also by being trimmed. That is all of it if the
+    /// chunk lacks that snapshot. Answered by [`ResponseBody::Extents`].
+    Changes(SnapshotId, Range),
+    /// Like [`RequestBody::Digest`]. Only what the snapshot before it lacks counts as written.
+    Digest(Range),
 }
 
 impl RequestBody {
@@ -129,7 +150,7 @@ impl RequestBody {
             | Self::Extents { epoch, .. } => Some(epoch),
             Self::Command(ref command) => Some(command.epoch),
             Self::Vouch(ref vouch) => Some(vouch.epoch),
-            Self::Digest { .. } | Self::Ping | Self::Lead | Self::Identify => None,
+            Self::Digest { .. } | Self::Snapshot(..) | Self::Ping | Self::Lead | Self::Identify => None,
         }
     }
 }
@@ -192,4 +213,6 @@ pub enum ResponseBody {
     Checked(Box<ChunkStatus>),
     /// The replica that answers, and its node's testimony for the manager.
     Identity(Identity, Box<Testimony>),
+    /// The chunk does not hold the snapshot.
+    NoSuchSnapshot,
 }

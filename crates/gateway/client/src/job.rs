@@ -9,7 +9,7 @@ use std::mem::take;
 use parvol_types::limits::space_for_trim;
 use parvol_types::meters::VolumeMeters;
 use parvol_types::request::{Command, CrossChunkId, Decision, Op, Outcome, RequestError};
-use parvol_types::{Range, Time, TrafficClass};
+use parvol_types::{Range, SnapshotId, Time, TrafficClass};
 use parvol_wire::{Payload, RequestBody, ResponseBody};
 use smallvec::SmallVec;
 
@@ -22,7 +22,8 @@ use crate::{Failure, Reply, Request, RequestId, layout};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
     Read,
-    Extents,
+    /// Those that are written, or those that have changed since a snapshot.
+    Extents(Option<SnapshotId>),
     Write,
     CrossChunkWrite,
     Zero,
@@ -92,14 +93,15 @@ impl Job {
         let crosses = range.end() > (first_chunk + 1) * chunk_bytes;
         let (kind, access, data) = match request {
             Request::Read(_) => (Kind::Read, Access::Read, None),
-            Request::Extents(_) => (Kind::Extents, Access::Read, None),
+            Request::Extents(_) => (Kind::Extents(None), Access::Read, None),
+            Request::Changes { since, .. } => (Kind::Extents(Some(since)), Access::Read, None),
             Request::Zero(_) => (Kind::Zero, Access::Trim, None),
             Request::Write { data, .. } if crosses => (Kind::CrossChunkWrite, Access::Exclusive, Some(data)),
             Request::Write { data, .. } => (Kind::Write, Access::Change, Some(data)),
         };
         let mut data = data.unwrap_or_default();
         let data_bytes = data.len() as u64;
-        let most_pieces = if kind == Kind::Extents { 1 } else { usize::MAX };
+        let most_pieces = if matches!(kind, Kind::Extents(_)) { 1 } else { usize::MAX };
         let mut pieces = SmallVec::new();
         for (chunk, range) in layout::split(range, chunk_bytes).take(most_pieces) {
             sessions.claim(chunk, id, range, access);
@@ -134,9 +136,9 @@ impl Job {
         let piece = &mut self.pieces[chunk - self.first_chunk];
         let range = piece.range;
         piece.stage = Stage::Issued(match self.kind {
-            Kind::Read => sessions.router.call(id, chunk, RequestBody::Read { epoch, range }, Payload::EMPTY),
-            Kind::Extents => {
-                sessions.router.call(id, chunk, RequestBody::Extents { epoch, range }, Payload::EMPTY)
+            Kind::Read => sessions.router.call(id, chunk, sessions.router.ask_data(range), Payload::EMPTY),
+            Kind::Extents(since) => {
+                sessions.router.call(id, chunk, sessions.router.ask_extents(since, range), Payload::EMPTY)
             }
             Kind::Write => sessions.command(chunk, id, Op::Write(range), after, take(&mut piece.data)),
             Kind::Zero => sessions.command(chunk, id, Op::Zero(range), after, Payload::EMPTY),
@@ -160,13 +162,15 @@ impl Job {
         if let (Kind::CrossChunkWrite, RequestBody::Command(command)) = (self.kind, &ask) {
             return self.cross_chunk_answered(command, result, landed_earlier, sessions);
         }
-        let (at, served) = (chunk - self.first_chunk, result.is_ok());
+        let (at, served) =
+            (chunk - self.first_chunk, result.as_ref().is_ok_and(|it| *it != ResponseBody::NoSuchSnapshot));
         match result {
             Ok(ResponseBody::Data) => self.pieces[at].data = payload,
             Ok(ResponseBody::Extents { mut written, through }) => {
                 written.iter_mut().for_each(|range| range.offset += self.base);
                 self.result = Ok(Reply::Extents { written, through: self.base + through });
             }
+            Ok(ResponseBody::NoSuchSnapshot) => self.result = Err(Failure::SnapshotDeleted),
             Ok(_) => self.touched = true,
             Err(refusal) => self.refused(refusal, self.write_kind().is_some()),
         }
@@ -385,7 +389,7 @@ impl Job {
             return;
         }
         match self.kind {
-            Kind::Extents => {}
+            Kind::Extents(_) => {}
             Kind::Read => {
                 meters.reads.record(now - self.submitted);
                 meters.read_bytes += self.pieces.iter().map(|piece| piece.range.len).sum::<u64>();
@@ -432,7 +436,7 @@ impl Job {
 
     fn write_kind(&self) -> Option<WriteKind> {
         match self.kind {
-            Kind::Read | Kind::Extents => None,
+            Kind::Read | Kind::Extents(_) => None,
             Kind::Write | Kind::CrossChunkWrite => Some(WriteKind::Data),
             Kind::Zero => Some(WriteKind::Zeroes),
         }

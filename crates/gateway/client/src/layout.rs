@@ -45,6 +45,13 @@ pub(crate) fn check_successor(old: &Layout, new: &Layout) -> Result<(), LayoutEr
     }
 }
 
+/// The layout of a snapshot that was taken when the volume had this size.
+pub(crate) fn truncate(mut layout: Layout, size_bytes: u64) -> Layout {
+    layout.size_bytes = size_bytes;
+    layout.chunks.truncate(size_bytes.div_ceil(layout.chunk_bytes.max(1)) as usize);
+    layout
+}
+
 /// Each chunk that `range` touches, in order, with the part of it that is touched.
 pub(crate) fn split(range: Range, chunk_bytes: u64) -> impl Iterator<Item = (usize, Range)> {
     (range.offset / chunk_bytes..range.end().div_ceil(chunk_bytes)).map(move |chunk| {

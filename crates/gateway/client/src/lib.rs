@@ -18,6 +18,7 @@
 //! | `links` | picks a connection, and notices nodes that fall silent |
 //!
 //! A write that a chunk keeps refusing is cancelled if nobody waits for it or a trim covers it (`cover`).
+//! A snapshot is a `cut` between two requests. A [`Volume`] can also be opened on one, to read it.
 //! A chunk whose replicas cannot prove their disks current is helped by `vouching`, with the `manager_session`.
 
 #[macro_use]
@@ -26,6 +27,7 @@ mod planted;
 mod classifier;
 mod command_record;
 mod cover;
+mod cut;
 mod issued;
 mod job;
 mod layout;

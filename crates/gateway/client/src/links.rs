@@ -103,6 +103,11 @@ impl Links {
     }
 
     /// Nodes that the layout no longer names are kept: a group may be ahead of it or behind.
+    /// Must come before the first connection.
+    pub fn call_as_reader(&mut self) {
+        self.hello.from = Caller::Reader { volume: self.volume };
+    }
+
     pub fn set_layout(&mut self, layout: &Layout) {
         for node in &layout.nodes {
             let link = self.links.entry(node.node).or_insert(Link {

@@ -8,6 +8,8 @@
 //! | `Change` | its end | its number, to name it as a predecessor | its end |
 //! | `Exclusive` | its end | its end | its end |
 //!
+//! A `Freeze` is like an `Exclusive`, except that it and reads need nothing of each other.
+//!
 //! The claims lie in one array in order of issue, since a scan of the few dozen that are in flight
 //! is a handful of cache lines. A claim that must wait remembers a single obstacle, and looks again
 //! when that one moves. So no graph is kept, and any claim can be withdrawn at any time.
@@ -35,6 +37,8 @@ pub(crate) enum Access {
     Trim,
     /// Half of a cross-chunk write, or a command whose caller has given up on it.
     Exclusive,
+    /// A snapshot's, which covers the chunk.
+    Freeze,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,13 +116,13 @@ impl Overlaps {
         }
     }
 
-    /// The first later trim that covers the whole claim, unless a read between the two overlaps the claim.
+    /// The first later trim that covers the whole claim, unless a read or a freeze between the two overlaps the claim.
     pub fn covering_trim(&self, id: RequestId, is_trim: impl Fn(RequestId) -> bool) -> Option<RequestId> {
         let at = self.find(id).expect("an unfinished claim is held");
         let range = self.claims[at].range;
         let overlapping = self.claims.range(at + 1..).filter(|later| later.range.overlaps(range));
         overlapping
-            .take_while(|later| later.access != Access::Read)
+            .take_while(|later| !matches!(later.access, Access::Read | Access::Freeze))
             .find(|later| later.range.covers(range) && is_trim(later.id))
             .map(|trim| trim.id)
     }
@@ -165,7 +169,7 @@ impl Overlaps {
                 continue;
             }
             match (claim.access, earlier.access, earlier.stage) {
-                (Access::Read, Access::Read, _) => {}
+                (Access::Read, Access::Read | Access::Freeze, _) | (Access::Freeze, Access::Read, _) => {}
                 (Access::Change | Access::Trim, Access::Change | Access::Trim, Stage::Numbered(seq)) => {
                     // A named command that overlaps this one follows it, unless this gateway was restored and the
                     // chunk has another command under that number. Only between two trims does that do no harm.

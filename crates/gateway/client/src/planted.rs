@@ -17,6 +17,8 @@ pub enum Fault {
     IgnoreFingerprints,
     /// An owner never compares the chunk's commands with its own.
     IgnoreForeignCommands,
+    /// A write that follows a snapshot does not wait for its chunk's freeze.
+    WritePassesFreeze,
 }
 
 #[cfg(feature = "planted-faults")]

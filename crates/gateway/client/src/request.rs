@@ -1,7 +1,7 @@
 //! What a front end asks of a volume, and what it is told. Ranges are relative to the volume.
 
 use bytes::Bytes;
-use parvol_types::Range;
+use parvol_types::{Range, SnapshotId};
 
 /// Names a request. Later requests have greater names, and that is the order in which overlapping
 /// ones take effect (C3).
@@ -24,13 +24,23 @@ pub enum Request {
     Zero(Range),
     /// Asks which of them are written. Of any length, but the reply may stop short.
     Extents(Range),
+    /// Asks a snapshot which of them may differ from an earlier one, also by being trimmed. Like `Extents` otherwise.
+    /// Where the earlier one does not exist, that is all of them. Only a snapshot can be asked.
+    Changes {
+        /// The earlier snapshot.
+        since: SnapshotId,
+        /// The sectors.
+        range: Range,
+    },
 }
 
 impl Request {
     /// The sectors.
     pub fn range(&self) -> Range {
         match self {
-            Self::Read(range) | Self::Zero(range) | Self::Extents(range) => *range,
+            Self::Read(range) | Self::Zero(range) | Self::Extents(range) | Self::Changes { range, .. } => {
+                *range
+            }
             Self::Write { offset, data } => Range::new(*offset, data.len() as u64),
         }
     }
@@ -70,6 +80,12 @@ pub enum Failure {
     /// It reaches beyond the volume, and was not attempted.
     #[error("the request reaches beyond the end of the volume")]
     BeyondEnd,
+    /// It would change a snapshot, and was not attempted.
+    #[error("a snapshot cannot be changed")]
+    ReadOnly,
+    /// The snapshot no longer exists.
+    #[error("the snapshot has been deleted")]
+    SnapshotDeleted,
     /// The volume has a later owner (C6).
     #[error("another gateway has taken over the volume")]
     Fenced {

@@ -17,8 +17,8 @@ use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
 use parvol_types::ownership::OwnerReply;
 use parvol_types::request::RequestError;
 use parvol_types::vouch::Vouch;
-use parvol_types::{ChunkId, Epoch, NodeId, Range, Time, VolumeId};
-use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody, Transport};
+use parvol_types::{ChunkId, Epoch, NodeId, Range, SnapshotId, Time, VolumeId};
+use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody, SnapshotQuery, Transport};
 use tracing::warn;
 
 use self::call::Call;
@@ -71,6 +71,8 @@ pub(crate) struct Router {
     vouches: Vec<(usize, NodeId, Vouch)>,
     volume: VolumeId,
     epoch: Epoch,
+    /// The snapshot that it reads, if it is not an owner's.
+    snapshot: Option<SnapshotId>,
     links: Links,
     routes: Vec<Route>,
     issued: Vec<Issued>,
@@ -98,6 +100,7 @@ impl Router {
             vouches: Vec::new(),
             volume: layout.volume,
             epoch,
+            snapshot: None,
             links: Links::new(layout),
             routes: Vec::new(),
             issued: Vec::new(),
@@ -112,6 +115,34 @@ impl Router {
         };
         router.set_layout(layout);
         router
+    }
+
+    pub fn for_snapshot(layout: &Layout, snapshot: SnapshotId) -> Self {
+        let mut router = Self { snapshot: Some(snapshot), ..Self::new(layout, Epoch::default()) };
+        router.links.call_as_reader();
+        router
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.snapshot.is_some()
+    }
+
+    pub fn ask_data(&self, range: Range) -> RequestBody {
+        match self.snapshot {
+            Some(snapshot) => RequestBody::Snapshot(snapshot, SnapshotQuery::Read(range)),
+            None => RequestBody::Read { epoch: self.epoch, range },
+        }
+    }
+
+    /// For the parts of a range that are written, or that have changed since a snapshot.
+    pub fn ask_extents(&self, since: Option<SnapshotId>, range: Range) -> RequestBody {
+        match (self.snapshot, since) {
+            (Some(snapshot), Some(since)) => {
+                RequestBody::Snapshot(snapshot, SnapshotQuery::Changes(since, range))
+            }
+            (Some(snapshot), None) => RequestBody::Snapshot(snapshot, SnapshotQuery::Extents(range)),
+            (None, _) => RequestBody::Extents { epoch: self.epoch, range },
+        }
     }
 
     pub fn set_layout(&mut self, layout: &Layout) {
@@ -204,7 +235,7 @@ impl Router {
 
     /// Asks whether the chunk's first sector is written, which only a leader with a majority answers.
     pub fn check_health(&mut self, chunk: usize) {
-        let ask = RequestBody::Extents { epoch: self.epoch, range: Range::new(0, SECTOR_BYTES) };
+        let ask = self.ask_extents(None, Range::new(0, SECTOR_BYTES));
         let checks = self.calls.iter().filter(|(_, call)| call.request.is_none() && call.message.ask == ask);
         // Chunks that do not answer must not keep the others from being checked, so the newest check makes room.
         if let Some((&newest, _)) = checks.clone().nth(HEALTH_CHECKS - 1) {
@@ -390,7 +421,7 @@ impl Router {
         match *answer {
             Err(RequestError::Busy) => {}
             Err(RequestError::NotLeader { leader }) => {
-                if route.hinted(now, node, leader, &self.links) {
+                if route.hinted(now, node, leader, &self.links) && self.snapshot.is_none() {
                     self.replaced.extend(leader.map(|leader| (chunk, leader)));
                     self.ask_to_lead(now, net, node, chunk);
                 }
@@ -467,7 +498,7 @@ impl Router {
         self.identify_replicas(now, net, &stalled.map(|(&chunk, _)| chunk).collect());
         for (chunk, (made, fencing)) in oldest {
             // Only a leader that a majority confirms answers this, so a deposed one is never chosen.
-            let read = RequestBody::Extents { epoch: self.epoch, range: Range::new(0, SECTOR_BYTES) };
+            let read = self.ask_extents(None, Range::new(0, SECTOR_BYTES));
             let ask = if fencing { RequestBody::Fence(self.epoch) } else { read };
             let expected = self.vouching.expected(chunk);
             let probe =

@@ -58,12 +58,15 @@ impl Sessions {
         Self { router, epoch, sessions: Vec::new(), ready: VecDeque::new(), has_short_windows: false }
     }
 
-    /// Starts the session with one more chunk by fencing it.
+    /// Starts the session with one more chunk. An owner fences it.
     pub fn add_chunk(&mut self) {
-        self.router.call(None, self.sessions.len(), RequestBody::Fence(self.epoch), Payload::EMPTY);
+        let open = self.router.is_read_only();
+        if !open {
+            self.router.call(None, self.sessions.len(), RequestBody::Fence(self.epoch), Payload::EMPTY);
+        }
         self.sessions.push(Session {
             overlaps: Overlaps::default(),
-            open: false,
+            open,
             oldest: Seq(1),
             answered: VecDeque::new(),
             overdue: [0; 2],

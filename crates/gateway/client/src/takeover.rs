@@ -30,6 +30,12 @@ pub(crate) struct Takeover {
 }
 
 impl Takeover {
+    /// For a reader, which takes nothing over.
+    pub fn needless(chunks: usize, sessions: &mut Sessions) -> Self {
+        (0..chunks).for_each(|_| sessions.add_chunk());
+        Self { stages: vec![Stage::Owned; chunks], unowned: 0, complete: true }
+    }
+
     /// Fences the chunks that are new.
     pub fn extend_to(&mut self, chunks: usize, sessions: &mut Sessions) {
         while self.stages.len() < chunks {

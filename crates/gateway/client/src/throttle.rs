@@ -107,7 +107,7 @@ impl Throttle {
         let (queue, bytes) = match request {
             Request::Write { .. } if class == TrafficClass::Urgent => (&mut self.urgent, request.range().len),
             Request::Write { .. } | Request::Read(_) => (&mut self.bulk, request.range().len),
-            Request::Zero(_) | Request::Extents(_) => (&mut self.bulk, 0),
+            Request::Zero(_) | Request::Extents(_) | Request::Changes { .. } => (&mut self.bulk, 0),
         };
         queue.waiting.insert(id, Waiting { bytes, clear_in: SmallVec::new() });
         self.first_unlimited = RequestId(id.0 + 1);

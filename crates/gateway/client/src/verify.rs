@@ -6,7 +6,7 @@ use std::time::Duration;
 use parvol_io::NetEvent;
 use parvol_types::control::Layout;
 use parvol_types::limits::VERIFY_CHUNKS;
-use parvol_types::{ChunkId, NodeId, Range, ReplicaId, Time};
+use parvol_types::{ChunkId, NodeId, Range, ReplicaId, SnapshotId, Time};
 use parvol_wire::Transport;
 
 use self::scan::{Scan, Voter};
@@ -75,6 +75,7 @@ pub struct Verifier {
 #[derive(Debug)]
 struct Shared {
     links: Links,
+    snapshot: Option<SnapshotId>,
     last_tag: u64,
     /// When each node that cannot be reached was first found so.
     missed_since: BTreeMap<NodeId, Time>,
@@ -88,6 +89,7 @@ impl Verifier {
         layout::check(&layout)?;
         let shared = Shared {
             links: Links::new(&layout),
+            snapshot: None,
             last_tag: 0,
             missed_since: BTreeMap::new(),
             findings: Vec::new(),
@@ -95,6 +97,13 @@ impl Verifier {
         };
         let voters = any_replicas(&layout);
         Ok(Self { layout, voters, next_chunk: 0, scans: Vec::new(), shared, step_at: Time::default() })
+    }
+
+    /// Like [`Self::new`], for what a snapshot of this size adds to the one before it.
+    pub fn for_snapshot(layout: Layout, snapshot: SnapshotId, size_bytes: u64) -> Result<Self, LayoutError> {
+        let mut verifier = Self::new(layout::truncate(layout, size_bytes))?;
+        verifier.shared.snapshot = Some(snapshot);
+        Ok(verifier)
     }
 
     /// Follows replicas that move. A chunk that is being compared begins again if its nodes are others.

@@ -9,8 +9,8 @@ use parvol_types::control::{IoLimits, Layout};
 use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES, MAX_REQUEST_BYTES};
 use parvol_types::meters::VolumeMeters;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
-use parvol_types::request::RequestError;
-use parvol_types::{BootId, Epoch, Time, TrafficClass};
+use parvol_types::request::{Command, Op, Outcome, RequestError};
+use parvol_types::{BootId, Epoch, SnapshotId, Time, TrafficClass};
 use parvol_wire::{RequestBody, ResponseBody, Transport};
 use smallvec::{SmallVec, smallvec};
 use tracing::debug;
@@ -18,6 +18,7 @@ use tracing::debug;
 use crate::classifier::Classifier;
 use crate::command_record::CommandRecord;
 use crate::cover::Covers;
+use crate::cut::Cuts;
 use crate::job::Job;
 use crate::manager_session::{Continuity, ManagerSession};
 use crate::router::{Answered, Router};
@@ -63,6 +64,8 @@ pub enum State {
         /// That chunk.
         chunk: u32,
     },
+    /// It was [opened on a snapshot](Volume::open_snapshot), which has since been deleted.
+    SnapshotDeleted,
 }
 
 /// What a set of requests holds.
@@ -90,11 +93,12 @@ pub struct Volume {
     manager: ManagerSession,
     /// Whether the reply to the unanswered query can complete the takeover.
     is_confirming_takeover: bool,
-    /// `Fenced`, `Broken` or `Restored`, which are for ever.
+    /// Any state after `Ready`, which is for ever.
     stopped: Option<State>,
     sessions: Sessions,
     jobs: BTreeMap<RequestId, Job>,
     covers: Covers,
+    cuts: Cuts,
     classifier: Classifier,
     throttle: Throttle,
     next_id: RequestId,
@@ -120,7 +124,27 @@ impl Volume {
         let mut sessions = Sessions::new(Router::new(&layout, epoch), epoch);
         let mut takeover = Takeover::default();
         takeover.extend_to(layout.chunks.len(), &mut sessions);
-        Ok(Self {
+        Ok(Self::new(layout, options, sessions, takeover))
+    }
+
+    /// Opens a snapshot to read it, given the volume's layout and the snapshot's size. It is ready at once, fences
+    /// nobody and makes no query of the manager.
+    pub fn open_snapshot(
+        layout: Layout,
+        snapshot: SnapshotId,
+        size_bytes: u64,
+        options: Options,
+    ) -> Result<Self, LayoutError> {
+        let layout = layout::truncate(layout, size_bytes);
+        layout::check(&layout)?;
+        let mut sessions = Sessions::new(Router::for_snapshot(&layout, snapshot), Epoch::default());
+        let takeover = Takeover::needless(layout.chunks.len(), &mut sessions);
+        Ok(Self::new(layout, options, sessions, takeover))
+    }
+
+    fn new(layout: Layout, options: Options, sessions: Sessions, takeover: Takeover) -> Self {
+        let epoch = sessions.epoch();
+        Self {
             layout,
             options,
             takeover,
@@ -130,6 +154,7 @@ impl Volume {
             sessions,
             jobs: BTreeMap::new(),
             covers: Covers::default(),
+            cuts: Cuts::default(),
             classifier: Classifier::new(),
             throttle: Throttle::default(),
             next_id: RequestId(0),
@@ -141,7 +166,22 @@ impl Volume {
             overdue: Load::default(),
             completions: VecDeque::new(),
             meters: VolumeMeters::default(),
-        })
+        }
+    }
+
+    /// Whether it refuses every change.
+    pub fn is_read_only(&self) -> bool {
+        self.sessions.router.is_read_only()
+    }
+
+    /// Takes a snapshot that holds every request so far and no later one, unless it has been asked for before. The
+    /// outcome goes to the manager with the next [query](Self::poll_manager_query). The volume then needs a step.
+    pub fn take_snapshot(&mut self, snapshot: SnapshotId) {
+        if self.stopped.is_none() && !self.is_read_only() && !self.cuts.has_begun(snapshot) {
+            let shape = (self.layout.chunks.len(), self.layout.size_bytes);
+            self.cuts.begin(snapshot, self.next_id, shape, &mut self.sessions);
+            self.next_id.0 += 1;
+        }
     }
 
     /// Makes a mistake from now on.
@@ -211,6 +251,8 @@ impl Volume {
 
     /// Follows moved replicas, new addresses and growth. New chunks are fenced before they are used.
     pub fn set_layout(&mut self, layout: Layout) -> Result<(), LayoutError> {
+        let layout =
+            if self.is_read_only() { layout::truncate(layout, self.layout.size_bytes) } else { layout };
         layout::check_successor(&self.layout, &layout)?;
         if layout != self.layout {
             // After a stop too, since the requests in flight must still find the nodes that can answer them.
@@ -230,7 +272,7 @@ impl Volume {
 
     /// The manager says who the owner is, which is how an idle attachment learns that it is fenced.
     pub fn set_owner(&mut self, epoch: Epoch) {
-        if epoch > self.sessions.epoch() {
+        if epoch > self.sessions.epoch() && !self.is_read_only() {
             self.stop(State::Fenced { by: epoch });
         }
     }
@@ -243,7 +285,7 @@ impl Volume {
         self.is_confirming_takeover = self.takeover_awaits_manager();
         let mut query = self.manager.query(now, wants_confirmation);
         self.sessions.router.vouching.begin_confirmation(&mut query);
-        Some(query)
+        Some(OwnerQuery { snapshot: self.cuts.report(), ..query })
     }
 
     /// Takes the reply to the last query, or `None` if the call failed. The volume then needs a step.
@@ -262,7 +304,8 @@ impl Volume {
 
     /// When the next query of the manager is due. It is not part of the [`deadline`](Self::deadline).
     pub fn manager_deadline(&self) -> Option<Time> {
-        self.manager.deadline(self.wants_confirmation()).filter(|_| self.stopped.is_none())
+        let is_urgent = self.wants_confirmation() || self.cuts.has_news();
+        self.manager.deadline(is_urgent).filter(|_| self.stopped.is_none() && !self.is_read_only())
     }
 
     /// Whether there is room for a request with this much data to write. A front end that submits
@@ -280,6 +323,7 @@ impl Volume {
     pub fn standing_failure(&self) -> Option<Failure> {
         self.stopped.map(|state| match state {
             State::Fenced { .. } => Failure::Fenced { certain: true },
+            State::SnapshotDeleted => Failure::SnapshotDeleted,
             _ => Failure::Refused,
         })
     }
@@ -295,6 +339,8 @@ impl Volume {
                 .classify(now, id, request.range(), |earlier| !self.jobs.contains_key(&earlier)),
             _ => TrafficClass::Urgent,
         };
+        let chunks = layout::split(request.range(), self.layout.chunk_bytes).map(|(chunk, _)| chunk);
+        self.cuts.claim(chunks, &mut self.sessions);
         self.throttle.add(id, &request, class);
         let job = Job::new(id, request, class, self.layout.chunk_bytes, now, &mut self.sessions);
         self.awaited.add(&job);
@@ -342,6 +388,7 @@ impl Volume {
         }
         while let Some((id, chunk)) = self.sessions.router.poll_stalled() {
             self.has_stalled = true;
+            self.cuts.note_stalled(id, chunk, &mut self.sessions);
             self.cancel_if_unneeded(id, chunk);
             self.drop_abandoned_writes();
         }
@@ -352,8 +399,9 @@ impl Volume {
         self.age_jobs(now);
         self.sessions.set_short_windows(self.overdue.requests >= OVERDUE_LOADS * GATEWAY_REQUESTS);
         self.throttle.release(now, &mut self.sessions);
+        self.cuts.advance(now, &mut self.sessions);
         while let Some((chunk, id, after)) = self.sessions.next_clear() {
-            if self.throttle.admit(chunk, id) {
+            if !self.cuts.start(chunk, id, &mut self.sessions) && self.throttle.admit(chunk, id) {
                 self.jobs.get_mut(&id).expect("a claim has a job").start(chunk, after, &mut self.sessions);
             }
         }
@@ -368,7 +416,10 @@ impl Volume {
         let timeout = self.options.io_timeout.and_then(|timeout| {
             self.jobs.range(self.next_to_time_out..).next().map(|(_, job)| job.submitted + timeout)
         });
-        timeout.into_iter().chain(self.sessions.router.deadline()).chain(self.throttle.deadline()).min()
+        [timeout, self.sessions.router.deadline(), self.throttle.deadline(), self.cuts.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn wants_confirmation(&self) -> bool {
@@ -388,10 +439,13 @@ impl Volume {
         let range = request.range();
         let longest = match request {
             Request::Read(_) | Request::Write { .. } => MAX_REQUEST_BYTES,
-            Request::Zero(_) | Request::Extents(_) => u64::MAX,
+            Request::Zero(_) | Request::Extents(_) | Request::Changes { .. } => u64::MAX,
         };
-        if range.len > longest || !range.is_sectors_within(u64::MAX) {
+        let lacks_snapshot = matches!(request, Request::Changes { .. }) && !self.is_read_only();
+        if range.len > longest || !range.is_sectors_within(u64::MAX) || lacks_snapshot {
             Err(Failure::Malformed)
+        } else if self.is_read_only() && matches!(request, Request::Write { .. } | Request::Zero(_)) {
+            Err(Failure::ReadOnly)
         } else if range.end() > self.layout.size_bytes {
             Err(Failure::BeyondEnd)
         } else {
@@ -408,6 +462,7 @@ impl Volume {
         match (&answered.result, &answered.ask) {
             _ if answered.shows_restore => self.stop(State::Restored { chunk: chunk as u32 }),
             (Err(RequestError::Fenced { by, .. }), _) => self.stop(State::Fenced { by: *by }),
+            (Ok(ResponseBody::NoSuchSnapshot), _) => self.stop(State::SnapshotDeleted),
             (Err(_), RequestBody::Fence(_) | RequestBody::Command(_)) => {
                 self.stop(State::Broken { chunk: chunk as u32 })
             }
@@ -418,6 +473,9 @@ impl Volume {
             job.answered(answered, &mut self.sessions);
             job.record_success(now, &mut self.meters);
             self.retire_if_ended(id);
+        } else if let RequestBody::Command(Command { op: Op::Freeze(snapshot), .. }) = answered.ask {
+            let is_frozen = answered.result == Ok(ResponseBody::Outcome(Outcome::Done));
+            self.cuts.answered(chunk, snapshot, is_frozen, &mut self.sessions);
         } else if let (Ok(ResponseBody::Outcome(outcome)), None) = (answered.result, self.stopped) {
             self.takeover.answered(chunk, &answered.ask, outcome, &mut self.sessions);
         }
@@ -464,6 +522,7 @@ impl Volume {
             return;
         }
         self.stopped = Some(state);
+        self.cuts.withdraw(&mut self.sessions);
         let failure = self.standing_failure().expect("it has just stopped");
         for id in self.jobs.keys().copied().collect::<Vec<_>>() {
             self.jobs.get_mut(&id).expect("it was just listed").fail_unissued(failure, &mut self.sessions);

@@ -75,6 +75,12 @@ pub enum Loss {
         /// The chunk that the request was for.
         chunk: u32,
     },
+    /// It was reading a snapshot.
+    #[error("snapshot {name} has been deleted")]
+    SnapshotDeleted {
+        /// As `VOLUME@SNAPSHOT`.
+        name: String,
+    },
     /// Another copy of this process has written to the volume.
     #[error(
         "chunk {chunk} of {name} has writes of this attachment that it does not remember, so this machine was restored \

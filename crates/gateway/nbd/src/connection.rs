@@ -221,6 +221,7 @@ impl Connection {
             name: &service.name,
             size_bytes: volume.layout().size_bytes,
             writers: service.access.writers,
+            is_read_only: volume.is_read_only(),
             failure: volume.standing_failure(),
         };
         let mut replies = Replies::to(head.code);

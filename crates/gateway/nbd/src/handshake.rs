@@ -17,6 +17,7 @@ const FIXED_NEWSTYLE: u16 = 1;
 const NO_ZEROES: u16 = 1 << 1;
 
 pub(crate) const HAS_FLAGS: u16 = 1;
+const READ_ONLY: u16 = 1 << 1;
 const SEND_FLUSH: u16 = 1 << 2;
 const SEND_FUA: u16 = 1 << 3;
 pub(crate) const SEND_TRIM: u16 = 1 << 5;
@@ -50,6 +51,7 @@ pub(crate) struct Export<'a> {
     pub name: &'a str,
     pub size_bytes: u64,
     pub writers: Writers,
+    pub is_read_only: bool,
     /// Why it can no longer be used, if so.
     pub failure: Option<Failure>,
 }
@@ -180,9 +182,13 @@ impl Terms {
     }
 
     fn transmission_flags(&self, export: Export) -> u16 {
-        let always = HAS_FLAGS | SEND_FLUSH | SEND_FUA | SEND_TRIM | SEND_WRITE_ZEROES | SEND_FAST_ZERO;
-        let multi_conn = if export.writers == Writers::All { CAN_MULTI_CONN } else { 0 };
-        always | multi_conn | if self.structured { SEND_DONT_FRAGMENT } else { 0 }
+        let changes = SEND_FUA | SEND_TRIM | SEND_WRITE_ZEROES | SEND_FAST_ZERO;
+        let access = match export.writers {
+            _ if export.is_read_only => READ_ONLY | CAN_MULTI_CONN,
+            Writers::All => changes | CAN_MULTI_CONN,
+            Writers::Newest => changes,
+        };
+        HAS_FLAGS | SEND_FLUSH | access | if self.structured { SEND_DONT_FRAGMENT } else { 0 }
     }
 }
 

@@ -52,7 +52,9 @@ impl Error {
                 ENOSPC
             }
             Self::Volume(Failure::BeyondEnd | Failure::Malformed) | Self::Unknown => EINVAL,
-            Self::Volume(Failure::Fenced { certain: true }) | Self::NewerWriter | Self::Overtaken => EPERM,
+            Self::Volume(Failure::Fenced { certain: true } | Failure::ReadOnly)
+            | Self::NewerWriter
+            | Self::Overtaken => EPERM,
             Self::Volume(_) => EIO,
             Self::HungUp => ESHUTDOWN,
         }

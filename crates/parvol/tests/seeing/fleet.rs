@@ -184,6 +184,8 @@ fn reconciled(assignment: &Assignment) -> ReplicaReport {
         learners: Vec::new(),
         in_sync,
         copy_bytes_left: 0,
+        snapshots: Vec::new(),
+        last_deleted_snapshot: Default::default(),
     };
     let leading = (leader == Some(assignment.replica)).then_some(leading);
     ReplicaReport {

@@ -1,4 +1,4 @@
-//! The replicated state apart from the blocks: the owner, its commands, cross-chunk writes and members.
+//! The replicated state apart from the blocks: the owner, its commands, cross-chunk writes, members and snapshots.
 
 use parvol_types::control::InitialConfig;
 use parvol_types::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN};
@@ -7,7 +7,7 @@ use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::is_well_formed;
-use crate::{Action, Asked, CommandDigest, Effect, Entry, IndexSet, LookBehind, Members};
+use crate::{Action, Asked, CommandDigest, Effect, Entry, IndexSet, LookBehind, Members, Snapshots};
 
 /// The chunk state once every entry through `index` is applied.
 ///
@@ -31,6 +31,7 @@ impl Checkpoint {
             && self.chunk_state.digest.is_well_formed()
             && self.chunk_state.previous_digest.is_well_formed()
             && self.chunk_state.members.index <= self.index
+            && self.chunk_state.snapshots.is_well_formed(self.index)
             && self.chunk_state.intent.is_none_or(fits)
     }
 }
@@ -78,6 +79,8 @@ pub struct ChunkState {
     pub last_write: Index,
     /// The members.
     pub members: Members,
+    /// The snapshots.
+    pub snapshots: Snapshots,
 }
 
 impl ChunkState {
@@ -97,6 +100,7 @@ impl ChunkState {
                 voters: initial_config.voters.clone(),
                 learners: vec![],
             },
+            snapshots: Snapshots::default(),
         }
     }
 
@@ -122,6 +126,7 @@ impl ChunkState {
                 self.epoch = *epoch;
             }
             Action::Members(members) => self.members = (**members).clone(),
+            Action::DeleteSnapshot(id) => self.snapshots.delete(*id),
         }
         None
     }
@@ -132,6 +137,9 @@ impl ChunkState {
             Op::Write(range) => Some(store(id, range)),
             Op::Zero(range) => Some(Effect::Zero { range, stamp: id.index }),
             Op::Cancel(_) => None,
+            // The other half of a write that is still an intent here may be in the next chunk's snapshot.
+            Op::Freeze(snapshot) => (self.intent.is_none() && self.snapshots.freeze(snapshot, id.index))
+                .then_some(Effect::Freeze(id.index)),
             Op::Prepare(border, range) => {
                 self.intent = Some(Intent { border, range, entry: id, fingerprint });
                 None
@@ -166,7 +174,7 @@ impl ChunkState {
                 (Asked::Command(self.epoch, *seq), outcome)
             }
             Action::Fence(epoch) => (Asked::Fence(*epoch), self.owned()),
-            Action::Members(_) => return None,
+            Action::Members(_) | Action::DeleteSnapshot(_) => return None,
         };
         Some(Effect::Answer { asked, outcome })
     }
@@ -213,6 +221,9 @@ impl ChunkState {
 
     /// The outcome of an applied command, unless a later cross-chunk write has replaced its decision.
     fn outcome(&self, epoch: Epoch, op: &Op) -> Option<Outcome> {
+        if let Op::Freeze(id) = *op {
+            return Some(self.snapshots.slot_of(id).map_or(Outcome::NotFrozen, |_| Outcome::Done));
+        }
         let (Op::Decide(border, _) | Op::Abort(border)) = op else { return Some(Outcome::Done) };
         match self.decision? {
             (last, decision) if last == *border => Some(Outcome::Decided(decision)),

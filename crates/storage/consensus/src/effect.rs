@@ -9,8 +9,11 @@ use crate::{Checkpoint, ChunkState, Entry, Message, PeerCopies, Provenance, Roun
 
 /// Something that the host must do, in the order given.
 ///
-/// The disk must keep one rule. An `Append` may become durable at any time. `Store`, `Zero`,
+/// The disk must keep one rule. An `Append` may become durable at any time. `Store`, `Zero`, `Freeze`, `Erase`,
 /// `Release` and `Save` are *ordered*: one survives a crash only if every disk effect before it does.
+///
+/// The blocks lie in layers, and a change goes to the first layer that was frozen at or after its stamp, or else to
+/// the top. After a `Save`, the host drops the layers up to its checkpoint that are no longer among the snapshots.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Effect {
     /// Send a message, with the payload of its [entry](Message::entry) if it has one.
@@ -43,6 +46,10 @@ pub enum Effect {
         /// The slot that makes the change, for [`Effect::Copy`].
         stamp: Index,
     },
+    /// Freeze the top layer at this slot, unless a layer has been frozen at this or a later one.
+    Freeze(Index),
+    /// Drop all blocks, their stamps and their layers.
+    Erase,
     /// Forget an entry.
     Release(EntryId),
     /// Replace the saved state.

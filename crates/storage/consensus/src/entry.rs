@@ -2,7 +2,7 @@
 
 use parvol_types::limits::{MAX_COUNTER, MAX_REQUEST_BYTES, space_for_entry, space_for_trim};
 use parvol_types::request::Op;
-use parvol_types::{EntryId, Epoch, Fingerprint, Range, Seq};
+use parvol_types::{EntryId, Epoch, Fingerprint, Range, Seq, SnapshotId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Demand, LookBehind, Members};
@@ -27,6 +27,8 @@ pub enum Action {
     Fence(Epoch),
     /// Changes the members.
     Members(Box<Members>),
+    /// Drops a snapshot, whether or not it has been made.
+    DeleteSnapshot(SnapshotId),
 }
 
 impl Entry {
@@ -34,14 +36,14 @@ impl Entry {
     pub fn payload_bytes(&self) -> u64 {
         match &self.action {
             Action::Command(_, op, _) => op.payload_bytes(),
-            Action::Fence(_) | Action::Members(_) => 0,
+            Action::Fence(_) | Action::Members(_) | Action::DeleteSnapshot(_) => 0,
         }
     }
 
     pub(crate) fn is_well_formed(&self, chunk_bytes: u64) -> bool {
         let action = match &self.action {
             Action::Command(_, op, _) => is_well_formed(op, chunk_bytes),
-            Action::Fence(_) => true,
+            Action::Fence(_) | Action::DeleteSnapshot(_) => true,
             Action::Members(members) => members.is_well_formed() && members.index == self.id.index,
         };
         action
@@ -73,9 +75,9 @@ impl Action {
     /// Later entries wait for this one if they overlap this range.
     pub(crate) fn footprint(&self) -> Range {
         match self {
-            Self::Fence(_) | Self::Command(_, Op::Resolve(..), _) => Range::ALL,
+            Self::Fence(_) | Self::Command(_, Op::Resolve(..) | Op::Freeze(_), _) => Range::ALL,
             Self::Command(_, op, _) => op.range().unwrap_or_default(),
-            Self::Members(_) => Range::default(),
+            Self::Members(_) | Self::DeleteSnapshot(_) => Range::default(),
         }
     }
 }

@@ -22,6 +22,7 @@ mod reads;
 mod redundancy;
 mod replication;
 mod resync;
+mod snapshots;
 mod space;
 mod succession;
 mod transfer;
@@ -29,7 +30,7 @@ mod vouching;
 mod waiting;
 
 use parvol_types::control::Target;
-use parvol_types::{EntryId, Incarnation, Index, NodeId, ReplicaId, Term};
+use parvol_types::{EntryId, Incarnation, Index, NodeId, ReplicaId, SnapshotId, Term};
 
 use self::following::Follower;
 use self::leadership::Leader;
@@ -76,6 +77,7 @@ pub struct Group {
     log: Log,
     chunk_state: ChunkState,
     target: Option<Target>,
+    deleted_snapshots: Box<[SnapshotId]>,
     waiver: Option<Box<Waiver>>,
     vouch: Option<Box<Vouch>>,
     /// Urgent saves in flight. No vote, request for one, or ack leaves until they are done.
@@ -114,6 +116,7 @@ impl Group {
             log: Log::open(state.term_history, state.base, state.checkpoint.index, found),
             chunk_state: state.checkpoint.chunk_state,
             target: None,
+            deleted_snapshots: Box::default(),
             waiver: None,
             vouch: None,
             unsaved: 0,

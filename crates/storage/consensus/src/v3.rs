@@ -4,7 +4,7 @@
 
 use parvol_types::format::Codec;
 use parvol_types::request::{CrossChunkId, Decision, Op};
-use parvol_types::{EntryId, Epoch, Index, Range, ReplicaId, Seq, Term, layout};
+use parvol_types::{EntryId, Epoch, Index, Range, ReplicaId, Seq, SnapshotId, Term, layout};
 
 use crate::{
     Action, Checkpoint, ChunkState, Entry, HardState, IndexSet, Intent, LookBehind, Members, PeerCopies,
@@ -25,6 +25,7 @@ layout!([V3, V4] {
         4 => Abort(id: CrossChunkId),
         5 => Resolve(id: CrossChunkId, decision: Decision),
         6 => Cancel(range: Range),
+        7 => Freeze(id: SnapshotId),
     };
     struct Range { offset: u64, len: u64 };
     struct CrossChunkId { epoch: Epoch, seq: Seq };
@@ -60,7 +61,7 @@ layout!([V3] {
         decision: Option<(CrossChunkId, Decision)>,
         last_write: Index,
         members: Members,
-    } without { digest: Default::default(), previous_digest: Default::default() };
+    } without { digest: Default::default(), previous_digest: Default::default(), snapshots: Default::default() };
 });
 
 /// An action without a fingerprint. No owner whose commands were stored like this outlives the upgrade.
@@ -76,6 +77,7 @@ impl Codec<V3> for Action {
             Self::Command(seq, op, _) => ActionV3::Command(seq, op),
             Self::Fence(epoch) => ActionV3::Fence(epoch),
             Self::Members(members) => ActionV3::Members(members),
+            Self::DeleteSnapshot(_) => unreachable!("only tests write this version, which has no snapshots"),
         };
         action.encode(bytes);
     }

@@ -1,12 +1,12 @@
 //! Where version 4 of the node's state differs from [version 3](crate::V3): commands have fingerprints, the chunk state
-//! has their digests, and the state says which blocks came from another replica.
+//! has their digests and the snapshots, and the state says which blocks came from another replica.
 
 use parvol_types::request::{CrossChunkId, Decision, Op};
-use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq, Term, layout};
+use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq, SnapshotId, Term, layout};
 
 use crate::{
     Action, Checkpoint, ChunkState, CommandDigest, HardState, IndexSet, Intent, Members, PeerCopies,
-    Provenance, TermHistory,
+    Provenance, Snapshots, TermHistory,
 };
 
 /// Version 4 of what a node stores beside payloads.
@@ -17,6 +17,7 @@ layout!([V4] {
         0 => Command(seq: Seq, op: Op, fingerprint: Fingerprint),
         1 => Fence(epoch: Epoch),
         2 => Members(members: Box<Members>),
+        3 => DeleteSnapshot(id: SnapshotId),
     };
     struct Fingerprint { 0: u64 };
 
@@ -41,8 +42,10 @@ layout!([V4] {
         members: Members,
         digest: CommandDigest,
         previous_digest: CommandDigest,
+        snapshots: Snapshots,
     };
     struct Intent { border: CrossChunkId, range: Range, entry: EntryId, fingerprint: Fingerprint };
+    struct Snapshots { held: Vec<(SnapshotId, Index)>, last_deleted: SnapshotId };
     struct CommandDigest { sum: Fingerprint, cancelled: Vec<(u64, u64)> };
 });
 
@@ -66,6 +69,8 @@ mod tests {
             "00b30201008004b402",
         );
         assert_golden(V4, Action::Fence(chunk_state.epoch), "01ad0200");
+        assert_golden(V4, Action::DeleteSnapshot(SnapshotId(304)), "03b002");
+        assert_golden(V4, Op::Freeze(SnapshotId(304)), "07b002");
         assert_golden(
             V4,
             Action::Members(chunk_state.members.clone().into()),
@@ -83,12 +88,14 @@ mod tests {
         );
         chunk_state.digest = CommandDigest { sum: Fingerprint(302), cancelled: vec![(4, 5)] };
         chunk_state.previous_digest.sum = Fingerprint(303);
+        chunk_state.snapshots =
+            Snapshots { held: vec![(SnapshotId(304), Index(11))], last_deleted: SnapshotId(305) };
         state.foreign =
             Some(Provenance { last: EntryId { index: Index(6), term: Term(7) }, term_history: Term(8) });
         assert_golden(
             V4,
             state,
-            "0000010000000000ad0200000000000000000003c90101ca0102cb010300ae02010405af0200000001060708",
+            "0000010000000000ad0200000000000000000003c90101ca0102cb010300ae02010405af020001b0020bb102000001060708",
         );
     }
 }

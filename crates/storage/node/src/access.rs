@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_io::Conn;
 use parvol_types::access::{Principal, VolumeKey};
-use parvol_types::limits::CALLER_CONNECTIONS;
+use parvol_types::limits::{CALLER_CONNECTIONS, READER_CONNECTIONS};
 use parvol_types::{Epoch, NodeId, VolumeId};
-use parvol_wire::{Caller, Hello, RequestBody};
+use parvol_wire::{Caller, Hello, RequestBody, SnapshotQuery};
 
 /// Whether the caller is who it says.
 pub(crate) fn may_greet(principal: Principal, hello: &Hello) -> bool {
     match (principal, hello.from) {
         (Principal::Unchecked, _) | (Principal::Admin, Caller::Client { .. }) => true,
         (Principal::Node(proved), Caller::Node { node, .. }) => proved == node,
-        (Principal::Owner(proved, _), Caller::Client { volume }) => {
+        (Principal::Owner(proved, _), Caller::Client { volume })
+        | (Principal::Reader(proved), Caller::Reader { volume }) => {
             proved == VolumeKey { cluster: hello.cluster, volume }
         }
         _ => false,
@@ -25,8 +26,12 @@ pub(crate) fn may_greet(principal: Principal, hello: &Hello) -> bool {
 pub(crate) fn may_ask(principal: Principal, ask: &RequestBody) -> bool {
     match (principal, ask) {
         (Principal::Unchecked, _)
-        | (Principal::Admin, RequestBody::Digest { .. })
+        | (
+            Principal::Admin,
+            RequestBody::Digest { .. } | RequestBody::Snapshot(_, SnapshotQuery::Digest(_)),
+        )
         | (Principal::Owner(..), RequestBody::Lead | RequestBody::Identify) => true,
+        (Principal::Reader(_), RequestBody::Snapshot(_, query)) => !matches!(query, SnapshotQuery::Digest(_)),
         (Principal::Owner(_, granted), ask) => ask.epoch() == Some(granted),
         _ => false,
     }
@@ -36,7 +41,14 @@ pub(crate) fn may_ask(principal: Principal, ask: &RequestBody) -> bool {
 enum Party {
     Peer(NodeId),
     Users(VolumeId),
+    Readers(VolumeId),
     Admin(VolumeId),
+}
+
+impl Party {
+    fn most_connections(self) -> usize {
+        if let Self::Readers(_) = self { READER_CONNECTIONS } else { CALLER_CONNECTIONS }
+    }
 }
 
 /// Each party's connections. One with too many loses its own oldest, and a volume's earlier owners
@@ -52,6 +64,7 @@ impl Quotas {
     pub fn enter(&mut self, conn: Conn, principal: Principal, caller: Caller) -> Option<Conn> {
         let (party, rank) = match (caller, principal) {
             (Caller::Node { node, .. }, _) => (Party::Peer(node), Epoch::default()),
+            (Caller::Reader { volume }, _) => (Party::Readers(volume), Epoch::default()),
             (Caller::Client { volume }, Principal::Admin) => (Party::Admin(volume), Epoch::default()),
             (Caller::Client { volume }, Principal::Owner(_, epoch)) => (Party::Users(volume), epoch),
             (Caller::Client { volume }, _) => (Party::Users(volume), Epoch::default()),
@@ -59,7 +72,10 @@ impl Quotas {
         self.places.insert(conn, (party, rank));
         let connections = self.parties.entry(party).or_default();
         connections.insert((rank, conn));
-        connections.first().filter(|_| connections.len() > CALLER_CONNECTIONS).map(|&(_, oldest)| oldest)
+        connections
+            .first()
+            .filter(|_| connections.len() > party.most_connections())
+            .map(|&(_, oldest)| oldest)
     }
 
     pub fn leave(&mut self, conn: Conn) {
@@ -76,7 +92,7 @@ impl Quotas {
         assert!(self.places.keys().eq(introduced), "each connection with a hello counts for a party");
         assert_eq!(self.parties.values().map(BTreeSet::len).sum::<usize>(), self.places.len());
         assert!(
-            self.parties.values().all(|conns| (1..=CALLER_CONNECTIONS).contains(&conns.len())),
+            self.parties.iter().all(|(party, conns)| (1..=party.most_connections()).contains(&conns.len())),
             "a party has no connection, or too many"
         );
     }

@@ -213,7 +213,7 @@ impl InboundState {
                         return Err(CloseReason::Impostor);
                     }
                     *self = match hello.from {
-                        Caller::Client { volume } => {
+                        Caller::Client { volume } | Caller::Reader { volume } => {
                             turn.context.peers.continuity.on_client_hello(conn);
                             Self::Client(volume, None, None)
                         }

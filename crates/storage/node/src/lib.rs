@@ -18,6 +18,7 @@ mod duplicates;
 mod health;
 mod inbound;
 mod invariants;
+mod layers;
 mod links;
 mod message;
 mod meters;

@@ -186,12 +186,14 @@ pub enum ResyncMessage {
         through: Index,
         /// How far the interrupted pass had come, if the leader could go on with one.
         resumes: Option<ResumePoint>,
+        /// The slots of that checkpoint's snapshots, in order. The follower makes its layers match.
+        snapshots: Vec<Index>,
     },
     /// Send what changed after this slot. If ranges follow, the follower still has all that it acknowledged in
     /// the interrupted pass, except for those.
     Ready(Index, Option<Vec<Range>>),
-    /// From the leader: these ranges are zeroes, each with its stamp. Pieces will say so again.
-    Trim(Vec<(Range, Index)>),
+    /// From the leader: in the layer of this slot these ranges are zeroes, each with its stamp. Pieces will say so again.
+    Trim(Index, Vec<(Range, Index)>),
     /// From the leader: some blocks. The payload is the written parts, end to end.
     Piece(Piece),
     /// The piece with this range and this much payload is installed, which makes so many in this pass. The range is
@@ -226,10 +228,14 @@ pub struct ResumePoint {
 /// The shape of some blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
+    /// A slot of the layer that it is for.
+    pub layer: Index,
     /// All that it describes.
     pub range: Range,
-    /// The parts that hold data, in order. The rest is zeroes.
+    /// The parts in which that layer holds data, in order.
     pub written: Vec<Range>,
+    /// The parts in which it shows the data of a layer below, in order. The rest is zeroes.
+    pub inherited: Vec<Range>,
     /// No later slot has touched the range.
     pub stamp: Index,
     /// Whether the piece may use the follower's headroom.
@@ -240,13 +246,21 @@ impl Piece {
     pub(crate) fn written_bytes(&self) -> u64 {
         self.written.iter().map(|part| part.len).sum()
     }
+
+    /// The parts that are not zeroes, in order.
+    pub(crate) fn data(&self) -> Vec<Range> {
+        let mut parts = [&self.written[..], &self.inherited].concat();
+        parts.sort_unstable();
+        parts
+    }
 }
 
 /// The repair of damaged blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BlockRepairMessage {
-    /// Send this range, if you have applied everything through this slot.
-    Ask(Range, Index),
+    /// Send this range, if you have applied everything through the first slot. It is wanted as the layer that begins
+    /// after the second slot shows it.
+    Ask(Range, Index, Index),
     /// The payload is the range, and no later slot than this has touched it. It comes from this history.
     Data(Index, Provenance),
     /// Not from here, or not yet.

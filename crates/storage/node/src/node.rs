@@ -444,7 +444,7 @@ fn on_store_event(
                 replicas.touch(reading.chunk).filter(|replica| replica.id() == reading.replica)
                 && !is_void
             {
-                replica.on_read(turn, id, reading.purpose, result);
+                replica.on_read(turn, id, reading, result);
             }
         }
         Event::Failed(error) => return Err(error),

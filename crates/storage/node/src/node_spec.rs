@@ -155,6 +155,7 @@ impl Node {
         let Some(replica) = self.replicas.get(chunk).filter(|replica| replica.id() == id) else { return };
         let (is_steered, is_stored) =
             (replica.is_steered(&target, preferred_leader), *replica.metadata() == metadata);
+        let has_deletions = replica.group().deleted_snapshots() == assignment.deleted_snapshots;
         self.has_grown |= replica.metadata().volume_bytes < metadata.volume_bytes;
         if replica.group().term() < assignment.floor {
             self.replicas.touch(chunk).expect("it was just seen").raise_term(assignment.floor);
@@ -164,6 +165,12 @@ impl Node {
         }
         if let Some(successor) = assignment.vouched_successor {
             self.replicas.touch(chunk).expect("it was just seen").waive_predecessor(successor);
+        }
+        if !has_deletions {
+            self.replicas
+                .touch(chunk)
+                .expect("it was just seen")
+                .delete_snapshots(assignment.deleted_snapshots);
         }
         if !is_stored {
             self.replicas.touch(chunk).expect("it was just seen").set_metadata(metadata);

@@ -115,7 +115,7 @@ impl Peers {
     fn identity(&mut self) -> Option<&mut DiskIdentity> {
         match &mut self.hello.as_mut()?.from {
             Caller::Node { disk, .. } => Some(disk),
-            Caller::Client { .. } => None,
+            Caller::Client { .. } | Caller::Reader { .. } => None,
         }
     }
 

@@ -21,12 +21,12 @@ mod unconfirmed;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use parvol_consensus::{Body, Effect, Group, Links, Message, Recovered, Settings, planted};
+use parvol_consensus::{Body, Checkpoint, Effect, Group, Links, Message, Recovered, Settings, planted};
 use parvol_store::{Damage, ReadId, Ticket};
 use parvol_types::control::{ReplicaInventory, ReplicaReport, Target};
 use parvol_types::limits::space_for_entry;
 use parvol_types::vouch::era;
-use parvol_types::{ChunkId, EntryId, Incarnation, NodeId, Range, ReplicaId, Term, Time};
+use parvol_types::{ChunkId, EntryId, Incarnation, Index, NodeId, Range, ReplicaId, SnapshotId, Term, Time};
 use parvol_wire::Payload;
 use rand::Rng;
 
@@ -41,9 +41,9 @@ use crate::health::{LeaderTransfer, PeerChange, PreferredLeader, QuorumWatch, Wa
 use crate::peers::Channel;
 use crate::resync::{IncomingPass, ResyncReceiver, ResyncSender};
 use crate::saved::{self, MetadataCopy, SavedReplica};
-use crate::schedule::ReadPurpose;
+use crate::schedule::{PendingRead, ReadPurpose};
 use crate::space::{allowance, spare_bytes};
-use crate::{BlockRepairMessage, GroupMessage, ResyncMessage};
+use crate::{BlockRepairMessage, GroupMessage, ResyncMessage, layers};
 
 pub(crate) struct Replica {
     chunk: ChunkId,
@@ -82,10 +82,13 @@ impl Replica {
             false => planted!(context.config.group, TrustAfterRestart),
         };
         state.untrusted |= trust != context.trust && !is_forgiven;
+        drop_deleted_layers(context, chunk, &state.checkpoint);
         let retain_bytes = context.config.group.retain_bytes.min(context.store.capacity_bytes() / 8);
         let settings = Settings { chunk_bytes, retain_bytes, ..context.config.group };
         let mut group = Group::open(settings, id, Incarnation(context.rng.random()), state, entries);
-        group.note_highest_stamp(context.store.max_stamp(chunk, Range::ALL));
+        group.note_highest_stamp(
+            context.store.max_stamp(chunk, Range::ALL).max(layers::newest(&context.store, chunk)),
+        );
         let (info, spec) = (ReplicaInfo { id, chunk, chunk_bytes }, ReplicaSpec::new(metadata));
         let report = ReportCache::new(chunk, &group, &spec);
         Self {
@@ -158,6 +161,7 @@ impl Replica {
         if old.metadata() != self.metadata() {
             self.set_metadata(old.metadata().clone());
         }
+        self.delete_snapshots(old.group.deleted_snapshots().to_vec());
         self.resync_receiver = old.resync_receiver.reopened();
     }
 
@@ -277,17 +281,24 @@ impl Replica {
                     range.is_sectors_within(self.chunk_bytes),
                     "a group applies only well-formed entries"
                 );
-                store.apply(chunk, entry, range.offset, stamp);
-                self.note_applied(range);
+                let view = layers::view(store, chunk, stamp);
+                store.apply(view, entry, range.offset, stamp);
+                self.note_applied(layers::end_of(view), range);
             }
             Effect::Zero { range, stamp } => {
                 // Where nothing is written, the stamp would take space and tell a copy nothing: an
                 // earlier trim's stamp already covers any data that another replica has there.
-                if store.may_hold_data(chunk, range) {
-                    store.zero(chunk, range, stamp);
+                let view = layers::view(store, chunk, stamp);
+                if store.may_hold_data(view, range) {
+                    store.zero(view, range, stamp);
                     self.resync_sender.note_trim(range);
                 }
-                self.note_applied(range);
+                self.note_applied(layers::end_of(view), range);
+            }
+            Effect::Freeze(slot) => layers::freeze(store, chunk, &[slot]),
+            Effect::Erase => {
+                store.erase(chunk);
+                self.note_applied(Index(0), Range::new(0, self.chunk_bytes));
             }
             Effect::Release(id) => {
                 if !self.unconfirmed.discard(turn.context, |other| other == id) {
@@ -304,6 +315,9 @@ impl Replica {
                 };
                 let ticket = store.save(chunk, saved::encode(&saved), urgent);
                 self.urgent_saves.extend(urgent.then_some(ticket));
+                if drop_deleted_layers(turn.context, chunk, &saved.state.checkpoint) {
+                    self.resync_sender.on_snapshot_deleted();
+                }
             }
             Effect::Answer { asked, outcome } => {
                 self.requests.on_answer(turn, self.group.chunk_state(), asked, outcome)
@@ -346,16 +360,16 @@ impl Replica {
         self.info().send(turn, to, channel, GroupMessage::Consensus(message), payload);
     }
 
-    /// An entry has changed the blocks of a range.
-    fn note_applied(&mut self, range: Range) {
-        note_change(&mut self.resync_sender, &mut self.repair, range);
-        self.note_own_change(range);
+    /// An entry has changed a range of the layer that ends at a slot.
+    fn note_applied(&mut self, layer: Index, range: Range) {
+        note_change(&mut self.resync_sender, &mut self.repair, layer, range);
+        self.note_own_change(layer, range);
     }
 
-    /// An entry or a block repair has changed them, which matters to a resync that is resumed.
-    fn note_own_change(&mut self, range: Range) {
+    /// An entry or a block repair has changed it, which matters to a resync that is resumed.
+    fn note_own_change(&mut self, layer: Index, range: Range) {
         self.resync_sender.note_own_change(range);
-        self.resync_receiver.note_own_change(range);
+        self.resync_receiver.note_own_change(layer, range);
     }
 
     pub fn on_group_message(
@@ -373,8 +387,8 @@ impl Replica {
             GroupMessage::Resync(id, message) => self.on_resync_message(turn, from, id, message, &payload),
             GroupMessage::Repair(id, message) => {
                 let data = match message {
-                    BlockRepairMessage::Ask(range, through) => {
-                        return self.repair.on_request(turn, &self.group, from, id, range, through);
+                    BlockRepairMessage::Ask(range, through, after) => {
+                        return self.repair.on_request(turn, &self.group, from, id, range, (through, after));
                     }
                     BlockRepairMessage::Data(stamp, source) => {
                         let is_admitted = self.repair.awaits(id) && self.group.admit_repair(source);
@@ -383,8 +397,8 @@ impl Replica {
                     }
                     BlockRepairMessage::Refused => None,
                 };
-                if let Some(repaired) = self.repair.on_reply(turn.context, from, id, data) {
-                    self.note_own_change(repaired);
+                if let Some((layer, repaired)) = self.repair.on_reply(turn.context, from, id, data) {
+                    self.note_own_change(layer, repaired);
                 }
             }
             GroupMessage::Assignment(message) => {
@@ -405,7 +419,7 @@ impl Replica {
             // Whatever can be applied from the log need not be sent.
             ResyncMessage::Begin { .. } => self.poll(turn),
             // Effects of earlier events come first, as they would have on any other disk.
-            ResyncMessage::Trim(_) | ResyncMessage::Piece(_) => {
+            ResyncMessage::Trim(..) | ResyncMessage::Piece(_) => {
                 self.resync_receiver.note_stamps(
                     turn.context,
                     &mut self.group,
@@ -418,18 +432,24 @@ impl Replica {
         }
         let Self { group, resync_sender: sender, resync_receiver: receiver, repair, .. } = self;
         let (context, pass) = (&mut *turn.context, IncomingPass { from, id });
-        let on_change = |range| note_change(sender, repair, range);
+        let on_change = |layer, range| note_change(sender, repair, layer, range);
         let reply = match message {
-            ResyncMessage::Begin { term, through, resumes } => {
-                let reply = receiver.on_begin(group, pass, (term, through), resumes, context.now);
+            ResyncMessage::Begin { term, through, resumes, snapshots } => {
+                let reply = receiver.on_begin(context, group, pass, (term, through), &snapshots, resumes);
                 if reply != ResyncMessage::Refused {
                     // A repair that was asked for before may bring older blocks than an earlier pass has.
-                    repair.note_change(Range::ALL);
+                    repair.note_change(Index(0), Range::ALL);
                     sender.forget_interrupted();
+                    // The group has noted where the layers come from, which is saved before they change.
+                    self.store_payload(turn, &Payload::EMPTY);
+                    layers::keep_only(&mut turn.context.store, self.chunk, &snapshots, through);
+                    layers::freeze(&mut turn.context.store, self.chunk, &snapshots);
                 }
                 reply
             }
-            ResyncMessage::Trim(ranges) => receiver.on_trim(context, group, pass, &ranges, on_change),
+            ResyncMessage::Trim(layer, ranges) => {
+                receiver.on_trim(context, group, pass, layer, &ranges, on_change)
+            }
             ResyncMessage::Probe(piece) => receiver.on_probe(context, group, pass, &piece),
             ResyncMessage::Piece(piece) => {
                 receiver.on_piece(context, group, pass, &piece, payload, on_change)
@@ -533,7 +553,7 @@ impl Replica {
         &mut self,
         turn: &mut Turn,
         id: ReadId,
-        purpose: ReadPurpose,
+        PendingRead { layer, purpose, .. }: PendingRead,
         result: Result<Bytes, Damage>,
     ) {
         if let Err(Damage(ranges)) = &result {
@@ -547,7 +567,7 @@ impl Replica {
                     self.group.handle_damaged(*entry);
                     self.repair.on_damaged_intent(&mut self.group, turn.context.now);
                 }
-                _ => self.repair.on_damaged_blocks(&mut self.group, ranges, turn.context.now),
+                _ => self.repair.on_damaged_blocks(turn.context, &mut self.group, layer, ranges),
             }
         }
         match (purpose, result.ok()) {
@@ -651,6 +671,10 @@ impl Replica {
         self.preferred_leader.set(preferred_leader);
     }
 
+    pub fn delete_snapshots(&mut self, deleted: Vec<SnapshotId>) {
+        self.group.set_deleted_snapshots(deleted);
+    }
+
     pub fn waive_predecessor(&mut self, successor: ReplicaId) {
         self.group.waive_predecessor(successor);
     }
@@ -677,8 +701,14 @@ impl Replica {
     }
 }
 
-/// An entry or a resync has changed the blocks of a range.
-fn note_change(sender: &mut ResyncSender, repair: &mut BlockRepair, range: Range) {
+/// An entry or a resync has changed a range of the layer of a slot.
+fn note_change(sender: &mut ResyncSender, repair: &mut BlockRepair, layer: Index, range: Range) {
     sender.note_change(range);
-    repair.note_change(range);
+    repair.note_change(layer, range);
+}
+
+/// Follows a save of this checkpoint. Returns whether there were any.
+fn drop_deleted_layers(context: &mut NodeContext, chunk: ChunkId, checkpoint: &Checkpoint) -> bool {
+    let snapshots: Vec<_> = checkpoint.chunk_state.snapshots.slots().collect();
+    layers::keep_only(&mut context.store, chunk, &snapshots, checkpoint.index)
 }

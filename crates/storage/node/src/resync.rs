@@ -5,10 +5,13 @@
 //! another follows with exactly the blocks written meanwhile, at full speed: they are no more than a follower would
 //! have been sent anyway. The log is never pinned.
 //!
+//! A chunk with snapshots is sent one [layer](crate::layers) at a time, oldest first, and each piece names its layer.
+//!
 //! | Module | Decides |
 //! |---|---|
 //! | `sender` | when a leader begins a pass, and what follows its end or its failure |
 //! | `pass` | what one pass sends next |
+//! | `plan` | which layers a pass has left, and what is known of their blocks |
 //! | `source` | which blocks have changed, and how they are described |
 //! | `receiver` | which pass a follower takes part in |
 //! | `sink` | whether a piece fits, and how it is stored |
@@ -21,6 +24,7 @@
 
 mod pacer;
 mod pass;
+mod plan;
 mod receiver;
 mod resume;
 mod sender;

@@ -220,15 +220,32 @@ pub struct Change {
     pub stamp: Index,
 }
 
-/// Names a snapshot among those of its chunk. The owner chooses it.
+/// Names a frozen layer among those of its chunk. The owner chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SnapshotId(pub u64);
+pub struct LayerName(pub u64);
+
+/// A chunk as it is now, or as one of its snapshots. Naming a snapshot that does not exist is a panic.
+///
+/// A change to a snapshot shows in the later layers that do not map those sectors, so make it there first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct View {
+    /// The chunk.
+    pub chunk: ChunkId,
+    /// `None` for the top layer.
+    pub snapshot: Option<LayerName>,
+}
+
+impl From<ChunkId> for View {
+    fn from(chunk: ChunkId) -> Self {
+        Self { chunk, snapshot: None }
+    }
+}
 
 /// A frozen layer of a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Snapshot {
     /// As given to [`Store::freeze`].
-    pub id: SnapshotId,
+    pub id: LayerName,
     /// About how much space the blocks take that were written between the snapshot before it and this one.
     pub data_bytes: u64,
 }

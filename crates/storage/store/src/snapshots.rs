@@ -1,31 +1,46 @@
 //! What the owner of a store may ask about the frozen layers of a chunk.
 
-use bytes::Bytes;
 use parvol_io::Disk;
-use parvol_types::{ChunkId, Index, Range};
+use parvol_types::{ChunkId, Range};
 
 use crate::index::{LayerId, Parent};
-use crate::layout::{Extent, byte_range, sectors};
+use crate::layout::{Extent, byte_range, push_joined, sectors};
 use crate::record::Record;
-use crate::{LayerExtent, ReadId, Snapshot, SnapshotId, Store, Ticket, Walk};
+use crate::{LayerExtent, LayerName, Snapshot, Store, View, Walk};
 
 impl<D: Disk> Store<D> {
-    /// Keeps a chunk's blocks as they are now under a name, unless it has a snapshot of that name. Then it
-    /// is an urgent [`Store::save`] of `state`, and a crash keeps both or neither. It copies nothing, and
-    /// takes the same time for any amount of data. An entry that is applied later is not in the snapshot.
-    pub fn freeze(&mut self, chunk: ChunkId, snapshot: SnapshotId, state: Bytes) -> Ticket {
+    /// Keeps a chunk's blocks as they are now under each name that it has no snapshot of yet. Ordered, and a crash
+    /// keeps all or none. It copies nothing, and takes the same time for any amount of data.
+    pub fn freeze(&mut self, chunk: ChunkId, names: &[LayerName]) {
         let mut top = self.state.existing(chunk).layer;
-        if self.frozen_layer(chunk, snapshot).is_none() {
-            // If only this record survives, no chunk has the new layer, and recovery drops it.
-            let parent = Some(Parent { layer: top, snapshot: Some(snapshot) });
-            top = LayerId(self.journal.next_position().0);
-            self.issue(Record::Parent { layer: top, parent });
+        for &name in names {
+            if self.frozen_layer(chunk, name).is_none() {
+                // If only these records survive, no chunk has the new layers, and recovery drops them.
+                let parent = Some(Parent { layer: top, snapshot: Some(name) });
+                top = LayerId(self.journal.next_position().0);
+                self.issue(Record::Parent { layer: top, parent });
+            }
         }
-        self.save_state(Some((chunk, top)), state, true)
+        self.set_top(chunk, top);
+    }
+
+    /// Drops a chunk's blocks, their stamps and its snapshots, and frees their space in the background. It keeps its
+    /// state and its entries. Ordered.
+    pub fn erase(&mut self, chunk: ChunkId) {
+        let layers: Vec<_> = self.layers(chunk.into()).collect();
+        self.set_top(chunk, LayerId(self.journal.next_position().0));
+        layers.into_iter().for_each(|layer| self.state.index.orphan(layer));
+    }
+
+    fn set_top(&mut self, chunk: ChunkId, top: LayerId) {
+        let found = self.state.existing(chunk);
+        if found.layer != top {
+            self.issue(Record::Save { chunk: Some((chunk, top)), state: found.state.clone() });
+        }
     }
 
     /// Forgets a snapshot, if it exists. The space that only it used is freed in the background. Ordered.
-    pub fn delete_snapshot(&mut self, chunk: ChunkId, snapshot: SnapshotId) {
+    pub fn delete_snapshot(&mut self, chunk: ChunkId, snapshot: LayerName) {
         let found = self.parents(chunk).find(|(_, parent)| parent.snapshot == Some(snapshot));
         if let Some((layer, parent)) = found {
             self.issue(Record::Parent { layer, parent: Some(Parent { snapshot: None, ..parent }) });
@@ -48,20 +63,26 @@ impl<D: Disk> Store<D> {
         snapshots.collect()
     }
 
-    /// Like [`Store::read`], of a snapshot. Gives `None` if there is no such snapshot.
-    pub fn read_snapshot(&mut self, chunk: ChunkId, snapshot: SnapshotId, range: Range) -> Option<ReadId> {
-        Some(self.read_layer(self.frozen_layer(chunk, snapshot)?, range))
+    /// The names of a chunk's snapshots, newest first.
+    pub fn layer_names(&self, chunk: ChunkId) -> impl Iterator<Item = LayerName> {
+        self.parents(chunk).filter_map(|(_, parent)| parent.snapshot)
     }
 
-    /// The first parts of `range` in which a snapshot, or with `None` the chunk as it is now, may differ from
-    /// the snapshot before it, or from zeroes if it has none. Gives `None` if there is no such snapshot.
-    pub fn layer_extents(
-        &mut self,
-        chunk: ChunkId,
-        snapshot: Option<SnapshotId>,
-        range: Range,
-    ) -> Option<Walk<LayerExtent>> {
-        let layer = snapshot.map_or(Some(self.state.layer_of(chunk)), |id| self.frozen_layer(chunk, id))?;
+    /// The first parts of `range` in which a view may differ from an earlier snapshot.
+    pub fn differences(&mut self, view: View, earlier: LayerName, range: Range) -> Walk<Range> {
+        let base = self.layer_of(View { snapshot: Some(earlier), ..view });
+        let layers: Vec<_> = self.layers(view).take_while(|&layer| layer != base).collect();
+        let mut found = Vec::new();
+        let resume = self.walk_extents(&layers, sectors(range), |extent| {
+            push_joined(&mut found, byte_range(extent.span()))
+        });
+        Walk { found, resume }
+    }
+
+    /// The first parts of `range` that a view's own layer maps. Only there can it differ from the snapshot before it,
+    /// or from zeroes if it has none.
+    pub fn layer_extents(&mut self, view: View, range: Range) -> Walk<LayerExtent> {
+        let layer = self.layer_of(view);
         let layers: Vec<_> = self.state.index.with_deleted(layer).collect();
         let mut found: Vec<LayerExtent> = Vec::new();
         let resume = self.walk_extents(&layers, sectors(range), |extent: Extent| {
@@ -73,22 +94,23 @@ impl<D: Disk> Store<D> {
                 _ => found.push(LayerExtent { range, is_zero }),
             }
         });
-        Some(Walk { found, resume })
+        Walk { found, resume }
     }
 
-    /// Replaces damaged blocks of a snapshot, if it exists, with what they should hold. Later layers see
-    /// the repair and earlier ones do not, so repair the oldest first. Otherwise like [`Store::install`].
-    pub fn repair_snapshot(&mut self, chunk: ChunkId, snapshot: SnapshotId, offset: u64, payload: Bytes) {
-        if let Some(layer) = self.frozen_layer(chunk, snapshot) {
-            self.put_in_background(layer, offset, &payload, Index(0));
+    /// A view's own layer, and then those below it.
+    pub(crate) fn layers(&self, view: View) -> impl Iterator<Item = LayerId> {
+        self.state.index.chain(self.layer_of(view))
+    }
+
+    pub(crate) fn layer_of(&self, View { chunk, snapshot }: View) -> LayerId {
+        match snapshot {
+            Some(name) => self.frozen_layer(chunk, name).expect("a view is of a snapshot that exists"),
+            None => self.state.layer_of(chunk),
         }
     }
 
-    /// Like [`Store::repair_snapshot`], for blocks that should read as zeroes. It needs no room.
-    pub fn repair_snapshot_zeroes(&mut self, chunk: ChunkId, snapshot: SnapshotId, range: Range) {
-        if let Some(layer) = self.frozen_layer(chunk, snapshot) {
-            self.zero_layer(layer, sectors(range), Index(0));
-        }
+    pub(crate) fn layer_to_change(&self, view: View) -> LayerId {
+        view.snapshot.map_or_else(|| self.state.existing(view.chunk).layer, |_| self.layer_of(view))
     }
 
     /// Each layer of a chunk that has a parent, from the top down, and that parent.
@@ -97,7 +119,7 @@ impl<D: Disk> Store<D> {
         index.chain(self.state.layer_of(chunk)).filter_map(|layer| Some((layer, index.parent(layer)?)))
     }
 
-    fn frozen_layer(&self, chunk: ChunkId, snapshot: SnapshotId) -> Option<LayerId> {
+    fn frozen_layer(&self, chunk: ChunkId, snapshot: LayerName) -> Option<LayerId> {
         self.parents(chunk)
             .find(|(_, parent)| parent.snapshot == Some(snapshot))
             .map(|(_, parent)| parent.layer)

@@ -26,7 +26,7 @@ use crate::recount::Recount;
 use crate::space::{Growth, Space};
 use crate::state::State;
 use crate::write_queues::{WriteQueue, WriteQueues};
-use crate::{Change, Event, JournalBacklog, ReadId, Ticket, Usage, Walk};
+use crate::{Change, Event, JournalBacklog, ReadId, Ticket, Usage, View, Walk};
 
 /// Every replica on one disk. Only [`Store::open`] and [`Store::close`] block.
 ///
@@ -95,17 +95,17 @@ impl<D: Disk> Store<D> {
 
     /// Makes a held entry's payload the blocks at `offset`. Ordered. The entry need not be durable
     /// yet, may be damaged, and may have been applied before.
-    pub fn apply(&mut self, chunk: ChunkId, id: EntryId, offset: u64, stamp: Index) {
-        let chunk = self.state.existing(chunk);
-        let held = chunk.held.get(&id).expect("only a held entry can be applied");
+    pub fn apply(&mut self, view: impl Into<View>, id: EntryId, offset: u64, stamp: Index) {
+        let view = view.into();
+        let held = self.state.existing(view.chunk).held.get(&id).expect("only a held entry can be applied");
         let extents = Extent::lay_out(&held.pieces, offset, stamp);
-        self.issue(Record::Put { layer: chunk.layer, extents });
+        self.issue(Record::Put { layer: self.layer_to_change(view), extents });
     }
 
     /// Makes a range read as zeroes, and frees its space in the background. Ordered. [`Range::ALL`] is
     /// allowed.
-    pub fn zero(&mut self, chunk: ChunkId, range: Range, stamp: Index) {
-        let layer = self.state.existing(chunk).layer;
+    pub fn zero(&mut self, view: impl Into<View>, range: Range, stamp: Index) {
+        let layer = self.layer_to_change(view.into());
         self.zero_layer(layer, sectors(range), stamp);
         if space_for_trim(range) == 0 {
             self.condense_after_trim(layer, sectors(range));
@@ -114,8 +114,8 @@ impl<D: Disk> Store<D> {
 
     /// Makes `payload` the blocks at `offset`, yielding to appends. Ordered. [`Store::has_room`] must
     /// just have said yes.
-    pub fn install(&mut self, chunk: ChunkId, offset: u64, payload: Bytes, stamp: Index) {
-        self.put_in_background(self.state.existing(chunk).layer, offset, &payload, stamp);
+    pub fn install(&mut self, view: impl Into<View>, offset: u64, payload: Bytes, stamp: Index) {
+        self.put_in_background(self.layer_to_change(view.into()), offset, &payload, stamp);
     }
 
     /// Forgets an entry, if it is held. Blocks that it was applied to keep its bytes. Ordered.
@@ -148,8 +148,8 @@ impl<D: Disk> Store<D> {
 
     /// Reads the blocks as they are now, whatever changes later, and reports [`Event::Read`]. A chunk
     /// that does not exist reads as zeroes.
-    pub fn read(&mut self, chunk: ChunkId, range: Range) -> ReadId {
-        self.read_layer(self.state.layer_of(chunk), range)
+    pub fn read(&mut self, view: impl Into<View>, range: Range) -> ReadId {
+        self.read_layer(self.layer_of(view.into()), range)
     }
 
     /// Reads an entry's payload and reports [`Event::Read`], or gives `None` if it is not held.
@@ -169,8 +169,8 @@ impl<D: Disk> Store<D> {
 
     /// The first written parts of `range`; the rest reads as zeroes. Gaps of under 4 KiB may be counted
     /// in, so replicas with equal bytes may differ here.
-    pub fn extents(&mut self, chunk: ChunkId, range: Range) -> Walk<Range> {
-        let layers: Vec<_> = self.layers(chunk).collect();
+    pub fn extents(&mut self, view: impl Into<View>, range: Range) -> Walk<Range> {
+        let layers: Vec<_> = self.layers(view.into()).collect();
         let mut found = Vec::new();
         let resume = self.walk_extents(&layers, sectors(range), |extent| {
             if !extent.is_zero() {
@@ -181,14 +181,14 @@ impl<D: Disk> Store<D> {
     }
 
     /// False only if nothing in `range` is written. It reads nothing.
-    pub fn may_hold_data(&self, chunk: ChunkId, range: Range) -> bool {
-        self.layers(chunk).any(|layer| self.state.index.layer(layer).may_hold_data(sectors(range)))
+    pub fn may_hold_data(&self, view: impl Into<View>, range: Range) -> bool {
+        self.layers(view.into()).any(|layer| self.state.index.layer(layer).may_hold_data(sectors(range)))
     }
 
     /// The first ranges from `offset` on that an operation with a stamp above `stamp` may have
     /// written or zeroed.
-    pub fn changed_since(&mut self, chunk: ChunkId, stamp: Index, offset: u64) -> Walk<Change> {
-        let layers: Vec<_> = self.layers(chunk).collect();
+    pub fn changed_since(&mut self, view: impl Into<View>, stamp: Index, offset: u64) -> Walk<Change> {
+        let layers: Vec<_> = self.layers(view.into()).collect();
         let sector = |offset| sectors(Range::new(offset, 0)).start;
         let releases = &mut Releases { space: &mut self.space, position: self.journal.issued() };
         let walk = self.state.index.changed_since(&layers, stamp, sector(offset), releases);
@@ -199,8 +199,8 @@ impl<D: Disk> Store<D> {
     }
 
     /// At least the highest stamp that `range` was ever given, or 0. It may be a neighbour's.
-    pub fn max_stamp(&self, chunk: ChunkId, range: Range) -> Index {
-        self.state.index.max_stamp(self.layers(chunk), sectors(range))
+    pub fn max_stamp(&self, view: impl Into<View>, range: Range) -> Index {
+        self.state.index.max_stamp(self.layers(view.into()), sectors(range))
     }
 
     /// Whether a payload may be appended or installed now. Everything else always may, within
@@ -275,7 +275,7 @@ impl<D: Disk> Store<D> {
     /// About how much space the blocks of a chunk and its snapshots take, without the entries that it holds.
     /// It lags changes to leaves that are not in memory.
     pub fn data_bytes(&self, chunk: ChunkId) -> u64 {
-        self.layers(chunk).map(|layer| self.state.index.layer(layer).data_bytes).sum()
+        self.layers(chunk.into()).map(|layer| self.state.index.layer(layer).data_bytes).sum()
     }
 
     /// How many bytes have been accepted and are not yet durable. The caller bounds this.
@@ -371,11 +371,6 @@ impl<D: Disk> Store<D> {
         self.make_room(payload.len() as u64);
         let pieces = self.write_queues.add_background(self.journal.next_position(), payload, &mut self.space);
         self.issue(Record::Put { layer, extents: Extent::lay_out(&pieces, offset, stamp) });
-    }
-
-    /// A chunk's layers, top first.
-    fn layers(&self, chunk: ChunkId) -> impl Iterator<Item = LayerId> {
-        self.state.index.chain(self.state.layer_of(chunk))
     }
 
     pub(crate) fn zero_layer(&mut self, layer: LayerId, span: Span, stamp: Index) {

@@ -17,10 +17,20 @@ impl<D: Disk> Store<D> {
     /// change may, or one that frees more than it adds. A refusal starts to read the leaves that would show that.
     pub fn has_room_for_trim(&mut self, chunk: ChunkId, range: Range) -> bool {
         let parts = || partial_leaves(sectors(range));
-        self.room_bytes() > 0
-            || self.free_blocks() >= self.reserve_blocks() / 3 * 2
-            || parts().all(|part| !self.may_hold_data(chunk, byte_range(part)))
-            || parts().map(|part| self.bytes_freed_by_trim(chunk, part)).sum::<u64>() >= least_freed_bytes()
+        if self.room_bytes() > 0 || self.free_blocks() >= self.reserve_blocks() / 3 * 2 {
+            return true;
+        }
+        !self.may_hide_data(chunk, range)
+            && (parts().all(|part| !self.may_hold_data(chunk, byte_range(part)))
+                || parts().map(|part| self.bytes_freed_by_trim(chunk, part)).sum::<u64>()
+                    >= least_freed_bytes())
+    }
+
+    /// Whether a trim would cover what a snapshot holds. It then adds a change to every such leaf, and frees nothing there.
+    fn may_hide_data(&self, chunk: ChunkId, range: Range) -> bool {
+        self.layers(chunk.into())
+            .skip(1)
+            .any(|layer| self.state.index.layer(layer).may_hold_data(sectors(range)))
     }
 
     /// At least how much a trim within one leaf would free. What a snapshot holds is in another layer.

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use parvol_types::{ChunkId, EntryId, Index, TrustId, layout};
 
-use crate::SnapshotId;
+use crate::LayerName;
 use crate::checkpoint::Progress;
 use crate::index::{LayerId, LeafChange, LeafKey, LeafPage, Occupancy, Parent, SavedLeaf};
 use crate::layout::{Extent, Extents, Piece, Pieces, Run, Span};
@@ -49,8 +49,8 @@ layout!([V5] {
     struct References { first_word: u32, bits: Bytes, shared: Vec<(u32, u32)> };
 
     struct LayerId { 0: u64 };
-    struct SnapshotId { 0: u64 };
-    struct Parent { layer: LayerId, snapshot: Option<SnapshotId> };
+    struct LayerName { 0: u64 };
+    struct Parent { layer: LayerId, snapshot: Option<LayerName> };
     struct LeafKey { layer: LayerId, first: u32 };
     struct SavedLeaf { page: Option<LeafPage>, changes: Vec<LeafChange>, top_stamp: Index };
     struct LeafPage { pieces: Pieces, split: u8, extents: u16, base_stamp: u64, occupancy: Occupancy };

@@ -164,7 +164,8 @@ impl Cut {
             (_, Kind::Freeze(chunk)) => request.touches(chunk) && !self.makes(CutMistake::WritePassesFreeze),
             _ => false,
         };
-        let mut open = state.requests[..id].iter().filter(|it| it.epoch == request.epoch && !it.is_answered());
+        let mut open =
+            state.requests[..id].iter().filter(|it| it.epoch == request.epoch && !it.is_answered());
         let is_settled = state.epoch == 0
             || state.has_resolved
             || request.is_freeze() && self.makes(CutMistake::FreezeBeforeResolving);
@@ -177,9 +178,11 @@ impl Cut {
         match request.steps % 3 {
             0 => (is_alive && !request.is_answered() && self.may_send(state, id)).then_some(())?,
             1 => {
-                let chunk = Some(&mut state.chunks[request.chunk()]).filter(|it| it.epoch == request.epoch)?;
+                let chunk =
+                    Some(&mut state.chunks[request.chunk()]).filter(|it| it.epoch == request.epoch)?;
                 match (request.kind, request.steps / 3) {
-                    (Kind::Freeze(_), _) if chunk.has_deleted && !self.makes(CutMistake::DeletionLeavesNoTrace) => {}
+                    (Kind::Freeze(_), _)
+                        if chunk.has_deleted && !self.makes(CutMistake::DeletionLeavesNoTrace) => {}
                     (Kind::Freeze(_), _) => chunk.snapshot = chunk.snapshot.or(Some(chunk.blocks)),
                     (Kind::Across, 0) => state.intent = Some(id),
                     (Kind::Across, 2) => (chunk.blocks, state.intent) = (chunk.blocks | 1 << id, None),
@@ -208,7 +211,9 @@ impl Model for Cut {
         }
         match state.record {
             Record::None => steps.push(Step::Ask),
-            Record::Creating { epoch } if epoch == state.epoch || self.makes(CutMistake::SuccessorFinishes) => {
+            Record::Creating { epoch }
+                if epoch == state.epoch || self.makes(CutMistake::SuccessorFinishes) =>
+            {
                 steps.extend(state.own_freezes().next().is_none().then_some(Step::Cut));
                 let frozen = state.own_freezes().filter(|it| it.is_answered()).count();
                 steps.extend((frozen == 2).then_some(Step::Report));
@@ -231,12 +236,15 @@ impl Model for Cut {
             Step::Submit(kind) => state.submit(kind),
             Step::Advance(id) => self.advance(&mut state, id)?,
             Step::Ask => {
-                (state.record, state.required) = (Record::Creating { epoch: state.epoch }, state.answered_writes())
+                (state.record, state.required) =
+                    (Record::Creating { epoch: state.epoch }, state.answered_writes())
             }
             Step::Cut => (0..2).for_each(|chunk| state.submit(Kind::Freeze(chunk))),
             Step::Report => (state.record, state.allowed) = (Record::Ready, state.requests.len()),
             Step::GiveUp => state.record = Record::Deleting,
-            Step::Delete(chunk) => (state.chunks[chunk].snapshot, state.chunks[chunk].has_deleted) = (None, true),
+            Step::Delete(chunk) => {
+                (state.chunks[chunk].snapshot, state.chunks[chunk].has_deleted) = (None, true)
+            }
             Step::TakeOver => state.epoch += 1,
             Step::Fence(chunk) => state.chunks[chunk].epoch = state.epoch,
             Step::Resolve if state.has_resolved => return None,

@@ -100,7 +100,8 @@ pub enum Step {
 
 /// The slots of the snapshots that exist after these entries.
 fn snapshots(log: &[Entry]) -> Vec<u8> {
-    let is_kept = |&(slot, entry): &(u8, &Entry)| *entry == Entry::Freeze && !log.contains(&Entry::Delete(slot));
+    let is_kept =
+        |&(slot, entry): &(u8, &Entry)| *entry == Entry::Freeze && !log.contains(&Entry::Delete(slot));
     (1..).zip(log).filter(is_kept).map(|(slot, _)| slot).collect()
 }
 
@@ -152,7 +153,8 @@ impl Replica {
 
     /// Merges away the layers up to a slot that are not among those that exist there.
     fn keep_only(&mut self, kept: &[u8], through: u8) {
-        while let Some(at) = self.layers.iter().position(|it| it.slot <= through && !kept.contains(&it.slot)) {
+        while let Some(at) = self.layers.iter().position(|it| it.slot <= through && !kept.contains(&it.slot))
+        {
             let parent = self.layers.remove(at);
             let child = &mut self.layers[at];
             (child.value, child.stamp) = (child.value.or(parent.value), child.stamp.max(parent.stamp));
@@ -227,11 +229,14 @@ impl Layers {
     fn repair(&self, state: &mut State, from: usize, to: usize, at: usize) -> Option<()> {
         let (source, sink) = (&state.replicas[from], &state.replicas[to]);
         let is_receiving = state.pass.as_ref().is_some_and(|pass| pass.to == to);
-        let through = sink.stamp(at).min(sink.layers[at].slot).min(if is_receiving { TOP } else { sink.applied });
+        let through =
+            sink.stamp(at).min(sink.layers[at].slot).min(if is_receiving { TOP } else { sink.applied });
         let below = at.checked_sub(1).map_or(0, |below| sink.layers[below].slot);
-        let through = if self.makes(LayerMistake::RepairFromBeforeTheLayer) { through } else { through.max(below) };
+        let through =
+            if self.makes(LayerMistake::RepairFromBeforeTheLayer) { through } else { through.max(below) };
         let found = source.layer_of(below + 1);
-        let is_too_old = source.layers[found].slot < through && !self.makes(LayerMistake::RepairFromAnOlderLayer);
+        let is_too_old =
+            source.layers[found].slot < through && !self.makes(LayerMistake::RepairFromAnOlderLayer);
         (source.blocks_through() >= through && !is_too_old).then_some(())?;
         let (value, stamp) = (source.read(found), source.stamp(found));
         (stamp <= sink.layers[at].slot || self.makes(LayerMistake::RepairFromAfterTheLayer)).then_some(())?;
@@ -250,9 +255,11 @@ impl Model for Layers {
             let entries = [Entry::Write, Entry::Trim, Entry::Freeze].into_iter().chain(deletions);
             entries.map(move |entry| [&log[..], &[entry]].concat())
         };
-        let logs = (0..self.entries).fold(vec![Vec::new()], |logs, _| logs.into_iter().flat_map(longer).collect());
+        let logs =
+            (0..self.entries).fold(vec![Vec::new()], |logs, _| logs.into_iter().flat_map(longer).collect());
         let layers = vec![Layer { slot: TOP, value: None, stamp: 0 }];
-        let replicas = vec![Replica { applied: 0, checkpoint: 0, log_only_after: None, layers }; self.replicas];
+        let replicas =
+            vec![Replica { applied: 0, checkpoint: 0, log_only_after: None, layers }; self.replicas];
         let start = |log| State { log, replicas: replicas.clone(), pass: None, upsets: self.upsets };
         logs.into_iter().filter(|log| log.contains(&Entry::Freeze)).map(start).collect()
     }
@@ -264,7 +271,11 @@ impl Model for Layers {
             steps.extend([Step::Apply(to), Step::Restart(to)]);
             for from in (0..self.replicas).filter(|&from| from != to) {
                 steps.push(Step::Begin { from, to });
-                steps.extend((0..state.replicas[to].layers.len()).map(|layer| Step::Repair { from, to, layer }));
+                steps.extend((0..state.replicas[to].layers.len()).map(|layer| Step::Repair {
+                    from,
+                    to,
+                    layer,
+                }));
             }
         }
     }

@@ -79,7 +79,7 @@ impl Callers {
                 // A manager grants itself a volume in order to detach it.
                 let may_use = |volume| role == Role::Manager || role.may_use(volume);
                 let grant = grant.filter(|it| may_use(it.volume) && it.is_for(certificate, credential));
-                grant.map(|grant| Principal::Owner(grant.volume, grant.epoch)).ok_or(Refused::Grant)?
+                grant.map(|grant| grant.principal()).ok_or(Refused::Grant)?
             }
         };
         let preamble_bytes = size_of::<u16>() + grant.len();

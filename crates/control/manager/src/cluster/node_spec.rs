@@ -44,6 +44,7 @@ impl Cluster {
                 leaving: record.leaving.iter().map(|member| member.replica).collect(),
                 preferred_leader: Some(record.preferred_leader),
                 vouched_successor: record.vouched_successor,
+                deleted_snapshots: Vec::new(),
                 volume_bytes: volume.size_bytes,
                 record: ChunkCopy::encode(volume, record),
             });

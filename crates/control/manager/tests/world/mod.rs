@@ -490,6 +490,8 @@ impl World {
                 in_sync,
                 stuck,
                 copy_bytes_left: 0,
+                snapshots: Vec::new(),
+                last_deleted_snapshot: Default::default(),
             });
             // Leaders elected later have higher terms than those whose last reports linger.
             let term = Term(self.now.nanos + u64::from(leading.is_some()));

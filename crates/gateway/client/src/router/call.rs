@@ -6,7 +6,7 @@ use parvol_io::Conn;
 use parvol_types::limits::{KIB, MAX_EXTENTS, SECTOR_BYTES};
 use parvol_types::request::{Command, Op, Outcome};
 use parvol_types::{NodeId, Range, Time, TrafficClass};
-use parvol_wire::{Payload, Request, RequestBody, ResponseBody, Transport};
+use parvol_wire::{Payload, Request, RequestBody, ResponseBody, SnapshotQuery, Transport};
 
 use super::route::Route;
 use crate::RequestId;
@@ -64,10 +64,10 @@ impl Call {
     pub fn new(request: Option<RequestId>, message: Request, payload: Payload) -> Self {
         let channel = match message.ask {
             RequestBody::Command(_) => Channel::for_transfer(payload.class(), payload.len() as u64),
-            RequestBody::Read { range, .. } => {
+            RequestBody::Read { range, .. } | RequestBody::Snapshot(_, SnapshotQuery::Read(range)) => {
                 Channel::for_transfer(TrafficClass::by_size(range.len), range.len)
             }
-            RequestBody::Extents { .. } => Channel::Pages,
+            RequestBody::Extents { .. } | RequestBody::Snapshot(..) => Channel::Pages,
             _ => Channel::Control,
         };
         let made = Time::default();
@@ -129,7 +129,9 @@ impl Call {
     /// The data that it or its answer carries.
     fn transfer_bytes(&self) -> usize {
         match self.message.ask {
-            RequestBody::Read { range, .. } => range.len as usize,
+            RequestBody::Read { range, .. } | RequestBody::Snapshot(_, SnapshotQuery::Read(range)) => {
+                range.len as usize
+            }
             _ => self.payload.len(),
         }
     }
@@ -221,15 +223,22 @@ impl Call {
     pub fn accepts(&self, answer: &ResponseBody, payload: &Payload) -> bool {
         match (&self.message.ask, answer) {
             (RequestBody::Fence(_), ResponseBody::Outcome(Outcome::Owned { .. }))
-            | (RequestBody::Check(_), ResponseBody::Checked(_)) => true,
+            | (RequestBody::Check(_), ResponseBody::Checked(_))
+            | (RequestBody::Snapshot(..), ResponseBody::NoSuchSnapshot) => true,
             (RequestBody::Command(command), ResponseBody::Outcome(outcome)) => match command.op {
                 Op::Decide(..) | Op::Abort(_) => matches!(outcome, Outcome::Decided(_)),
+                Op::Freeze(_) => matches!(outcome, Outcome::Done | Outcome::NotFrozen),
                 _ => *outcome == Outcome::Done,
             },
-            (RequestBody::Read { range, .. }, ResponseBody::Data) => payload.len() as u64 == range.len,
-            (RequestBody::Extents { range, .. }, ResponseBody::Extents { written, through }) => {
-                extents_fit(*range, written, *through)
-            }
+            (
+                RequestBody::Read { range, .. } | RequestBody::Snapshot(_, SnapshotQuery::Read(range)),
+                ResponseBody::Data,
+            ) => payload.len() as u64 == range.len,
+            (
+                RequestBody::Extents { range, .. }
+                | RequestBody::Snapshot(_, SnapshotQuery::Extents(range) | SnapshotQuery::Changes(_, range)),
+                ResponseBody::Extents { written, through },
+            ) => extents_fit(*range, written, *through),
             _ => false,
         }
     }

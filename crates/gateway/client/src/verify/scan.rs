@@ -10,7 +10,7 @@ use std::time::Duration;
 use parvol_io::Conn;
 use parvol_types::limits::{KIB, MAX_REQUEST_BYTES, SECTOR_BYTES};
 use parvol_types::{ChunkId, Index, NodeId, Range, ReplicaId, Time};
-use parvol_wire::{Payload, Request, RequestBody, Response, ResponseBody, Transport};
+use parvol_wire::{Payload, Request, RequestBody, Response, ResponseBody, SnapshotQuery, Transport};
 
 use super::{Finding, Shared};
 use crate::links::Channel;
@@ -147,7 +147,10 @@ impl Scan {
                 Replica::ToAsk { at } if now >= at => {
                     if links.is_reachable(now, node) || links.may_redial(now, node) {
                         shared.last_tag += 1;
-                        let (tag, ask) = (shared.last_tag, RequestBody::Digest { range: self.range });
+                        let (tag, range) = (shared.last_tag, self.range);
+                        let of_snapshot =
+                            |snapshot| RequestBody::Snapshot(snapshot, SnapshotQuery::Digest(range));
+                        let ask = shared.snapshot.map_or(RequestBody::Digest { range }, of_snapshot);
                         let request = Request::new(tag, self.chunk, ask);
                         let conn = links.send(now, net, (node, Channel::Bulk), &request, &Payload::EMPTY);
                         *replica = Replica::Asked { tag, conn };

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use parvol_types::limits::{MAX_PREDECESSORS, SECTOR_BYTES, SESSION_COMMANDS};
 use parvol_types::request::{Command, CrossChunkId, Decision, Op, Outcome, RequestError};
-use parvol_types::{Epoch, Range, Seq};
-use parvol_wire::{RequestBody, ResponseBody};
+use parvol_types::{Epoch, Range, Seq, SnapshotId};
+use parvol_wire::{RequestBody, ResponseBody, SnapshotQuery};
 
 const SECTOR: usize = SECTOR_BYTES as usize;
 
@@ -14,6 +14,8 @@ const SECTOR: usize = SECTOR_BYTES as usize;
 pub struct Chunk {
     pub epoch: Epoch,
     pub intent: Option<(CrossChunkId, Range, Bytes)>,
+    /// A whole copy of the chunk for each.
+    pub snapshots: BTreeMap<SnapshotId, Chunk>,
     sectors: BTreeMap<u64, Bytes>,
     decisions: BTreeMap<CrossChunkId, Decision>,
     outcomes: BTreeMap<(Epoch, Seq), Outcome>,
@@ -71,6 +73,18 @@ impl Chunk {
                 assert_eq!(epoch, self.epoch, "a check before the fence");
                 Ok(ResponseBody::Checked(Default::default()))
             }
+            RequestBody::Snapshot(id, query) => match (self.snapshots.get_mut(&id), query) {
+                (None, _) => Ok(ResponseBody::NoSuchSnapshot),
+                (Some(copy), SnapshotQuery::Read(range)) => {
+                    return Some((Ok(ResponseBody::Data), copy.read(range)));
+                }
+                (Some(copy), SnapshotQuery::Extents(range)) => {
+                    return copy.serve(&RequestBody::Extents { epoch: copy.epoch, range }, data);
+                }
+                (Some(_), SnapshotQuery::Changes(..) | SnapshotQuery::Digest(_)) => {
+                    unreachable!("no script asks")
+                }
+            },
             RequestBody::Digest { .. }
             | RequestBody::Ping
             | RequestBody::Lead
@@ -116,6 +130,11 @@ impl Chunk {
             Op::Write(range) => self.store(range, data),
             Op::Zero(range) => self.sectors.retain(|offset, _| !(range.offset..range.end()).contains(offset)),
             Op::Cancel(_) => self.has_cancelled = true,
+            Op::Freeze(id) => {
+                assert!(self.intent.is_none(), "a freeze within a cross-chunk write");
+                let copy = Self { sectors: self.sectors.clone(), ..Self::default() };
+                assert!(self.snapshots.insert(id, copy).is_none(), "a snapshot is cut twice");
+            }
             Op::Prepare(border, range) => self.intent = Some((border, range, data.clone())),
             Op::Decide(border, range) => {
                 let decision = *self.decisions.entry(border).or_insert(Decision::Commit);

@@ -38,7 +38,9 @@ fn carry_out(request: Request, disk: &File) -> io::Result<Reply> {
         Request::Zero(range) => {
             fallocate(disk, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, range.offset, range.len)?;
         }
-        Request::Extents(_) => unreachable!("no message of the kernel's is decoded as that"),
+        Request::Extents(_) | Request::Changes { .. } => {
+            unreachable!("no message of the kernel's is decoded as that")
+        }
     }
     Ok(Reply::Done)
 }

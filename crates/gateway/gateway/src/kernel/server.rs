@@ -166,7 +166,7 @@ impl<S: Session> Server<S> {
                 (Kind::Write, range.len)
             }
             Request::Zero(_) => (Kind::Trim, 0),
-            Request::Read(_) | Request::Extents(_) => (Kind::Read, 0),
+            Request::Read(_) | Request::Extents(_) | Request::Changes { .. } => (Kind::Read, 0),
         };
         self.pending.push(Pending {
             slot,

@@ -71,7 +71,7 @@ impl Group {
             Op::Prepare(border, _) => border == CrossChunkId { epoch, seq },
             Op::Decide(border, _) => border.epoch == epoch,
             Op::Abort(border) | Op::Resolve(border, _) => border.epoch <= epoch,
-            Op::Write(_) | Op::Zero(_) | Op::Cancel(_) => true,
+            Op::Write(_) | Op::Zero(_) | Op::Cancel(_) | Op::Freeze(_) => true,
         };
         seq.0 > 0 && is_ordered && is_own_cross_chunk_write && is_well_formed(&op, self.settings.chunk_bytes)
     }
@@ -150,6 +150,7 @@ impl Group {
             }
             Action::Fence(epoch) => (leader.epoch, leader.admitted) = (*epoch, IndexSet::default()),
             Action::Members(members) => leader.set_members(self.me, (**members).clone()),
+            Action::DeleteSnapshot(_) => {}
         }
         self.append(Entry { id, look_behind, action });
         Ok(id)

@@ -3,7 +3,7 @@
 use parvol_types::Index;
 
 use super::{Group, Role};
-use crate::{Effect, Entry, IndexSet, Stage};
+use crate::{Action, Effect, Entry, IndexSet, Stage};
 
 impl Group {
     /// An entry waits only for earlier slots, so one pass in slot order applies all that can be.
@@ -24,6 +24,7 @@ impl Group {
         };
         let log = &mut self.log;
         let (mut index, last) = (log.applied.prefix(), log.accepted.known.last());
+        let mut has_deleted = false;
         while let Some(next) = committed.next_not_in(&log.applied, index).filter(|&next| next <= last) {
             index = next;
             if let Some(entry) = log.at(index) {
@@ -44,11 +45,16 @@ impl Group {
                     self.effects.extend(self.chunk_state.answer(&entry.action));
                 }
                 self.unsaved_bytes += entry.payload_bytes();
+                has_deleted |= matches!(entry.action, Action::DeleteSnapshot(_));
                 log.note_applied(entry.id);
             } else if !log.accepted.term_history.skips(index) || log.applied.prefix().next() != index {
                 continue;
             }
             log.applied.insert(index);
+        }
+        // The host drops a layer only behind a save, so no state that survives a crash names one that is gone.
+        if has_deleted {
+            self.save(false);
         }
     }
 }

@@ -12,7 +12,7 @@
 //! | entries that another replica applied, after a copy or a repair | `foreign`, which is saved before the blocks |
 
 use parvol_types::limits::MAX_INDEX_SET_SPAN;
-use parvol_types::{Incarnation, Index, Range, ReplicaId, Term};
+use parvol_types::{Incarnation, Index, ReplicaId, Term};
 
 use super::apply::is_unblocked;
 use super::leadership::Progress;
@@ -209,8 +209,7 @@ impl Group {
         // After a crash between these steps nothing reads its blocks, and it still knows that it has diverged.
         (self.untrusted, self.log_only_after) = (true, Some(Index(0)));
         self.save(false);
-        let range = Range::new(0, self.settings.chunk_bytes);
-        self.effects.push(Effect::Zero { range, stamp: Index(0) });
+        self.effects.push(Effect::Erase);
 
         let index = reset.checkpoint.index;
         let old = std::mem::replace(

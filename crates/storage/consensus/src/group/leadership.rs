@@ -175,6 +175,7 @@ impl Group {
         self.start_serving();
         self.shorten_overgrown_term_history();
         self.advance_membership(links);
+        self.advance_deletions();
         self.hand_over_if_log_only(links);
         self.advance_transfer();
         self.reset_diverged_followers(links);
@@ -281,6 +282,8 @@ impl Group {
             in_sync: members.voters.iter().copied().filter(in_sync).collect(),
             stuck: leader.followers.iter().filter(is_stuck).map(|peer| peer.id).collect(),
             copy_bytes_left: 0,
+            snapshots: self.chunk_state.snapshots.held.iter().map(|&(id, _)| (id, 0)).collect(),
+            last_deleted_snapshot: self.chunk_state.snapshots.last_deleted,
         })
     }
 }

@@ -66,6 +66,12 @@ impl Group {
         }
     }
 
+    pub(super) fn start_round(&mut self) -> Result<Round, RequestError> {
+        self.serving_leader()?;
+        let Role::Leader(leader) = &mut self.role else { unreachable!("it serves") };
+        Ok(leader.rounds.next())
+    }
+
     /// Whether this leader has yet to apply a command of that owner that names part of the range. An owner that reads
     /// such a range has forgotten the command.
     pub fn is_undecided(&self, epoch: Epoch, range: Range) -> bool {

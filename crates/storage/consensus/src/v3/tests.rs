@@ -58,6 +58,7 @@ fn a_state() {
         decision: Some((WRITE, Decision::Abort)),
         digest: Default::default(),
         previous_digest: Default::default(),
+        snapshots: Default::default(),
         last_write: Index(308),
         members: members(),
     };

@@ -1,7 +1,8 @@
 //! Block repair: damaged blocks are rewritten from another replica.
 //!
 //! That replica's blocks will do if it has applied every entry that this one has applied to the
-//! range. They may be newer: such entries are final, and will be applied here too.
+//! range. They may be newer: such entries are final, and will be applied here too. But they must show the chunk
+//! at a slot of the damaged [layer](crate::layers): no earlier than its beginning, and no later than its freeze.
 //!
 //! A leader whose damage cannot be repaired, or keeps coming, gives way: reads and resyncs wait for
 //! it, and the other two may be sound.
@@ -21,7 +22,7 @@ use crate::blocks::{BLOCK_BYTES, nonzero_parts, slice_of};
 use crate::context::{NodeContext, Turn};
 use crate::peers::Channel;
 use crate::schedule::ReadPurpose;
-use crate::{BlockRepairMessage, GroupMessage};
+use crate::{BlockRepairMessage, GroupMessage, layers};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// A follower learns of the last commits about this soon.
@@ -38,10 +39,13 @@ pub(super) struct BlockRepair {
 
 /// The ranges that wait to be repaired. One that is dropped is found again by a read or the scrub.
 struct RepairQueue {
-    ranges: VecDeque<Range>,
+    /// Each with a slot of its layer.
+    ranges: VecDeque<(Index, Range)>,
     /// For the first range: the open request, and how many were made.
     asked: Option<u64>,
     attempts: usize,
+    /// Where its layer ended when it was last asked for.
+    layer_end: Index,
     due: Time,
     /// Whose turn it is to be asked. One that has helped is asked first for the next range.
     source: usize,
@@ -65,25 +69,43 @@ impl BlockRepair {
 
     /// Whether some of a range waits to be repaired.
     pub fn overlaps(&self, range: Range) -> bool {
-        self.queue.as_ref().is_some_and(|queue| queue.ranges.iter().any(|damaged| damaged.overlaps(range)))
+        self.queue.as_ref().is_some_and(|queue| queue.ranges.iter().any(|damaged| damaged.1.overlaps(range)))
     }
 
     pub fn deadline(&self) -> Option<Time> {
         self.queue.as_ref().map(|queue| queue.due)
     }
 
-    pub fn on_damaged_blocks(&mut self, group: &mut Group, damaged: &[Range], now: Time) {
+    pub fn on_damaged_blocks(
+        &mut self,
+        context: &NodeContext,
+        group: &mut Group,
+        layer: Index,
+        damaged: &[Range],
+    ) {
+        // The first slot of a layer goes on naming it after a freeze.
+        let (now, layer) =
+            (context.now, layers::end_before(&context.store, self.replica.chunk, layer).next());
         self.give_way_after_relapse(group, now);
         let new = || {
-            Box::new(RepairQueue { ranges: VecDeque::new(), asked: None, attempts: 0, due: now, source: 1 })
+            Box::new(RepairQueue {
+                ranges: VecDeque::new(),
+                asked: None,
+                attempts: 0,
+                layer_end: layers::TOP,
+                due: now,
+                source: 1,
+            })
         };
         let ranges = &mut self.queue.get_or_insert_with(new).ranges;
         for range in damaged {
             let end = range.end().min(self.replica.chunk_bytes);
             for offset in (range.offset..end).step_by(REPAIR_PIECE_BYTES as usize) {
                 let piece = Range::new(offset, REPAIR_PIECE_BYTES.min(end - offset));
-                if ranges.len() < REPAIR_RANGES && !ranges.iter().any(|known| known.covers(piece)) {
-                    ranges.push_back(piece);
+                if ranges.len() < REPAIR_RANGES
+                    && !ranges.iter().any(|known| known.0 == layer && known.1.covers(piece))
+                {
+                    ranges.push_back((layer, piece));
                 }
             }
         }
@@ -108,11 +130,12 @@ impl BlockRepair {
         }
     }
 
-    /// The blocks of a range have changed. An answer that is on its way could be older, so it is not awaited.
-    pub fn note_change(&mut self, changed: Range) {
+    /// A range has changed in the layer of a slot. An answer that is on its way could be older, so it is not awaited.
+    pub fn note_change(&mut self, layer: Index, changed: Range) {
         if let Some(queue) = &mut self.queue
             && queue.asked.is_some()
-            && queue.ranges.front().is_some_and(|range| range.overlaps(changed))
+            && layer <= queue.layer_end
+            && queue.ranges.front().is_some_and(|(_, range)| range.overlaps(changed))
         {
             (queue.asked, queue.due) = (None, Time::default());
         }
@@ -125,20 +148,20 @@ impl BlockRepair {
             self.give_way(group);
         }
         let Some(queue) = self.queue.as_mut().filter(|queue| queue.due <= context.now) else { return };
-        if let Some(&range) = queue.ranges.front().filter(|_| queue.attempts >= ATTEMPTS) {
+        if let Some(&(layer, range)) = queue.ranges.front().filter(|_| queue.attempts >= ATTEMPTS) {
             queue.drop_first();
             // Every other replica may be damaged too, each in another place.
             let half = (range.len / 2).next_multiple_of(8 * SECTOR_BYTES);
             if half < range.len && queue.ranges.len() < REPAIR_RANGES {
                 queue.ranges.extend([
-                    Range::new(range.offset, half),
-                    Range::new(range.offset + half, range.len - half),
+                    (layer, Range::new(range.offset, half)),
+                    (layer, Range::new(range.offset + half, range.len - half)),
                 ]);
             } else {
                 tracing::error!(%chunk, ?range, "no replica within reach can repair this range");
             }
         }
-        let Some(&range) = queue.ranges.front() else {
+        let Some(&(layer, range)) = queue.ranges.front() else {
             self.queue = None;
             return;
         };
@@ -154,9 +177,12 @@ impl BlockRepair {
         let id = context.rng.random();
         (queue.asked, queue.due) = (Some(id), context.now + ANSWER_WITHIN);
         // What the blocks show beyond the applied entries will be applied again, unless a resync brought it.
-        let stamp = context.store.max_stamp(chunk, range);
+        let view = self.replica.view(&context.store, layer);
+        queue.layer_end = layers::end_of(view);
+        let stamp = context.store.max_stamp(view, range).min(queue.layer_end);
         let through = if group.is_receiving_resync() { stamp } else { stamp.min(group.applied().last()) };
-        let request = GroupMessage::Repair(id, BlockRepairMessage::Ask(range, through));
+        let after = layers::end_before(&context.store, chunk, layer);
+        let request = GroupMessage::Repair(id, BlockRepairMessage::Ask(range, through.max(after), after));
         self.replica.send(turn, source, Channel::Control, request, &Payload::EMPTY);
     }
 
@@ -164,20 +190,22 @@ impl BlockRepair {
         self.queue.as_ref().is_some_and(|queue| queue.asked == Some(id))
     }
 
-    /// Takes the answer to a request: the stamp and the bytes of the blocks, or a refusal. Returns the range
-    /// that it has rewritten.
+    /// Takes the answer to a request: the stamp and the bytes of the blocks, or a refusal. Returns the end of the
+    /// layer and the range that it has rewritten.
     pub fn on_reply(
         &mut self,
         context: &mut NodeContext,
         from: ReplicaId,
         id: u64,
         data: Option<(Index, &Bytes)>,
-    ) -> Option<Range> {
+    ) -> Option<(Index, Range)> {
         let queue = self.queue.as_mut().filter(|queue| queue.asked == Some(id))?;
-        let (chunk, range) = (self.replica.chunk, queue.ranges[0]);
+        let (chunk, (layer, range)) = (self.replica.chunk, queue.ranges[0]);
+        let view = self.replica.view(&context.store, layer);
+        let latest = layers::end_of(view).min(Index(MAX_COUNTER));
         (queue.asked, queue.due) = (None, context.now + ASK_AGAIN_AFTER);
         let (stamp, bytes) =
-            data.filter(|(stamp, bytes)| stamp.0 <= MAX_COUNTER && bytes.len() as u64 == range.len)?;
+            data.filter(|(stamp, bytes)| *stamp <= latest && bytes.len() as u64 == range.len)?;
         // A store that cannot read a page of its index reports unwritten blocks as damaged too, and
         // repair must not fill it with them.
         let parts = nonzero_parts(range, bytes);
@@ -185,17 +213,17 @@ impl BlockRepair {
             return None;
         }
         tracing::info!(%chunk, ?range, source = %from, "repaired damaged blocks");
-        range.gaps(&parts).for_each(|gap| context.store.zero(chunk, gap, stamp));
+        range.gaps(&parts).for_each(|gap| context.store.zero(view, gap, stamp));
         for part in parts {
-            context.store.install(chunk, part.offset, slice_of(bytes, range, part), stamp);
+            context.store.install(view, part.offset, slice_of(bytes, range, part), stamp);
         }
         context.meters.counters.damage_repaired += 1;
         self.last_repair = Some(context.now);
         queue.drop_first();
-        Some(range)
+        Some((layers::end_of(view), range))
     }
 
-    /// Another replica asks for blocks, which must show every entry through a slot.
+    /// Another replica asks for blocks, which must show every entry through a slot, in the layer after another.
     pub fn on_request(
         &self,
         turn: &mut Turn,
@@ -203,18 +231,20 @@ impl BlockRepair {
         from: ReplicaId,
         id: u64,
         range: Range,
-        through: Index,
+        (through, after): (Index, Index),
     ) {
         let context = &mut *turn.context;
         let is_fair = range.len <= REPAIR_PIECE_BYTES && range.is_sectors_within(self.replica.chunk_bytes);
+        let layer = Index(after.0.saturating_add(1));
+        let view = self.replica.view(&context.store, layer);
         if !is_fair
-            || group.blocks_through() < through
+            || group.blocks_through().min(layers::end_of(view)) < through
             || context.scheduler.held_bytes() >= 2 * NODE_HELD_BYTES
         {
             return self.reply(turn, group, from, id, None);
         }
-        let stamp = context.store.max_stamp(self.replica.chunk, range);
-        self.replica.read_blocks(context, range, ReadPurpose::Repair { to: from, request: id, stamp });
+        let stamp = context.store.max_stamp(view, range);
+        self.replica.read_blocks(context, layer, range, ReadPurpose::Repair { to: from, request: id, stamp });
     }
 
     /// Answers another replica's request with the stamp and the bytes of the blocks, or refuses it.

@@ -1,14 +1,14 @@
 //! Which replica a component works for.
 
 use parvol_consensus::{Body, Message};
-use parvol_store::ReadId;
-use parvol_types::{ChunkId, EntryId, Range, ReplicaId, Term};
+use parvol_store::{ReadId, View};
+use parvol_types::{ChunkId, EntryId, Index, Range, ReplicaId, Term};
 use parvol_wire::Payload;
 
-use crate::context::{NodeContext, Turn};
+use crate::context::{NodeContext, Store, Turn};
 use crate::peers::Channel;
 use crate::schedule::{PendingRead, ReadPurpose};
-use crate::{GroupMessage, PeerMessage};
+use crate::{GroupMessage, PeerMessage, layers};
 
 /// What never changes about a replica. It is enough to send messages and start reads in its name.
 #[derive(Clone, Copy)]
@@ -37,10 +37,21 @@ impl ReplicaInfo {
         self.send(turn, to, Channel::Control, GroupMessage::Consensus(stale), &Payload::EMPTY);
     }
 
-    /// Starts to read blocks. The result comes to [`Replica::on_read`](super::Replica::on_read).
-    pub fn read_blocks(&self, context: &mut NodeContext, range: Range, purpose: ReadPurpose) -> ReadId {
-        let read = context.store.read(self.chunk, range);
-        self.track_read(context, read, range.len, purpose);
+    /// The chunk as the layer of a slot shows it.
+    pub fn view(&self, store: &Store, layer: Index) -> View {
+        layers::view(store, self.chunk, layer)
+    }
+
+    /// Starts to read blocks as that layer shows them. The result comes to [`Replica::on_read`](super::Replica::on_read).
+    pub fn read_blocks(
+        &self,
+        context: &mut NodeContext,
+        layer: Index,
+        range: Range,
+        purpose: ReadPurpose,
+    ) -> ReadId {
+        let read = context.store.read(self.view(&context.store, layer), range);
+        self.track_read(context, read, (layer, range.len), purpose);
         read
     }
 
@@ -48,13 +59,19 @@ impl ReplicaInfo {
     pub fn read_entry(&self, context: &mut NodeContext, entry: EntryId, bytes: u64, purpose: ReadPurpose) {
         let read =
             context.store.read_entry(self.chunk, entry).expect("the store has each entry that is held");
-        self.track_read(context, read, bytes, purpose);
+        self.track_read(context, read, (layers::TOP, bytes), purpose);
     }
 
-    fn track_read(&self, context: &mut NodeContext, read: ReadId, bytes: u64, purpose: ReadPurpose) {
+    fn track_read(
+        &self,
+        context: &mut NodeContext,
+        read: ReadId,
+        (layer, bytes): (Index, u64),
+        purpose: ReadPurpose,
+    ) {
         context
             .scheduler
-            .track_read(read, PendingRead { chunk: self.chunk, replica: self.id, bytes, purpose });
+            .track_read(read, PendingRead { chunk: self.chunk, replica: self.id, bytes, layer, purpose });
     }
 
     /// The part of a range that lies in the chunk.

@@ -4,19 +4,20 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use parvol_consensus::{Group, Round};
-use parvol_store::ReadId;
+use parvol_store::{LayerName, ReadId, Walk};
 use parvol_types::limits::{
     CLIENT_UNSENT_BYTES, MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS, SECTOR_BYTES,
 };
 use parvol_types::request::{Applied, RequestError};
-use parvol_types::{Epoch, Range};
-use parvol_wire::{Payload, Response, ResponseBody};
+use parvol_types::{Epoch, Index, Range, SnapshotId};
+use parvol_wire::{Payload, Response, ResponseBody, SnapshotQuery};
 
 use super::ReplicaInfo;
 use super::block_repair::BlockRepair;
 use super::client::Request;
 use super::digest::digest_of;
 use crate::context::{NodeContext, Turn};
+use crate::layers::{self, TOP};
 use crate::schedule::{ReadPurpose, Scheduler};
 
 /// A read whose blocks are chosen, and that waits for them or for its round.
@@ -65,7 +66,7 @@ impl ClientReads {
             .map_err(|refusal| group.fenced_read(epoch).unwrap_or(refusal))?;
         let round = group.read(epoch, range)?;
         context.scheduler.note_awaited(context.now);
-        Ok((round, ResponseBody::Data, Some(replica.read_blocks(context, range, ReadPurpose::Client))))
+        Ok((round, ResponseBody::Data, Some(replica.read_blocks(context, TOP, range, ReadPurpose::Client))))
     }
 
     /// Starts the round of a read that fetches no blocks.
@@ -76,10 +77,14 @@ impl ClientReads {
         epoch: Epoch,
         range: Range,
     ) -> Result<Round, RequestError> {
-        if self.reads.len() >= REPLICA_REQUESTS || context.scheduler.held_bytes() >= NODE_HELD_BYTES / 2 {
-            return Err(RequestError::Busy);
-        }
+        self.may_wait_for_round(context)?;
         group.read(epoch, range)
+    }
+
+    fn may_wait_for_round(&self, context: &NodeContext) -> Result<(), RequestError> {
+        let crowded =
+            self.reads.len() >= REPLICA_REQUESTS || context.scheduler.held_bytes() >= NODE_HELD_BYTES / 2;
+        if crowded { Err(RequestError::Busy) } else { Ok(()) }
     }
 
     pub fn start_check(
@@ -101,14 +106,55 @@ impl ClientReads {
         range: Range,
     ) -> Result<Started, RequestError> {
         let round = self.start_round(context, group, epoch, range)?;
-        let walk = context.store.extents(replica.chunk, range);
-        if walk.resume == Some(range.offset) {
-            return Err(RequestError::Busy);
-        }
-        let mut written = walk.found;
-        let through = written.get(MAX_EXTENTS).map_or(walk.resume.unwrap_or(range.end()), |cut| cut.offset);
-        written.truncate(MAX_EXTENTS);
-        Ok((round, ResponseBody::Extents { written, through }, None))
+        Ok((round, extents_answer(range, context.store.extents(replica.chunk, range))?, None))
+    }
+
+    pub fn start_snapshot_query(
+        &self,
+        context: &mut NodeContext,
+        replica: &ReplicaInfo,
+        group: &mut Group,
+        repair: &BlockRepair,
+        (id, query): (SnapshotId, SnapshotQuery),
+    ) -> Result<Started, RequestError> {
+        let range = match query {
+            SnapshotQuery::Digest(range) => {
+                let layer = group.chunk_state().snapshots.slot_of(id).ok_or(RequestError::Busy)?;
+                return self.start_digest(context, replica, group, repair, layer, range);
+            }
+            SnapshotQuery::Read(range) => self.may_read(context, replica, repair, range).map(|()| range)?,
+            SnapshotQuery::Extents(range) | SnapshotQuery::Changes(_, range) => {
+                self.may_wait_for_round(context)?;
+                Some(range)
+                    .filter(|it| it.is_sectors_within(replica.chunk_bytes))
+                    .ok_or(RequestError::Invalid)?
+            }
+        };
+        let (round, layer) = group.read_snapshot(id)?;
+        let is_stored = |&slot: &Index| layers::end_of(replica.view(&context.store, slot)) == slot;
+        let Some(layer) = layer.filter(is_stored) else {
+            return Ok((round, ResponseBody::NoSuchSnapshot, None));
+        };
+        let view = replica.view(&context.store, layer);
+        let walk = match query {
+            SnapshotQuery::Extents(_) => context.store.extents(view, range),
+            SnapshotQuery::Changes(earlier, _) => {
+                match group
+                    .chunk_state()
+                    .snapshots
+                    .slot_of(earlier)
+                    .filter(|it| *it <= layer && is_stored(it))
+                {
+                    Some(Index(earlier)) => context.store.differences(view, LayerName(earlier), range),
+                    None => Walk { found: vec![range], resume: None },
+                }
+            }
+            SnapshotQuery::Read(_) | SnapshotQuery::Digest(_) => {
+                let blocks = replica.read_blocks(context, layer, range, ReadPurpose::Client);
+                return Ok((round, ResponseBody::Data, Some(blocks)));
+            }
+        };
+        Ok((round, extents_answer(range, walk)?, None))
     }
 
     /// A digest is this replica's own word, so it waits for no round.
@@ -118,19 +164,29 @@ impl ClientReads {
         replica: &ReplicaInfo,
         group: &Group,
         repair: &BlockRepair,
+        layer: Index,
         range: Range,
     ) -> Result<Started, RequestError> {
         self.may_read(context, replica, repair, range)?;
-        let after =
-            context.store.extents(replica.chunk, Range::new(range.end(), replica.chunk_bytes - range.end()));
+        let (view, rest) =
+            (replica.view(&context.store, layer), Range::new(range.end(), replica.chunk_bytes - range.end()));
+        // What a snapshot shares with the one before it is compared with that one.
+        let next_written = if layer == TOP {
+            let after = context.store.extents(view, rest);
+            after.found.first().map(|written| written.offset).or(after.resume)
+        } else {
+            let after = context.store.layer_extents(view, rest);
+            after.found.first().map(|mapped| mapped.range.offset).or(after.resume)
+        };
         let answer = ResponseBody::Digest {
             replica: replica.id,
             digest: 0,
             applied: group.blocks_through(),
-            stamp: context.store.max_stamp(replica.chunk, range),
-            next_written: after.found.first().map(|written| written.offset).or(after.resume),
+            // A log-only replica has the layer before it has that layer's blocks.
+            stamp: if layer == TOP { context.store.max_stamp(view, range) } else { layer },
+            next_written,
         };
-        Ok((Round::default(), answer, Some(replica.read_blocks(context, range, ReadPurpose::Client))))
+        Ok((Round::default(), answer, Some(replica.read_blocks(context, layer, range, ReadPurpose::Client))))
     }
 
     fn may_read(
@@ -241,4 +297,15 @@ impl ClientReads {
             assert!(is_waiting, "a read waits neither for the disk nor for its round");
         }
     }
+}
+
+/// The answer that one step of a walk over `range` gives. There is none while the store reads its index.
+fn extents_answer(range: Range, walk: Walk<Range>) -> Result<ResponseBody, RequestError> {
+    if walk.resume == Some(range.offset) {
+        return Err(RequestError::Busy);
+    }
+    let mut written = walk.found;
+    let through = written.get(MAX_EXTENTS).map_or(walk.resume.unwrap_or(range.end()), |cut| cut.offset);
+    written.truncate(MAX_EXTENTS);
+    Ok(ResponseBody::Extents { written, through })
 }

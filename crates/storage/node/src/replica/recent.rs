@@ -146,6 +146,6 @@ fn access_of(command: &Command) -> Option<(Range, Kind)> {
             Some((range, Kind::Write(command.fingerprint)))
         }
         Op::Zero(range) => Some((range, Kind::Trim(command.fingerprint))),
-        Op::Cancel(_) | Op::Abort(_) | Op::Resolve(..) => None,
+        Op::Cancel(_) | Op::Abort(_) | Op::Resolve(..) | Op::Freeze(_) => None,
     }
 }

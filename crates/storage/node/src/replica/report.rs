@@ -49,6 +49,12 @@ impl ReportCache {
         }
         if let Some(leading) = &mut report.leading {
             leading.copy_bytes_left = resyncs.bytes_left();
+            let layers = context.store.snapshots(report.chunk);
+            leading
+                .snapshots
+                .iter_mut()
+                .zip(layers.iter().rev())
+                .for_each(|(it, layer)| it.1 = layer.data_bytes);
             leading.stuck.retain(|&member| !resyncs.is_converging(context, member));
         }
         report

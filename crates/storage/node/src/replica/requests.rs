@@ -20,10 +20,10 @@ use super::parked::ParkedRequests;
 use super::reads::ClientReads;
 use super::recent::RecentAccesses;
 use crate::context::{NodeContext, Turn};
-use crate::disk_history;
 use crate::peers::Channel;
 use crate::schedule::Scheduler;
 use crate::space::allowance;
+use crate::{disk_history, layers};
 
 /// How long after a fence was turned away the commands of earlier owners yield to it. It is repeated sooner.
 const FENCE_PRIORITY: Duration = Duration::from_secs(1);
@@ -111,7 +111,12 @@ impl Replica {
             RequestBody::Digest { range } => self
                 .requests
                 .reads
-                .start_digest(turn.context, &info, &self.group, &self.repair, range)
+                .start_digest(turn.context, &info, &self.group, &self.repair, layers::TOP, range)
+                .map(Some),
+            RequestBody::Snapshot(id, query) => self
+                .requests
+                .reads
+                .start_snapshot_query(turn.context, &info, &mut self.group, &self.repair, (id, query))
                 .map(Some),
             RequestBody::Check(epoch) => {
                 self.requests.reads.start_check(turn.context, &mut self.group, epoch).map(Some)

@@ -14,11 +14,12 @@ use parvol_wire::Payload;
 use rand::Rng;
 
 use super::ResyncPacer;
+use super::plan::LayerPlan;
 use super::resume::{InterruptedPasses, SentRecord};
 use super::source::{self, IndexNotCached};
 use super::throttle::WriteThrottle;
 use super::window::SendWindow;
-use crate::blocks::{BLOCK_BYTES, BlockSet, nonzero_parts};
+use crate::blocks::{BLOCK_BYTES, BlockSet, nonzero_parts, slice_of};
 use crate::context::{NodeContext, Turn};
 use crate::peers::Channel;
 use crate::replica::ReplicaInfo;
@@ -59,12 +60,18 @@ pub(super) struct Pass {
     /// What changed during the pass before.
     earlier: Option<ChangedBlocks>,
     is_first: bool,
+    /// The slot through which the follower's blocks are current.
+    since: Index,
+    plan: LayerPlan,
+    /// What is left of the present layer.
     todo: BlockSet,
+    /// About how much the later layers hold.
+    later_bytes: u64,
     /// Those of `todo` in which the search for zeroes has found data.
     written: BlockSet,
     /// The blocks that have yet to be searched for zeroes.
     to_trim: BlockSet,
-    /// Present once it is sending.
+    /// Present once it is sending, or has resumed another.
     record: Option<SentRecord>,
     /// The most that a piece may span. It shrinks when the follower is short of room.
     piece_bytes: u64,
@@ -91,7 +98,6 @@ struct Pause {
 enum Phase {
     Offered,
     Planning {
-        since: Index,
         offset: u64,
     },
     Sending,
@@ -125,6 +131,9 @@ impl Pass {
             id,
             phase: Phase::Offered,
             intent: checkpoint.chunk_state.intent.is_none().then_some(Payload::EMPTY),
+            plan: LayerPlan::new(&checkpoint, Index(0)),
+            since: Index(0),
+            later_bytes: 0,
             checkpoint,
             last_applied,
             earlier,
@@ -166,7 +175,7 @@ impl Pass {
     }
 
     pub fn bytes_left(&self) -> u64 {
-        self.todo.bytes()
+        self.todo.bytes() + self.later_bytes
     }
 
     pub fn note_trim(&mut self, range: Range) {
@@ -194,12 +203,13 @@ impl Pass {
         if now < self.waits_until {
             return;
         }
-        if let Phase::Planning { since, offset } = self.phase {
-            match source::find_changed(&mut turn.context.store, &self.replica, since, offset, &mut self.todo)
+        if let Phase::Planning { offset } = self.phase {
+            let (store, since) = (&mut turn.context.store, self.plan.since());
+            match source::find_changed(store, &self.replica, self.plan.layer(), since, offset, &mut self.todo)
             {
                 Err(IndexNotCached) => return self.wait_for_index(now),
-                Ok(Some(offset)) => self.phase = Phase::Planning { since, offset },
-                Ok(None) => self.start_sending(since, &mut shared.throttle, now),
+                Ok(Some(offset)) => self.phase = Phase::Planning { offset },
+                Ok(None) => self.start_sending(turn.context, &mut shared.throttle),
             }
         }
         if self.may_trim() {
@@ -218,6 +228,10 @@ impl Pass {
             self.start_piece(turn, shared);
         }
         if self.pieces_in_flight == 0 && self.pause.is_none() {
+            while self.phase == Phase::Sending && self.todo.bytes() == 0 && !self.plan.is_at_top() {
+                self.plan.advance();
+                self.begin_layer(turn.context, &mut shared.throttle);
+            }
             self.send_end(turn, group);
         }
     }
@@ -240,17 +254,28 @@ impl Pass {
         }
     }
 
-    fn start_sending(&mut self, since: Index, throttle: &mut WriteThrottle, now: Time) {
-        assert!(matches!(self.phase, Phase::Offered | Phase::Planning { .. }), "a pass is planned once");
-        let (acknowledged, to, is_first) = (ResumePoint { pass: self.id, pieces: 0 }, self.to, self.is_first);
-        throttle.note_pass(now, to, self.todo.bytes(), self.record.is_some());
-        self.record.get_or_insert_with(|| SentRecord {
-            acknowledged,
-            to,
-            since,
-            left: self.todo.clone(),
-            is_first,
-        });
+    fn begin_layer(&mut self, context: &NodeContext, throttle: &mut WriteThrottle) {
+        self.phase = Phase::Planning { offset: 0 };
+        if let Some(known) = self.plan.take_known() {
+            self.todo = known;
+            self.start_sending(context, throttle);
+        }
+    }
+
+    fn start_sending(&mut self, context: &NodeContext, throttle: &mut WriteThrottle) {
+        assert!(matches!(self.phase, Phase::Offered | Phase::Planning { .. }), "a layer is planned once");
+        let (layer, is_top) = (self.plan.layer(), self.plan.is_at_top());
+        // Only the top layer competes with the chunk's writes.
+        if is_top {
+            let is_resumed = self.record.as_ref().is_some_and(|record| record.is_top);
+            throttle.note_pass(context.now, self.to, self.todo.bytes(), is_resumed);
+        }
+        let acknowledged =
+            self.record.as_ref().map_or(ResumePoint { pass: self.id, pieces: 0 }, |it| it.acknowledged);
+        let since = self.record.as_ref().map_or(self.since, |record| record.since);
+        let (to, left, is_first) = (self.to, self.todo.clone(), self.is_first);
+        self.record = Some(SentRecord { acknowledged, to, since, layer, is_top, left, is_first });
+        self.later_bytes = if is_top { 0 } else { source::bytes_above(&context.store, &self.replica, layer) };
         self.to_trim.insert_all(&self.todo);
         self.phase = Phase::Sending;
     }
@@ -261,15 +286,15 @@ impl Pass {
 
     /// Sends the ranges of zeroes among the first blocks that have yet to be searched.
     fn send_trims(&mut self, turn: &mut Turn) {
-        let (store, mut trims) = (&mut turn.context.store, Vec::new());
-        if source::find_zeroes(store, &self.replica, &mut self.to_trim, &mut self.written, &mut trims)
+        let (store, layer, mut trims) = (&mut turn.context.store, self.plan.layer(), Vec::new());
+        if source::find_zeroes(store, &self.replica, layer, &mut self.to_trim, &mut self.written, &mut trims)
             .is_err()
         {
             self.wait_for_index(turn.context.now);
         }
         if !trims.is_empty() {
             self.pieces_in_flight += 1;
-            self.send(turn, ResyncMessage::Trim(trims), &Payload::EMPTY);
+            self.send(turn, ResyncMessage::Trim(layer, trims), &Payload::EMPTY);
         }
     }
 
@@ -296,13 +321,20 @@ impl Pass {
         // Neither disk must take so long over a piece that it counts as stalled. The store reads whole extents.
         let bytes = (self.window.bytes() / 8).min(context.scheduler.resync_queue_bytes() / 4);
         let most_bytes = self.piece_bytes.min((bytes / EXTENT_BYTES).max(1) * EXTENT_BYTES);
-        let mut describe =
-            |bytes| source::describe_first(&mut context.store, &self.replica, &mut self.todo, bytes);
+        let mut describe = |bytes| {
+            source::describe_first(
+                &mut context.store,
+                &self.replica,
+                self.plan.layer(),
+                &mut self.todo,
+                bytes,
+            )
+        };
         let Ok(mut piece) = describe(most_bytes) else { return self.wait_for_index(context.now) };
-        if piece.written.is_empty() {
+        let is_zeroes = |piece: &Piece| piece.written.is_empty() && piece.inherited.is_empty();
+        if is_zeroes(&piece) {
             // A large trim goes in few pieces.
-            piece =
-                describe(MIN_CHUNK_BYTES).ok().filter(|longer| longer.written.is_empty()).unwrap_or(piece);
+            piece = describe(MIN_CHUNK_BYTES).ok().filter(is_zeroes).unwrap_or(piece);
         }
         assert!(piece.range.len > 0, "a pass sends only blocks of its chunk");
         self.todo.remove(piece.range);
@@ -317,7 +349,12 @@ impl Pass {
         if self.is_first {
             context.resync_pacer.pay(context.now, piece.written_bytes());
         }
-        self.replica.read_blocks(context, piece.range, ReadPurpose::Piece { pass: self.id, piece });
+        self.replica.read_blocks(
+            context,
+            piece.layer,
+            piece.range,
+            ReadPurpose::Piece { pass: self.id, piece },
+        );
     }
 
     /// Without `bytes` the piece was damaged, and is sent after it has been repaired.
@@ -337,11 +374,13 @@ impl Pass {
 
     /// Describes a piece by its bytes. The store may keep zeroes where the follower has nothing, or many
     /// short extents in one block, and either would take room on the follower for no reason.
-    fn refine(&self, turn: &mut Turn, group: &Group, piece: Piece, bytes: &[u8]) -> Piece {
-        let unstored_bytes = self.written.bytes() + self.bytes_in_flight;
+    fn refine(&self, turn: &mut Turn, group: &Group, piece: Piece, bytes: &Bytes) -> Piece {
+        let unstored_bytes = self.written.bytes() + self.bytes_in_flight + self.later_bytes;
         let may_use_headroom =
             group.resync_may_use_headroom(self.to, unstored_bytes, &mut turn.links(self.replica.chunk));
-        Piece { written: nonzero_parts(piece.range, bytes), may_use_headroom, ..piece }
+        let own = piece.range.gaps(&piece.inherited);
+        let written = own.flat_map(|part| nonzero_parts(part, &slice_of(bytes, piece.range, part))).collect();
+        Piece { written, may_use_headroom, ..piece }
     }
 
     /// When to probe. Only one thing is then unanswered, so the answer needs no name.
@@ -359,13 +398,22 @@ impl Pass {
             }
             return;
         }
-        let Ok(piece) =
-            source::describe_first(&mut context.store, &self.replica, &mut self.todo, self.piece_bytes)
-        else {
+        let Ok(piece) = source::describe_first(
+            &mut context.store,
+            &self.replica,
+            self.plan.layer(),
+            &mut self.todo,
+            self.piece_bytes,
+        ) else {
             return self.wait_for_index(context.now);
         };
         (self.pause, self.pieces_in_flight) = (Some(Pause { probe_at: None, ..pause }), 1);
-        self.replica.read_blocks(context, piece.range, ReadPurpose::Probe { pass: self.id, piece });
+        self.replica.read_blocks(
+            context,
+            piece.layer,
+            piece.range,
+            ReadPurpose::Probe { pass: self.id, piece },
+        );
     }
 
     pub fn on_probe_read(&mut self, turn: &mut Turn, group: &Group, piece: Piece, bytes: Option<Bytes>) {
@@ -424,7 +472,7 @@ impl Pass {
         }
         match (reply, self.phase) {
             (ResyncMessage::Ready(since, overwritten), Phase::Offered) => {
-                self.on_ready(shared, *since, overwritten.as_deref(), now)
+                self.on_ready(context, shared, *since, overwritten.as_deref())
             }
             (&ResyncMessage::Got(range, bytes, pieces), Phase::Sending) => {
                 if let Some(record) =
@@ -473,23 +521,29 @@ impl Pass {
     /// The follower has applied everything through `since`, and says so. This decides which blocks it is sent.
     fn on_ready(
         &mut self,
+        context: &NodeContext,
         shared: &mut SharedByPasses,
         since: Index,
         overwritten: Option<&[Range]>,
-        now: Time,
     ) {
+        (self.since, self.plan) = (since, LayerPlan::new(&self.checkpoint, since));
         let earlier = self.earlier.take().filter(|earlier| earlier.after <= since);
-        if let Some(record) = shared.interrupted.resume(self.to, since, overwritten, self.replica.chunk_bytes)
-        {
-            (self.todo, self.is_first) = (record.left.clone(), record.is_first);
-            self.record = Some(record);
+        self.record = shared.interrupted.resume(self.to, since, overwritten, self.replica.chunk_bytes);
+        if let Some(record) = &self.record {
+            self.is_first = record.is_first;
+            self.plan.skip_to(record.layer);
+            if record.is_top {
+                // It may have become several layers since.
+                self.plan.set_known(record.left.clone());
+            } else if self.plan.layer() == record.layer {
+                self.todo = record.left.clone();
+                return self.start_sending(context, &mut shared.throttle);
+            }
         } else if let Some(earlier) = earlier {
-            (self.todo, self.is_first) = (earlier.blocks, false);
-        } else {
-            self.phase = Phase::Planning { since, offset: 0 };
-            return;
+            self.plan.set_known(earlier.blocks);
+            self.is_first = false;
         }
-        self.start_sending(since, &mut shared.throttle, now);
+        self.begin_layer(context, &mut shared.throttle);
     }
 
     fn send(&self, turn: &mut Turn, message: ResyncMessage, payload: &Payload) {
@@ -536,7 +590,7 @@ impl Pass {
         assert!((BLOCK_BYTES..=REPAIR_PIECE_BYTES).contains(&self.piece_bytes));
         match self.phase {
             Phase::Offered | Phase::Planning { .. } => {
-                assert!(self.record.is_none() && self.pieces_in_flight == 0)
+                assert_eq!(self.pieces_in_flight, 0, "a layer follows all pieces of the last")
             }
             Phase::Sending => assert!(self.record.is_some(), "a pass sends without a record to resume from"),
             Phase::Ending | Phase::CutShort => {

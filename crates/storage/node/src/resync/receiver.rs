@@ -1,7 +1,7 @@
 //! The follower's side of a resync.
 
 use parvol_consensus::{Checkpoint, Group};
-use parvol_types::limits::MAX_COUNTER;
+use parvol_types::limits::{MAX_CHUNK_SNAPSHOTS, MAX_COUNTER};
 use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
 use parvol_wire::Payload;
 
@@ -10,7 +10,7 @@ use super::{STALLED_AFTER, sink};
 use crate::context::{NodeContext, Turn};
 use crate::peers::Channel;
 use crate::replica::ReplicaInfo;
-use crate::{GroupMessage, Piece, ResumePoint, ResyncMessage};
+use crate::{GroupMessage, Piece, ResumePoint, ResyncMessage, layers};
 
 /// The pass that a leader's message is about.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,19 +42,32 @@ impl ResyncReceiver {
         self.current.is_some()
     }
 
+    /// If it agrees, the caller then makes the layers up to `through` match `snapshots`.
     pub fn on_begin(
         &mut self,
+        context: &mut NodeContext,
         group: &mut Group,
         pass: IncomingPass,
         (term, through): (Term, Index),
+        snapshots: &[Index],
         resumes: Option<ResumePoint>,
-        now: Time,
     ) -> ResyncMessage {
-        let since = group.blocks_through();
-        if !group.begin_resync(pass.from, term, since, through) {
+        let (chunk, since) = (self.replica.chunk, group.blocks_through());
+        let is_well_formed = snapshots.len() <= MAX_CHUNK_SNAPSHOTS
+            && snapshots.is_sorted_by(|earlier, later| earlier < later)
+            && snapshots.iter().all(|&slot| slot <= through && through.0 <= MAX_COUNTER);
+        if !is_well_formed || !group.begin_resync(pass.from, term, since, through) {
             return ResyncMessage::Refused;
         }
-        self.current = Some((pass, now + STALLED_AFTER));
+        // A replica that was reset has no blocks worth keeping, and has frozen only the layers that came later.
+        if since == Index(0) && layers::has_skipped(&context.store, chunk, snapshots) {
+            context.store.erase(chunk);
+            self.record = None;
+        }
+        if !layers::are(&context.store, chunk, snapshots, through) {
+            group.note_copied(through);
+        }
+        self.current = Some((pass, context.now + STALLED_AFTER));
         // A record that is resumed stays, since this answer may be lost.
         let overwritten = self.record.as_mut().and_then(|record| record.resume(pass.from, resumes?, pass.id));
         if overwritten.is_none() {
@@ -72,7 +85,7 @@ impl ResyncReceiver {
         message: &ResyncMessage,
     ) {
         let stamp = match message {
-            ResyncMessage::Trim(ranges) => ranges.iter().map(|&(_, stamp)| stamp).max(),
+            ResyncMessage::Trim(_, ranges) => ranges.iter().map(|&(_, stamp)| stamp).max(),
             ResyncMessage::Piece(piece) => Some(piece.stamp),
             _ => None,
         };
@@ -89,8 +102,9 @@ impl ResyncReceiver {
         context: &mut NodeContext,
         group: &Group,
         pass: IncomingPass,
+        layer: Index,
         ranges: &[(Range, Index)],
-        mut on_change: impl FnMut(Range),
+        mut on_change: impl FnMut(Index, Range),
     ) -> ResyncMessage {
         let fits = |(range, stamp): &(Range, Index)| {
             range.is_sectors_within(self.replica.chunk_bytes) && stamp.0 <= MAX_COUNTER
@@ -98,9 +112,10 @@ impl ResyncReceiver {
         if !ranges.iter().all(fits) || !self.expects(group, pass, context.now) {
             return ResyncMessage::Refused;
         }
+        let view = self.replica.view(&context.store, layer);
         for &(range, stamp) in ranges {
-            if sink::trim(context, self.replica.chunk, range, stamp) {
-                on_change(range);
+            if sink::trim(context, view, range, stamp) {
+                on_change(layer, range);
             }
         }
         ResyncMessage::Got(Range::default(), 0, 0)
@@ -113,12 +128,12 @@ impl ResyncReceiver {
         pass: IncomingPass,
         piece: &Piece,
     ) -> ResyncMessage {
-        let ReplicaInfo { chunk, chunk_bytes, .. } = self.replica;
+        let (view, chunk_bytes) = (self.replica.view(&context.store, piece.layer), self.replica.chunk_bytes);
         if !sink::is_well_formed(piece, chunk_bytes) || !self.expects(group, pass, context.now) {
             ResyncMessage::Refused
-        } else if sink::has_room_for(context, chunk, piece) {
+        } else if sink::has_room_for(context, view, piece) {
             ResyncMessage::Got(Range::default(), 0, 0)
-        } else if sink::may_fit_soon(&mut context.store, chunk, piece) {
+        } else if sink::may_fit_soon(&mut context.store, view, piece) {
             ResyncMessage::NoRoom(piece.range, 0)
         } else {
             ResyncMessage::NoRoom(Range::default(), 0)
@@ -133,18 +148,19 @@ impl ResyncReceiver {
         pass: IncomingPass,
         piece: &Piece,
         payload: &Payload,
-        on_change: impl FnOnce(Range),
+        on_change: impl FnOnce(Index, Range),
     ) -> ResyncMessage {
-        let (ReplicaInfo { chunk, chunk_bytes, .. }, bytes) = (self.replica, payload.len() as u64);
+        let (view, chunk_bytes) = (self.replica.view(&context.store, piece.layer), self.replica.chunk_bytes);
+        let bytes = payload.len() as u64;
         if !self.expects(group, pass, context.now)
             || !sink::is_well_formed(piece, chunk_bytes)
             || piece.written_bytes() != bytes
         {
             return ResyncMessage::Refused;
         }
-        if sink::has_room_for(context, chunk, piece) {
-            on_change(piece.range);
-            if sink::install(&mut context.store, chunk, piece, payload) {
+        if sink::has_room_for(context, view, piece) {
+            on_change(piece.layer, piece.range);
+            if sink::install(&mut context.store, view, piece, payload) {
                 // Without its record it cannot count, and no earlier state of that record may resume.
                 let pieces = self.record.as_mut().map_or(u64::MAX, ReceivedRecord::note_installed);
                 return ResyncMessage::Got(piece.range, bytes, pieces);
@@ -219,9 +235,10 @@ impl ResyncReceiver {
         );
     }
 
-    /// An entry or a block repair has changed this replica's blocks.
-    pub fn note_own_change(&mut self, range: Range) {
-        self.record.take_if(|record| !record.note_overwritten(self.replica.clip(range)));
+    /// An entry or a block repair has changed the layer that ends at a slot. A resumed pass would not go back to a frozen one.
+    pub fn note_own_change(&mut self, layer: Index, range: Range) {
+        self.record
+            .take_if(|record| layer != layers::TOP || !record.note_overwritten(self.replica.clip(range)));
     }
 
     /// Messages to a node may have been lost. If its leader sends the pass, it would wait long for those answers.

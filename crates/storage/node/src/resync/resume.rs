@@ -23,7 +23,11 @@ pub(super) struct SentRecord {
     pub to: ReplicaId,
     /// The follower's applied prefix at that time.
     pub since: Index,
-    /// The blocks that the follower has not acknowledged. Once the pass has failed, also all that have
+    /// A slot of the layer that was being sent. The follower has all of the layers below.
+    pub layer: Index,
+    /// Whether that was the last.
+    pub is_top: bool,
+    /// The blocks of that layer that the follower has not acknowledged. Once the pass has failed, also all that have
     /// changed here since it began.
     pub left: BlockSet,
     /// Whether it yields to clients.

@@ -179,6 +179,11 @@ impl ResyncSender {
         self.resyncs.iter_mut().filter_map(Resync::pass).for_each(|pass| pass.note_trim(range));
     }
 
+    /// The passes under way may name its layer. The next ones tell their followers, which may be waiting for that room.
+    pub fn on_snapshot_deleted(&mut self) {
+        self.resyncs.iter_mut().filter_map(Resync::pass).for_each(Pass::fail);
+    }
+
     /// Messages to or from a node may have been lost.
     pub fn on_peer_changed(&mut self, node: NodeId) {
         let affected = self.resyncs.iter_mut().filter(|resync| resync.to.node == node);
@@ -335,7 +340,7 @@ impl Resync {
         shared: &mut SharedByPasses,
     ) {
         let checkpoint = group.checkpoint();
-        let through = checkpoint.index;
+        let (through, snapshots) = (checkpoint.index, checkpoint.chunk_state.snapshots.slots().collect());
         shared.throttle.note_checkpoint(self.to, through);
 
         // Entries that were applied past a hole are after the checkpoint too.
@@ -355,6 +360,7 @@ impl Resync {
             term: group.term(),
             through,
             resumes: shared.interrupted.resume_point(self.to),
+            snapshots,
         };
         replica.send(
             turn,

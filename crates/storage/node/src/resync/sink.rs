@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use parvol_store::View;
 use parvol_types::limits::{MAX_COUNTER, space_for_entry, space_for_trim};
-use parvol_types::{ChunkId, Index, Range};
+use parvol_types::{Index, Range};
 use parvol_wire::Payload;
 
 use crate::Piece;
@@ -15,30 +16,33 @@ pub(super) fn is_well_formed(piece: &Piece, chunk_bytes: u64) -> bool {
     let fits = |part: &Range| part.is_sectors_within(chunk_bytes) && piece.range.covers(*part);
     piece.range.is_sectors_within(chunk_bytes)
         && piece.stamp.0 <= MAX_COUNTER
-        && piece.written.iter().all(fits)
-        && piece.written.is_sorted_by(|a, b| a.end() <= b.offset)
+        && piece.written.iter().chain(&piece.inherited).all(fits)
+        && piece.data().is_sorted_by(|a, b| a.end() <= b.offset)
 }
 
 /// Zeroes a range if it may hold data, and says whether it did. Trims only free space early, so one that needs
 /// room and finds none is left to its piece.
-pub(super) fn trim(context: &mut NodeContext, chunk: ChunkId, range: Range, stamp: Index) -> bool {
-    let is_worthwhile = context.store.may_hold_data(chunk, range)
+pub(super) fn trim(context: &mut NodeContext, view: View, range: Range, stamp: Index) -> bool {
+    let is_worthwhile = context.store.may_hold_data(view, range)
         && context.space.has_room_for_resync(&context.store, space_for_trim(range), true, context.now);
     if is_worthwhile {
-        context.store.zero(chunk, range, stamp);
+        context.store.zero(view, range, stamp);
     }
     is_worthwhile
 }
 
-pub(super) fn has_room_for(context: &mut NodeContext, chunk: ChunkId, piece: &Piece) -> bool {
+pub(super) fn has_room_for(context: &mut NodeContext, view: View, piece: &Piece) -> bool {
     // The leader's store may have filled the gaps within a block with zeroes, so blocks are compared.
     let blocks = |ranges: &[Range]| {
         let touched = |range: &Range| range.offset / BLOCK_BYTES..range.end().div_ceil(BLOCK_BYTES);
         ranges.iter().flat_map(touched).collect::<BTreeSet<u64>>().len()
     };
-    let is_overwrite = blocks(&piece.written) <= blocks(&context.store.extents(chunk, piece.range).found);
+    // Only what this layer holds is freed. An earlier snapshot keeps the rest.
+    let own = context.store.layer_extents(view, piece.range).found;
+    let replaced: Vec<_> = own.iter().filter(|extent| !extent.is_zero).map(|extent| extent.range).collect();
+    let is_overwrite = blocks(&piece.written) <= blocks(&replaced);
     let data_bytes: u64 = piece.written.iter().map(|part| space_for_entry(part.len)).sum();
-    let bytes = data_bytes + piece.range.gaps(&piece.written).map(space_for_trim).sum::<u64>();
+    let bytes = data_bytes + piece.range.gaps(&piece.data()).map(space_for_trim).sum::<u64>();
     context.space.has_room_for_resync(
         &context.store,
         bytes,
@@ -48,23 +52,23 @@ pub(super) fn has_room_for(context: &mut NodeContext, chunk: ChunkId, piece: &Pi
 }
 
 /// Whether a piece without room may turn out to be an overwrite, once the store has read that part of its index.
-pub(super) fn may_fit_soon(store: &mut Store, chunk: ChunkId, piece: &Piece) -> bool {
-    store.extents(chunk, piece.range).resume.is_some()
+pub(super) fn may_fit_soon(store: &mut Store, view: View, piece: &Piece) -> bool {
+    store.layer_extents(view, piece.range).resume.is_some()
 }
 
 /// Returns whether all of the piece was stored.
 ///
 /// Each sector changes once, straight to the leader's value. Zeroing the whole range first would
 /// let a crash leave zeroes where no entry will ever put the data back.
-pub(super) fn install(store: &mut Store, chunk: ChunkId, piece: &Piece, payload: &Payload) -> bool {
-    piece.range.gaps(&piece.written).for_each(|gap| store.zero(chunk, gap, piece.stamp));
+pub(super) fn install(store: &mut Store, view: View, piece: &Piece, payload: &Payload) -> bool {
+    piece.range.gaps(&piece.data()).for_each(|gap| store.zero(view, gap, piece.stamp));
     let mut rest = payload.bytes().clone();
     for part in &piece.written {
         // The file may have yet to grow.
         if !store.has_room(part.len) {
             return false;
         }
-        store.install(chunk, part.offset, rest.split_to(part.len as usize), piece.stamp);
+        store.install(view, part.offset, rest.split_to(part.len as usize), piece.stamp);
     }
     assert!(rest.is_empty(), "a piece describes all of its payload");
     true

@@ -77,7 +77,7 @@ fn cost_bytes(op: Op) -> u64 {
             (range.end().div_ceil(BLOCK_BYTES) - range.offset / BLOCK_BYTES) * BLOCK_BYTES
         }
         Op::Zero(_) => BLOCK_BYTES,
-        Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_) => 0,
+        Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_) | Op::Freeze(_) => 0,
     }
 }
 
@@ -199,7 +199,9 @@ impl WriteThrottle {
 
     /// Whether a command must wait.
     pub fn hold_back(&mut self, now: Time, op: Op, payload: &Payload) -> bool {
-        if self.followers.is_empty() || matches!(op, Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_)) {
+        if self.followers.is_empty()
+            || matches!(op, Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_) | Op::Freeze(_))
+        {
             return false;
         }
         let is_used_up =

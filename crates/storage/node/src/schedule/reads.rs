@@ -10,6 +10,8 @@ pub(crate) struct PendingRead {
     /// The replica that asked. It may have been destroyed, or replaced by another, when the read ends.
     pub replica: ReplicaId,
     pub bytes: u64,
+    /// A slot of the layer that is read.
+    pub layer: Index,
     pub purpose: ReadPurpose,
 }
 

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use parvol_types::limits::REPAIR_PIECE_BYTES;
-use parvol_types::{ChunkId, Range, Time};
+use parvol_types::{ChunkId, Index, Range, Time};
 
 use super::{ReadPurpose, Scheduler};
 use crate::context::NodeContext;
+use crate::layers;
 use crate::replicas::Replicas;
 use crate::saved::{self, SavedNode};
 
@@ -36,6 +37,9 @@ impl Default for ScrubProgress {
 
 pub(crate) struct Scrub {
     chunk: ChunkId,
+    /// A slot of the layer that is being read. The oldest goes first, so that damage is repaired where it lies. A
+    /// restart goes back to that one.
+    layer: Index,
     offset: u64,
     /// Absent while a read is in flight.
     due: Option<Time>,
@@ -55,6 +59,7 @@ impl Scrub {
         let is_pausing = !wait.is_zero();
         Self {
             chunk,
+            layer: Index(0),
             offset,
             due: Some(now + wait),
             is_pausing,
@@ -97,7 +102,7 @@ impl Scrub {
         };
         let chunk = replica.chunk();
         if std::mem::replace(&mut self.chunk, chunk) != chunk {
-            self.offset = 0;
+            (self.layer, self.offset) = (Index(0), 0);
         }
         self.due = Some(context.now + BREATH);
         if replica.is_repairing() {
@@ -105,15 +110,19 @@ impl Scrub {
         }
 
         let rest = Range::new(self.offset, replica.info().chunk_bytes.saturating_sub(self.offset));
-        let walk = context.store.extents(chunk, rest);
-        match (walk.found.first(), walk.resume) {
+        let view = replica.info().view(&context.store, self.layer);
+        let walk = context.store.layer_extents(view, rest);
+        match (walk.found.iter().find(|extent| !extent.is_zero).map(|extent| extent.range), walk.resume) {
             (Some(first), _) => {
                 let range = Range::new(first.offset, REPAIR_PIECE_BYTES.min(rest.end() - first.offset));
-                replica.info().read_blocks(context, range, ReadPurpose::Scrub(range));
+                replica.info().read_blocks(context, self.layer, range, ReadPurpose::Scrub(range));
                 self.due = None;
             }
             (None, Some(resume)) => self.offset = resume,
-            (None, None) => (self.chunk.index, self.offset) = (chunk.index + 1, 0),
+            (None, None) if view.snapshot.is_some() => {
+                (self.layer, self.offset) = (layers::end_of(view).next(), 0)
+            }
+            (None, None) => (self.chunk.index, self.layer, self.offset) = (chunk.index + 1, Index(0), 0),
         }
     }
 

@@ -11,10 +11,10 @@ use parvol_types::control::{
     Assignment, InitialConfig, Layout, NodeAddress, NodeCounters, NodeReport, NodeSpec, Target,
 };
 use parvol_types::limits::{INDEX_MEMORY_BYTES, MIB, MIN_CHUNK_BYTES};
-use parvol_types::ownership::{OwnerQuery, OwnerReply, Sessions};
+use parvol_types::ownership::{OwnerQuery, OwnerReply, Sessions, SnapshotFailure};
 use parvol_types::{
-    BootId, ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, Term, Time, TrustId,
-    VolumeId,
+    BootId, ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, SnapshotId, Term, Time,
+    TrustId, VolumeId,
 };
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -115,6 +115,10 @@ pub struct Cluster {
     pub has_manager: bool,
     /// Whether a gateway that has attached reaches that manager, without which it cannot vouch.
     pub gateway_has_manager: bool,
+    /// The snapshots that the manager wants gone.
+    pub deleted_snapshots: Vec<SnapshotId>,
+    /// What the owner has last told it of one.
+    pub snapshot_outcome: Option<(SnapshotId, Result<u64, SnapshotFailure>)>,
     vouched_successor: Option<ReplicaId>,
     chunks: u32,
     generation: u64,
@@ -133,7 +137,7 @@ pub struct Cluster {
     net: VirtNet,
     rng: ChaCha8Rng,
     /// The last page written at each offset.
-    pages: BTreeMap<u64, Bytes>,
+    pub pages: BTreeMap<u64, Bytes>,
 }
 
 fn founder(at: usize) -> ReplicaId {
@@ -225,6 +229,8 @@ impl Cluster {
             has_manager: true,
             gateway_has_manager: true,
             vouched_successor: None,
+            deleted_snapshots: Vec::new(),
+            snapshot_outcome: None,
             chunks,
             generation: 0,
             preferred: BTreeMap::new(),
@@ -447,6 +453,7 @@ impl Cluster {
                 members(index, AdminState::Wanted)[self.preferred.get(&index).copied().unwrap_or(0)],
             ),
             vouched_successor: self.vouched_successor,
+            deleted_snapshots: self.deleted_snapshots.clone(),
             volume_bytes: volume.size_bytes,
             record: Vec::new(),
         };
@@ -517,6 +524,7 @@ impl Cluster {
                 let heard_at = behind(&self.world, self.manager_lag);
                 let (token, is_continued) = self.sessions.answer(heard_at, VolumeId(1), &query);
                 self.store_floors(&query.floors);
+                self.snapshot_outcome = query.snapshot;
                 OwnerReply { is_continued, token, ..self.answer_owner(&query) }
             });
             self.volume.handle_manager_reply(now, reply);

@@ -22,6 +22,7 @@ mod restored_owners;
 mod scrub;
 mod slow_disks;
 mod slow_links;
+mod snapshots;
 mod space;
 mod split_votes;
 mod stalls;

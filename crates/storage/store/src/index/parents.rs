@@ -4,7 +4,7 @@
 //! reads as the first extent in the chain that maps it. Every layer but the top is frozen.
 
 use super::{BlockIndex, LayerId, LeafKey};
-use crate::SnapshotId;
+use crate::LayerName;
 use crate::layout::{Extent, Extents};
 
 /// The frozen layer below another.
@@ -13,7 +13,7 @@ pub struct Parent {
     /// Lower than its child's, so a chain has no cycle.
     pub layer: LayerId,
     /// Its name, or `None` once it has been deleted and is being merged into its child.
-    pub snapshot: Option<SnapshotId>,
+    pub snapshot: Option<LayerName>,
 }
 
 impl BlockIndex {

@@ -60,7 +60,7 @@ fn records_of_the_index() {
         Record::Hide { layer, span: 400..9000, stamp, leaves: vec![0, 8192] },
         "0bae029003a846b20202008040",
     );
-    let parent = Parent { layer: LayerId(200), snapshot: Some(SnapshotId(307)) };
+    let parent = Parent { layer: LayerId(200), snapshot: Some(LayerName(307)) };
     assert_golden(V5, Record::Parent { layer, parent: Some(parent) }, "0aae0201c80101b302");
     assert_golden(V5, Record::Parent { layer, parent: None }, "0aae0200");
     let references = References { first_word: 512, bits: OPAQUE.into(), shared: vec![(308, 2)] };

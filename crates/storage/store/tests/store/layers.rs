@@ -4,30 +4,35 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::virt::{DriveConfig, Latency};
-use parvol_store::{Damage, Event, LayerExtent, SnapshotId};
+use parvol_store::{Damage, Event, LayerExtent, LayerName, View};
 use parvol_types::limits::{GIB, MIB};
 use parvol_types::{Index, Range};
 
 use crate::paging::{LEAF, make_unreadable, open, with_pages};
 use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR};
 
-const FIRST: SnapshotId = SnapshotId(1);
-const SECOND: SnapshotId = SnapshotId(2);
+const FIRST: LayerName = LayerName(1);
+const SECOND: LayerName = LayerName(2);
 
-fn freeze(rig: &mut Rig, snapshot: SnapshotId) {
-    let wanted = rig.store().freeze(CHUNK, snapshot, Bytes::new());
+fn view(snapshot: impl Into<Option<LayerName>>) -> View {
+    View { chunk: CHUNK, snapshot: snapshot.into() }
+}
+
+fn freeze(rig: &mut Rig, snapshot: LayerName) {
+    rig.store().freeze(CHUNK, &[snapshot]);
+    let wanted = rig.store().save(CHUNK, Bytes::new(), true);
     rig.until(|event| matches!(event, Event::Saved { ticket, .. } if *ticket == wanted));
 }
 
-fn read_snapshot(rig: &mut Rig, snapshot: SnapshotId, offset: u64, len: u64) -> Result<Bytes, Damage> {
-    let read = rig.store().read_snapshot(CHUNK, snapshot, Range::new(offset, len)).unwrap();
+fn read_snapshot(rig: &mut Rig, snapshot: LayerName, offset: u64, len: u64) -> Result<Bytes, Damage> {
+    let read = rig.store().read(view(snapshot), Range::new(offset, len));
     rig.answer(read)
 }
 
-fn layer_extents(rig: &mut Rig, snapshot: Option<SnapshotId>) -> Vec<(u64, u64, bool)> {
+fn layer_extents(rig: &mut Rig, snapshot: Option<LayerName>) -> Vec<(u64, u64, bool)> {
     let (mut found, mut next) = (Vec::new(), Some(0));
     while let Some(from) = next {
-        let walk = rig.store().layer_extents(CHUNK, snapshot, Range::new(from, u64::MAX)).unwrap();
+        let walk = rig.store().layer_extents(view(snapshot), Range::new(from, u64::MAX));
         assert!(walk.resume != Some(from) || rig.turn());
         found.extend(
             walk.found.iter().map(|&LayerExtent { range, is_zero }| (range.offset, range.len, is_zero)),
@@ -60,7 +65,7 @@ fn a_freeze_is_one_commit_reads_nothing_and_survives_power_loss() {
     assert!(read_snapshot(&mut rig, FIRST, 0, MIB) == Ok(written.clone()));
     let expected = [&written[..SECTOR as usize], &later, &written[2 * SECTOR as usize..]].concat();
     assert!(rig.read(CHUNK, 0, MIB).unwrap() == expected);
-    assert_eq!(rig.store().read_snapshot(CHUNK, SECOND, Range::new(0, PAGE)), None);
+    assert!(rig.store().layer_names(CHUNK).eq([FIRST]));
 }
 
 #[test]
@@ -174,7 +179,7 @@ fn walks_and_merges_end_on_a_slow_disk_with_no_cache() {
     let mut rig = open(16 * MIB, 0, DriveConfig::default());
     for layer in 0..20 {
         rig.write(layer * PAGE, PAGE);
-        freeze(&mut rig, SnapshotId(layer));
+        freeze(&mut rig, LayerName(layer));
         rig.settle();
     }
     rig.store().scrub_metadata();
@@ -186,7 +191,7 @@ fn walks_and_merges_end_on_a_slow_disk_with_no_cache() {
     while rig.store().extents(CHUNK, Range::ALL).resume.is_some() {
         assert!(rig.turn() && rig.world.now() < end);
     }
-    (0..20).for_each(|layer| rig.store().delete_snapshot(CHUNK, SnapshotId(layer)));
+    (0..20).for_each(|layer| rig.store().delete_snapshot(CHUNK, LayerName(layer)));
     assert!(stored_bytes(&mut rig) <= 20 * PAGE + 2 * BLOCK);
     assert_eq!(layer_extents(&mut rig, None), [(0, 20 * PAGE, false)]);
 }
@@ -208,8 +213,8 @@ fn a_lost_page_of_a_snapshot_is_damage_where_it_shows_until_it_is_repaired() {
         rig.reopen();
         assert_eq!(rig.read(CHUNK, 0, 2 * LEAF).err(), damage);
         if !is_deleted {
-            rig.store().repair_snapshot(CHUNK, FIRST, 0, written.clone());
-            rig.store().repair_snapshot_zeroes(CHUNK, FIRST, Range::new(MIB, LEAF - MIB));
+            rig.store().install(view(FIRST), 0, written.clone(), Index(0));
+            rig.store().zero(view(FIRST), Range::new(MIB, LEAF - MIB), Index(0));
             assert!(read_snapshot(&mut rig, FIRST, 0, LEAF).unwrap().starts_with(&written));
             assert!(
                 rig.read(CHUNK, 0, LEAF)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops;
 
 use parvol_io::virt::{DriveConfig, Failure, Image, Latency};
-use parvol_store::{Event, OpenError, ReadId, Recovered, SnapshotId, Ticket};
+use parvol_store::{Event, LayerName, OpenError, ReadId, Recovered, Ticket, View};
 use parvol_types::limits::{GIB, KIB, MIB, STORE_MARGIN_BYTES};
 use parvol_types::{ChunkId, DiskId, EntryId, Index, Range, TrafficClass, TrustId};
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -249,14 +249,16 @@ impl Run {
     }
 
     fn operate_on_snapshots(&mut self, chunk: ChunkId, span: ops::Range<u64>) {
-        let snapshot = SnapshotId(self.rng.random_range(0..5));
+        let snapshot = LayerName(self.rng.random_range(0..5));
         let tags = self.twin.now[&chunk].snapshots.iter().find(|(id, _)| *id == snapshot);
         let expected = tags.map(|(_, tags)| tags[sectors(range(&span))].to_vec());
         match self.rng.random_range(0..100) {
             0..20 => {
                 let state = self.serial.to_le_bytes().to_vec();
-                let ticket = self.rig.store().freeze(chunk, snapshot, state.clone().into());
-                self.saves.push_back((ticket, self.twin.issue(chunk, Op::Freeze(snapshot, state))));
+                self.rig.store().freeze(chunk, &[snapshot]);
+                self.twin.issue(chunk, Op::Freeze(snapshot));
+                let ticket = self.rig.store().save(chunk, state.clone().into(), true);
+                self.saves.push_back((ticket, self.twin.issue(chunk, Op::Save(state))));
             }
             20..40 => {
                 self.rig.store().delete_snapshot(chunk, snapshot);
@@ -264,7 +266,9 @@ impl Run {
             }
             40..50 => _ = expected.map(|tags| self.repair(chunk, snapshot, span.start, &tags)),
             _ => {
-                let read = self.rig.store().read_snapshot(chunk, snapshot, range(&span));
+                let exists = self.rig.store().layer_names(chunk).any(|name| name == snapshot);
+                let view = View { chunk, snapshot: Some(snapshot) };
+                let read = exists.then(|| self.rig.store().read(view, range(&span)));
                 assert_eq!(read.is_some(), expected.is_some());
                 self.reads.extend(read.zip(expected.map(|tags| (tags, Some(span.start)))));
             }
@@ -272,18 +276,19 @@ impl Run {
     }
 
     /// Gives a snapshot what it should hold from a sector on, which changes nothing else. False if it lacks room.
-    fn repair(&mut self, chunk: ChunkId, snapshot: SnapshotId, mut start: u64, tags: &[u64]) -> bool {
+    fn repair(&mut self, chunk: ChunkId, snapshot: LayerName, mut start: u64, tags: &[u64]) -> bool {
+        let view = View { chunk, snapshot: Some(snapshot) };
         for tags in tags.chunk_by(|a, b| (*a == 0) == (*b == 0)) {
             let (range, store) = (range(&(start..start + tags.len() as u64)), self.rig.store());
             start += tags.len() as u64;
             if tags[0] == 0 {
-                store.repair_snapshot_zeroes(chunk, snapshot, range);
+                store.zero(view, range, Index(0));
             } else if store.has_room(range.len) {
-                store.repair_snapshot(
-                    chunk,
-                    snapshot,
+                store.install(
+                    view,
                     range.offset,
                     tags.iter().flat_map(|&tag| sector(tag)).collect(),
+                    Index(0),
                 );
             } else {
                 return false;
@@ -403,7 +408,7 @@ impl Run {
             let mut next = Some(0);
             while let Some(from) = next {
                 let walk =
-                    self.rig.store().layer_extents(chunk, snapshot, Range::new(from, u64::MAX)).unwrap();
+                    self.rig.store().layer_extents(View { chunk, snapshot }, Range::new(from, u64::MAX));
                 assert!(walk.resume != Some(from) || self.turn());
                 for extent in walk.found {
                     sectors(extent.range)
@@ -611,10 +616,10 @@ impl Run {
         (found, bad_entries)
     }
 
-    fn read_tags(&mut self, chunk: ChunkId, snapshot: Option<SnapshotId>) -> Vec<u64> {
+    fn read_tags(&mut self, chunk: ChunkId, snapshot: Option<LayerName>) -> Vec<u64> {
         let mut read = |range: Range| {
             let read = match snapshot {
-                Some(snapshot) => self.rig.store().read_snapshot(chunk, snapshot, range).unwrap(),
+                Some(_) => self.rig.store().read(View { chunk, snapshot }, range),
                 None => self.rig.store().read(chunk, range),
             };
             self.rig.answer(read)

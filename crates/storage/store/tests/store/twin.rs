@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use parvol_store::SnapshotId;
+use parvol_store::LayerName;
 use parvol_types::{ChunkId, EntryId};
 
 /// Stands for any tag in what was read back.
@@ -24,8 +24,8 @@ pub enum Op {
     Release(EntryId),
     Remove,
     Save(Vec<u8>),
-    Freeze(SnapshotId, Vec<u8>),
-    Delete(SnapshotId),
+    Freeze(LayerName),
+    Delete(LayerName),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -36,7 +36,7 @@ pub struct Chunk {
     pub tags: Vec<u64>,
     pub stamps: Vec<u64>,
     /// A whole copy of `tags` for each, oldest first.
-    pub snapshots: Vec<(SnapshotId, Vec<u64>)>,
+    pub snapshots: Vec<(LayerName, Vec<u64>)>,
 }
 
 pub const SECTORS: u64 = 4096;
@@ -57,11 +57,10 @@ fn change(chunks: &mut Chunks, id: ChunkId, op: &Op) {
         Op::Append(id, entry) => _ = chunk.held.insert(id, entry),
         Op::Release(id) => _ = chunk.held.remove(&id),
         Op::Save(state) => chunk.state = state,
-        Op::Freeze(id, state) => {
+        Op::Freeze(id) => {
             if chunk.snapshots.iter().all(|(other, _)| *other != id) {
                 chunk.snapshots.push((id, chunk.tags.clone()));
             }
-            chunk.state = state;
         }
         Op::Delete(id) => chunk.snapshots.retain(|(other, _)| *other != id),
         Op::Remove => _ = chunks.remove(&id),

@@ -76,7 +76,7 @@ impl Outsider {
 }
 
 fn ask_for_blocks() -> GroupMessage {
-    GroupMessage::Repair(1, BlockRepairMessage::Ask(Range::new(0, PAGE), Index(0)))
+    GroupMessage::Repair(1, BlockRepairMessage::Ask(Range::new(0, PAGE), Index(0), Index(0)))
 }
 
 #[test]

@@ -16,9 +16,8 @@ mod node;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use clap::ValueEnum;
-use parvol_store::{Options, SnapshotId};
+use parvol_store::{LayerName, Options};
 use parvol_types::limits::{GIB, INDEX_MEMORY_BYTES, MIB, MOST_INDEX_CHANGES};
 use parvol_types::{Index, Range};
 
@@ -168,8 +167,7 @@ fn freeze(node: &mut Node) -> String {
     let (chunks, mut taken) = (node.data_bytes.div_ceil(CHUNK_BYTES), 0);
     let tally = node.run(STEADY_UNIFORM, |node, tally| {
         if tally.time.as_secs() > taken {
-            (0..chunks)
-                .for_each(|index| _ = node.store.freeze(chunk(index), SnapshotId(taken), Bytes::new()));
+            (0..chunks).for_each(|index| node.store.freeze(chunk(index), &[LayerName(taken)]));
             taken += 1;
         }
         taken < SNAPSHOTS

@@ -1,0 +1,335 @@
+//! Snapshots keep their bytes on every replica, however that replica came by them (C21).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_client::{Failure, Reply, Request, State, Verifier, Volume};
+use parvol_io::virt::VirtNet;
+use parvol_types::limits::{MAX_CHUNK_SNAPSHOTS, MIB, MIN_CHUNK_BYTES};
+use parvol_types::ownership::SnapshotFailure;
+use parvol_types::{ChunkId, Range, SnapshotId, VolumeId};
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::space::pages;
+
+const CHUNK: ChunkId = ChunkId { volume: VolumeId(1), index: 0 };
+
+/// A snapshot, and the pages that it must hold.
+struct Taken {
+    id: SnapshotId,
+    pages: BTreeMap<u64, Bytes>,
+}
+
+struct Reader {
+    volume: Volume,
+    net: VirtNet,
+}
+
+impl Reader {
+    fn open(cluster: &Cluster, id: SnapshotId) -> Self {
+        let layout = cluster.layout();
+        let volume =
+            Volume::open_snapshot(layout.clone(), id, layout.size_bytes, Default::default()).unwrap();
+        Self { volume, net: cluster.world.host([10, 0, 1, 3]).start() }
+    }
+
+    fn ask(&mut self, cluster: &mut Cluster, request: Request) -> Result<Reply, Failure> {
+        self.volume.submit(cluster.world.now(), request)?;
+        let mut completion = None;
+        cluster.run_until(|cluster| {
+            self.volume.step(cluster.world.now(), &mut self.net);
+            completion = self.volume.poll();
+            completion.is_some()
+        });
+        completion.unwrap().result
+    }
+
+    /// The pages of the first chunk that the answers to these requests name.
+    fn list(&mut self, cluster: &mut Cluster, request: impl Fn(Range) -> Request) -> Vec<u64> {
+        let (mut found, mut offset) = (Vec::new(), 0);
+        while offset < MIN_CHUNK_BYTES {
+            let reply = self.ask(cluster, request(Range::new(offset, MIN_CHUNK_BYTES - offset)));
+            let Ok(Reply::Extents { written, through }) = reply else { panic!("{reply:?}") };
+            found.extend(written.iter().flat_map(|range| range.offset / PAGE..range.end().div_ceil(PAGE)));
+            offset = through;
+        }
+        found
+    }
+}
+
+fn outcome_of(cluster: &mut Cluster, id: SnapshotId) -> Result<u64, SnapshotFailure> {
+    cluster.volume.take_snapshot(id);
+    cluster.run_until(|cluster| cluster.snapshot_outcome.is_some_and(|outcome| outcome.0 == id));
+    cluster.snapshot_outcome.unwrap().1
+}
+
+fn take(cluster: &mut Cluster, id: u64) -> Taken {
+    assert_eq!(outcome_of(cluster, SnapshotId(id)), Ok(cluster.layout().size_bytes));
+    Taken { id: SnapshotId(id), pages: cluster.pages.clone() }
+}
+
+fn delete(cluster: &mut Cluster, id: SnapshotId) {
+    cluster.deleted_snapshots.push(id);
+    cluster.give_node_spec();
+}
+
+/// Reads every page that has ever been written, in the order of the offsets.
+fn read_back(cluster: &mut Cluster, snapshot: &Taken) {
+    let (mut reader, zeroes) = (Reader::open(cluster, snapshot.id), Bytes::from(vec![0; PAGE as usize]));
+    for offset in cluster.pages.keys().copied().collect::<Vec<_>>() {
+        let expected = Reply::Data(snapshot.pages.get(&offset).unwrap_or(&zeroes).clone());
+        let read = reader.ask(cluster, Request::Read(Range::new(offset, PAGE)));
+        assert!(read == Ok(expected), "the page at {offset} of {:?} is wrong", snapshot.id);
+    }
+}
+
+/// The volume and these snapshots are right on the leader, and the same on the other replicas.
+fn check(cluster: &mut Cluster, snapshots: &[Taken]) {
+    cluster.check();
+    for snapshot in snapshots {
+        read_back(cluster, snapshot);
+        let layout = cluster.layout();
+        let mut verifier = Verifier::for_snapshot(layout.clone(), snapshot.id, layout.size_bytes).unwrap();
+        let mut net = cluster.world.host([10, 0, 1, 2]).start();
+        cluster.run_until(|cluster| {
+            verifier.step(cluster.world.now(), &mut net);
+            verifier.is_done()
+        });
+        assert_eq!(verifier.findings(), []);
+    }
+}
+
+/// The same, and then with machine 2 as the leader.
+fn check_on_the_third(cluster: &mut Cluster, snapshots: &[Taken]) {
+    check(cluster, snapshots);
+    cluster.prefer_leader(0, 2);
+    cluster.run_until(|cluster| cluster.node(2).group(CHUNK).is_some_and(|group| group.is_serving()));
+    cluster.read_back();
+    snapshots.iter().for_each(|snapshot| read_back(cluster, snapshot));
+}
+
+fn with_short_log(copy_bytes_per_second: u64) -> Cluster {
+    Cluster::start(1, |config| {
+        (config.group.retain_entries, config.copy_bytes_per_second) = (16, copy_bytes_per_second)
+    })
+}
+
+fn data_bytes(cluster: &Cluster, at: usize) -> u64 {
+    cluster.report(at).replicas[0].data_bytes
+}
+
+/// Three snapshots with overwrites and trims between them. They and the volume hold 390 pages.
+fn write_three_snapshots(cluster: &mut Cluster) -> Vec<Taken> {
+    cluster.write(0..200);
+    let first = take(cluster, 1);
+    cluster.write((0..200).step_by(5));
+    cluster.trim(20..30);
+    cluster.write(300..302);
+    let second = take(cluster, 2);
+    cluster.trim(0..250);
+    let third = take(cluster, 3);
+    cluster.write(50..200);
+    vec![first, second, third]
+}
+
+#[test]
+fn a_follower_that_missed_the_freezes_keeps_later_writes_out_of_its_snapshots() {
+    let mut cluster = with_short_log(1 << 30);
+    cluster.write(0..100);
+    cluster.run_within(SECOND, |_| false);
+    cluster.kill(2);
+    let snapshots = write_three_snapshots(&mut cluster);
+    cluster.boot(2);
+    check_on_the_third(&mut cluster, &snapshots);
+    assert!(cluster.counters(0).copies > 0);
+}
+
+#[test]
+fn an_empty_disk_is_sent_each_block_once_and_shares_it_as_the_leader_does() {
+    let mut cluster = with_short_log(1 << 30);
+    let snapshots = write_three_snapshots(&mut cluster);
+    cluster.settle();
+    let before = cluster.counters(0).copy_bytes;
+    cluster.kill(2);
+    cluster.wipe(2);
+    cluster.boot(2);
+    check_on_the_third(&mut cluster, &snapshots);
+    assert_eq!(cluster.counters(0).copy_bytes - before, 390 * PAGE);
+    assert_eq!([data_bytes(&cluster, 0), data_bytes(&cluster, 2)], [390 * PAGE; 2]);
+}
+
+#[test]
+fn a_resync_ends_although_snapshots_come_and_go_and_it_is_interrupted() {
+    let mut cluster = with_short_log(2 * MIB);
+    let mut snapshots = write_three_snapshots(&mut cluster);
+    cluster.kill(2);
+    cluster.wipe(2);
+    cluster.boot(2);
+    let before = cluster.counters(0).copy_bytes;
+    for round in 4.. {
+        assert!(round < 30, "the new replica never caught up");
+        for write in 0..20 {
+            cluster.write([(write * 37 + round) % 320]);
+            cluster.run_within(SECOND / 50, |_| false);
+        }
+        cluster.trim(round * 7..round * 7 + 3);
+        snapshots.push(take(&mut cluster, round));
+        if round % 2 == 0 {
+            delete(&mut cluster, snapshots.remove(round as usize / 2 % snapshots.len()).id);
+        }
+        if cluster.is_whole() {
+            assert!(round > 6, "the resync was over too soon to meet them");
+            break;
+        }
+    }
+    check_on_the_third(&mut cluster, &snapshots);
+    assert!(cluster.counters(0).copy_bytes - before < 2 * data_bytes(&cluster, 0), "it kept starting again");
+}
+
+#[test]
+fn snapshots_survive_a_loss_of_power_on_every_replica() {
+    let mut cluster = Cluster::start(1, |_| {});
+    let mut snapshots = write_three_snapshots(&mut cluster);
+    delete(&mut cluster, snapshots.remove(1).id);
+    cluster.write(0..10);
+    (0..3).for_each(|at| cluster.cut_power(at));
+    (0..3).for_each(|at| cluster.boot(at));
+    check(&mut cluster, &snapshots);
+}
+
+#[test]
+fn damage_that_only_a_snapshot_holds_is_repaired_from_that_snapshot() {
+    let mut cluster = Cluster::start(1, |config| config.scrub_pause = 20 * SECOND);
+    cluster.write(0..10);
+    let snapshot = take(&mut cluster, 1);
+    cluster.run_within(5 * SECOND, |_| false);
+    cluster.damage(0, 3);
+    cluster.damage(2, 7);
+    cluster.write(0..10);
+    read_back(&mut cluster, &snapshot);
+    assert_eq!([0, 2].map(|at| cluster.counters(at).damage_repaired), [1, 0], "a read finds the leader's");
+    cluster.run_until(|cluster| cluster.counters(2).damage_repaired == 1);
+    check_on_the_third(&mut cluster, &[snapshot]);
+}
+
+#[test]
+fn a_snapshot_lists_what_it_holds_and_what_differs_from_an_earlier_one() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write([1, 2, 3, 1000]);
+    take(&mut cluster, 1);
+    cluster.write([2, 2000]);
+    take(&mut cluster, 2);
+    cluster.trim(3..4);
+    take(&mut cluster, 3);
+    cluster.write([5]);
+    let mut reader = Reader::open(&cluster, SnapshotId(3));
+    let since = |id| move |range| Request::Changes { since: SnapshotId(id), range };
+    assert_eq!(reader.list(&mut cluster, Request::Extents), [1, 2, 1000, 2000]);
+    assert_eq!(reader.list(&mut cluster, since(2)), [3]);
+    assert_eq!(reader.list(&mut cluster, since(1)), [2, 3, 2000]);
+
+    delete(&mut cluster, SnapshotId(2));
+    cluster.run_within(SECOND, |_| false);
+    assert_eq!(reader.list(&mut cluster, since(1)), [2, 3, 2000]);
+    assert_eq!(reader.list(&mut cluster, since(2)).len() as u64, MIN_CHUNK_BYTES / PAGE);
+    assert_eq!(reader.ask(&mut cluster, Request::Zero(Range::new(0, PAGE))), Err(Failure::ReadOnly));
+
+    delete(&mut cluster, SnapshotId(3));
+    cluster.run_within(SECOND, |_| false);
+    assert_eq!(reader.ask(&mut cluster, Request::Read(Range::new(0, PAGE))), Err(Failure::SnapshotDeleted));
+    assert_eq!(reader.volume.state(), State::SnapshotDeleted);
+}
+
+#[test]
+fn a_cut_separates_the_requests_in_flight_also_across_a_border() {
+    let mut cluster = Cluster::start(20, |_| {});
+    let across = |border: u64| Range::new(border * MIN_CHUNK_BYTES - PAGE, 2 * PAGE);
+    let write_all = |cluster: &mut Cluster, byte| {
+        for border in (1..20).rev() {
+            let data = vec![byte; 2 * PAGE as usize].into();
+            cluster.submit(Request::Write { offset: across(border).offset, data });
+        }
+    };
+    write_all(&mut cluster, 1);
+    cluster.volume.take_snapshot(SnapshotId(1));
+    write_all(&mut cluster, 2);
+    assert!(outcome_of(&mut cluster, SnapshotId(1)).is_ok());
+    let mut reader = Reader::open(&cluster, SnapshotId(1));
+    for border in 1..20 {
+        let read = reader.ask(&mut cluster, Request::Read(across(border)));
+        assert!(read == Ok(Reply::Data(vec![1; 2 * PAGE as usize].into())), "at border {border}");
+    }
+}
+
+#[test]
+fn deleting_a_snapshot_brings_writes_back_to_a_full_cluster() {
+    let mut cluster = Cluster::with_capacities(1, [32, 32, 32]);
+    cluster.write(pages(0..20));
+    take(&mut cluster, 1);
+    let mut offsets = pages(0..20).map(|page| page * PAGE);
+    while {
+        let offset = offsets.next().expect("overwrites beside a snapshot take room");
+        cluster.submit(Request::Write { offset, data: cluster.pages[&offset].clone() });
+        cluster.reply_within(2 * SECOND).is_some()
+    } {}
+
+    // It would wait for the stalled write, and the trim would wait for it.
+    cluster.volume.take_snapshot(SnapshotId(2));
+    cluster.trim(pages(19..20));
+    assert_eq!(outcome_of(&mut cluster, SnapshotId(2)), Err(SnapshotFailure::WriteStalled(0)));
+
+    delete(&mut cluster, SnapshotId(1));
+    assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Done));
+    cluster.write(pages(0..19));
+    cluster.check();
+}
+
+#[test]
+fn a_full_follower_catches_up_once_a_snapshot_is_deleted() {
+    let mut cluster = Cluster::with_capacities(1, [128, 128, 32]);
+    cluster.write(pages(0..20));
+    take(&mut cluster, 1);
+    cluster.write(pages(0..20));
+    cluster.run_within(5 * SECOND, |_| false);
+    assert!(cluster.report(2).full && !cluster.is_whole());
+    delete(&mut cluster, SnapshotId(1));
+    cluster.check();
+}
+
+#[test]
+fn a_freeze_that_arrives_after_its_deletion_leaves_nothing() {
+    let mut cluster = Cluster::start(1, |_| {});
+    delete(&mut cluster, SnapshotId(1));
+    cluster.run_within(SECOND, |_| false);
+    assert_eq!(outcome_of(&mut cluster, SnapshotId(1)), Err(SnapshotFailure::Refused(0)));
+    take(&mut cluster, 2);
+}
+
+#[test]
+fn a_chunk_holds_only_so_many_and_an_owners_ids_do_not_block_the_next() {
+    let mut cluster = Cluster::start(1, |_| {});
+    let first = u64::MAX - MAX_CHUNK_SNAPSHOTS as u64;
+    (first..u64::MAX).for_each(|id| _ = take(&mut cluster, id));
+    assert_eq!(outcome_of(&mut cluster, SnapshotId(u64::MAX)), Err(SnapshotFailure::Refused(0)));
+    delete(&mut cluster, SnapshotId(first));
+    cluster.run_within(Duration::from_millis(100), |_| false);
+    cluster.deleted_snapshots.clear();
+    cluster.give_node_spec();
+    cluster.take_over();
+    take(&mut cluster, 1);
+}
+
+#[test]
+fn a_chunk_without_a_majority_fails_the_snapshot_and_stalls_nothing_for_good() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write(0..4);
+    (1..3).for_each(|at| cluster.kill(at));
+    assert_eq!(outcome_of(&mut cluster, SnapshotId(1)), Err(SnapshotFailure::Unanswered(0)));
+    (1..3).for_each(|at| cluster.boot(at));
+    cluster.write(0..4);
+    let snapshot = take(&mut cluster, 2);
+    cluster.write(0..4);
+    check(&mut cluster, &[snapshot]);
+}
