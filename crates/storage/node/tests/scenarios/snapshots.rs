@@ -1,7 +1,6 @@
 //! Snapshots keep their bytes on every replica, however that replica came by them (C21).
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_client::{Failure, Reply, Request, State, Verifier, Volume};
@@ -311,14 +310,10 @@ fn a_freeze_that_arrives_after_its_deletion_leaves_nothing() {
 fn a_chunk_holds_only_so_many_and_an_owners_ids_do_not_block_the_next() {
     let mut cluster = Cluster::start(1, |_| {});
     let first = u64::MAX - MAX_CHUNK_SNAPSHOTS as u64;
-    (first..u64::MAX).for_each(|id| _ = take(&mut cluster, id));
-    assert_eq!(outcome_of(&mut cluster, SnapshotId(u64::MAX)), Err(SnapshotFailure::Refused(0)));
-    delete(&mut cluster, SnapshotId(first));
-    cluster.run_within(Duration::from_millis(100), |_| false);
-    cluster.deleted_snapshots.clear();
-    cluster.give_node_spec();
+    (first + 1..u64::MAX).for_each(|id| _ = take(&mut cluster, id));
     cluster.take_over();
     take(&mut cluster, 1);
+    assert_eq!(outcome_of(&mut cluster, SnapshotId(2)), Err(SnapshotFailure::Refused(0)));
 }
 
 #[test]
